@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(flatlog VERSION 0.1.0 LANGUAGES CXX)
+
+option(FLATLOG_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+
+include(cmake/Dependencies.cmake)
+include(cmake/Modules.cmake)
+
+# A module can include only the modules that it lists, and their dependencies.
+flatlog_add_module(base)
+flatlog_add_module(protocol base)
+flatlog_add_module(raft protocol)
+flatlog_add_module(io protocol)
+flatlog_add_module(storage io)
+flatlog_add_module(session protocol)
+flatlog_add_module(config io)
+flatlog_add_module(client config)
+flatlog_add_module(stream storage client)
+flatlog_add_module(server raft session stream)
+flatlog_add_module(ledger)
+flatlog_add_module(bench client ledger)
+flatlog_add_module(cli server bench)
+
+if(FLATLOG_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

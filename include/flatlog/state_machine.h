@@ -1,0 +1,104 @@
+// The interface of a replicated, deterministic state machine.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <map>
+#include <memory>
+#include <memory_resource>
+#include <string>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+inline constexpr Nanoseconds kNoDeadline = std::numeric_limits<Nanoseconds>::max();
+
+// Values that affect results. They take effect through the log, never from a replica's own file.
+struct StateMachineSettings {
+  // Table sizes. The cluster uses the smallest value among its members, and never lowers one.
+  std::array<std::uint64_t, 6> capacities{};
+  // Other values. The cluster changes them once all members report the same ones.
+  std::array<std::uint64_t, 6> parameters{};
+
+  bool operator==(const StateMachineSettings&) const = default;
+};
+
+struct CommandContext {
+  Index index = 0;
+  Nanoseconds timestamp_ns = 0;  // Log time since the Unix epoch. It never decreases.
+  SessionId session_id = 0;
+  Sequence sequence = 0;
+};
+
+using ResultBuffer = std::span<std::byte, kMaxResultBytes>;
+
+// Both streams are buffered, may block, and throw on failure. Let exceptions propagate.
+class SnapshotOutput {
+ public:
+  virtual ~SnapshotOutput() = default;
+  virtual void write_bytes(Bytes bytes) = 0;
+};
+
+class SnapshotInput {
+ public:
+  virtual ~SnapshotInput() = default;
+  // Fills all of `bytes`.
+  virtual void read_bytes(MutableBytes bytes) = 0;
+};
+
+// Each replica runs two instances: one serves, and one applies the same log in the background and
+// saves snapshots. Calls to one instance never overlap. All methods except save_snapshot and
+// load_snapshot run on the hot path and must not allocate or block. Results and snapshot bytes must
+// depend only on the sequence of calls, not on the capacity that the instance reserved.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Returns the number of bytes written to `result`. `command` is any bytes that a client sent.
+  virtual std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) = 0;
+
+  // Answers a linearizable read. Returns the number of bytes written to `result`.
+  [[nodiscard]] virtual std::size_t execute_query(Bytes query, ResultBuffer result) const = 0;
+
+  // Called before each entry is applied. Does a bounded amount of timer work.
+  virtual void advance_time(Nanoseconds /*timestamp_ns*/) {}
+
+  // Returns the log time at which advance_time has work. An idle leader appends entries to reach it.
+  [[nodiscard]] virtual Nanoseconds get_next_deadline() const { return kNoDeadline; }
+
+  // Announces a command that will be applied soon, for cache prefetching. Must not change state.
+  virtual void prefetch_command(Bytes /*command*/) const {}
+
+  virtual void save_snapshot(SnapshotOutput& output) const = 0;
+
+  // Replaces the whole state. apply_settings is called first with the snapshot's settings.
+  virtual void load_snapshot(SnapshotInput& input) = 0;
+
+  // Returns the capacities that this instance reserved and the parameters that it was created with.
+  [[nodiscard]] virtual StateMachineSettings get_local_settings() const { return {}; }
+
+  // Called before the first command and on each change. No capacity exceeds get_local_settings().
+  virtual void apply_settings(const StateMachineSettings& /*settings*/) {}
+
+  // Returns the used amount of each capacity, for metrics.
+  [[nodiscard]] virtual std::array<std::uint64_t, 6> get_occupancy() const { return {}; }
+};
+
+// The integer keys of the configuration table that has the state machine's name.
+using StateMachineOptions = std::map<std::string, std::uint64_t>;
+
+struct StateMachineType {
+  std::string name;
+  StateMachineOptions default_options;        // Also the set of valid keys.
+  std::array<std::string, 6> capacity_names;  // The option behind each capacity, for messages and metrics.
+  // `memory` returns zero-filled memory, is pre-touched after creation, and never frees. Leave large
+  // tables untouched here, so that the server can check its memory budget first. Throws Error.
+  std::function<std::unique_ptr<StateMachine>(const StateMachineOptions& options, std::pmr::memory_resource& memory)>
+      create;
+};
+
+}  // namespace flatlog

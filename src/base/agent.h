@@ -1,0 +1,34 @@
+// The two kinds of activity in a replica. The server maps them to threads; the simulator interleaves them.
+#pragma once
+
+#include <cstddef>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+// Hot-path work. An Error thrown by poll stops the replica.
+class Agent {
+ public:
+  virtual ~Agent() = default;
+
+  // Does bounded work without allocating or blocking, and returns 0 if there was none. `now_ns` is
+  // the monotonic clock. Calls never overlap, but may come from different threads.
+  virtual std::size_t poll(Nanoseconds now_ns) = 0;
+
+  // Returns a descriptor that is readable when the kernel has input for poll, or -1.
+  [[nodiscard]] virtual int get_wait_descriptor() const { return -1; }
+};
+
+// Background work on a thread of its own (a fiber in the simulator). It may allocate, and may block
+// only through the Disk, Poller and Clock interfaces. It holds no mutex across such a call.
+// An Error thrown by run_step stops the replica.
+class Task {
+ public:
+  virtual ~Task() = default;
+
+  // Called in a loop. Blocks or sleeps when it has no work.
+  virtual void run_step() = 0;
+};
+
+}  // namespace flatlog

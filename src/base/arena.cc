@@ -1,0 +1,53 @@
+#include "base/arena.h"
+
+#include <sys/mman.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/bytes.h"
+#include "base/check.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kHugePageBytes = 2 * kMebibyte;
+
+[[noreturn]] void throw_memory_error(const char* operation, std::size_t size_bytes) {
+  throw_error("cannot {} {} MiB of memory: {}; lower the capacities in the configuration or raise the memory limit",
+              operation, size_bytes / kMebibyte, std::generic_category().message(errno));
+}
+
+}  // namespace
+
+Arena::Arena(std::size_t address_space_bytes) : address_space_bytes_(round_up(address_space_bytes, kHugePageBytes)) {
+  void* mapping = mmap(nullptr, address_space_bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) throw_memory_error("map", address_space_bytes_);
+  base_ = static_cast<std::byte*>(mapping);
+}
+
+Arena::~Arena() { munmap(base_, address_space_bytes_); }
+
+void Arena::request_huge_pages() { madvise(base_, address_space_bytes_, MADV_HUGEPAGE); }
+
+bool Arena::commit_memory() {
+  if (madvise(base_, accessible_bytes_, MADV_POPULATE_WRITE) != 0) throw_memory_error("pre-touch", accessible_bytes_);
+  return mlock(base_, accessible_bytes_) == 0;
+}
+
+void* Arena::do_allocate(std::size_t size_bytes, std::size_t alignment) {
+  const std::size_t offset = round_up(used_bytes_, alignment);
+  if (offset > address_space_bytes_ || size_bytes > address_space_bytes_ - offset) {
+    throw_error("{} needs {} MiB, above the arena's limit of {} MiB; lower its capacity in the configuration",
+                category_, size_bytes / kMebibyte, address_space_bytes_ / kMebibyte);
+  }
+  budget_[category_] += offset + size_bytes - used_bytes_;
+  used_bytes_ = offset + size_bytes;
+  if (used_bytes_ > accessible_bytes_) {
+    accessible_bytes_ = round_up(used_bytes_, kHugePageBytes);
+    if (mprotect(base_, accessible_bytes_, PROT_READ | PROT_WRITE) != 0) throw_memory_error("reserve", used_bytes_);
+  }
+  return base_ + offset;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,1 @@
+target_link_libraries(flatlog_base PUBLIC fmt::fmt Threads::Threads)

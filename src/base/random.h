@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+
+namespace flatlog {
+
+// Seeded, so that the simulator can reproduce every choice.
+using Random = std::mt19937_64;
+
+// Returns a value in [minimum, maximum].
+template <typename T>
+T draw_uniform(Random& random, T minimum, T maximum) {
+  return std::uniform_int_distribution<T>(minimum, maximum)(random);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <atomic>
+#include <bit>
+#include <cstdint>
+
+#include "base/arena.h"
+#include "base/bytes.h"
+
+namespace flatlog {
+
+// A fixed single-producer, single-consumer queue of variable-size, contiguous, 8-byte-aligned records.
+class RecordQueue {
+ public:
+  // `capacity_bytes` is rounded up to a power of two.
+  RecordQueue(Arena& arena, std::size_t capacity_bytes)
+      : buffer_(arena.allocate_array<std::byte>(std::bit_ceil(capacity_bytes))) {}
+
+  [[nodiscard]] std::size_t get_max_record_bytes() const { return buffer_.size() / 2 - kPrefixBytes; }
+
+  // Producer. Returns space for a record of up to `size_bytes` > 0, or an empty span if the queue is full.
+  MutableBytes reserve_record(std::size_t size_bytes) {
+    CHECK(size_bytes <= get_max_record_bytes());
+    const std::size_t stride = get_stride(size_bytes);
+    const std::size_t remaining = buffer_.size() - get_offset(write_position_);
+    const std::size_t skipped = remaining < stride ? remaining : 0;
+    if (write_position_ + skipped + stride - cached_head_ > buffer_.size()) {
+      cached_head_ = head_.load(std::memory_order_acquire);
+      if (write_position_ + skipped + stride - cached_head_ > buffer_.size()) return {};
+    }
+    reserved_position_ = write_position_ + skipped;
+    return buffer_.subspan(get_offset(reserved_position_) + kPrefixBytes, size_bytes);
+  }
+
+  // Producer. Completes the reserved record. The consumer sees it after publish_records.
+  void commit_record(std::size_t size_bytes) {
+    if (reserved_position_ != write_position_) store_struct(buffer_.subspan(get_offset(write_position_)), kWrapMarker);
+    store_struct(buffer_.subspan(get_offset(reserved_position_)), std::uint64_t{size_bytes});
+    write_position_ = reserved_position_ + get_stride(size_bytes);
+  }
+
+  // Producer. Reserves and commits `header` followed by `payload`. Returns false if the queue is full.
+  template <FixedLayout Header>
+  [[nodiscard]] bool push_record(const Header& header, Bytes payload = {}) {
+    const MutableBytes record = reserve_record(sizeof(Header) + payload.size());
+    if (record.empty()) return false;
+    store_struct(record, header);
+    copy_bytes(record.subspan(sizeof(Header)), payload);
+    commit_record(record.size());
+    return true;
+  }
+
+  void publish_records() {
+    if (published_position_ == write_position_) return;
+    published_position_ = write_position_;
+    tail_.store(write_position_, std::memory_order_release);
+  }
+
+  // Consumer. Returns the oldest record, or an empty span. It stays valid until release_records.
+  Bytes peek_record() {
+    if (read_position_ == cached_tail_) {
+      cached_tail_ = tail_.load(std::memory_order_acquire);
+      if (read_position_ == cached_tail_) return {};
+    }
+    if (load_size() == kWrapMarker) read_position_ += buffer_.size() - get_offset(read_position_);
+    return buffer_.subspan(get_offset(read_position_) + kPrefixBytes, load_size());
+  }
+
+  // Consumer. Moves past the record that peek_record returned.
+  void pop_record() { read_position_ += get_stride(load_size()); }
+
+  // Consumer. Returns the space of popped records to the producer.
+  void release_records() {
+    if (released_position_ == read_position_) return;
+    released_position_ = read_position_;
+    head_.store(read_position_, std::memory_order_release);
+  }
+
+  // Any thread. Returns whether a published record has not been released.
+  [[nodiscard]] bool has_records() const {
+    return head_.load(std::memory_order_acquire) != tail_.load(std::memory_order_acquire);
+  }
+
+ private:
+  static constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
+  static constexpr std::uint64_t kWrapMarker = ~std::uint64_t{0};
+
+  static std::size_t get_stride(std::size_t size_bytes) { return kPrefixBytes + round_up(size_bytes, 8); }
+  [[nodiscard]] std::size_t get_offset(std::uint64_t position) const { return position & (buffer_.size() - 1); }
+  [[nodiscard]] std::uint64_t load_size() const {
+    return load_struct<std::uint64_t>(buffer_.subspan(get_offset(read_position_)));
+  }
+
+  MutableBytes buffer_;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
+  alignas(kCacheLineBytes) std::uint64_t write_position_ = 0;
+  std::uint64_t reserved_position_ = 0;
+  std::uint64_t published_position_ = 0;
+  std::uint64_t cached_head_ = 0;
+  alignas(kCacheLineBytes) std::uint64_t read_position_ = 0;
+  std::uint64_t released_position_ = 0;
+  std::uint64_t cached_tail_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,26 @@
+#include "config/config.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace flatlog {
+
+const NodeConfig& Config::get_node(ReplicaId id) const {
+  std::vector<ReplicaId> ids;
+  for (const NodeConfig& node : nodes) {
+    if (node.id == id) return node;
+    ids.push_back(node.id);
+  }
+  throw_error("replica {} is not in the configuration; use one of {}", id, fmt::join(ids, ", "));
+}
+
+Membership Config::get_founding_membership() const {
+  Membership membership;
+  for (const NodeConfig& node : nodes) {
+    if (!node.is_observer && node.is_founding_member) membership.add_member({node.id, 1, node.address});
+  }
+  return membership;
+}
+
+}  // namespace flatlog

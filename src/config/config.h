@@ -1,0 +1,95 @@
+// The contents of cluster.toml. The initializers are the defaults.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "flatlog/state_machine.h"
+#include "protocol/membership.h"
+
+namespace flatlog {
+
+// CPU numbers. An empty list leaves the threads unpinned.
+using CpuList = std::vector<int>;
+
+struct NodeConfig {
+  ReplicaId id = 0;
+  Address address;
+  std::uint16_t metrics_port = 0;  // 0 disables the HTTP endpoints.
+  std::filesystem::path data_directory;
+  std::filesystem::path snapshot_directory;  // The data directory unless configured.
+  CpuList cpus;                              // Two CPUs of its own: sequencer and log writer.
+  bool is_observer = false;
+  bool is_founding_member = true;  // False for a replica that joins through `admin add-learner`.
+  std::vector<ReplicaId> parents;  // Observers: the nodes to take the log from, in order of preference.
+};
+
+enum class ThreadMode : std::uint8_t {
+  kAuto,       // kDedicated if the CPU map fits the CPUs that the process may use; else kCompact.
+  kDedicated,  // Pinned, spinning threads.
+  kCompact,    // One hot thread and one disk thread, which sleep when idle.
+};
+
+struct ThreadConfig {
+  ThreadMode mode = ThreadMode::kAuto;
+  CpuList leader_cpus;      // The current leader's client and peer I/O threads spin on these.
+  CpuList background_cpus;  // Snapshots, streams, handshakes and metrics.
+  CpuList generator_cpus;   // Left free for `flatlog bench`.
+};
+
+enum class DiskBackend : std::uint8_t { kAio, kIoUring, kBlocking };
+
+struct TlsConfig {
+  bool is_enabled = false;
+  std::filesystem::path directory;  // ca.pem, and NAME.pem and NAME.key for node-ID, client, subscriber and admin.
+};
+
+struct Config {
+  ClusterId cluster_id = 0;
+  std::vector<NodeConfig> nodes;  // Replicas and observers.
+  std::string state_machine = "ledger";
+  StateMachineOptions state_machine_options;  // Only the keys that the file sets.
+
+  bool insecure = false;
+  bool fault_injection = false;
+  bool allow_volatile_storage = false;
+  bool allow_bare_majority = false;
+  std::filesystem::path marker_directory = "/dev/shm";
+  TlsConfig tls;
+  ThreadConfig threads;
+
+  std::size_t max_connections = 4096;
+  std::size_t max_subscribers = 256;
+  std::size_t max_sessions = 4096;
+  std::size_t max_window_slots = 1 << 20;  // Sum of all sessions' window sizes.
+  Nanoseconds session_timeout_ns = 60 * kSecond;
+
+  Nanoseconds heartbeat_interval_ns = 5 * kMillisecond;
+  Nanoseconds election_timeout_ns = 100 * kMillisecond;  // The minimum; the maximum is 1.5 times this.
+  Nanoseconds recovery_timeout_ns = 2 * kSecond;
+  Nanoseconds disk_stall_timeout_ns = 500 * kMillisecond;
+  Nanoseconds subscriber_timeout_ns = 10 * kSecond;  // A consumer that accepts nothing for this long is disconnected.
+
+  std::size_t ring_size_bytes = 256 * kMebibyte;
+  std::size_t queue_size_bytes = 4 * kMebibyte;  // Each queue between two agents.
+  std::size_t segment_size_bytes = 128 * kMebibyte;
+  std::size_t segment_count = 6;
+  std::size_t max_write_bytes = 16 * kMebibyte;
+  std::size_t transfer_size_bytes = 128 * kKibibyte;
+  std::size_t write_depth = 1;
+  Nanoseconds min_write_interval_ns = 0;
+  DiskBackend disk_backend = DiskBackend::kAio;
+  Nanoseconds emulated_write_latency_ns = 0;           // Added to each durable write; needs allow_volatile_storage.
+  std::size_t snapshot_bytes_per_s = 32 * kMebibyte;   // Raised as needed to finish before the log fills.
+  std::size_t catch_up_bytes_per_s = 256 * kMebibyte;  // Raised as needed to gain on the leader.
+
+  // Throws Error, listing the configured ids, if there is no such node.
+  [[nodiscard]] const NodeConfig& get_node(ReplicaId id) const;
+  [[nodiscard]] Membership get_founding_membership() const;
+};
+
+}  // namespace flatlog

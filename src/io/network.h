@@ -1,0 +1,110 @@
+// Ordered byte streams between processes. Name resolution, connecting, accepting, the TLS handshake,
+// the Hello exchange and closing all happen in the background, inside the Network. Unless noted, the
+// methods of Connection, Poller, Dialer and Listener neither block nor allocate.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "flatlog/types.h"
+#include "protocol/frame.h"
+#include "protocol/membership.h"
+
+namespace flatlog {
+
+struct ConnectionInfo {
+  Channel channel{};
+  ReplicaId remote_id = 0;     // 0 unless the remote side is a replica or observer.
+  std::uint64_t identity = 0;  // Checksum of the remote certificate's subject; 0 without TLS.
+};
+
+struct TransferResult {
+  std::size_t size_bytes = 0;  // 0 if the call would block or the connection is closed.
+  bool is_closed = false;
+};
+
+// Used by one thread at a time.
+class Connection {
+ public:
+  // A result shorter than `buffer` means that no more input is buffered in user space. After a full
+  // one, the Poller reports the connection again if more is left.
+  virtual TransferResult read_bytes(MutableBytes buffer) = 0;
+  // May accept a prefix. The next call must start with the bytes that were not accepted, at any address.
+  virtual TransferResult write_bytes(Bytes bytes) = 0;
+  [[nodiscard]] virtual const ConnectionInfo& get_info() const = 0;
+  // Leaves its Poller, and closes and destroys the connection in the background. Accepted bytes are still sent.
+  virtual void release_connection() = 0;
+
+ protected:
+  virtual ~Connection() = default;
+};
+
+struct ConnectionReleaser {
+  void operator()(Connection* connection) const { connection->release_connection(); }
+};
+// Must not outlive its Network or Poller.
+using ConnectionPointer = std::unique_ptr<Connection, ConnectionReleaser>;
+
+// Level-triggered readiness for reading. A closed connection is ready. Writers retry by themselves.
+class Poller {
+ public:
+  virtual ~Poller() = default;
+  // A connection is in at most one Poller.
+  virtual void add_connection(Connection& connection, std::uint64_t token) = 0;
+  virtual void remove_connection(Connection& connection) = 0;
+  // Stores the tokens of ready connections and returns their count. Blocks up to `timeout_ns`, which
+  // is 0 in an Agent. Repeated calls rotate through the ready connections.
+  virtual std::size_t wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) = 0;
+  [[nodiscard]] virtual int get_wait_descriptor() const = 0;
+};
+
+enum class DialStatus : std::uint8_t {
+  kIdle,
+  kPending,
+  kConnected,
+  kRefused,   // The host is up and nothing listens on the port.
+  kRejected,  // The handshake failed for a reason that a retry will not change: CA, role, version or cluster id.
+  kFailed,    // Timeout, unreachable host, unknown name or reset.
+};
+
+struct DialResult {
+  DialStatus status = DialStatus::kIdle;
+  ConnectionPointer connection;
+  std::string_view error;  // Valid until the next start_dial.
+};
+
+// Makes one outgoing connection at a time.
+class Dialer {
+ public:
+  virtual ~Dialer() = default;
+  // Precondition: no attempt is pending. Every attempt ends within the Network's handshake timeout.
+  virtual void start_dial(const Address& address, Channel channel, ReplicaId recipient_id) = 0;
+  // Makes no system call. Returns each final result once, and then kIdle.
+  virtual DialResult poll_dial() = 0;
+};
+
+// Incoming connections of some channels, for one consumer.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Makes no system call. Returns null if no connection is waiting.
+  virtual ConnectionPointer accept_connection() = 0;
+  // Readable when a connection may be waiting, or -1. Only a thread that is about to sleep needs it.
+  [[nodiscard]] virtual int get_wait_descriptor() const = 0;
+};
+
+// The endpoint of one node or client process. These methods allocate.
+class Network {
+ public:
+  virtual ~Network() = default;
+  virtual std::unique_ptr<Poller> create_poller() = 0;
+  virtual std::unique_ptr<Dialer> create_dialer() = 0;
+  // The connections of a channel go to its listeners in turn. Call before start_listening.
+  virtual std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) = 0;
+  // Until this call, connections to the node's address are refused.
+  virtual void start_listening() = 0;
+};
+
+}  // namespace flatlog

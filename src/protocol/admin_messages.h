@@ -1,0 +1,108 @@
+// Payloads of status and admin requests.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "protocol/client_messages.h"
+#include "protocol/entry.h"
+#include "protocol/membership.h"
+
+namespace flatlog {
+
+enum class Role : std::uint8_t { kFollower, kPreCandidate, kCandidate, kLeader, kLearner, kObserver };
+
+enum class RecoveryState : std::uint8_t {
+  kVerified,    // Has forgotten nothing.
+  kUnverified,  // May have an old disk.
+  kDamaged,     // The disk is known to be empty, corrupt or old.
+};
+
+// Why a replica knows no leader.
+enum class WaitReason : std::uint8_t {
+  kNone,
+  kElection,        // An election can succeed with the replicas that answer.
+  kNoMajority,      // Fewer than a majority of undamaged voters answer.
+  kBareMajority,    // Exactly a majority of undamaged voters answer, and not all are verified.
+  kFirstElection,   // A new cluster needs all founding members.
+  kAwaitingRepair,  // This replica is damaged or not a voter, and waits for a leader.
+};
+
+const char* get_name(Role role) noexcept;
+const char* get_name(RecoveryState state) noexcept;
+const char* get_name(WaitReason reason) noexcept;
+
+// Returns a sentence with the cause and what to run.
+const char* get_explanation(WaitReason reason) noexcept;
+
+struct MemberRequest {
+  ReplicaId id = 0;
+  Address address;  // kAddLearner only.
+};
+
+struct BareMajorityRequest {
+  Nanoseconds duration_ns = 0;
+};
+
+// Replaces the replica's injected faults. All zero clears them.
+struct FaultSettings {
+  Nanoseconds disk_delay_ns = 0;        // Added to each durable write.
+  Nanoseconds network_delay_ns = 0;     // Added to each peer message that the replica sends.
+  std::uint32_t network_loss_ppm = 0;   // Peer messages dropped per million sent.
+  std::uint32_t is_partitioned = 0;     // Silently drops peer and catch-up traffic in both directions.
+  std::uint64_t disk_error_number = 0;  // Fails each write with this errno, such as EIO or ENOSPC.
+};
+
+// What a replica last heard from another member.
+struct PeerStatus {
+  ReplicaId id = 0;
+  RecoveryState recovery_state = RecoveryState::kUnverified;
+  std::uint8_t is_answering = 0;
+  std::uint8_t is_catching_up = 0;  // Leader only: the peer fetches committed entries in the background.
+  std::uint8_t reserved = 0;
+  Index match_index = 0;  // Leader only.
+};
+
+// Refreshed every heartbeat interval. Counts are since the process started.
+struct ReplicaStatus {
+  ReplicaId id = 0;
+  ReplicaId leader_id = 0;
+  Role role = Role::kFollower;
+  RecoveryState recovery_state = RecoveryState::kUnverified;
+  WaitReason wait_reason = WaitReason::kNone;
+  std::uint8_t is_serving = 0;
+  std::uint32_t process_id = 0;
+  Term term = 0;
+  Index last_index = 0;
+  Index durable_index = 0;
+  Index commit_index = 0;
+  Index applied_index = 0;
+  Index first_retained_index = 0;
+  std::uint64_t log_checksum = 0;     // Chained checksum of the entry at applied_index.
+  std::uint64_t result_checksum = 0;  // Chained over all command results up to applied_index.
+  Index state_checksum_index = 0;     // The last checkpoint entry that the background instance passed.
+  std::uint64_t state_checksum = 0;   // Of the snapshot bytes at state_checksum_index.
+  Index snapshot_index = 0;
+  Nanoseconds snapshot_age_ns = 0;  // Since the last snapshot was saved or installed, or since startup.
+  std::uint64_t is_saving_snapshot = 0;
+  std::uint64_t election_count = 0;  // Elections that this replica won.
+  std::uint64_t rollover_count = 0;
+  Nanoseconds last_rollover_time_ns = 0;  // Monotonic clock.
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t hot_path_allocations = 0;
+  std::uint64_t hot_path_page_faults = 0;
+  std::uint64_t hot_path_blocking_switches = 0;
+  std::uint64_t ring_used_bytes = 0;
+  std::uint64_t ring_capacity_bytes = 0;
+  std::uint64_t log_free_bytes = 0;
+  std::uint64_t log_capacity_bytes = 0;
+  std::uint64_t session_count = 0;
+  std::uint64_t window_slot_count = 0;
+  std::array<std::uint64_t, 6> state_machine_occupancy{};
+  ClusterSettings settings;
+  Membership membership;
+  std::array<PeerStatus, kMaxMembers> peers{};  // In the order of membership.members.
+};
+static_assert(sizeof(ReplyHeader) + sizeof(ReplicaStatus) <= kMaxReplyBytes);
+
+}  // namespace flatlog

@@ -1,0 +1,80 @@
+// Frames of the client and admin channels. Every request gets one reply.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/frame.h"
+#include "protocol/membership.h"
+
+namespace flatlog {
+
+// A reply has the type of its request.
+enum class RequestType : std::uint16_t {
+  kCommand = 1,          // Payload: the command. Reply: the result.
+  kQuery = 2,            // Payload: the query. Needs no session. Reply: the result.
+  kRegisterSession = 3,  // Payload: RegisterRequest. Reply: RegisterResult.
+  kKeepAlive = 4,        // Postpones the session's expiry, as every command does.
+  kCloseSession = 5,
+  // Any replica answers with a LeaderNotice, and sends another reply whenever the notice changes.
+  kWatchLeader = 6,
+  kGetStatus = 7,  // Any replica answers with a ReplicaStatus.
+
+  // Admin channel only; payloads are in admin_messages.h.
+  kTransferLeadership = 32,  // Payload: MemberRequest; id 0 selects the best follower. kOk: transfer started.
+  kAddLearner = 33,          // Payload: MemberRequest. kOk: committed.
+  kPromoteLearner = 34,      // Payload: MemberRequest. kOk: committed.
+  kRemoveMember = 35,        // Payload: MemberRequest. kOk: committed.
+  kCheckpoint = 36,          // Payload: CheckpointRequest. kOk: committed at the reply's index.
+  kAllowBareMajority = 37,   // Payload: BareMajorityRequest. Send it to each reachable replica.
+  kSetFaults = 38,           // Payload: FaultSettings. Affects the replica that receives it.
+};
+
+struct RequestHeader {
+  FrameHeader frame;
+  SessionId session_id = 0;
+  Sequence sequence = 0;  // For types other than kCommand, any value; the reply echoes it.
+  Sequence mark = 0;      // kCommand: the lowest unfinished sequence number, from 1 to `sequence`.
+};
+static_assert(sizeof(RequestHeader) == 32);
+
+inline constexpr std::size_t kMaxRequestBytes = sizeof(RequestHeader) + kMaxCommandBytes;
+
+struct ReplyHeader {
+  FrameHeader frame;
+  SessionId session_id = 0;  // Echoed.
+  Sequence sequence = 0;     // Echoed.
+  Index index = 0;           // Of the command's entry; for a query, the last index applied.
+  // The server's monotonic clock when it read the request, and the time from then to each stage.
+  Nanoseconds read_time_ns = 0;
+  std::uint32_t append_delay_ns = 0;
+  std::uint32_t commit_delay_ns = 0;  // 0 unless this attempt appended an entry that was committed.
+  std::uint32_t send_delay_ns = 0;
+  ReplicaId leader_id = 0;  // With kNotLeader and kOutcomeUnknown: the likely leader, or 0.
+  Status status = Status::kOk;
+  Reason reason = Reason::kNone;
+  std::array<std::uint8_t, 6> reserved{};
+};
+static_assert(sizeof(ReplyHeader) == 64);
+
+inline constexpr std::size_t kMaxReplyBytes = 4096;
+
+struct RegisterRequest {
+  std::uint64_t window_size = 0;  // 1 to kMaxWindowSize.
+};
+
+struct RegisterResult {
+  SessionId session_id = 0;
+  std::uint64_t window_size = 0;  // The requested size, rounded up to a power of two of at least 64.
+  Nanoseconds timeout_ns = 0;     // The session expires after this long without a request.
+};
+
+struct LeaderNotice {
+  Term term = 0;
+  ReplicaId leader_id = 0;       // 0 if unknown.
+  std::uint32_t is_serving = 0;  // 1 if the sender is the leader and admits commands.
+  Membership membership;
+
+  bool operator==(const LeaderNotice&) const = default;
+};
+
+}  // namespace flatlog

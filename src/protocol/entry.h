@@ -1,0 +1,106 @@
+// The log entry format, identical in memory, on the wire and on disk.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "flatlog/state_machine.h"
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+enum class EntryType : std::uint8_t {
+  kCommand = 1,          // Payload: the client's bytes.
+  kNoOp = 2,             // Starts a term or a rejoin round, or advances log time.
+  kMembership = 3,       // Payload: Membership.
+  kSettings = 4,         // Payload: ClusterSettings.
+  kRegisterSession = 5,  // Payload: SessionRegistration.
+  kCloseSession = 6,     // Closes or expires session_id.
+  kCheckpoint = 7,       // Payload: CheckpointRequest.
+};
+
+// Followed by the payload, and then by zeros up to a multiple of 8 bytes.
+struct EntryHeader {
+  std::uint64_t checksum = 0;  // Of the remaining header bytes, seeded with the previous entry's checksum.
+  Index index = 0;
+  Term term = 0;
+  Nanoseconds timestamp_ns = 0;
+  SessionId session_id = 0;
+  Sequence sequence = 0;
+  std::uint32_t payload_checksum = 0;
+  std::uint32_t commit_distance = 0;  // index - commit_distance was committed when the entry was created.
+  std::uint16_t mark_distance = 0;    // sequence - mark_distance is the session's lowest unfinished number.
+  std::uint16_t payload_size_bytes = 0;
+  EntryType type{};
+  std::array<std::uint8_t, 3> reserved{};
+};
+static_assert(sizeof(EntryHeader) == 64);
+
+inline constexpr std::size_t kMaxEntryBytes = sizeof(EntryHeader) + kMaxCommandBytes;
+
+// Identifies an entry and, through the chained checksum, all entries before it. All zero before entry 1.
+struct EntryId {
+  Index index = 0;
+  Term term = 0;
+  std::uint64_t checksum = 0;
+
+  bool operator==(const EntryId&) const = default;
+};
+
+struct Entry {
+  EntryHeader header;
+  Bytes payload;
+
+  [[nodiscard]] EntryId get_id() const { return {header.index, header.term, header.checksum}; }
+};
+
+struct SessionRegistration {
+  std::uint64_t identity = 0;  // ConnectionInfo::identity of the owner.
+  std::uint64_t window_size = 0;
+};
+
+// Asks every replica's background instance to act at this entry's index.
+struct CheckpointRequest {
+  std::uint64_t saves_snapshot = 0;  // 0: only compute the state checksum.
+};
+
+struct ClusterSettings {
+  std::uint64_t state_machine_id = 0;  // Checksum of the state machine's name; 0 before the first settings entry.
+  std::uint64_t max_sessions = 0;
+  std::uint64_t max_window_slots = 0;
+  StateMachineSettings state_machine;
+
+  bool operator==(const ClusterSettings&) const = default;
+};
+
+constexpr std::size_t get_entry_size(std::size_t payload_size_bytes) {
+  return sizeof(EntryHeader) + round_up(payload_size_bytes, 8);
+}
+
+inline std::uint32_t compute_payload_checksum(Bytes payload) {
+  return static_cast<std::uint32_t>(compute_checksum(payload));
+}
+
+inline std::uint64_t compute_entry_checksum(const EntryHeader& header, std::uint64_t previous_checksum) {
+  return compute_checksum(view_bytes(header).subspan(sizeof(header.checksum)), previous_checksum);
+}
+
+// Removes the first entry from `bytes`. Returns nullopt, leaving `bytes` unchanged, if it is empty,
+// truncated or oversized. Does not verify checksums.
+inline std::optional<Entry> take_entry(Bytes& bytes) {
+  if (bytes.size() < sizeof(EntryHeader)) return std::nullopt;
+  const auto header = load_struct<EntryHeader>(bytes);
+  const std::size_t size_bytes = get_entry_size(header.payload_size_bytes);
+  if (header.payload_size_bytes > kMaxCommandBytes || size_bytes > bytes.size()) return std::nullopt;
+  const Entry entry{header, bytes.subspan(sizeof(EntryHeader), header.payload_size_bytes)};
+  bytes = bytes.subspan(size_bytes);
+  return entry;
+}
+
+// Returns whether `entry` is intact, well-formed and the successor of `previous`.
+bool verify_entry(const Entry& entry, const EntryId& previous);
+
+}  // namespace flatlog

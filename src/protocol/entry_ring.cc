@@ -1,0 +1,109 @@
+#include "protocol/entry_ring.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace flatlog {
+namespace {
+
+// Entries are evicted in steps of this fraction of the ring, so that most appends skip the search.
+constexpr std::size_t kEvictionStepCount = 256;
+
+}  // namespace
+
+EntryRing::EntryRing(Arena& arena, std::size_t capacity_bytes)
+    : capacity_bytes_(capacity_bytes),
+      buffer_(arena.allocate_array<std::byte>(capacity_bytes + kMaxEntryBytes)),
+      positions_(arena.allocate_array<std::atomic<std::uint64_t>>(2 * capacity_bytes / sizeof(EntryHeader))) {
+  CHECK(std::has_single_bit(capacity_bytes) && capacity_bytes >= 4 * kMaxEntryBytes);
+}
+
+EntryRing::Copy EntryRing::copy_entries(Index first_index, Index last_index, MutableBytes output) const {
+  const std::uint64_t generation = get_generation();
+  last_index = std::min(last_index, get_published_index());
+  if (first_index < get_first_index() || first_index > last_index) return {};
+  last_index = find_last_fitting(first_index, last_index, output.size());
+  const std::uint64_t position = get_position(first_index);
+  const std::size_t size_bytes = get_position(last_index + 1) - position;
+  if (size_bytes == 0 || size_bytes > std::min(output.size(), capacity_bytes_)) return {};
+
+  const std::size_t offset = get_offset(position);
+  const std::size_t first_span_bytes = std::min(size_bytes, capacity_bytes_ - offset);
+  std::memcpy(output.data(), buffer_.data() + offset, first_span_bytes);
+  std::memcpy(output.data() + first_span_bytes, buffer_.data(), size_bytes - first_span_bytes);
+
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (first_index < get_first_index() || generation != get_generation()) return {};
+  return {size_bytes, last_index};
+}
+
+EntryId EntryRing::get_entry_id(Index index) const {
+  CHECK(index >= base_id_.index && index <= last_id_.index);
+  if (index == last_id_.index) return last_id_;
+  return index == base_id_.index ? base_id_ : get_entry(index).get_id();
+}
+
+Index EntryRing::find_last_fitting(Index first_index, Index last_index, std::size_t size_bytes) const {
+  const std::uint64_t start_position = get_position(first_index);
+  const auto fits = [&](Index index) { return get_position(index + 1) - start_position <= size_bytes; };
+  if (fits(last_index)) return last_index;
+  Index low = first_index - 1;
+  Index high = last_index;
+  while (high - low > 1) {
+    const Index middle = low + (high - low) / 2;
+    (fits(middle) ? low : high) = middle;
+  }
+  return low;
+}
+
+void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
+  CHECK(header.index == last_id_.index + 1 && header.payload_size_bytes == payload.size());
+  const std::size_t size_bytes = get_entry_size(payload.size());
+  if (end_position_ + size_bytes - first_position_ > capacity_bytes_) evict_entries(size_bytes);
+
+  const std::size_t offset = get_offset(end_position_);
+  const MutableBytes slot = buffer_.subspan(offset, size_bytes);
+  store_struct(slot.last(8), std::uint64_t{0});
+  store_struct(slot, header);
+  copy_bytes(slot.subspan(sizeof(EntryHeader)), payload);
+  if (offset + size_bytes > capacity_bytes_) copy_bytes(buffer_, slot.subspan(capacity_bytes_ - offset));
+
+  end_position_ += size_bytes;
+  last_id_ = {header.index, header.term, header.checksum};
+  get_position_slot(header.index + 1).store(end_position_, std::memory_order_relaxed);
+}
+
+void EntryRing::evict_entries(std::size_t needed_bytes) {
+  CHECK(needed_bytes <= get_free_bytes());
+  const std::size_t step_bytes = capacity_bytes_ / kEvictionStepCount + 2 * kMaxEntryBytes;
+  base_id_ = get_entry_id(find_last_fitting(base_id_.index + 1, released_index_, step_bytes));
+  first_position_ = get_position(base_id_.index + 1);
+  first_index_.store(base_id_.index + 1, std::memory_order_release);
+  std::atomic_thread_fence(std::memory_order_release);
+}
+
+void EntryRing::truncate_entries(Index last_index) {
+  CHECK(last_index >= released_index_);
+  last_id_ = get_entry_id(last_index);
+  end_position_ = get_position(last_index + 1);
+  start_generation();
+}
+
+void EntryRing::reset_entries(const EntryId& base_id) {
+  base_id_ = base_id;
+  last_id_ = base_id;
+  released_index_ = base_id.index;
+  first_position_ = end_position_;
+  first_index_.store(base_id.index + 1, std::memory_order_release);
+  start_generation();
+  get_position_slot(base_id.index + 1).store(end_position_, std::memory_order_relaxed);
+}
+
+void EntryRing::start_generation() {
+  publish_entries();
+  generation_.fetch_add(1, std::memory_order_release);
+  std::atomic_thread_fence(std::memory_order_release);
+}
+
+}  // namespace flatlog

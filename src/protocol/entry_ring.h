@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "base/arena.h"
+#include "protocol/entry.h"
+
+namespace flatlog {
+
+// The most recent log entries, in wire format. One thread owns the ring. Other threads copy entries
+// and then validate that they were not overwritten, so they hold no space and never delay the owner.
+class EntryRing {
+ public:
+  struct Copy {
+    std::size_t size_bytes = 0;  // 0 if the entries are absent, or were evicted or truncated during the copy.
+    Index last_index = 0;
+  };
+
+  // `capacity_bytes` is a power of two of at least 4 * kMaxEntryBytes.
+  EntryRing(Arena& arena, std::size_t capacity_bytes);
+
+  // ---- Any thread ----
+
+  [[nodiscard]] std::size_t get_capacity_bytes() const { return capacity_bytes_; }
+  [[nodiscard]] Index get_first_index() const { return first_index_.load(std::memory_order_acquire); }
+  [[nodiscard]] Index get_published_index() const { return published_index_.load(std::memory_order_acquire); }
+  // Increases at each truncation and reset.
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_.load(std::memory_order_acquire); }
+
+  // Copies as many whole, published entries of [first_index, last_index] as fit in `output`.
+  [[nodiscard]] Copy copy_entries(Index first_index, Index last_index, MutableBytes output) const;
+
+  // ---- Owner ----
+
+  [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
+  [[nodiscard]] Index get_last_index() const { return last_id_.index; }
+
+  // Precondition: get_first_index() - 1 <= index <= get_last_index().
+  [[nodiscard]] EntryId get_entry_id(Index index) const;
+
+  // Precondition: get_first_index() <= index <= get_last_index().
+  [[nodiscard]] Entry get_entry(Index index) const {
+    const std::byte* start = buffer_.data() + get_offset(get_position(index));
+    const auto header = load_struct<EntryHeader>({start, sizeof(EntryHeader)});
+    return {header, {start + sizeof(EntryHeader), header.payload_size_bytes}};
+  }
+
+  // Returns the size of all entries above `index`. Precondition: as for get_entry_id.
+  [[nodiscard]] std::size_t get_bytes_after(Index index) const { return end_position_ - get_position(index + 1); }
+
+  // Returns the highest index up to `last_index` whose entries from `first_index` fit in `size_bytes`,
+  // which is first_index - 1 if none does.
+  [[nodiscard]] Index find_last_fitting(Index first_index, Index last_index, std::size_t size_bytes) const;
+
+  // Allows the entries up to `index` to be overwritten.
+  void release_entries(Index index) { released_index_ = index; }
+  [[nodiscard]] std::size_t get_free_bytes() const { return capacity_bytes_ - get_bytes_after(released_index_); }
+
+  // Precondition: `header` is complete and follows the last entry, and get_free_bytes() suffices.
+  void append_entry(const EntryHeader& header, Bytes payload);
+
+  // Makes the appended entries visible to other threads.
+  void publish_entries() {
+    if (get_published_index() != last_id_.index) published_index_.store(last_id_.index, std::memory_order_release);
+  }
+
+  // Removes the entries above `last_index`, none of which is released.
+  void truncate_entries(Index last_index);
+
+  // Removes all entries. The next one follows `base_id`.
+  void reset_entries(const EntryId& base_id);
+
+ private:
+  [[nodiscard]] std::size_t get_offset(std::uint64_t position) const { return position & (capacity_bytes_ - 1); }
+  [[nodiscard]] std::atomic<std::uint64_t>& get_position_slot(Index index) const {
+    return positions_[index & (positions_.size() - 1)];
+  }
+  [[nodiscard]] std::uint64_t get_position(Index index) const {
+    return get_position_slot(index).load(std::memory_order_relaxed);
+  }
+  void evict_entries(std::size_t needed_bytes);
+  void start_generation();
+
+  std::size_t capacity_bytes_;
+  // An entry that crosses the end continues past it and is repeated at the start, so that each entry
+  // is contiguous and a range of entries is at most two spans.
+  MutableBytes buffer_;
+  std::span<std::atomic<std::uint64_t>> positions_;  // Start of each entry, and of the next one to append.
+
+  alignas(kCacheLineBytes) std::atomic<Index> first_index_ = 1;
+  std::atomic<std::uint64_t> generation_ = 0;
+  alignas(kCacheLineBytes) std::atomic<Index> published_index_ = 0;
+
+  alignas(kCacheLineBytes) EntryId base_id_;  // The entry before first_index_.
+  EntryId last_id_;
+  Index released_index_ = 0;
+  std::uint64_t first_position_ = 0;
+  std::uint64_t end_position_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+inline constexpr std::size_t kMaxMembers = 9;  // Voters and learners; observers are not members.
+
+struct Address {
+  std::array<char, 126> host{};  // A name or an IP address, padded with zeros.
+  std::uint16_t port = 0;
+
+  [[nodiscard]] std::string_view get_host() const { return {host.begin(), std::ranges::find(host, '\0')}; }
+  bool operator==(const Address&) const = default;
+};
+
+// Throws Error if `host` is empty or too long.
+Address make_address(std::string_view host, std::uint16_t port);
+
+struct Member {
+  ReplicaId id = 0;
+  std::uint32_t is_voter = 0;
+  Address address;
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Membership {
+  std::uint32_t member_count = 0;
+  ReplicaId highest_used_id = 0;  // A new member's id must exceed it.
+  std::array<Member, kMaxMembers> members{};
+
+  [[nodiscard]] std::span<const Member> get_members() const {
+    return std::span(members).first(std::min<std::size_t>(member_count, kMaxMembers));
+  }
+
+  [[nodiscard]] const Member* find_member(ReplicaId id) const {
+    for (const Member& member : get_members()) {
+      if (member.id == id) return &member;
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] bool has_voter(ReplicaId id) const {
+    const Member* member = find_member(id);
+    return member != nullptr && member->is_voter != 0;
+  }
+
+  [[nodiscard]] std::size_t count_voters() const {
+    return std::ranges::count_if(get_members(), [](const Member& member) { return member.is_voter != 0; });
+  }
+
+  [[nodiscard]] std::size_t get_quorum_size() const { return count_voters() / 2 + 1; }
+
+  // Precondition: member_count < kMaxMembers.
+  void add_member(const Member& member);
+  void remove_member(ReplicaId id);
+
+  bool operator==(const Membership&) const = default;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,59 @@
+// The names of protocol values in JSON, logs and metrics.
+#include <array>
+
+#include "protocol/admin_messages.h"
+
+namespace flatlog {
+namespace {
+
+template <typename Enum, std::size_t kCount>
+const char* find_name(Enum value, const std::array<const char*, kCount>& names, std::size_t first_value = 0) {
+  const std::size_t index = static_cast<std::size_t>(value) - first_value;
+  return index < kCount ? names[index] : "unknown";
+}
+
+}  // namespace
+
+const char* get_name(Status status) noexcept {
+  return find_name(status, std::array{"ok", "busy", "not_leader", "outcome_unknown", "session_expired",
+                                      "result_discarded", "invalid_request"});
+}
+
+const char* get_name(Reason reason) noexcept {
+  if (reason < Reason::kMalformedFrame) {
+    return find_name(reason, std::array{"none", "ring_full", "window_full", "sessions_full", "log_full", "queue_full",
+                                        "change_in_progress"});
+  }
+  return find_name(reason,
+                   std::array{"malformed_frame", "command_too_large", "sequence_reused", "mark_above_sequence",
+                              "window_size_out_of_range", "session_of_other_identity", "permission_denied",
+                              "fault_injection_disabled", "unknown_replica", "replica_id_used", "replica_not_caught_up",
+                              "member_count_out_of_range"},
+                   static_cast<std::size_t>(Reason::kMalformedFrame));
+}
+
+const char* get_name(Role role) noexcept {
+  return find_name(role, std::array{"follower", "pre_candidate", "candidate", "leader", "learner", "observer"});
+}
+
+const char* get_name(RecoveryState state) noexcept {
+  return find_name(state, std::array{"verified", "unverified", "damaged"});
+}
+
+const char* get_name(WaitReason reason) noexcept {
+  return find_name(reason,
+                   std::array{"none", "election", "no_majority", "bare_majority", "first_election", "awaiting_repair"});
+}
+
+const char* get_explanation(WaitReason reason) noexcept {
+  return find_name(
+      reason,
+      std::array{"", "an election is in progress",
+                 "fewer than a majority of voters are reachable and undamaged; start or reconnect the others",
+                 "only a bare majority is reachable and undamaged, and some of it restarted without its marker; start "
+                 "one more voter, or, if no reachable replica has an old disk, run `flatlog admin allow-bare-majority`",
+                 "the first election needs every founding member; run `flatlog format` and `flatlog serve` for each",
+                 "this replica is damaged or not a voter, and waits for a leader that the other replicas elect"});
+}
+
+}  // namespace flatlog

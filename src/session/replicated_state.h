@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+
+#include "base/arena.h"
+#include "flatlog/state_machine.h"
+#include "protocol/entry.h"
+#include "protocol/membership.h"
+#include "session/session_table.h"
+
+namespace flatlog {
+
+struct StateLimits {
+  std::size_t max_sessions = 0;
+  std::size_t max_window_slots = 0;
+};
+
+// Everything that is a function of the committed log, and therefore the content of a snapshot.
+class ReplicatedState {
+ public:
+  // `options` overrides type.default_options. Throws Error for an unknown key.
+  ReplicatedState(const StateMachineType& type, const StateMachineOptions& options, const StateLimits& limits,
+                  Arena& arena);
+
+  // Applies the next committed entry. Returns the new session's id for a registration, and 0 otherwise.
+  // Throws Error if the entry sets a capacity above this instance's, or names another state machine.
+  SessionId apply_entry(const Entry& entry);
+  void prefetch_entry(const Entry& entry) const;
+
+  void save_snapshot(SnapshotOutput& output) const;
+  void load_snapshot(SnapshotInput& input);
+  // Returns the checksum of the bytes that save_snapshot writes, without the membership, so that a
+  // restored cluster has the checksum of its origin.
+  [[nodiscard]] std::uint64_t compute_state_checksum() const;
+
+  // For restoring a backup as a new cluster.
+  void replace_membership(const Membership& membership) { membership_ = membership; }
+
+  [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
+  [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
+  [[nodiscard]] std::uint64_t get_result_checksum() const { return progress_.result_checksum; }
+  [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
+  [[nodiscard]] const ClusterSettings& get_local_settings() const { return local_settings_; }
+  [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
+  [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
+  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+
+ private:
+  struct Progress {
+    EntryId applied_id;
+    Nanoseconds timestamp_ns = 0;
+    std::uint64_t result_checksum = 0;
+    ClusterSettings settings;
+  };
+
+  void apply_command(const Entry& entry);
+  void apply_settings(const ClusterSettings& settings);
+  void save_state(SnapshotOutput& output) const;
+
+  const StateMachineType& type_;
+  std::unique_ptr<StateMachine> state_machine_;
+  SessionTable sessions_;
+  ClusterSettings local_settings_;
+  Progress progress_;
+  Membership membership_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/arena.h"
+#include "flatlog/state_machine.h"
+#include "protocol/entry.h"
+
+namespace flatlog {
+
+// One sequence number of a session's window.
+struct alignas(kCacheLineBytes) WindowSlot {
+  // The leader's record of a command that it appended. Not part of the replicated state.
+  Term admitted_term = 0;
+  Index admitted_index = 0;
+  Sequence admitted_sequence = 0;
+
+  struct Outcome {
+    Sequence sequence = 0;
+    Index index = 0;
+    std::uint32_t payload_checksum = 0;
+    std::uint32_t result_size_bytes = 0;
+  } outcome;
+  std::array<std::byte, kMaxResultBytes> result{};
+
+  [[nodiscard]] Bytes get_result() const { return Bytes(result).first(outcome.result_size_bytes); }
+};
+
+struct alignas(kCacheLineBytes) Session {
+  struct Replicated {
+    SessionId id = 0;  // 0 if the table slot is free.
+    Index registration_index = 0;
+    std::uint64_t identity = 0;
+    std::uint64_t window_size = 0;  // A power of two.
+    Sequence mark = 0;              // The lowest unfinished number.
+  } replicated;
+
+  // The leader's view, which includes entries in flight. Valid only if admission_term is its term.
+  Term admission_term = 0;
+  Sequence admitted_mark = 0;  // kClosingMark once a close entry is appended.
+  Nanoseconds last_request_ns = 0;
+
+  static constexpr Sequence kClosingMark = ~Sequence{0};
+};
+
+// The registered sessions and their cached results. Windows consist of pages from one pool.
+class SessionTable {
+ public:
+  static constexpr std::size_t kPageSlotCount = 64;
+  static constexpr int kSlotIdBits = 20;  // A session id is its registration index above its table slot.
+
+  SessionTable(Arena& arena, std::size_t max_sessions, std::size_t max_window_slots);
+
+  // Returns the window size that a request for `requested_size` gets.
+  static std::uint64_t round_window_size(std::uint64_t requested_size);
+
+  // Precondition: the table and the pool have room, and the window size is rounded.
+  SessionId register_session(Index index, const SessionRegistration& registration);
+  void close_session(Session& session);
+
+  [[nodiscard]] Session* find_session(SessionId id) const {
+    const std::size_t slot_index = get_slot_index(id);
+    if (id == 0 || slot_index >= sessions_.size() || sessions_[slot_index].replicated.id != id) return nullptr;
+    return &sessions_[slot_index];
+  }
+
+  [[nodiscard]] WindowSlot& get_window_slot(const Session& session, Sequence sequence) const {
+    const std::size_t position = sequence & (session.replicated.window_size - 1);
+    const std::size_t page = page_tables_[get_slot_index(session.replicated.id)][position / kPageSlotCount];
+    return window_slots_[page * kPageSlotCount + position % kPageSlotCount];
+  }
+
+  // Returns the slot of `sequence` if it holds that command's result, and otherwise null.
+  [[nodiscard]] const WindowSlot* find_result(const Session& session, Sequence sequence) const {
+    const WindowSlot& slot = get_window_slot(session, sequence);
+    // The index excludes a result that an earlier owner of the page left.
+    const bool has_result =
+        slot.outcome.sequence == sequence && slot.outcome.index > session.replicated.registration_index;
+    return has_result ? &slot : nullptr;
+  }
+
+  void prefetch_window_slot(SessionId id, Sequence sequence) const {
+    const Session* session = find_session(id);
+    if (session == nullptr) return;
+    const WindowSlot& slot = get_window_slot(*session, sequence);
+    __builtin_prefetch(&slot, 1);
+    __builtin_prefetch(&slot.result.back(), 1);
+  }
+
+  // All table slots, free ones included.
+  [[nodiscard]] std::span<Session> get_table_slots() const { return sessions_; }
+  [[nodiscard]] std::size_t get_session_count() const { return session_count_; }
+  [[nodiscard]] std::size_t get_window_slot_count() const { return window_slot_count_; }
+
+  void save_snapshot(SnapshotOutput& output) const;
+  void load_snapshot(SnapshotInput& input);
+
+ private:
+  using PageTable = std::array<std::uint32_t, kMaxWindowSize / kPageSlotCount>;
+
+  static std::size_t get_slot_index(SessionId id) { return id & ((SessionId{1} << kSlotIdBits) - 1); }
+  Session& insert_session(const Session::Replicated& replicated);
+  void save_session(const Session& session, SnapshotOutput& output) const;
+  void load_session(SnapshotInput& input);
+
+  std::span<Session> sessions_;
+  std::span<PageTable> page_tables_;
+  std::span<std::uint64_t> used_bitmap_;  // One bit per table slot.
+  std::span<WindowSlot> window_slots_;
+  std::span<std::uint32_t> free_pages_;  // Pages that closed sessions returned.
+  std::size_t free_page_count_ = 0;
+  std::uint32_t next_unused_page_ = 0;
+  std::size_t session_count_ = 0;
+  std::size_t window_slot_count_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,188 @@
+// A replica's durable state: the metadata record, the log segments, the snapshots and the marker.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/agent.h"
+#include "base/arena.h"
+#include "base/counter.h"
+#include "base/units.h"
+#include "flatlog/state_machine.h"
+#include "io/clock.h"
+#include "io/disk.h"
+#include "protocol/admin_messages.h"
+#include "protocol/entry_ring.h"
+
+namespace flatlog {
+
+struct StorageOptions {
+  ClusterId cluster_id = 0;
+  ReplicaId replica_id = 0;
+  std::size_t segment_size_bytes = 128 * kMebibyte;
+  std::size_t segment_count = 6;                      // May grow between starts.
+  std::size_t max_write_bytes = 16 * kMebibyte;       // One batch.
+  std::size_t write_depth = 1;                        // Log writes in flight.
+  Nanoseconds min_write_interval_ns = 0;              // Between submissions while another log write is in flight.
+  std::size_t transfer_size_bytes = 128 * kKibibyte;  // One background read or snapshot write.
+  std::uint64_t random_seed = 0;                      // For salts and incarnation ids.
+};
+
+// The part of the metadata record that consensus changes.
+struct HardState {
+  Term term = 0;
+  std::uint64_t voted_for = 0;  // The candidate's incarnation id, or 0.
+  Index log_start_index = 1;    // Entries on disk below it are obsolete. Set when a snapshot is installed.
+  RecoveryState recovery_state = RecoveryState::kUnverified;  // On disk only as "damaged or not"; in the marker whole.
+  std::array<std::uint8_t, 7> reserved{};
+
+  bool operator==(const HardState&) const = default;
+};
+
+// Writes the ring's published entries and the hard state. poll runs on the disk thread; all other
+// methods are for the ring's owner and neither block nor allocate. The marker is updated before
+// anything is reported as durable.
+class LogWriter : public Agent {
+ public:
+  // All entries up to this index are durable. The writer still needs the ring's entries above it.
+  [[nodiscard]] virtual Index get_durable_index() const = 0;
+
+  // Sets the durable index and continues from index + 1, after a truncation or a snapshot install.
+  // Precondition: the durable index had reached the ring's published index, so no write is in flight.
+  // The owner calls this after it truncates or resets the ring, and before it publishes more entries.
+  // It must tolerate a poll that runs between those two steps: compare EntryRing::get_generation.
+  virtual void restart_after(Index index) = 0;
+
+  // Starts a metadata write, which does not wait behind log writes. Precondition: none is pending.
+  virtual void save_hard_state(const HardState& state) = 0;
+  [[nodiscard]] virtual bool is_hard_state_pending() const = 0;
+
+  // Returns the monotonic time at which the oldest unfinished write was submitted, or at which the
+  // writer started to wait for a free segment; 0 if neither applies.
+  [[nodiscard]] virtual Nanoseconds get_oldest_write_time_ns() const = 0;
+};
+
+// Any thread.
+struct StorageStatistics {
+  std::atomic<std::uint64_t> free_bytes = 0;  // Writable without a newer snapshot.
+  std::atomic<std::uint64_t> capacity_bytes = 0;
+  std::atomic<Index> first_retained_index = 1;  // LogReader can read from here to the durable index.
+  std::atomic<Nanoseconds> last_rollover_time_ns = 0;
+  Counter rollover_count;
+  Counter written_bytes;  // Padding included.
+  LatencyCounters write_latency;
+};
+
+enum class ReadStatus : std::uint8_t { kOk, kNotRetained, kCorrupt };
+
+// Blocking reads of committed entries, for one Task. It holds no segment: it validates what it read.
+class LogReader {
+ public:
+  struct Result {
+    ReadStatus status = ReadStatus::kOk;
+    Bytes entries;  // One or more whole entries from first_index. Valid until the next call.
+    Index last_index = 0;
+  };
+
+  virtual ~LogReader() = default;
+  // Precondition: first_index <= last_index, and last_index is both committed and durable. Sequential
+  // calls read each block once.
+  virtual Result read_entries(Index first_index, Index last_index) = 0;
+};
+
+struct SnapshotInfo {
+  EntryId last_id;  // The last entry applied.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;  // XXH3-64 of the content, which is identical on all replicas.
+};
+
+// Thrown by a SnapshotReader whose file is corrupt, too short or was overwritten meanwhile.
+class SnapshotUnreadable : public Error {
+ public:
+  using Error::Error;
+};
+
+// Verifies each chunk before returning any of it.
+class SnapshotReader : public SnapshotInput {
+ public:
+  [[nodiscard]] virtual const SnapshotInfo& get_info() const = 0;
+};
+
+// Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it.
+class SnapshotWriter : public SnapshotOutput {
+ public:
+  // Writes and syncs the remaining content. The snapshot is not valid yet.
+  virtual SnapshotInfo finish_content(const EntryId& last_id) = 0;
+  // Durably makes it the newest snapshot, and allows recycling of the segments that it covers.
+  virtual void publish_snapshot() = 0;
+};
+
+// Blocking, for Tasks. Any number of readers, and one writer at a time.
+class SnapshotStore {
+ public:
+  virtual ~SnapshotStore() = default;
+  // Does not block or allocate; for any thread. last_id.index is 0 if there is no snapshot.
+  [[nodiscard]] virtual SnapshotInfo get_newest_info() const = 0;
+  // Returns null if there is no snapshot.
+  virtual std::unique_ptr<SnapshotReader> open_newest() = 0;
+  // `before_write` is called with the size of each disk write. It paces by sleeping, and may throw.
+  virtual std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) = 0;
+};
+
+// Receives the durable state in order during Storage::recover.
+class RecoveryTarget {
+ public:
+  virtual ~RecoveryTarget() = default;
+  // Called at most once, first, with a snapshot whose content was already verified.
+  virtual void load_snapshot(SnapshotReader& reader) = 0;
+  // Called with verified entries above the snapshot, in disk order. An entry follows the previous one
+  // or the snapshot, or has a lower index and replaces the entries from that index on.
+  virtual void replay_entry(const Entry& entry) = 0;
+};
+
+struct RecoveredState {
+  HardState hard_state;
+  std::uint64_t incarnation_id = 0;
+  Membership founding_membership;  // Empty unless this directory was created by format_storage.
+};
+
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Checks the directory, prepares it as damaged if it is empty, replays it into `target`, and decides
+  // the recovery state from the marker. Afterwards everything replayed is durable, and the writer
+  // continues after the last replayed entry or the snapshot. Throws Error for a directory of another
+  // cluster, replica or format version, and for too little disk space.
+  virtual RecoveredState recover(RecoveryTarget& target) = 0;
+
+  virtual LogWriter& get_log_writer() = 0;
+  virtual SnapshotStore& get_snapshot_store() = 0;
+  virtual std::unique_ptr<LogReader> create_log_reader() = 0;
+  [[nodiscard]] virtual const StorageStatistics& get_statistics() const = 0;
+};
+
+struct StorageDevices {
+  Disk& log_disk;
+  Disk& snapshot_disk;  // May be the same object as log_disk.
+  MarkerPage& marker;
+  Clock& clock;
+};
+
+// Reserves memory only; does no I/O.
+std::unique_ptr<Storage> create_storage(const StorageOptions& options, const StorageDevices& devices,
+                                        const EntryRing& ring, Arena& arena);
+
+// A founding member's initial snapshot, for a cluster restored from a backup.
+struct InitialSnapshot {
+  EntryId last_id;
+  std::function<void(SnapshotOutput&)> write_content;
+};
+
+// Creates a founding member's directory. Throws Error if it already holds a replica's data.
+void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
+                    const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot = {});
+
+}  // namespace flatlog

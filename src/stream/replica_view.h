@@ -1,0 +1,62 @@
+// What the stream server and the fetcher need from the replica that runs them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "config/config.h"
+#include "io/clock.h"
+#include "io/faults.h"
+#include "io/network.h"
+#include "protocol/client_messages.h"
+#include "protocol/entry_ring.h"
+#include "storage/storage.h"
+
+namespace flatlog {
+
+// The sequencer stores these; any thread loads them.
+struct PublishedState {
+  // Every entry up to this index is committed, and is in the ring, or durable, or covered by a snapshot.
+  alignas(kCacheLineBytes) std::atomic<Index> commit_index = 0;
+  // A durable term. Loaded after commit_index, it is at least the term in which that index was committed.
+  std::atomic<Term> term = 0;
+  alignas(kCacheLineBytes) Seqlock<LeaderNotice> leader_notice;
+  InjectedFaults faults;
+};
+
+struct ReplicaView {
+  const Config& config;
+  ReplicaId id;
+  const PublishedState& published;
+  const EntryRing& ring;
+  Storage& storage;
+  Network& network;
+  Clock& clock;
+};
+
+// The replica as the receiver of committed entries from another node. For the fetcher's Task only.
+class FetchTarget {
+ public:
+  virtual ~FetchTarget() = default;
+
+  // True while the leader reports this replica as too far behind, and always on an observer.
+  [[nodiscard]] virtual bool is_fetch_needed() const = 0;
+
+  // Waits until all submitted entries are processed, and returns the index to fetch from.
+  virtual Index wait_for_next_index() = 0;
+
+  // Queues whole committed entries, at most get_max_submit_bytes, that continue the previous ones.
+  // `term` is the source's PublishedState::term for them. Blocks while the queue is full. Returns
+  // false if the replica found an earlier submission corrupt or out of order: start again from
+  // wait_for_next_index, at another source.
+  [[nodiscard]] virtual bool submit_entries(Term term, Bytes entries) = 0;
+  [[nodiscard]] virtual std::size_t get_max_submit_bytes() const = 0;
+
+  // Stores the snapshot that `download` writes, verifies it against `info`, and installs it unless the
+  // log has reached it meanwhile. Returns false if the content does not match `info`. An exception
+  // from `download` abandons the snapshot and propagates.
+  virtual bool install_snapshot(Term term, const SnapshotInfo& info,
+                                const std::function<void(SnapshotOutput&)>& download) = 0;
+};
+
+}  // namespace flatlog
