@@ -22,6 +22,10 @@ struct PublishedState {
   std::atomic<Term> term = 0;
   alignas(kCacheLineBytes) Seqlock<LeaderNotice> leader_notice;
   InjectedFaults faults;
+
+  // The fetcher stores these, for the stream server's staleness_ns.
+  mutable std::atomic<bool> is_fetching = false;
+  mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.
 };
 
 struct ReplicaView {

@@ -1,0 +1,115 @@
+// Reads the committed commands of a cluster, in log order.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "flatlog/state_machine.h"
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+inline constexpr Index kMaxIndex = std::numeric_limits<Index>::max();
+
+// Why a stream from one node ended.
+enum class DisconnectReason : std::uint8_t {
+  // Sent by the node.
+  kNotRetained = 1,
+  kTooSlow = 2,  // The consumer accepted no bytes for subscriber_timeout_ms.
+  kTooManySubscribers = 3,
+  kInvalidRequest = 4,
+  kUnreadable = 5,  // The node could not read its log or snapshot.
+  kNoSnapshot = 6,
+  kNodeIsLeader = 7,  // The consumer asked not to be served by the leader.
+  // Detected by the consumer.
+  kUnreachable = 32,
+  kRejected = 33,  // Wrong CA, role, version or cluster id.
+  kClosed = 34,
+  kTimeout = 35,
+  kStale = 36,    // The node has no new entries, and is behind or cut off from the leader.
+  kCorrupt = 37,  // A malformed frame or a wrong checksum.
+};
+
+// Returns the snake_case name, such as "too_slow".
+const char* get_name(DisconnectReason reason) noexcept;
+
+struct Disconnect {
+  ReplicaId node_id = 0;
+  DisconnectReason reason{};
+  std::string message;  // Names the node and the cause.
+};
+
+// Every node was tried, and none that answered retains the next entry.
+class IndexNotRetained : public Error {
+ public:
+  IndexNotRetained(Index requested_index, Index first_available_index);
+  [[nodiscard]] Index get_first_available_index() const { return first_available_index_; }
+
+ private:
+  Index first_available_index_;
+};
+
+// No node could serve the subscription for unavailable_timeout_ns, or all rejected the handshake.
+class ClusterUnavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+struct SubscriberOptions {
+  Index first_index = 1;
+  Index last_index = kMaxIndex;  // Inclusive.
+  ReplicaId node_id = 0;         // Read from this node only. 0: observers, then followers, then the leader.
+  Nanoseconds unavailable_timeout_ns = 10'000'000'000;
+  // Called when a stream from a node ends. The subscriber then resumes without a gap or duplicate.
+  std::function<void(const Disconnect&)> on_disconnect;
+  // If set, the subscriber keeps an instance equal to the replicas' own. It outlives the subscriber,
+  // and first_index is 1.
+  const StateMachineType* state_machine_type = nullptr;
+};
+
+struct CommittedCommand {
+  CommandContext context;  // Indexes increase, and skip the entries that are not commands.
+  Bytes payload;
+};
+
+// Not thread-safe. It remains usable after IndexNotRetained and ClusterUnavailable.
+class Subscriber {
+ public:
+  // `config_path` is the cluster's cluster.toml. Throws Error for invalid options. Connects on first use.
+  explicit Subscriber(const std::filesystem::path& config_path, SubscriberOptions options = {});
+  ~Subscriber();
+  Subscriber(Subscriber&& other) noexcept;
+  Subscriber& operator=(Subscriber&& other) noexcept;
+
+  // Returns the next commands, which are valid until the next call and already applied to
+  // get_state_machine(). Empty after `timeout_ns` or once is_finished(). Throws IndexNotRetained and
+  // ClusterUnavailable.
+  std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
+
+  // True once every entry up to last_index was read.
+  [[nodiscard]] bool is_finished() const;
+  // A new subscriber with this first_index continues without a gap or duplicate.
+  [[nodiscard]] Index get_next_index() const;
+  // The highest commit index that a node has reported.
+  [[nodiscard]] Index get_commit_index() const;
+
+  // Continues at `index`. Throws Error if it is 0, or if state_machine_type is set.
+  void seek_to_index(Index index);
+
+  // Loads a node's newest snapshot at or above get_next_index() into the state machine, continues
+  // after it and returns its index. Throws Error if state_machine_type is not set or no node has one.
+  Index load_snapshot();
+  // Throws Error if state_machine_type is not set, or until a load_snapshot that failed is repeated.
+  [[nodiscard]] const StateMachine& get_state_machine() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,59 @@
+// Frames of the stream channel. The consumer sends one request, and the node answers with frames.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "flatlog/subscriber.h"
+#include "protocol/entry.h"
+#include "protocol/frame.h"
+
+namespace flatlog {
+
+enum class StreamFrameType : std::uint16_t {
+  kSubscribe = 1,         // StreamRequest.
+  kDownloadSnapshot = 2,  // StreamRequest. first_index is the lowest acceptable snapshot index.
+
+  // From the node: a StreamHeader, and then the payload.
+  kEntries = 16,       // One or more whole committed entries that continue the previous ones.
+  kHeartbeat = 17,     // No payload.
+  kSnapshotInfo = 18,  // SnapshotInfo.
+  kSnapshotData = 19,  // The next bytes of the snapshot's content.
+  kError = 20,         // StreamError. It is the last frame.
+};
+
+struct StreamRequest {
+  FrameHeader frame;
+  Index first_index = 0;
+  Index last_index = kMaxIndex;         // Inclusive.
+  std::uint32_t max_payload_bytes = 0;  // Of each frame from the node; at least kMaxEntryBytes.
+  std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
+  std::array<std::uint8_t, 3> reserved{};
+};
+static_assert(sizeof(StreamRequest) == 32);
+
+struct StreamHeader {
+  FrameHeader frame;
+  Term term = 0;  // At least the term in which commit_index was committed.
+  Index commit_index = 0;
+  // Time since the node was last known to be up to date with a leader. An observer includes its source's.
+  Nanoseconds staleness_ns = 0;
+};
+static_assert(sizeof(StreamHeader) == 32);
+
+struct StreamError {
+  Index first_available_index = 0;  // With kNotRetained; otherwise 0.
+  DisconnectReason reason{};
+  std::array<std::uint8_t, 7> reserved{};
+};
+static_assert(sizeof(StreamError) == 16);
+
+inline bool is_valid_request(const StreamRequest& request) {
+  const auto type = static_cast<StreamFrameType>(request.frame.type);
+  return request.frame.size_bytes == sizeof(StreamRequest) &&
+         (type == StreamFrameType::kSubscribe || type == StreamFrameType::kDownloadSnapshot) &&
+         request.first_index >= 1 && request.first_index <= request.last_index &&
+         request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
+}
+
+}  // namespace flatlog

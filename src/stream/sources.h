@@ -1,0 +1,48 @@
+// The nodes that a consumer reads from, and the order in which it tries them.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "config/config.h"
+#include "protocol/client_messages.h"
+
+namespace flatlog {
+
+struct StreamSource {
+  ReplicaId id = 0;
+  Address address;
+  std::size_t rank = 0;  // A consumer returns to a source of a lower rank when it is available again.
+  bool avoids_leader = true;
+};
+
+// In order of preference.
+using SourceList = std::vector<StreamSource>;
+
+// Returns `node_id` alone, or if it is 0 the observers and then the replicas, each shuffled by
+// `random_seed`. Throws Error if `node_id` is not configured.
+SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed);
+
+// Returns the parents of node `id`, if it is an observer, and then the other replicas of `notice`, or
+// of `config` if the notice has none. Parents that would close a cycle are left out.
+SourceList get_fetcher_sources(const Config& config, ReplicaId id, const LeaderNotice& notice);
+
+// One attempt at each source, and a last one at a source that refused because it is the leader.
+class SourcePass {
+ public:
+  SourcePass() = default;
+  // `first_id` and `last_id`, unless 0, are moved to the ends.
+  explicit SourcePass(const SourceList& sources, ReplicaId first_id = 0, ReplicaId last_id = 0);
+
+  [[nodiscard]] bool is_finished() const { return remaining_.empty(); }
+  // Precondition: !is_finished().
+  StreamSource take_source();
+  void defer_leader(StreamSource source);
+
+ private:
+  std::deque<StreamSource> remaining_;
+};
+
+}  // namespace flatlog

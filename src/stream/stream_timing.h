@@ -1,0 +1,22 @@
+// The intervals of the stream protocol. They scale with the election timeout.
+#pragma once
+
+#include "config/config.h"
+
+namespace flatlog {
+
+struct StreamTiming {
+  explicit StreamTiming(const Config& config)
+      : heartbeat_interval_ns(config.election_timeout_ns / 4),
+        silence_timeout_ns(3 * config.election_timeout_ns),
+        max_staleness_ns(2 * silence_timeout_ns),
+        probe_interval_ns(20 * config.election_timeout_ns) {}
+
+  Nanoseconds heartbeat_interval_ns;
+  Nanoseconds silence_timeout_ns;
+  // Above silence_timeout_ns, so that an observer replaces a silent source before its consumers leave it.
+  Nanoseconds max_staleness_ns;
+  Nanoseconds probe_interval_ns;  // Between attempts to return to a preferred source.
+};
+
+}  // namespace flatlog
