@@ -1,0 +1,5 @@
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+add_executable(simulation_test ${test_sources})
+flatlog_set_compile_options(simulation_test)
+target_link_libraries(simulation_test PRIVATE flatlog_test_support GTest::gtest_main GTest::gmock)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)

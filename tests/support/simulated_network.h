@@ -1,0 +1,149 @@
+// io/network.h in simulated time.
+//
+//   Scheduler scheduler(seed);
+//   SimulatedNetwork network(scheduler);
+//   SimulatedEndpoint server(network, {.host_id = 1, .replica_id = 1, .address = make_address("node-1", 7000)});
+//   SimulatedEndpoint client(network, {.host_id = 100});
+//
+// Destroy them in the reverse order. A blocking call of a Poller works on a Fiber and on the test's own stack.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "io/network.h"
+#include "support/scheduler.h"
+
+namespace flatlog {
+
+class SimulatedEndpoint;
+class SimulatedListener;
+class SimulatedSocket;
+
+using HostId = std::uint32_t;
+
+// May change at any time.
+struct NetworkConditions {
+  Nanoseconds min_delay_ns = 20 * kMicrosecond;  // One way.
+  Nanoseconds max_delay_ns = 100 * kMicrosecond;
+  std::size_t buffer_size_bytes = 256 * kKibibyte;  // Written and not yet read, per direction.
+  double short_transfer_probability = 0;            // Per read or write.
+  Nanoseconds handshake_timeout_ns = kSecond;
+  Nanoseconds keepalive_timeout_ns = 3 * kSecond;  // Until a connection to a lost host closes.
+
+  // Per frame of a peer channel.
+  double frame_loss_probability = 0;
+  double frame_duplication_probability = 0;
+  // A delayed or duplicate frame leaves its stream, and joins the connection that the sender's host
+  // uses by then, even after a restart.
+  double frame_delay_probability = 0;
+  Nanoseconds max_frame_delay_ns = 100 * kMillisecond;
+  bool drops_frames_on_blocked_link = false;  // Otherwise they wait, like the bytes of other channels.
+};
+
+// Sees each frame sent on a peer channel, and returns false to drop it.
+using FrameFilter = std::function<bool(HostId source, HostId destination, Bytes frame)>;
+
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Scheduler& scheduler, const NetworkConditions& conditions = {})
+      : scheduler_(scheduler), conditions_(conditions) {}
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  NetworkConditions& get_conditions() { return conditions_; }
+
+  // Affects one direction. Dials need both.
+  void block_link(HostId source, HostId destination) { blocked_links_.emplace(source, destination); }
+  void unblock_link(HostId source, HostId destination);
+  void unblock_all_links();
+  [[nodiscard]] bool is_link_blocked(HostId source, HostId destination) const;
+
+  // Closes the host's connections at both ends, and discards the bytes in flight.
+  void reset_connections(HostId host_id);
+  void reset_random_connection();
+
+  // The host goes silent: nobody is told, and dials time out. Call before destroying its endpoint.
+  void power_off_host(HostId host_id);
+  void power_on_host(HostId host_id) { powered_off_hosts_.erase(host_id); }
+  [[nodiscard]] bool is_host_powered_off(HostId host_id) const { return powered_off_hosts_.contains(host_id); }
+
+  void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
+  // Delivers a peer frame on the connection that `source` last used for `destination`, if it is open.
+  void inject_frame(HostId source, HostId destination, Bytes frame);
+
+  Nanoseconds draw_delay_ns();
+
+ private:
+  friend class SimulatedDialer;
+  friend class SimulatedEndpoint;
+  friend class SimulatedSocket;
+  using Link = std::pair<HostId, HostId>;
+
+  // Returns whether the frame continues in its stream.
+  bool apply_frame_faults(HostId source, HostId destination, Bytes frame);
+  void resume_deliveries();
+  [[nodiscard]] SimulatedEndpoint* find_endpoint(const Address& address) const;
+  [[nodiscard]] std::optional<HostId> find_host(const Address& address) const;
+
+  Scheduler& scheduler_;
+  NetworkConditions conditions_;
+  FrameFilter frame_filter_;
+  std::set<Link> blocked_links_;
+  std::set<HostId> powered_off_hosts_;
+  std::vector<std::pair<Address, HostId>> known_addresses_;
+  std::vector<SimulatedEndpoint*> endpoints_;
+  std::vector<SimulatedSocket*> sockets_;
+  std::map<Link, SimulatedSocket*> peer_receivers_;
+};
+
+struct EndpointOptions {
+  HostId host_id = 0;
+  ReplicaId replica_id = 0;        // ConnectionInfo::remote_id at the other side.
+  std::optional<Address> address;  // Needed for listening.
+  std::uint64_t identity = 0;      // ConnectionInfo::identity at the other side.
+  ClusterId cluster_id = 0;        // A dial to another cluster, or to the wrong recipient, is rejected.
+};
+
+// The Network of one process. It outlives its pollers, dialers, listeners and connections; destroying
+// them all is a process exit.
+class SimulatedEndpoint final : public Network {
+ public:
+  SimulatedEndpoint(SimulatedNetwork& network, const EndpointOptions& options);
+  ~SimulatedEndpoint() override;
+  SimulatedEndpoint(const SimulatedEndpoint&) = delete;
+  SimulatedEndpoint& operator=(const SimulatedEndpoint&) = delete;
+
+  std::unique_ptr<Poller> create_poller() override;
+  std::unique_ptr<Dialer> create_dialer() override;
+  std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) override;
+  void start_listening() override { is_listening_ = true; }
+
+  // `callback` runs when input, buffer space, a connection or a dial result arrives. It must not block.
+  void set_activity_callback(std::function<void()> callback) { activity_callback_ = std::move(callback); }
+
+ private:
+  friend class SimulatedDialer;
+  friend class SimulatedListener;
+  friend class SimulatedNetwork;
+  friend class SimulatedSocket;
+
+  void notify_activity() const {
+    if (activity_callback_) activity_callback_();
+  }
+  // Returns null if no listener takes `channel`.
+  SimulatedListener* select_listener(Channel channel);
+
+  SimulatedNetwork& network_;
+  EndpointOptions options_;
+  bool is_listening_ = false;
+  std::vector<SimulatedListener*> listeners_;
+  std::map<Channel, std::size_t> accepted_counts_;
+  std::function<void()> activity_callback_;
+};
+
+}  // namespace flatlog
