@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "flatlog/state_machine.h"
+#include "io/linux_disk.h"
 #include "protocol/membership.h"
 
 namespace flatlog {
@@ -40,8 +41,6 @@ struct ThreadConfig {
   CpuList background_cpus;  // Snapshots, streams, handshakes and metrics.
   CpuList generator_cpus;   // Left free for `flatlog bench`.
 };
-
-enum class DiskBackend : std::uint8_t { kAio, kIoUring, kBlocking };
 
 struct TlsConfig {
   bool is_enabled = false;

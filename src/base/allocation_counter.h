@@ -1,0 +1,13 @@
+// Counts heap allocations per thread, in release builds too.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace flatlog {
+
+// From now on, each call of the malloc family or of operator new on this thread increments
+// `counter`; free does not. Null stops the counting. `counter` must stay valid until then.
+void count_thread_allocations(std::atomic<std::uint64_t>* counter);
+
+}  // namespace flatlog

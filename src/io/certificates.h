@@ -1,0 +1,47 @@
+// The certificates of mutual TLS. A subject has O=<cluster id>, one OU=<role> for each of its roles
+// and CN=<name>. The name of a peer is node-<id>.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+enum class CertificateRole : std::uint8_t { kPeer, kClient, kSubscriber, kAdmin };
+
+// Returns "peer", "client", "subscriber" or "admin".
+const char* get_name(CertificateRole role) noexcept;
+
+// PEM files. `ca_path` may hold several CAs, and `certificate_path` intermediates after the leaf.
+struct TlsFiles {
+  std::filesystem::path ca_path;
+  std::filesystem::path certificate_path;
+  std::filesystem::path key_path;
+};
+
+// Returns the paths of ca.pem, <name>.pem and <name>.key in `directory`.
+TlsFiles get_tls_files(const std::filesystem::path& directory, std::string_view name);
+
+// Returns "node-<id>".
+std::string get_node_certificate_name(ReplicaId id);
+
+// Creates `directory` with mode 0700 if it is missing, and ca.pem and ca.key in it. Throws Error if
+// either file exists.
+void create_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id);
+
+struct CertificateRequest {
+  ClusterId cluster_id = 0;
+  CertificateRole role = CertificateRole::kClient;
+  std::string name;  // 1 to 64 letters, digits, '-', '_' and '.'. For kPeer, get_node_certificate_name.
+  int validity_days = 825;
+};
+
+// Writes <name>.pem and <name>.key with mode 0600, signed by the CA in `directory`. An existing
+// certificate is renewed and keeps its key.
+void issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request);
+
+}  // namespace flatlog

@@ -1,0 +1,42 @@
+// TCP on Linux, in plaintext or with mutual TLS 1.3.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/units.h"
+#include "io/certificates.h"
+#include "io/network.h"
+
+namespace flatlog {
+
+struct LinuxNetworkOptions {
+  ClusterId cluster_id = 0;
+  ReplicaId node_id = 0;  // 0 in a client.
+  // A loopback address is bound as given. For any other, the port is bound on all interfaces.
+  std::optional<Address> listen_address;
+  bool insecure = false;  // Allows plaintext outside loopback.
+  std::optional<TlsFiles> tls;
+  Nanoseconds handshake_timeout_ns = 5 * kSecond;
+  // Incoming connections that have not finished the handshake. Beyond it, the longest idle one is closed.
+  std::size_t max_pending_handshakes = 512;
+  std::vector<int> background_cpus;  // Empty: the background threads inherit the caller's affinity.
+};
+
+// Binds the port and starts the background threads. Throws Error if the port is in use, a TLS file is
+// invalid, or listen_address is not loopback and neither `tls` nor `insecure` is set. The Network
+// must outlive everything that it creates.
+std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options);
+
+// Returns whether `host` is "localhost" or a numeric loopback address. It resolves no name.
+bool is_loopback_host(std::string_view host);
+
+// Raises the soft limit of open descriptors to the hard limit, and grows the descriptor table now,
+// because growing it later stalls threads. Throws Error if `descriptor_count` exceeds the limit.
+// It is fastest before the process starts threads.
+void reserve_descriptors(std::size_t descriptor_count);
+
+}  // namespace flatlog
