@@ -1,0 +1,12 @@
+// The subcommands of the flatlog executable, one per file.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace flatlog {
+
+// Each adds its subcommand, whose callback runs it. A callback fails by throwing Error, or
+// CLI::RuntimeError(exit_code) if it has already printed the cause.
+void add_init_command(CLI::App& app);
+
+}  // namespace flatlog

@@ -1,0 +1,41 @@
+#include "cli/common_options.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cstdio>
+
+namespace flatlog {
+
+void add_config_option(CLI::App& command, std::filesystem::path& config_path) {
+  command.add_option("--config", config_path, "The cluster's cluster.toml")->required()->type_name("FILE");
+}
+
+void add_json_flag(CLI::App& command, bool& is_json) { command.add_flag("--json", is_json, "Print JSON"); }
+
+void add_set_option(CLI::App& command, std::vector<std::string>& overrides) {
+  command.add_option("--set", overrides, "Set a key of cluster.toml; repeatable")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+CLI::Validator make_decimal_validator(std::uint64_t minimum, std::uint64_t maximum) {
+  const auto normalize_decimal = [minimum, maximum](std::string& text) -> std::string {
+    std::uint64_t value = 0;
+    const char* end = text.data() + text.size();
+    const auto result = std::from_chars(text.data(), end, value);
+    if (result.ec != std::errc() || result.ptr != end || value < minimum || value > maximum) {
+      return fmt::format("'{}' is not valid; use a decimal integer from {} to {}", text, minimum, maximum);
+    }
+    text = std::to_string(value);
+    return {};
+  };
+  return {normalize_decimal, ""};
+}
+
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+  std::fflush(stdout);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,36 @@
+// Options and output that several subcommands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace flatlog {
+
+using Json = nlohmann::ordered_json;
+
+// Adds the required --config.
+void add_config_option(CLI::App& command, std::filesystem::path& config_path);
+void add_json_flag(CLI::App& command, bool& is_json);
+// Adds the repeatable --set KEY=VALUE.
+void add_set_option(CLI::App& command, std::vector<std::string>& overrides);
+
+// Returns a transform that accepts only decimal digits with a value in [minimum, maximum]. CLI11 alone
+// would read "010" as octal and "-1" as the largest value.
+CLI::Validator make_decimal_validator(std::uint64_t minimum, std::uint64_t maximum);
+
+template <std::integral T>
+CLI::Option* add_decimal_option(CLI::App& command, const std::string& name, T& value, const std::string& description,
+                                std::uint64_t minimum = 0, std::uint64_t maximum = std::numeric_limits<T>::max()) {
+  return command.add_option(name, value, description)->transform(make_decimal_validator(minimum, maximum));
+}
+
+// Prints one line on standard output.
+void print_json(const Json& value);
+
+}  // namespace flatlog

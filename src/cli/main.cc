@@ -1,0 +1,34 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <exception>
+
+#include "cli/commands.h"
+
+namespace flatlog {
+namespace {
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("A replicated command log with flat tail latency.", "flatlog");
+  app.set_version_flag("--version", "flatlog " FLATLOG_VERSION);
+  app.require_subcommand(1);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace flatlog
+
+int main(int argc, char** argv) {
+  try {
+    return flatlog::run_command_line(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "flatlog: %s\n", error.what());
+    return 1;
+  }
+}

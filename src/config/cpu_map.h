@@ -1,0 +1,43 @@
+// Assigns CPUs to the threads of the replicas on one host.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "config/config.h"
+
+namespace flatlog {
+
+struct HostCpus {
+  CpuList allowed;         // The calling thread's affinity mask, ascending.
+  CpuList disk_interrupt;  // CPUs that take most of the disks' interrupts, busiest first.
+};
+
+HostCpus detect_host_cpus();
+
+// Returns HostCpus::disk_interrupt from the text of /proc/interrupts.
+CpuList find_disk_interrupt_cpus(std::string_view interrupts);
+
+struct HostCpuPlan {
+  std::vector<CpuList> replica_cpus;  // Two for each replica.
+  ThreadConfig threads;
+};
+
+// Divides a host among `replica_count` replicas and a load generator. Returns nullopt if it is too small.
+std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count);
+
+// The CPUs of one node. In compact mode all lists are empty.
+struct CpuMap {
+  bool is_dedicated = false;
+  CpuList own_cpus;         // Sequencer, then log writer.
+  CpuList leader_cpus;      // At least two: up to one for each follower's peer I/O, the rest for client I/O.
+  CpuList background_cpus;  // At least one.
+};
+
+// Uses the configured lists if the process may run on all their CPUs. If none are configured, derives a
+// map for a replica that is alone on a host with at least 8 CPUs. Otherwise returns compact mode, or
+// throws Error with ThreadMode::kDedicated. An observer without configured CPUs is always compact.
+CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host = detect_host_cpus());
+
+}  // namespace flatlog
