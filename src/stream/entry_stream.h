@@ -52,8 +52,8 @@ class EntryStream {
   void seek_to_index(Index index);
   // Continues with the successor of `previous`, and verifies that it is one.
   void seek_after_entry(const EntryId& previous);
-  // Makes the next connection go to another source than the current one, if there is another.
-  void skip_source();
+  // Reconnects, and tries the source `id` last.
+  void skip_source(ReplicaId id) { restart_pass(0, id); }
 
   [[nodiscard]] bool is_finished() const { return previous_.index >= options_.last_index; }
   [[nodiscard]] Index get_next_index() const { return previous_.index + 1; }
@@ -99,7 +99,7 @@ class EntryStream {
   SourcePass pass_;
   Nanoseconds retry_time_ns_ = 0;
   Outage outage_;
-  Nanoseconds silence_timeout_ns_;  // Doubles after each pass in which a source timed out.
+  Nanoseconds silence_timeout_ns_;  // Doubles after a pass with a timeout, and decays while up to date.
 
   std::optional<StreamConnection> probe_;
   Nanoseconds probe_time_ns_ = 0;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "protocol/client_messages.h"
+#include "protocol/membership.h"
 
 namespace flatlog {
 
@@ -25,9 +25,9 @@ using SourceList = std::vector<StreamSource>;
 // `random_seed`. Throws Error if `node_id` is not configured.
 SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed);
 
-// Returns the parents of node `id`, if it is an observer, and then the other replicas of `notice`, or
-// of `config` if the notice has none. Parents that would close a cycle are left out.
-SourceList get_fetcher_sources(const Config& config, ReplicaId id, const LeaderNotice& notice);
+// Returns the parents of node `id`, if it is an observer, the other replicas of `membership`, and
+// those of `config`, since a node that is behind has an old membership. Parents that would close a cycle are left out.
+SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Membership& membership);
 
 // One attempt at each source, and a last one at a source that refused because it is the leader.
 class SourcePass {

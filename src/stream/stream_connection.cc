@@ -1,0 +1,162 @@
+#include "stream/stream_connection.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace flatlog {
+namespace {
+
+// Neither a Dialer nor a full socket can be waited for, so they are polled.
+constexpr Nanoseconds kDialPollIntervalNs = 250 * kMicrosecond;
+constexpr std::size_t kBufferedFrameCount = 2;
+
+std::string describe_error(const StreamError& error) {
+  switch (error.reason) {
+    case DisconnectReason::kNotRetained:
+      return fmt::format("its first available index is {}", error.first_available_index);
+    case DisconnectReason::kTooSlow:
+      return "the consumer read nothing for subscriber_timeout_ms; read more often, or raise that setting";
+    case DisconnectReason::kTooManySubscribers:
+      return "it serves max_subscribers consumers; add observers, or raise that setting";
+    case DisconnectReason::kUnreadable:
+      return "it could not read its log or snapshot";
+    case DisconnectReason::kNoSnapshot:
+      return "it has no snapshot at or above the requested index";
+    default:
+      return "it refused the request";
+  }
+}
+
+}  // namespace
+
+const char* get_name(DisconnectReason reason) noexcept {
+  switch (reason) {
+    case DisconnectReason::kNotRetained:
+      return "not_retained";
+    case DisconnectReason::kTooSlow:
+      return "too_slow";
+    case DisconnectReason::kTooManySubscribers:
+      return "too_many_subscribers";
+    case DisconnectReason::kInvalidRequest:
+      return "invalid_request";
+    case DisconnectReason::kUnreadable:
+      return "unreadable";
+    case DisconnectReason::kNoSnapshot:
+      return "no_snapshot";
+    case DisconnectReason::kNodeIsLeader:
+      return "node_is_leader";
+    case DisconnectReason::kUnreachable:
+      return "unreachable";
+    case DisconnectReason::kRejected:
+      return "rejected";
+    case DisconnectReason::kClosed:
+      return "closed";
+    case DisconnectReason::kTimeout:
+      return "timeout";
+    case DisconnectReason::kStale:
+      return "stale";
+    case DisconnectReason::kCorrupt:
+      return "corrupt";
+  }
+  return "unknown";
+}
+
+StreamFailure::StreamFailure(const StreamSource& source, DisconnectReason reason, std::string_view detail,
+                             Index first_available_index)
+    : Error(fmt::format("node {} at {}:{}: {}: {}", source.id, source.address.get_host(), source.address.port,
+                        get_name(reason), detail)),
+      node_id_(source.id),
+      reason_(reason),
+      first_available_index_(first_available_index) {}
+
+StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamSource& source,
+                                   const StreamConnectionOptions& options)
+    : clock_(clock),
+      source_(source),
+      request_{.frame = make_frame_header(options.type, sizeof(StreamRequest)),
+               .first_index = options.first_index,
+               .last_index = options.last_index,
+               .max_payload_bytes = static_cast<std::uint32_t>(options.max_payload_bytes),
+               .avoids_leader = static_cast<std::uint8_t>(source.avoids_leader)},
+      silence_timeout_ns_(options.silence_timeout_ns),
+      input_time_ns_(clock.get_monotonic_ns()),
+      poller_(network.create_poller()),
+      dialer_(network.create_dialer()),
+      buffer_(kBufferedFrameCount * (sizeof(StreamHeader) + options.max_payload_bytes)),
+      input_(Bytes(buffer_).first(0)) {
+  dialer_->start_dial(source.address, Channel::kStream, source.id);
+}
+
+std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) {
+  const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
+  for (;;) {
+    if (const std::optional<StreamFrame> frame = take_frame()) return frame;
+    // Read before the attempt, so that a pause of this thread is not taken for silence.
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    const bool is_request_sent = finish_request();
+    if (is_request_sent && receive_bytes()) continue;
+
+    const Nanoseconds silence_ns = now_ns - input_time_ns_;
+    if (silence_ns >= silence_timeout_ns_) {
+      throw_failure(DisconnectReason::kTimeout, fmt::format("no input for {} ms", silence_ns / kMillisecond));
+    }
+    const Nanoseconds wait_ns = std::min(timeout_ns - (now_ns - start_time_ns), silence_timeout_ns_ - silence_ns);
+    if (wait_ns <= 0) return std::nullopt;
+    if (is_request_sent) {
+      std::array<std::uint64_t, 1> tokens{};
+      poller_->wait_readable(tokens, wait_ns);
+    } else {
+      clock_.sleep_for(std::min(wait_ns, kDialPollIntervalNs));
+    }
+  }
+}
+
+bool StreamConnection::finish_request() {
+  if (sent_bytes_ == sizeof(StreamRequest)) return true;
+  if (!connection_) {
+    DialResult result = dialer_->poll_dial();
+    if (result.status == DialStatus::kPending) return false;
+    if (result.status == DialStatus::kRejected) throw_failure(DisconnectReason::kRejected, result.error);
+    if (result.status != DialStatus::kConnected) throw_failure(DisconnectReason::kUnreachable, result.error);
+    connection_ = std::move(result.connection);
+    poller_->add_connection(*connection_, 0);
+    input_time_ns_ = clock_.get_monotonic_ns();
+  }
+  const TransferResult result = connection_->write_bytes(view_bytes(request_).subspan(sent_bytes_));
+  if (result.is_closed) throw_failure(DisconnectReason::kClosed, "the connection closed before the request");
+  sent_bytes_ += result.size_bytes;
+  return sent_bytes_ == sizeof(StreamRequest);
+}
+
+bool StreamConnection::receive_bytes() {
+  std::size_t offset = input_.data() - buffer_.data();
+  if (input_.empty() || offset > buffer_.size() / kBufferedFrameCount) {
+    std::memmove(buffer_.data(), input_.data(), input_.size());
+    offset = 0;
+  }
+  const TransferResult result = connection_->read_bytes(MutableBytes(buffer_).subspan(offset + input_.size()));
+  input_ = Bytes(buffer_).subspan(offset, input_.size() + result.size_bytes);
+  if (result.size_bytes > 0) {
+    input_time_ns_ = clock_.get_monotonic_ns();
+    return true;
+  }
+  if (result.is_closed) throw_failure(DisconnectReason::kClosed, "the connection closed");
+  return false;
+}
+
+std::optional<StreamFrame> StreamConnection::take_frame() {
+  const FrameResult result =
+      peek_frame(input_, sizeof(StreamHeader), sizeof(StreamHeader) + request_.max_payload_bytes);
+  if (result.status == FrameStatus::kIncomplete) return std::nullopt;
+  if (result.status == FrameStatus::kMalformed) throw_failure(DisconnectReason::kCorrupt, "invalid frame size");
+  input_ = input_.subspan(result.frame.size());
+  const StreamFrame frame{load_struct<StreamHeader>(result.frame), result.frame.subspan(sizeof(StreamHeader))};
+  if (frame.header.staleness_ns < 0) throw_failure(DisconnectReason::kCorrupt, "negative staleness_ns");
+  if (frame.get_type() != StreamFrameType::kError) return frame;
+  if (frame.payload.size() != sizeof(StreamError)) throw_failure(DisconnectReason::kCorrupt, "invalid error frame");
+  const auto error = load_struct<StreamError>(frame.payload);
+  throw StreamFailure(source_, error.reason, describe_error(error), error.first_available_index);
+}
+
+}  // namespace flatlog
