@@ -1,0 +1,151 @@
+// An in-memory directory and marker page with crashes, power loss and media faults.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "io/clock.h"
+#include "io/disk.h"
+
+namespace flatlog {
+
+// Thrown by the operation that SimulatedDisk::crash_at_operation selects. It is not an Error.
+struct SimulatedCrash {};
+
+struct SimulatedDiskOptions {
+  std::uint64_t seed = 1;
+  std::size_t block_size_bytes = 512;
+  std::uint64_t capacity_bytes = std::numeric_limits<std::uint64_t>::max();
+  // Each operation takes a uniformly drawn time. With 0, blocking calls do not call Clock::sleep_for.
+  Nanoseconds min_latency_ns = 0;
+  Nanoseconds max_latency_ns = 0;
+};
+
+// The contents of one file.
+struct SimulatedInode {
+  std::vector<std::byte> cached;   // What reads return.
+  std::vector<std::byte> durable;  // What a power loss is certain to preserve.
+  std::vector<bool> is_block_dirty;
+};
+
+// The readable contents of all files, by name.
+using DiskImage = std::map<std::string, std::vector<std::byte>>;
+
+// A write is readable as soon as it starts, and durable after sync_data or after its completion was
+// polled. The disk outlives its files and queues. Destroy those before a restart.
+class SimulatedDisk final : public Disk {
+ public:
+  explicit SimulatedDisk(Clock& clock, const SimulatedDiskOptions& options = {});
+
+  [[nodiscard]] std::string get_path() const override { return "simulated-disk"; }
+  [[nodiscard]] std::size_t get_block_size_bytes() const override { return options_.block_size_bytes; }
+  [[nodiscard]] std::uint64_t get_free_bytes() const override;
+  [[nodiscard]] std::vector<std::string> list_files() const override;
+  std::unique_ptr<File> open_file(const std::string& name) override;
+  void rename_file(const std::string& old_name, const std::string& new_name) override;
+  void sync_directory() override;
+  std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override;
+
+  // ---- Completions ----
+
+  // Returns the earliest monotonic time at which a queued write can complete.
+  [[nodiscard]] std::optional<Nanoseconds> get_next_completion_time_ns() const;
+  [[nodiscard]] std::size_t get_queued_write_count() const { return queued_writes_.size(); }
+
+  // ---- Crashes ----
+
+  // Abandons the queued writes. Unsynced data stays readable and is still not durable.
+  void crash_process() { queued_writes_.clear(); }
+  // Also keeps only a random subset of the unsynced blocks, creations and renames.
+  void lose_power();
+  // As lose_power, where each of them survives with `survival_probability`.
+  void lose_power(double survival_probability);
+  // Makes the `count`th next write, sync, creation or rename throw SimulatedCrash instead; 0 cancels.
+  void crash_at_operation(std::uint64_t count) { operations_until_crash_ = count; }
+  // Calls `hook` before each write, sync, creation and rename. It may throw.
+  void set_operation_hook(std::function<void()> hook) { operation_hook_ = std::move(hook); }
+
+  // ---- Media faults ----
+
+  void flip_bit(const std::string& name, std::uint64_t offset, unsigned bit_index = 0);
+  // Does nothing if all files are empty.
+  void flip_random_bit();
+  // While set, write_at, sync_data and the completions of queued writes throw Error.
+  void set_write_failure(bool is_failing) { is_failing_ = is_failing; }
+  // Applies to operations that start later.
+  void set_extra_latency(Nanoseconds latency_ns) { extra_latency_ns_ = latency_ns; }
+  // No operation completes before the monotonic time `time_ns`.
+  void stall_until(Nanoseconds time_ns) { stall_end_ns_ = time_ns; }
+
+  // ---- Old and empty disks ----
+
+  [[nodiscard]] DiskImage copy_image() const;
+  // Replaces all files. The image becomes durable.
+  void restore_image(const DiskImage& image);
+  void wipe_files() { restore_image({}); }
+
+  [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
+
+ private:
+  class SimulatedFile;
+  class SimulatedWriteQueue;
+  using Directory = std::map<std::string, std::shared_ptr<SimulatedInode>>;
+
+  // A creation has no old_name.
+  struct DirectoryChange {
+    std::string old_name;
+    std::string new_name;
+    std::shared_ptr<SimulatedInode> inode;
+  };
+
+  struct QueuedWrite {
+    const WriteQueue* queue = nullptr;
+    std::shared_ptr<SimulatedInode> inode;
+    std::uint64_t offset = 0;
+    std::size_t size_bytes = 0;
+    std::uint64_t token = 0;
+    Nanoseconds due_time_ns = 0;
+  };
+
+  void begin_operation();
+  void check_write_failure() const;
+  void check_alignment(std::uint64_t offset, Bytes buffer) const;
+  Nanoseconds draw_latency_ns();
+  void wait_for_device();
+  void write_cache(SimulatedInode& inode, std::uint64_t offset, Bytes bytes);
+  void flush_range(SimulatedInode& inode, std::uint64_t offset, std::size_t size_bytes) const;
+
+  Clock& clock_;
+  SimulatedDiskOptions options_;
+  Random random_;
+  Directory directory_;
+  Directory durable_directory_;
+  std::vector<DirectoryChange> directory_changes_;
+  std::vector<QueuedWrite> queued_writes_;
+  std::function<void()> operation_hook_;
+  std::uint64_t operations_until_crash_ = 0;
+  std::uint64_t read_bytes_ = 0;
+  Nanoseconds extra_latency_ns_ = 0;
+  Nanoseconds stall_end_ns_ = 0;
+  bool is_failing_ = false;
+};
+
+class SimulatedMarkerPage final : public MarkerPage {
+ public:
+  MutableBytes get_bytes() override { return bytes_; }
+  // A reboot.
+  void clear_page() { bytes_.fill(std::byte{0}); }
+
+ private:
+  alignas(std::uint64_t) std::array<std::byte, kSizeBytes> bytes_{};
+};
+
+}  // namespace flatlog
