@@ -1,0 +1,73 @@
+#include "flatlog/ledger.h"
+
+namespace flatlog::ledger {
+
+const char* get_name(Operation operation) noexcept {
+  switch (operation) {
+    case Operation::kDeposit:
+      return "deposit";
+    case Operation::kHold:
+      return "hold";
+    case Operation::kRelease:
+      return "release";
+    case Operation::kSettle:
+      return "settle";
+    case Operation::kBalance:
+      return "balance";
+    case Operation::kGetHold:
+      return "get_hold";
+  }
+  return "unknown";
+}
+
+const char* get_name(ResultCode code) noexcept {
+  switch (code) {
+    case ResultCode::kOk:
+      return "ok";
+    case ResultCode::kMalformedRequest:
+      return "malformed_request";
+    case ResultCode::kUnknownAccount:
+      return "unknown_account";
+    case ResultCode::kInsufficientFunds:
+      return "insufficient_funds";
+    case ResultCode::kBalanceOverflow:
+      return "balance_overflow";
+    case ResultCode::kDuplicateHold:
+      return "duplicate_hold";
+    case ResultCode::kUnknownHold:
+      return "unknown_hold";
+    case ResultCode::kHoldReleased:
+      return "hold_released";
+    case ResultCode::kHoldSettled:
+      return "hold_settled";
+    case ResultCode::kHoldExpired:
+      return "hold_expired";
+    case ResultCode::kSettleAboveHold:
+      return "settle_above_hold";
+    case ResultCode::kAccountsFull:
+      return "accounts_full";
+    case ResultCode::kHoldsFull:
+      return "holds_full";
+    case ResultCode::kEarlyReleasesFull:
+      return "early_releases_full";
+  }
+  return "unknown";
+}
+
+const char* get_name(HoldState state) noexcept {
+  switch (state) {
+    case HoldState::kOpen:
+      return "open";
+    case HoldState::kReleased:
+      return "released";
+    case HoldState::kSettled:
+      return "settled";
+    case HoldState::kExpired:
+      return "expired";
+    case HoldState::kReleasedEarly:
+      return "released_early";
+  }
+  return "unknown";
+}
+
+}  // namespace flatlog::ledger
