@@ -1,0 +1,190 @@
+// Submits commands and queries to a cluster. docs/clients.md is the guide.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+inline constexpr Nanoseconds kDefaultRequestTimeoutNs = 5'000'000'000;
+
+struct ClientOptions {
+  // With TLS, the client presents NAME.pem and NAME.key from the configuration's TLS directory.
+  std::string certificate_name = "client";
+};
+
+struct EventLoopOptions {
+  // The pool that holds the unfinished requests of all sessions. It is allocated and touched at creation.
+  std::size_t max_requests = 65'536;
+  std::size_t payload_pool_bytes = std::size_t{16} << 20;  // Each payload takes a multiple of 128 bytes.
+  // Each session keeps an idle connection to every other replica, so that a failover needs no handshake.
+  bool uses_standby_connections = true;
+  Nanoseconds standby_dial_interval_ns = 2'000'000;  // Per replica.
+  // A connection that owes a reply and is silent for this long is replaced.
+  Nanoseconds retransmission_timeout_ns = 1'000'000'000;
+};
+
+struct SessionOptions {
+  // Limits the distance from the oldest unfinished command to the newest, and likewise for queries.
+  // Choose the session's peak rate times the longest failover. 1 to kMaxWindowSize.
+  std::uint32_t window_size = 256;
+  bool registers_on_open = true;  // False: register at the first command. Queries need no registration.
+};
+
+// Names a session within its event loop. It stays the same when an expired session is registered again.
+struct SessionHandle {
+  std::uint32_t index = 0;
+  std::uint32_t generation = 0;
+};
+
+enum class SessionState : std::uint8_t {
+  kConnecting,  // Accepts requests, and sends them once it has a leader and a registration.
+  kReady,
+  kClosing,
+  kClosed,
+};
+
+struct RequestOptions {
+  std::uint64_t token = 0;                            // Returned in the Completion.
+  Nanoseconds timeout_ns = kDefaultRequestTimeoutNs;  // Includes all retries.
+  bool defers_send = false;  // Send at the next flush_requests or poll, in one write per session.
+};
+
+struct SubmitResult {
+  // kOk: exactly one Completion follows. Otherwise none does, and nothing was sent: kBusy with
+  // kWindowFull or kQueueFull (the pool), or kInvalidRequest with kCommandTooLarge.
+  Status status = Status::kOk;
+  Reason reason = Reason::kNone;
+  Sequence sequence = 0;
+
+  [[nodiscard]] bool is_accepted() const { return status == Status::kOk; }
+};
+
+// The leader's monotonic clock when it read the answered attempt, and the time from then to each stage.
+struct ServerTiming {
+  Nanoseconds read_time_ns = 0;
+  std::uint32_t append_delay_ns = 0;
+  std::uint32_t commit_delay_ns = 0;  // 0 unless that attempt appended the entry.
+  std::uint32_t send_delay_ns = 0;
+};
+
+struct Completion {
+  std::uint64_t token = 0;
+  // kOk: applied exactly once. kOutcomeUnknown: applied at most once, possibly later. Any other status:
+  // never applied. kNotLeader means that no leader answered before the timeout.
+  Status status = Status::kOk;
+  Reason reason = Reason::kNone;
+  bool is_query = false;
+  bool has_conflicting_reply = false;  // After duplicate_command: two kOk replies differed in index or result.
+  std::uint32_t attempt_count = 0;     // How often the request was sent.
+  SessionId session_id = 0;            // 0 for a query, and for a command that was never sent.
+  Sequence sequence = 0;
+  Index index = 0;  // With kOk: the command's entry, or the last entry that the query saw.
+  ServerTiming timing;
+  std::uint32_t result_size_bytes = 0;
+  std::array<std::byte, kMaxResultBytes> result{};
+
+  [[nodiscard]] Bytes get_result() const { return Bytes(result).first(result_size_bytes); }
+};
+
+struct ClusterState {
+  ReplicaId leader_id = 0;  // 0 while no replica is known to serve.
+  Term term = 0;
+  bool is_rejected = false;  // No replica accepts this client, and some refuse its certificate or cluster id.
+};
+
+// Drives any number of sessions on one thread; it is not thread-safe. Retries, timeouts and keep-alives
+// happen only inside poll. Only open_session, describe_replicas and errors allocate. A method that takes
+// a SessionHandle throws Error if the session is closed or closing, unless noted.
+class EventLoop {
+ public:
+  // Drops unfinished requests, and leaves open sessions to expire.
+  virtual ~EventLoop() = default;
+
+  // Does not block. Throws Error for invalid options.
+  virtual SessionHandle open_session(const SessionOptions& options = {}) = 0;
+  // Lets the unfinished requests complete, and then frees the session in the cluster. Does not block.
+  virtual void close_session(SessionHandle session) = 0;
+  // Also accepts a closed session.
+  [[nodiscard]] virtual SessionState get_session_state(SessionHandle session) const = 0;
+
+  // Both copy the bytes. A session's requests are sent, and sent again, in the order of these calls.
+  [[nodiscard]] virtual SubmitResult submit_command(SessionHandle session, Bytes command,
+                                                    const RequestOptions& options = {}) = 0;
+  [[nodiscard]] virtual SubmitResult submit_query(SessionHandle session, Bytes query,
+                                                  const RequestOptions& options = {}) = 0;
+  // Sends the requests that were submitted with defers_send.
+  virtual void flush_requests() = 0;
+
+  // Does a bounded amount of work, and waits up to `timeout_ns` for a completion. The result is valid
+  // until the next poll; the caller may submit while it iterates.
+  virtual std::span<const Completion> poll(Nanoseconds timeout_ns) = 0;
+
+  // Both block, keep completions for the next poll, and return false after `timeout_ns`. The first waits
+  // until every open session is ready and has its standby connections to the reachable replicas.
+  virtual bool wait_until_ready(Nanoseconds timeout_ns) = 0;
+  virtual bool close_all_sessions(Nanoseconds timeout_ns) = 0;
+
+  [[nodiscard]] virtual ClusterState get_cluster_state() const = 0;
+  // Returns the address and the state or last error of each replica, for error messages.
+  [[nodiscard]] virtual std::string describe_replicas() const = 0;
+
+  // For load tests. Sends an unfinished command once more with the same sequence number, and completes
+  // it after both replies. Returns false if it has already finished.
+  virtual bool duplicate_command(SessionHandle session, Sequence sequence) = 0;
+  // For load tests. Replaces the session's connection to the leader, as if it had been reset.
+  virtual void reconnect_session(SessionHandle session) = 0;
+};
+
+// A cluster's configuration and the background thread that opens connections. One per process is enough.
+// Thread-safe. It must outlive its event loops and blocking clients.
+class Client {
+ public:
+  // `config_path` is the cluster's cluster.toml. Throws Error if it or a certificate cannot be loaded.
+  explicit Client(const std::filesystem::path& config_path, const ClientOptions& options = {});
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // Throws Error for invalid options.
+  [[nodiscard]] std::unique_ptr<EventLoop> create_event_loop(const EventLoopOptions& options = {});
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// One session with one request at a time. Not thread-safe.
+class BlockingClient {
+ public:
+  explicit BlockingClient(const std::filesystem::path& config_path, const ClientOptions& options = {});
+  explicit BlockingClient(Client& client);
+  explicit BlockingClient(std::unique_ptr<EventLoop> loop);
+  // Closes the session, waiting briefly for the leader.
+  ~BlockingClient();
+  BlockingClient(const BlockingClient&) = delete;
+  BlockingClient& operator=(const BlockingClient&) = delete;
+
+  // Both throw Error, having sent nothing, if the replicas reject the certificate or the cluster id. If the
+  // session expired while the client was idle, execute_command registers a new one.
+  Completion execute_command(Bytes command, Nanoseconds timeout_ns = kDefaultRequestTimeoutNs);
+  Completion execute_query(Bytes query, Nanoseconds timeout_ns = kDefaultRequestTimeoutNs);
+
+  [[nodiscard]] std::string describe_replicas() const { return loop_->describe_replicas(); }
+
+ private:
+  Completion wait_for_completion(const SubmitResult& submitted);
+
+  std::unique_ptr<Client> owned_client_;
+  std::unique_ptr<EventLoop> loop_;
+  SessionHandle session_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,77 @@
+// Blocking status and admin requests.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "io/clock.h"
+#include "io/network.h"
+#include "protocol/admin_messages.h"
+
+namespace flatlog {
+
+enum class Reachability : std::uint8_t {
+  kAnswered,
+  kUnreachable,  // Refused, closed, or silent until the timeout.
+  kRejected,     // Wrong CA, role, version or cluster id.
+};
+
+struct NodeReply {
+  ReplicaId id = 0;
+  Address address;
+  Reachability reachability = Reachability::kUnreachable;
+  std::string error;   // The cause, unless kAnswered.
+  ReplyHeader header;  // With kAnswered.
+  std::vector<std::byte> payload;
+
+  [[nodiscard]] bool is_ok() const { return reachability == Reachability::kAnswered && header.status == Status::kOk; }
+};
+
+struct NodeStatus {
+  ReplicaId id = 0;
+  Address address;
+  Reachability reachability = Reachability::kUnreachable;
+  std::string error;     // The cause, unless kAnswered.
+  ReplicaStatus status;  // With kAnswered.
+};
+
+struct LeaderReply {
+  // kOutcomeUnknown if an unanswered attempt may have taken effect; kNotLeader if no leader was reachable.
+  Status status = Status::kNotLeader;
+  Reason reason = Reason::kNone;
+  Index index = 0;
+  ReplicaId leader_id = 0;  // The replica that got the last attempt.
+};
+
+// Opens new connections for each call, and blocks only in a Poller.
+class AdminClient {
+ public:
+  // Channel::kClient is enough for get_statuses, and needs only the client role. `network` and `clock`
+  // outlive the client.
+  AdminClient(Config config, Network& network, Clock& clock, Channel channel = Channel::kAdmin);
+
+  // Asks all configured nodes in parallel, and then the members that only their answers name. Returns one
+  // element per node, ordered by id.
+  std::vector<NodeStatus> get_statuses(Nanoseconds timeout_ns);
+  NodeStatus get_status(ReplicaId id, Nanoseconds timeout_ns);
+
+  // Sends one attempt to each node, in parallel. Throws Error if an id is not configured.
+  std::vector<NodeReply> send_to_nodes(std::span<const ReplicaId> ids, RequestType type, Bytes payload,
+                                       Nanoseconds timeout_ns);
+  NodeReply send_to_node(ReplicaId id, RequestType type, Bytes payload, Nanoseconds timeout_ns);
+
+  // Finds the leader, and retries kNotLeader, kOutcomeUnknown and kBusy until `timeout_ns`. Throws Error if
+  // the replicas reject the handshake.
+  LeaderReply send_to_leader(RequestType type, Bytes payload, Nanoseconds timeout_ns);
+
+ private:
+  Config config_;
+  Network& network_;
+  Clock& clock_;
+  Channel channel_;
+};
+
+}  // namespace flatlog
