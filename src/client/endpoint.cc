@@ -1,0 +1,19 @@
+#include "client/endpoint.h"
+
+namespace flatlog {
+
+LinuxNetworkOptions make_client_network_options(const Config& config, std::string_view certificate_name) {
+  LinuxNetworkOptions options{.cluster_id = config.cluster_id, .insecure = config.insecure};
+  if (config.tls.is_enabled) options.tls = get_tls_files(config.tls.directory, certificate_name);
+  return options;
+}
+
+LinuxNetworkOptions make_node_network_options(const Config& config, ReplicaId id) {
+  LinuxNetworkOptions options = make_client_network_options(config, get_node_certificate_name(id));
+  options.node_id = id;
+  options.listen_address = config.get_node(id).address;
+  options.background_cpus = config.threads.background_cpus;
+  return options;
+}
+
+}  // namespace flatlog
