@@ -1,0 +1,89 @@
+// Frames of the peer channel. A replica sends requests on the connection that it opened, and responses
+// on the connection that the requester opened. Any frame may be lost, repeated or delayed.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/units.h"
+#include "protocol/admin_messages.h"
+#include "protocol/entry.h"
+#include "protocol/frame.h"
+
+namespace flatlog {
+
+enum class PeerMessageType : std::uint16_t {
+  kPreVoteRequest = 1,
+  kPreVoteResponse = 2,
+  kVoteRequest = 3,
+  kVoteResponse = 4,
+  kAppendRequest = 5,
+  kAppendResponse = 6,
+  kTimeoutNow = 7,  // Only a PeerHeader.
+  kSettingsReport = 8,
+};
+
+// Even types answer a request, or go to the leader.
+constexpr bool is_response(std::uint16_t type) { return type % 2 == 0; }
+
+struct PeerHeader {
+  FrameHeader frame;
+  Term term = 0;  // The sender's durable term.
+  std::uint64_t incarnation_id = 0;
+  RecoveryState recovery_state = RecoveryState::kUnverified;
+  std::uint8_t is_disk_stalled = 0;
+  std::uint8_t is_log_full = 0;
+  std::array<std::uint8_t, 5> reserved{};
+};
+
+struct VoteRequest {
+  PeerHeader header;
+  Term proposed_term = 0;
+  EntryId last_id;
+  std::uint64_t is_transfer = 0;  // Overrides leader stickiness.
+};
+
+struct VoteResponse {
+  PeerHeader header;
+  Term proposed_term = 0;
+  std::uint64_t candidate_incarnation_id = 0;
+  Nanoseconds wall_time_ns = 0;
+  std::uint64_t is_granted = 0;
+};
+
+// Followed by entries. Without any, it is a heartbeat.
+struct AppendRequest {
+  PeerHeader header;
+  EntryId previous_id;
+  Index commit_index = 0;
+  std::uint64_t stream_id = 0;  // Changes when the leader rewinds, which makes earlier rejections obsolete.
+  std::uint64_t read_round = 0;
+  Index rejoin_index = 0;                      // 0 until the latest rejoin round is committed.
+  std::uint64_t recipient_incarnation_id = 0;  // As recorded when that round started.
+  std::uint64_t is_fetch_needed = 0;           // The recipient is too far behind to be sent entries.
+};
+
+enum class AppendStatus : std::uint64_t {
+  kAccepted,
+  kMismatch,  // Send again from received_index + 1.
+  kBusy,      // The same, after a heartbeat interval.
+};
+
+struct AppendResponse {
+  PeerHeader header;
+  std::uint64_t stream_id = 0;
+  std::uint64_t read_round = 0;
+  Index received_index = 0;  // The log matches the leader's up to here.
+  Index match_index = 0;     // The durable part of that.
+  AppendStatus status = AppendStatus::kAccepted;
+};
+
+// A follower's local settings, from which the leader derives the cluster's.
+struct SettingsReport {
+  PeerHeader header;
+  ClusterSettings settings;
+};
+
+inline constexpr std::size_t kMaxPeerFrameBytes = 64 * kKibibyte;
+
+}  // namespace flatlog

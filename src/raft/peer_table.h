@@ -1,0 +1,105 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "protocol/membership.h"
+#include "protocol/peer_messages.h"
+
+namespace flatlog {
+
+// The members, this replica, and room for senders that the local membership does not list yet.
+inline constexpr std::size_t kPeerSlotCount = kMaxMembers + 3;
+
+// What a replica knows about another one, or about itself, so that a quorum is one loop over Peers.
+struct Peer {
+  ReplicaId id = 0;  // 0 if the slot is free.
+  bool is_member = false;
+
+  // From its latest message.
+  PeerHeader header;
+  Nanoseconds last_message_ns = 0;
+  Nanoseconds first_unanswered_ns = 0;  // The first request since its last message with a working disk, or 0.
+
+  // Fixed when a candidacy or a rejoin round starts.
+  bool is_in_recovery_set = false;
+  std::uint64_t recorded_incarnation_id = 0;
+
+  struct Vote {
+    bool is_granted = false;
+    bool is_granted_verified = false;
+    bool is_granted_as_recorded = false;
+    Nanoseconds wall_offset_ns = 0;  // Its wall clock minus the local monotonic clock.
+  } vote;
+
+  // The leader's record, reset for each term and each incarnation.
+  struct Progress {
+    Index next_index = 1;
+    std::uint64_t stream_id = 0;
+    bool is_fetching = false;
+    Nanoseconds resume_ns = 0;  // No entries are sent before this time.
+    Nanoseconds last_send_ns = 0;
+    Index sent_commit_index = 0;
+    std::uint64_t sent_read_round = 0;
+    Index match_index = 0;
+    Nanoseconds last_response_ns = 0;
+    // From responses that were sent in the verified state.
+    Index verified_match_index = 0;
+    std::uint64_t verified_read_round = 0;
+    Nanoseconds verified_response_ns = 0;
+    ClusterSettings settings;  // state_machine_id is 0 until it reports.
+  } progress;
+
+  [[nodiscard]] bool is_verified() const { return header.recovery_state == RecoveryState::kVerified; }
+  [[nodiscard]] bool is_damaged() const { return header.recovery_state == RecoveryState::kDamaged; }
+};
+
+// Peers in stable slots, which are also the slots of their connections.
+class PeerTable {
+ public:
+  explicit PeerTable(ReplicaId local_id) { slots_.back().id = local_id; }
+
+  [[nodiscard]] Peer& get_local() { return slots_.back(); }
+  [[nodiscard]] const Peer& get_local() const { return slots_.back(); }
+  [[nodiscard]] std::span<const Peer> get_remote_slots() const { return std::span(slots_).first(kPeerSlotCount - 1); }
+  [[nodiscard]] std::size_t get_slot_index(const Peer& peer) const { return &peer - slots_.data(); }
+  [[nodiscard]] std::span<Peer* const> get_voters() const { return std::span(voters_).first(voter_count_); }
+  // The members other than this replica.
+  [[nodiscard]] std::span<Peer* const> get_others() const { return std::span(others_).first(other_count_); }
+  [[nodiscard]] std::size_t get_quorum_size() const { return voter_count_ / 2 + 1; }
+  // Increases when a slot gets another id or the membership changes.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+
+  [[nodiscard]] const Peer* find_peer(ReplicaId id) const;
+  // Takes a free slot, or that of the non-member that was silent longest.
+  Peer& get_or_add_peer(ReplicaId id);
+  void set_membership(const Membership& membership);
+
+  // Returns the highest value that a majority of voters have reached.
+  template <typename Getter>
+  [[nodiscard]] auto get_quorum_value(Getter get_value) const {
+    std::array<decltype(get_value(slots_[0])), kMaxMembers> values{};
+    for (std::size_t index = 0; index < voter_count_; ++index) values[index] = get_value(*voters_[index]);
+    const std::size_t rank = get_quorum_size() - 1;
+    std::nth_element(values.begin(), values.begin() + rank, values.begin() + voter_count_, std::greater());
+    return values[rank];
+  }
+
+  template <typename Predicate>
+  [[nodiscard]] std::size_t count_voters(Predicate predicate) const {
+    return std::ranges::count_if(get_voters(), [&](const Peer* peer) { return predicate(*peer); });
+  }
+
+ private:
+  std::array<Peer, kPeerSlotCount> slots_{};
+  std::array<Peer*, kMaxMembers> voters_{};
+  std::array<Peer*, kMaxMembers> others_{};
+  std::size_t voter_count_ = 0;
+  std::size_t other_count_ = 0;
+  std::uint64_t version_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/entry_ring.h"
+#include "protocol/membership.h"
+
+namespace flatlog {
+
+// The log as consensus sees it: the ring, the commit index, and the membership that the entries define.
+class ReplicatedLog {
+ public:
+  explicit ReplicatedLog(EntryRing& ring) : ring_(ring) {}
+
+  [[nodiscard]] const EntryRing& get_ring() const { return ring_; }
+  [[nodiscard]] const EntryId& get_last_id() const { return ring_.get_last_id(); }
+  [[nodiscard]] Index get_last_index() const { return ring_.get_last_index(); }
+  // The lowest index whose id is known. It is committed.
+  [[nodiscard]] Index get_base_index() const { return ring_.get_first_index() - 1; }
+  [[nodiscard]] Index get_commit_index() const { return commit_index_; }
+  [[nodiscard]] Nanoseconds get_last_timestamp_ns() const { return last_timestamp_ns_; }
+  [[nodiscard]] bool contains_entry(const EntryId& id) const {
+    return id.index >= get_base_index() && id.index <= get_last_index() && ring_.get_entry_id(id.index) == id;
+  }
+
+  // The latest membership applies from the moment it is appended.
+  [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] const Membership& get_committed_membership() const {
+    return has_uncommitted_membership() ? previous_membership_ : membership_;
+  }
+  [[nodiscard]] bool has_uncommitted_membership() const { return membership_index_ > commit_index_; }
+  [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
+
+  // Precondition: `entry` follows the last one and fits in the ring.
+  void append_entry(const Entry& entry);
+  void advance_commit(Index index) {
+    if (index > commit_index_) commit_index_ = index;
+  }
+  // Precondition: last_index >= get_commit_index().
+  void truncate_entries(Index last_index);
+  // Replaces the log by a snapshot.
+  void reset_to_snapshot(const EntryId& last_id, Nanoseconds timestamp_ns, const Membership& membership);
+  // Sets the membership that applies while neither a snapshot nor an entry defines one.
+  void set_founding_membership(const Membership& membership);
+
+ private:
+  EntryRing& ring_;
+  Index commit_index_ = 0;
+  Nanoseconds last_timestamp_ns_ = 0;
+  // A membership entry is created only after the previous one is committed, and its commit_distance
+  // says so. At most one is therefore not known to be committed.
+  Membership membership_;
+  Membership previous_membership_;
+  Index membership_index_ = 0;
+  std::uint64_t membership_version_ = 0;
+};
+
+}  // namespace flatlog

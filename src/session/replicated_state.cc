@@ -1,0 +1,147 @@
+#include "session/replicated_state.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "base/bytes.h"
+#include "base/mutation.h"
+#include "session/checksum_output.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::uint64_t kStateFormatVersion = 1;
+
+StateMachineOptions merge_options(const StateMachineType& type, const StateMachineOptions& options) {
+  StateMachineOptions merged = type.default_options;
+  for (const auto& [key, value] : options) {
+    if (!merged.contains(key)) {
+      throw_error("state machine \"{}\" has no option \"{}\"; its options are: {}", type.name, key,
+                  fmt::join(std::views::keys(type.default_options), ", "));
+    }
+    merged[key] = value;
+  }
+  return merged;
+}
+
+void check_capacity(std::string_view name, std::uint64_t logged_value, std::uint64_t local_value) {
+  if (logged_value <= local_value) return;
+  throw_error("the cluster uses {0}={1}, but this replica has {0}={2}; set it to at least {1} and start again", name,
+              logged_value, local_value);
+}
+
+}  // namespace
+
+ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachineOptions& options,
+                                 const StateLimits& limits, Arena& arena)
+    : type_(type),
+      state_machine_(type.create(merge_options(type, options), arena)),
+      sessions_(arena, limits.max_sessions, limits.max_window_slots),
+      local_settings_{compute_checksum(std::as_bytes(std::span(type.name))) | 1, limits.max_sessions,
+                      limits.max_window_slots, state_machine_->get_local_settings()} {}
+
+SessionId ReplicatedState::apply_entry(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  CHECK(header.index == progress_.applied_id.index + 1 && header.timestamp_ns >= progress_.timestamp_ns);
+  progress_.applied_id = entry.get_id();
+  progress_.timestamp_ns = header.timestamp_ns;
+  if (progress_.settings.state_machine_id != 0) state_machine_->advance_time(header.timestamp_ns);
+  switch (header.type) {
+    case EntryType::kCommand:
+      apply_command(entry);
+      break;
+    case EntryType::kMembership:
+      membership_ = load_struct<Membership>(entry.payload);
+      break;
+    case EntryType::kSettings:
+      apply_settings(load_struct<ClusterSettings>(entry.payload));
+      break;
+    case EntryType::kRegisterSession:
+      return sessions_.register_session(header.index, load_struct<SessionRegistration>(entry.payload));
+    case EntryType::kCloseSession: {
+      Session* session = sessions_.find_session(header.session_id);
+      CHECK(session != nullptr);
+      sessions_.close_session(*session);
+      break;
+    }
+    case EntryType::kNoOp:
+    case EntryType::kCheckpoint:
+      break;
+  }
+  return 0;
+}
+
+void ReplicatedState::apply_command(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  // Admission guarantees that the session is open and that the number is new and within its window.
+  Session* session = sessions_.find_session(header.session_id);
+  CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
+  CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
+  CHECK(sessions_.find_result(*session, header.sequence) == nullptr || is_mutation_active("skip_deduplication"));
+  session->replicated.mark = header.sequence - header.mark_distance;
+
+  WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
+  const std::size_t result_size_bytes = state_machine_->apply_command(
+      {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
+  CHECK(result_size_bytes <= kMaxResultBytes);
+  slot.outcome = {header.sequence, header.index, header.payload_checksum,
+                  static_cast<std::uint32_t>(result_size_bytes)};
+  progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
+}
+
+void ReplicatedState::prefetch_entry(const Entry& entry) const {
+  if (entry.header.type != EntryType::kCommand || progress_.settings.state_machine_id == 0) return;
+  sessions_.prefetch_window_slot(entry.header.session_id, entry.header.sequence);
+  state_machine_->prefetch_command(entry.payload);
+}
+
+void ReplicatedState::apply_settings(const ClusterSettings& settings) {
+  if (settings.state_machine_id != local_settings_.state_machine_id) {
+    throw_error("the log belongs to a state machine other than \"{}\"; run the one that the cluster was created with",
+                type_.name);
+  }
+  check_capacity("max_sessions", settings.max_sessions, local_settings_.max_sessions);
+  check_capacity("max_window_slots", settings.max_window_slots, local_settings_.max_window_slots);
+  for (std::size_t index = 0; index < type_.capacity_names.size(); ++index) {
+    check_capacity(type_.capacity_names[index], settings.state_machine.capacities[index],
+                   local_settings_.state_machine.capacities[index]);
+  }
+  progress_.settings = settings;
+  state_machine_->apply_settings(settings.state_machine);
+}
+
+void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
+  output.write_bytes(view_bytes(kStateFormatVersion));
+  output.write_bytes(view_bytes(membership_));
+  save_state(output);
+}
+
+void ReplicatedState::save_state(SnapshotOutput& output) const {
+  output.write_bytes(view_bytes(progress_));
+  sessions_.save_snapshot(output);
+  if (progress_.settings.state_machine_id != 0) state_machine_->save_snapshot(output);
+}
+
+void ReplicatedState::load_snapshot(SnapshotInput& input) {
+  std::uint64_t version = 0;
+  input.read_bytes(view_mutable_bytes(version));
+  if (version != kStateFormatVersion) {
+    throw_error("the snapshot has state format version {}, and this build reads version {}; upgrade flatlog", version,
+                kStateFormatVersion);
+  }
+  input.read_bytes(view_mutable_bytes(membership_));
+  input.read_bytes(view_mutable_bytes(progress_));
+  const bool has_settings = progress_.settings.state_machine_id != 0;
+  if (has_settings) apply_settings(progress_.settings);
+  sessions_.load_snapshot(input);
+  if (has_settings) state_machine_->load_snapshot(input);
+}
+
+std::uint64_t ReplicatedState::compute_state_checksum() const {
+  ChecksumOutput output;
+  save_state(output);
+  return output.get_checksum();
+}
+
+}  // namespace flatlog

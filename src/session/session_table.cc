@@ -1,0 +1,118 @@
+#include "session/session_table.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/bytes.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kBitsPerWord = 64;
+
+template <FixedLayout T>
+T read_struct(SnapshotInput& input) {
+  T value{};
+  input.read_bytes(view_mutable_bytes(value));
+  return value;
+}
+
+}  // namespace
+
+SessionTable::SessionTable(Arena& arena, std::size_t max_sessions, std::size_t max_window_slots)
+    : sessions_(arena.allocate_array<Session>(max_sessions)),
+      page_tables_(arena.allocate_array<PageTable>(max_sessions)),
+      used_bitmap_(arena.allocate_array<std::uint64_t>(max_sessions / kBitsPerWord + 1)),
+      window_slots_(arena.allocate_array<WindowSlot>(max_window_slots)),
+      free_pages_(arena.allocate_array<std::uint32_t>(max_window_slots / kPageSlotCount)) {
+  CHECK(max_sessions <= std::size_t{1} << kSlotIdBits);
+}
+
+std::uint64_t SessionTable::round_window_size(std::uint64_t requested_size) {
+  return std::bit_ceil(std::max<std::uint64_t>(requested_size, kPageSlotCount));
+}
+
+SessionId SessionTable::register_session(Index index, const SessionRegistration& registration) {
+  // The lowest free slot is the same on every replica, whatever its capacity.
+  const auto word = std::ranges::find_if(used_bitmap_, [](std::uint64_t bits) { return ~bits != 0; });
+  const std::size_t slot_index = (word - used_bitmap_.begin()) * kBitsPerWord + std::countr_one(*word);
+  const SessionId id = index << kSlotIdBits | slot_index;
+  insert_session({id, index, registration.identity, registration.window_size, 1});
+  return id;
+}
+
+Session& SessionTable::insert_session(const Session::Replicated& replicated) {
+  const std::size_t slot_index = get_slot_index(replicated.id);
+  const std::uint64_t window_size = replicated.window_size;
+  if (replicated.id == 0 || slot_index >= sessions_.size() || sessions_[slot_index].replicated.id != 0 ||
+      window_size > kMaxWindowSize || window_size != round_window_size(window_size) ||
+      window_slot_count_ + window_size > window_slots_.size()) {
+    throw_error("session {} with window_size={} does not fit max_sessions={} and max_window_slots={}", replicated.id,
+                window_size, sessions_.size(), window_slots_.size());
+  }
+  for (std::uint32_t& page : std::span(page_tables_[slot_index]).first(window_size / kPageSlotCount)) {
+    page = free_page_count_ > 0 ? free_pages_[--free_page_count_] : next_unused_page_++;
+  }
+  used_bitmap_[slot_index / kBitsPerWord] |= std::uint64_t{1} << (slot_index % kBitsPerWord);
+  ++session_count_;
+  window_slot_count_ += window_size;
+  return sessions_[slot_index] = Session{replicated};
+}
+
+void SessionTable::close_session(Session& session) {
+  const std::size_t slot_index = get_slot_index(session.replicated.id);
+  const std::uint64_t window_size = session.replicated.window_size;
+  for (const std::uint32_t page : std::span(page_tables_[slot_index]).first(window_size / kPageSlotCount)) {
+    free_pages_[free_page_count_++] = page;
+  }
+  used_bitmap_[slot_index / kBitsPerWord] &= ~(std::uint64_t{1} << (slot_index % kBitsPerWord));
+  --session_count_;
+  window_slot_count_ -= window_size;
+  session = Session{};
+}
+
+void SessionTable::save_snapshot(SnapshotOutput& output) const {
+  output.write_bytes(view_bytes(std::uint64_t{session_count_}));
+  for (const Session& session : sessions_) {
+    if (session.replicated.id != 0) save_session(session, output);
+  }
+}
+
+// Writes the session, each result at or above its mark, and an all-zero Outcome as the terminator.
+void SessionTable::save_session(const Session& session, SnapshotOutput& output) const {
+  output.write_bytes(view_bytes(session.replicated));
+  for (std::uint64_t distance = 0; distance < session.replicated.window_size; ++distance) {
+    const WindowSlot* slot = find_result(session, session.replicated.mark + distance);
+    if (slot == nullptr) continue;
+    output.write_bytes(view_bytes(slot->outcome));
+    output.write_bytes(slot->get_result());
+  }
+  output.write_bytes(view_bytes(WindowSlot::Outcome{}));
+}
+
+void SessionTable::load_snapshot(SnapshotInput& input) {
+  for (Session& session : sessions_) {
+    if (session.replicated.id != 0) close_session(session);
+  }
+  std::ranges::fill(window_slots_.first(next_unused_page_ * kPageSlotCount), WindowSlot{});
+  free_page_count_ = 0;
+  next_unused_page_ = 0;
+  for (auto remaining = read_struct<std::uint64_t>(input); remaining > 0; --remaining) load_session(input);
+}
+
+void SessionTable::load_session(SnapshotInput& input) {
+  const Session& session = insert_session(read_struct<Session::Replicated>(input));
+  for (;;) {
+    const auto outcome = read_struct<WindowSlot::Outcome>(input);
+    if (outcome.index == 0) return;
+    if (outcome.result_size_bytes > kMaxResultBytes) {
+      throw_error("snapshot has result_size_bytes={}, above the limit of {}", outcome.result_size_bytes,
+                  kMaxResultBytes);
+    }
+    WindowSlot& slot = get_window_slot(session, outcome.sequence);
+    slot.outcome = outcome;
+    input.read_bytes(std::span(slot.result).first(outcome.result_size_bytes));
+  }
+}
+
+}  // namespace flatlog
