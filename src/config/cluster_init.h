@@ -18,10 +18,10 @@ struct ClusterInitOptions {
   std::uint16_t base_port = 7400;  // 0 selects kClusterPortCount ports that are free on loopback now.
   // Empty: loopback. Otherwise node N, replica or observer, runs on hosts[(N - 1) % hosts.size()].
   std::vector<std::string> hosts;
-  std::vector<std::string> overrides;  // KEY=VALUE. The last value of a key wins.
+  std::vector<std::string> overrides;  // KEY=VALUE, or replica.ID.KEY=VALUE. The last value of a key wins.
   std::size_t observer_count = 0;      // Their ids follow the replicas'.
   std::size_t observer_fan_out = 4;    // Observers that one node feeds.
-  bool use_tls = false;                // Implied by a host that is not loopback, unless insecure=true is set.
+  bool use_tls = false;                // Implied by `hosts`, unless insecure=true is set.
   // Supplies the keys and defaults of the selected state machine's table, if it is among these.
   std::vector<StateMachineType> state_machine_types;
 };
@@ -29,5 +29,8 @@ struct ClusterInitOptions {
 // Writes the commented cluster.toml, and the CA and certificates if TLS is used, and returns the file's
 // path. Throws Error, before writing anything, if the file exists or an option is invalid.
 std::filesystem::path init_cluster(const ClusterInitOptions& options);
+
+// Returns the first of kClusterPortCount ports, below the ephemeral range, that are free on loopback now.
+std::uint16_t find_free_base_port();
 
 }  // namespace flatlog

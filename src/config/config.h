@@ -44,7 +44,8 @@ struct ThreadConfig {
 
 struct TlsConfig {
   bool is_enabled = false;
-  std::filesystem::path directory;  // ca.pem, and NAME.pem and NAME.key for node-ID, client, subscriber and admin.
+  // Holds ca.pem, and NAME.pem and NAME.key for node-ID, client, subscriber and admin.
+  std::filesystem::path directory = "tls";
 };
 
 struct Config {
@@ -58,6 +59,7 @@ struct Config {
   bool allow_volatile_storage = false;
   bool allow_bare_majority = false;
   std::filesystem::path marker_directory = "/dev/shm";
+  std::string metrics_host = "127.0.0.1";
   TlsConfig tls;
   ThreadConfig threads;
 

@@ -35,7 +35,7 @@ struct CpuMap {
   CpuList background_cpus;  // At least one.
 };
 
-// Uses the configured lists if the process may run on all their CPUs. If none are configured, derives a
+// Uses the configured lists if the process may run on all their CPUs. If not, derives a
 // map for a replica that is alone on a host with at least 8 CPUs. Otherwise returns compact mode, or
 // throws Error with ThreadMode::kDedicated. An observer without configured CPUs is always compact.
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host = detect_host_cpus());
