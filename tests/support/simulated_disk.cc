@@ -258,6 +258,7 @@ void SimulatedDisk::flush_range(SimulatedInode& inode, std::uint64_t offset, std
     copy_bytes(MutableBytes(inode.durable).subspan(block * block_size_bytes),
                Bytes(inode.cached).subspan(block * block_size_bytes, block_size_bytes));
   }
+  if (flush_hook_) flush_hook_(Bytes(inode.durable).subspan(offset, size_bytes));
 }
 
 }  // namespace flatlog

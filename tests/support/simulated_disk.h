@@ -59,6 +59,8 @@ class SimulatedDisk final : public Disk {
   // Returns the earliest monotonic time at which a queued write can complete.
   [[nodiscard]] std::optional<Nanoseconds> get_next_completion_time_ns() const;
   [[nodiscard]] std::size_t get_queued_write_count() const { return queued_writes_.size(); }
+  // Calls `hook` with the content of each range of blocks that becomes durable.
+  void set_flush_hook(std::function<void(Bytes)> hook) { flush_hook_ = std::move(hook); }
 
   // ---- Crashes ----
 
@@ -131,6 +133,7 @@ class SimulatedDisk final : public Disk {
   std::vector<DirectoryChange> directory_changes_;
   std::vector<QueuedWrite> queued_writes_;
   std::function<void()> operation_hook_;
+  std::function<void(Bytes)> flush_hook_;
   std::uint64_t operations_until_crash_ = 0;
   std::uint64_t read_bytes_ = 0;
   Nanoseconds extra_latency_ns_ = 0;
