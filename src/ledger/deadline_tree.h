@@ -1,0 +1,79 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "flatlog/state_machine.h"
+#include "ledger/zeroed_array.h"
+
+namespace flatlog::ledger {
+
+// An array of deadlines that knows its minimum: an 8-ary tournament tree with one cache line per node.
+// An update touches at most one line per level and usually stops at the first. Its height follows the
+// highest slot used, not the capacity. Every slot starts at kNoDeadline.
+class DeadlineTree {
+ public:
+  DeadlineTree(std::size_t capacity, std::pmr::memory_resource& memory) {
+    std::size_t node_count = std::max<std::size_t>(capacity, 1);
+    for (std::span<Key>& level : levels_) {
+      const std::size_t group_count = (node_count + kFanOut - 1) / kFanOut;
+      level = allocate_zeroed_array<Key>(memory, group_count * kFanOut);
+      if (node_count == 1) break;
+      node_count = group_count;
+    }
+  }
+
+  [[nodiscard]] Nanoseconds get_deadline(std::size_t slot) const { return kNoDeadline - levels_[0][slot]; }
+  [[nodiscard]] Nanoseconds get_earliest_deadline() const { return kNoDeadline - levels_[root_level_][0]; }
+
+  // Returns the lowest slot that has the earliest deadline.
+  [[nodiscard]] std::size_t find_earliest_slot() const {
+    const Key key = levels_[root_level_][0];
+    std::size_t index = 0;
+    for (std::size_t level = root_level_; level-- > 0;) {
+      index *= kFanOut;
+      while (levels_[level][index] != key) ++index;
+    }
+    return index;
+  }
+
+  // Precondition: slot < capacity and deadline_ns >= 0.
+  void set_deadline(std::size_t slot, Nanoseconds deadline_ns) {
+    for (; slot >> (kFanOutBits * root_level_) != 0; ++root_level_) {
+      levels_[root_level_ + 1][0] = levels_[root_level_][0];
+    }
+    Key key = kNoDeadline - deadline_ns;
+    std::size_t index = slot;
+    for (std::size_t level = 0; level < root_level_; ++level, index /= kFanOut) {
+      levels_[level][index] = key;
+      key = get_group_maximum(&levels_[level][index / kFanOut * kFanOut]);
+      if (levels_[level + 1][index / kFanOut] == key) return;
+    }
+    levels_[root_level_][0] = key;
+  }
+
+  void prefetch_slot(std::size_t slot) const {
+    __builtin_prefetch(&levels_[0][slot], 1);
+    __builtin_prefetch(levels_[1].data() + slot / kFanOut, 1);
+  }
+
+ private:
+  // kNoDeadline minus the deadline, so that zero-filled memory is an empty tree.
+  using Key = std::int64_t;
+
+  static constexpr std::size_t kFanOutBits = 3;
+  static constexpr std::size_t kFanOut = std::size_t{1} << kFanOutBits;
+  static constexpr std::size_t kMaxLevels = 12;  // Enough for 2^33 slots.
+
+  static Key get_group_maximum(const Key* keys) {
+    return std::max(std::max(std::max(keys[0], keys[1]), std::max(keys[2], keys[3])),
+                    std::max(std::max(keys[4], keys[5]), std::max(keys[6], keys[7])));
+  }
+
+  std::array<std::span<Key>, kMaxLevels> levels_{};  // Level 0 holds the slots.
+  std::size_t root_level_ = 0;
+};
+
+}  // namespace flatlog::ledger

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <limits>
+#include <span>
+
+#include "ledger/zeroed_array.h"
+
+namespace flatlog::ledger {
+
+// Maps hashes to 32-bit values; the caller stores and compares the keys. A bucket is one cache line of
+// 12 slots, at most 2/3 full on average. It counts the entries that probed past it, so erasure leaves no
+// tombstones and nothing is ever rehashed or moved. Insertion never fails below `capacity`.
+class HashIndex {
+ public:
+  using Position = std::uint32_t;  // Identifies an entry until it is erased.
+  static constexpr Position kNotFound = std::numeric_limits<Position>::max();
+  static constexpr std::size_t kMaxCapacity = 2'000'000'000;
+
+  HashIndex(std::size_t capacity, std::pmr::memory_resource& memory)
+      : buckets_(allocate_zeroed_array<Bucket>(memory, capacity / kEntriesPerBucket + 1)) {}
+
+  // Returns the position of the first entry of `hash` whose value satisfies `is_match`, or kNotFound.
+  template <typename Predicate>
+  [[nodiscard]] Position find_entry(std::uint64_t hash, Predicate is_match) const {
+    const std::size_t home_index = get_home_index(hash);
+    std::size_t bucket_index = home_index;
+    do {
+      const Bucket& bucket = buckets_[bucket_index];
+      for (std::uint64_t mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
+        const std::size_t slot = get_first_slot(mask);
+        if (is_match(bucket.values[slot])) return make_position(bucket_index, slot);
+      }
+      if (bucket.overflow_count == 0) break;
+      bucket_index = get_next_index(bucket_index);
+    } while (bucket_index != home_index);
+    return kNotFound;
+  }
+
+  // Precondition: there are fewer than `capacity` entries.
+  Position insert_entry(std::uint64_t hash, std::uint32_t value) {
+    for (std::size_t bucket_index = get_home_index(hash);; bucket_index = get_next_index(bucket_index)) {
+      Bucket& bucket = buckets_[bucket_index];
+      if (const std::uint64_t mask = bucket.match_tag(kEmptyTag); mask != 0) {
+        const std::size_t slot = get_first_slot(mask);
+        bucket.tags[slot] = get_tag(hash);
+        bucket.values[slot] = value;
+        return make_position(bucket_index, slot);
+      }
+      ++bucket.overflow_count;
+    }
+  }
+
+  // Precondition: the entry at `position` was inserted with `hash`.
+  void erase_entry(std::uint64_t hash, Position position) {
+    const std::size_t last_index = position >> kSlotBits;
+    for (std::size_t index = get_home_index(hash); index != last_index; index = get_next_index(index)) {
+      --buckets_[index].overflow_count;
+    }
+    buckets_[last_index].tags[position & kSlotMask] = kEmptyTag;
+  }
+
+  [[nodiscard]] std::uint32_t get_value(Position position) const {
+    return buckets_[position >> kSlotBits].values[position & kSlotMask];
+  }
+  void set_value(Position position, std::uint32_t value) {
+    buckets_[position >> kSlotBits].values[position & kSlotMask] = value;
+  }
+
+  void clear_entries() { std::ranges::fill(buckets_, Bucket{}); }
+
+  void prefetch_bucket(std::uint64_t hash) const { __builtin_prefetch(&buckets_[get_home_index(hash)], 1); }
+
+  // Calls `prefetch_value` for the values in the home bucket that may belong to `hash`, and prefetches the
+  // next bucket if a lookup may reach it.
+  template <typename Function>
+  void prefetch_candidates(std::uint64_t hash, Function prefetch_value) const {
+    const Bucket& bucket = buckets_[get_home_index(hash)];
+    for (std::uint64_t mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
+      prefetch_value(bucket.values[get_first_slot(mask)]);
+    }
+    __builtin_prefetch(&bucket + (bucket.overflow_count != 0 ? 1 : 0));
+  }
+
+ private:
+  static constexpr std::size_t kSlotsPerBucket = 12;
+  static constexpr std::size_t kEntriesPerBucket = 8;
+  static constexpr unsigned kSlotBits = 4;
+  static constexpr Position kSlotMask = (1U << kSlotBits) - 1;
+  static constexpr std::uint8_t kEmptyTag = 0;
+  static_assert((kMaxCapacity / kEntriesPerBucket + 1) << kSlotBits < kNotFound);
+
+  struct Bucket {
+    std::array<std::uint8_t, kSlotsPerBucket> tags;
+    std::uint32_t overflow_count;
+    std::array<std::uint32_t, kSlotsPerBucket> values;
+
+    // Returns a mask with bit 8 * i set if tags[i] == tag, and bit 8 * i + 4 set if tags[8 + i] == tag.
+    [[nodiscard]] std::uint64_t match_tag(std::uint8_t tag) const {
+      std::uint64_t low_tags = 0;
+      std::uint32_t high_tags = 0;
+      std::memcpy(&low_tags, tags.data(), sizeof(low_tags));
+      std::memcpy(&high_tags, tags.data() + sizeof(low_tags), sizeof(high_tags));
+      const std::uint64_t pattern = std::uint64_t{0x0101010101010101} * tag;
+      const auto high_mask = static_cast<std::uint32_t>(find_zero_bytes(high_tags ^ pattern));
+      return (find_zero_bytes(low_tags ^ pattern) >> 7) | (high_mask >> 3);
+    }
+  };
+  static_assert(sizeof(Bucket) == kCacheLineBytes);
+
+  // Returns the top bit of each zero byte of `word`.
+  static std::uint64_t find_zero_bytes(std::uint64_t word) {
+    constexpr std::uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
+    return ~(((word & kLowBits) + kLowBits) | word | kLowBits);
+  }
+  static std::size_t get_first_slot(std::uint64_t mask) {
+    const auto bit = static_cast<std::size_t>(std::countr_zero(mask));
+    return bit / 8 + (bit & 4) * 2;
+  }
+  static std::uint8_t get_tag(std::uint64_t hash) { return std::max<std::uint8_t>(static_cast<std::uint8_t>(hash), 1); }
+  static Position make_position(std::size_t bucket_index, std::size_t slot) {
+    return static_cast<Position>(bucket_index << kSlotBits | slot);
+  }
+  [[nodiscard]] std::size_t get_home_index(std::uint64_t hash) const {
+    return static_cast<std::size_t>(static_cast<__uint128_t>(hash) * buckets_.size() >> 64);
+  }
+  [[nodiscard]] std::size_t get_next_index(std::size_t index) const {
+    return index + 1 == buckets_.size() ? 0 : index + 1;
+  }
+
+  std::span<Bucket> buckets_;
+};
+
+// How many records ahead a sequential scan prefetches the bucket.
+inline constexpr std::size_t kScanPrefetchDistance = 16;
+
+}  // namespace flatlog::ledger

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "flatlog/ledger.h"
+#include "ledger/account_table.h"
+#include "ledger/deadline_tree.h"
+#include "ledger/hash_index.h"
+#include "ledger/id_hasher.h"
+
+namespace flatlog::ledger {
+
+struct OpenHold {
+  HoldId id;
+  Amount amount;
+  AccountSlot account_slot;
+  HashIndex::Position index_position;
+};
+
+using HoldSlot = std::uint32_t;  // Identifies an open hold until any hold is closed.
+
+struct HoldLookup {
+  HoldState state;
+  HoldSlot slot;  // Only for kOpen.
+};
+
+struct HoldCapacities {
+  std::size_t max_holds = 0;
+  std::size_t max_early_releases = 0;
+};
+
+// Open holds are a dense array, and closed holds a ring in closing order. The order of both depends only
+// on the sequence of calls, so a snapshot is two sequential scans. One index by id covers both.
+class HoldTable {
+ public:
+  HoldTable(const HoldCapacities& capacities, std::pmr::memory_resource& memory);
+
+  // Open and remembered holds, without early releases.
+  [[nodiscard]] std::size_t get_hold_count() const { return open_count_ + closed_count_ - early_release_count_; }
+  [[nodiscard]] std::size_t get_early_release_count() const { return early_release_count_; }
+  [[nodiscard]] std::span<const OpenHold> get_open_holds() const { return open_holds_.first(open_count_); }
+  [[nodiscard]] const DeadlineTree& get_deadlines() const { return deadlines_; }
+
+  [[nodiscard]] std::optional<HoldLookup> find_hold(HoldId id) const {
+    const HashIndex::Position position =
+        index_.find_entry(hasher_.compute_hash(id), [&](Reference reference) { return get_id(reference) == id; });
+    if (position == HashIndex::kNotFound) return std::nullopt;
+    const Reference reference = index_.get_value(position);
+    if (reference < kFirstClosed) return HoldLookup{.state = HoldState::kOpen, .slot = reference};
+    return HoldLookup{.state = closed_holds_[reference - kFirstClosed].get_state(), .slot = 0};
+  }
+
+  // Precondition: `id` is unknown and get_hold_count() < max_holds.
+  void open_hold(HoldId id, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns);
+  // Never fails for space.
+  void close_hold(HoldSlot slot, HoldState state, std::uint64_t time_ms);
+  // Precondition: `id` is unknown and get_early_release_count() < max_early_releases.
+  void record_early_release(HoldId id, std::uint64_t time_ms);
+  // Forgets the oldest closed hold and returns true, if it was closed before `time_ms`.
+  bool forget_oldest_hold(std::uint64_t time_ms) {
+    if (closed_count_ == 0 || closed_holds_[closed_head_].get_time_ms() >= time_ms) return false;
+    erase_oldest_hold();
+    return true;
+  }
+
+  // The dependent cache misses of a lookup, in order.
+  void prefetch_bucket(HoldId id) const { index_.prefetch_bucket(hasher_.compute_hash(id)); }
+  void prefetch_record(HoldId id) const {
+    index_.prefetch_candidates(hasher_.compute_hash(id), [&](Reference reference) {
+      __builtin_prefetch(&get_id(reference), 1);
+      if (reference < kFirstClosed) deadlines_.prefetch_slot(reference);
+    });
+  }
+  void prefetch_account(HoldId id, const AccountTable& accounts) const {
+    index_.prefetch_candidates(hasher_.compute_hash(id), [&](Reference reference) {
+      if (reference < kFirstClosed) accounts.prefetch_slot(open_holds_[reference].account_slot);
+    });
+  }
+
+  void save_snapshot(SnapshotOutput& output) const;
+  void load_snapshot(SnapshotInput& input, const HoldCapacities& limits, std::size_t account_count);
+
+ private:
+  // An index value: a HoldSlot, or kFirstClosed plus a position in closed_holds_.
+  using Reference = std::uint32_t;
+  static constexpr Reference kFirstClosed = Reference{1} << 31;
+  static constexpr unsigned kStateBits = 3;
+
+  struct ClosedHold {
+    HoldId id;
+    std::uint64_t time_and_state;
+
+    [[nodiscard]] std::uint64_t get_time_ms() const { return time_and_state >> kStateBits; }
+    [[nodiscard]] HoldState get_state() const { return static_cast<HoldState>(time_and_state % (1U << kStateBits)); }
+  };
+
+  [[nodiscard]] const HoldId& get_id(Reference reference) const {
+    return reference < kFirstClosed ? open_holds_[reference].id : closed_holds_[reference - kFirstClosed].id;
+  }
+  // Returns the position of the closed hold that is `offset` after the oldest. offset < closed_holds_.size().
+  [[nodiscard]] std::size_t get_ring_position(std::size_t offset) const {
+    const std::size_t position = closed_head_ + offset;
+    return position < closed_holds_.size() ? position : position - closed_holds_.size();
+  }
+
+  Reference append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms);
+  void erase_oldest_hold();
+  void clear_holds();
+  void load_open_holds(SnapshotInput& input, std::size_t row_count, std::size_t account_count);
+  void load_closed_holds(SnapshotInput& input, std::size_t row_count);
+  HashIndex::Position index_loaded_hold(Reference reference);
+
+  std::span<OpenHold> open_holds_;
+  std::size_t open_count_ = 0;
+  DeadlineTree deadlines_;  // By HoldSlot.
+  std::span<ClosedHold> closed_holds_;
+  std::size_t closed_head_ = 0;
+  std::size_t closed_count_ = 0;  // Includes early releases.
+  std::size_t early_release_count_ = 0;
+  HashIndex index_;
+  IdHasher hasher_;
+};
+
+}  // namespace flatlog::ledger

@@ -1,0 +1,88 @@
+#include "ledger/snapshot_columns.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <cstring>
+#include <limits>
+
+namespace flatlog::ledger {
+namespace {
+
+constexpr std::size_t kValueBytes = sizeof(std::uint64_t);
+constexpr std::size_t kColumnHeaderBytes = kValueBytes + 1;
+
+// Returns the end of the encoded column. May overwrite kValueBytes bytes after it.
+std::byte* encode_column(std::span<const std::uint64_t> values, std::byte* cursor) {
+  std::uint64_t minimum = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t maximum = 0;
+  for (const std::uint64_t value : values) {
+    minimum = std::min(minimum, value);
+    maximum = std::max(maximum, value);
+  }
+  const std::size_t width_bytes = (std::bit_width(maximum - minimum) + 7U) / 8U;
+  std::memcpy(cursor, &minimum, kValueBytes);
+  cursor[kValueBytes] = static_cast<std::byte>(width_bytes);
+  cursor += kColumnHeaderBytes;
+  for (const std::uint64_t value : values) {
+    const std::uint64_t offset = value - minimum;
+    std::memcpy(cursor, &offset, kValueBytes);
+    cursor += width_bytes;
+  }
+  return cursor;
+}
+
+}  // namespace
+
+void throw_invalid_snapshot(std::string_view cause) {
+  throw Error(fmt::format("the ledger snapshot is invalid: {}", cause));
+}
+
+void check_maximum(std::string_view field, std::uint64_t value, std::uint64_t maximum) {
+  if (value > maximum) throw_invalid_snapshot(fmt::format("{}={} is above {}", field, value, maximum));
+}
+
+void write_integer(SnapshotOutput& output, std::uint64_t value) {
+  output.write_bytes(std::as_bytes(std::span(&value, 1)));
+}
+
+std::uint64_t read_integer(SnapshotInput& input, std::string_view field, std::uint64_t maximum) {
+  std::uint64_t value = 0;
+  input.read_bytes(std::as_writable_bytes(std::span(&value, 1)));
+  check_maximum(field, value, maximum);
+  return value;
+}
+
+ColumnBlock::ColumnBlock(std::size_t column_count, std::size_t table_row_count)
+    : column_count_(column_count),
+      max_row_count_(std::min(table_row_count, kBlockRowCount)),
+      cells_(column_count * max_row_count_),
+      encoded_(column_count * kColumnHeaderBytes + (cells_.size() + 1) * kValueBytes) {}
+
+void ColumnBlock::write_columns(SnapshotOutput& output, std::size_t row_count) {
+  std::byte* end = encoded_.data();
+  for (std::size_t column = 0; column < column_count_; ++column) {
+    end = encode_column({&get_cell(column, 0), row_count}, end);
+  }
+  output.write_bytes({encoded_.data(), end});
+}
+
+void ColumnBlock::read_columns(SnapshotInput& input, std::size_t row_count) {
+  for (std::size_t column = 0; column < column_count_; ++column) {
+    input.read_bytes({encoded_.data(), kColumnHeaderBytes});
+    std::uint64_t minimum = 0;
+    std::memcpy(&minimum, encoded_.data(), kValueBytes);
+    const auto width_bytes = static_cast<std::size_t>(encoded_[kValueBytes]);
+    check_maximum("column width", width_bytes, kValueBytes);
+
+    input.read_bytes({encoded_.data(), row_count * width_bytes});
+    const auto mask = static_cast<std::uint64_t>((static_cast<__uint128_t>(1) << (8 * width_bytes)) - 1);
+    for (std::size_t row = 0; row < row_count; ++row) {
+      std::uint64_t offset = 0;
+      std::memcpy(&offset, &encoded_[row * width_bytes], kValueBytes);
+      get_cell(column, row) = minimum + (offset & mask);
+    }
+  }
+}
+
+}  // namespace flatlog::ledger

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <memory_resource>
+#include <span>
+#include <type_traits>
+
+namespace flatlog::ledger {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+// Returns `count` elements of `memory`, which is zero-filled, without touching them.
+template <typename T>
+std::span<T> allocate_zeroed_array(std::pmr::memory_resource& memory, std::size_t count) {
+  static_assert(std::is_trivially_copyable_v<T>);
+  return {static_cast<T*>(memory.allocate(count * sizeof(T), kCacheLineBytes)), count};
+}
+
+}  // namespace flatlog::ledger
