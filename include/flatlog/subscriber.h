@@ -108,7 +108,7 @@ class Subscriber {
   [[nodiscard]] const StateMachine& get_state_machine() const;
 
  private:
-  class Implementation;
+  struct Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -61,6 +61,7 @@ class EntryStream {
   [[nodiscard]] Index get_commit_index() const { return commit_index_; }
   // The last monotonic time at which nothing that a leader had committed was known to be unread, or 0.
   [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const { return up_to_date_time_ns_; }
+  [[nodiscard]] const Clock& get_clock() const { return clock_; }
   // 0 while there is no connection.
   [[nodiscard]] ReplicaId get_source_id() const { return connection_ ? connection_->get_source().id : 0; }
 

@@ -14,7 +14,7 @@ constexpr Nanoseconds kLogIntervalNs = kSecond;
 constexpr double kLogTimeSpeedup = 2.5;
 constexpr std::size_t kMaxRateDoublingCount = 4;
 
-// Unwinds a snapshot download.
+// Makes the fetcher start again from the replica's next index.
 struct FetchInterrupted {};
 
 Nanoseconds get_transfer_duration_ns(std::size_t size_bytes, std::size_t bytes_per_s) {
@@ -73,6 +73,7 @@ void Fetcher::open_stream() {
 
 void Fetcher::fetch_entries() {
   const EntryBatch batch = stream_->read_entries(is_observer_ ? 5 * kPollIntervalNs : kPollIntervalNs);
+  if (is_partitioned()) throw FetchInterrupted();
   if (!batch.entries.empty() && !target_.submit_entries(batch.term, batch.entries)) {
     const ReplicaId source_id = stream_->get_source_id();
     stream_->seek_to_index(target_.wait_for_next_index());

@@ -69,7 +69,7 @@ SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Members
 }
 
 SourcePass::SourcePass(const SourceList& sources, ReplicaId first_id, ReplicaId last_id)
-    : remaining_(sources.begin(), sources.end()) {
+    : remaining_(sources.begin(), sources.end()), last_id_(last_id) {
   std::ranges::stable_partition(remaining_, [&](const StreamSource& source) { return source.id == first_id; });
   std::ranges::stable_partition(remaining_, [&](const StreamSource& source) { return source.id != last_id; });
 }
@@ -84,7 +84,7 @@ void SourcePass::defer_leader(StreamSource source) {
   if (!source.avoids_leader) return;
   source.avoids_leader = false;
   source.rank = std::numeric_limits<std::size_t>::max();
-  remaining_.push_back(source);
+  remaining_.insert(std::ranges::find(remaining_, last_id_, &StreamSource::id), source);
 }
 
 }  // namespace flatlog

@@ -29,7 +29,7 @@ SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::
 // those of `config`, since a node that is behind has an old membership. Parents that would close a cycle are left out.
 SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Membership& membership);
 
-// One attempt at each source, and a last one at a source that refused because it is the leader.
+// One attempt at each source, and a later one at a source that refused because it is the leader.
 class SourcePass {
  public:
   SourcePass() = default;
@@ -43,6 +43,7 @@ class SourcePass {
 
  private:
   std::deque<StreamSource> remaining_;
+  ReplicaId last_id_ = 0;
 };
 
 }  // namespace flatlog

@@ -87,10 +87,12 @@ class ConsumerTask : public Task {
     StreamRound round{.now_ns = replica_.clock.get_monotonic_ns()};
     round.commit_index = published.commit_index.load(std::memory_order_acquire);
     round.term = published.term.load(std::memory_order_acquire);
+    // A node that just started is neither left at once by its consumers, nor preferred by a probe.
+    if (!leader_time_ns_) leader_time_ns_ = round.now_ns - StreamTiming(replica_.config).silence_timeout_ns;
     const ReplicaId leader_id = published.leader_notice.load().leader_id;
     if (leader_id != 0 && !published.is_fetching.load(std::memory_order_relaxed)) leader_time_ns_ = round.now_ns;
     const Nanoseconds fetch_time_ns = published.up_to_date_time_ns.load(std::memory_order_relaxed);
-    round.staleness_ns = std::max<Nanoseconds>(round.now_ns - std::max(leader_time_ns_, fetch_time_ns), 0);
+    round.staleness_ns = std::max<Nanoseconds>(round.now_ns - std::max(*leader_time_ns_, fetch_time_ns), 0);
     round.is_leader = leader_id == replica_.id;
     round.is_partitioned = published.faults.load().is_partitioned != 0;
     return round;
@@ -102,7 +104,7 @@ class ConsumerTask : public Task {
   ConsumerQueue& output_queue_;
   ConsumerList consumers_;
   Index commit_index_ = 0;
-  Nanoseconds leader_time_ns_ = 0;  // When the replica last led, or followed a leader without fetching.
+  std::optional<Nanoseconds> leader_time_ns_;  // When the replica last led, or followed a leader without fetching.
 };
 
 // Accepts connections, serves from the ring, and keeps finished consumers until they close.

@@ -1,0 +1,63 @@
+#include "stream/command_reader.h"
+
+namespace flatlog {
+
+CommandReader::CommandReader(EntryStream stream, const Config& config, const StateMachineType* type)
+    : stream_(std::move(stream)) {
+  if (type == nullptr) return;
+  if (stream_.get_next_index() != 1) {
+    throw_error("first_index={} cannot be used with state_machine_type; start at 1, or call load_snapshot",
+                stream_.get_next_index());
+  }
+  local_state_ = std::make_unique<LocalState>(config, *type);
+}
+
+std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeout_ns) {
+  check_state_is_complete();
+  commands_.clear();
+  const Nanoseconds start_time_ns = stream_.get_clock().get_monotonic_ns();
+  for (Nanoseconds remaining_ns = std::max<Nanoseconds>(timeout_ns, 0); commands_.empty() && remaining_ns >= 0;
+       remaining_ns = timeout_ns - (stream_.get_clock().get_monotonic_ns() - start_time_ns)) {
+    Bytes entries = stream_.read_entries(remaining_ns).entries;
+    if (entries.empty()) break;
+    is_state_incomplete_ = local_state_ != nullptr;
+    while (const std::optional<Entry> entry = take_entry(entries)) {
+      if (local_state_) local_state_->state.apply_entry(*entry);
+      const EntryHeader& header = entry->header;
+      if (header.type != EntryType::kCommand) continue;
+      commands_.push_back({{header.index, header.timestamp_ns, header.session_id, header.sequence}, entry->payload});
+    }
+    is_state_incomplete_ = false;
+  }
+  return commands_;
+}
+
+void CommandReader::seek_to_index(Index index) {
+  if (local_state_) throw_error("seek_to_index({}) would leave a gap in the state machine; use load_snapshot", index);
+  stream_.seek_to_index(index);
+}
+
+Index CommandReader::load_snapshot() {
+  if (!local_state_) throw_error("load_snapshot needs SubscriberOptions::state_machine_type");
+  const auto info = stream_.download_snapshot([&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& input) {
+    is_state_incomplete_ = true;
+    local_state_->state.load_snapshot(input);
+    is_state_incomplete_ = false;
+  });
+  if (!info) {
+    throw_error("no node has a snapshot between index {} and last_index; use read_commands", stream_.get_next_index());
+  }
+  return info->last_id.index;
+}
+
+const StateMachine& CommandReader::get_state_machine() const {
+  if (!local_state_) throw_error("get_state_machine needs SubscriberOptions::state_machine_type");
+  check_state_is_complete();
+  return local_state_->state.get_state_machine();
+}
+
+void CommandReader::check_state_is_complete() const {
+  if (is_state_incomplete_) throw_error("an earlier error left the state machine incomplete; call load_snapshot");
+}
+
+}  // namespace flatlog

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "stream/entry_stream.h"
+#include "stream/local_state.h"
+
+namespace flatlog {
+
+// The part of Subscriber that is independent of the network and the clock. Its methods have the same contracts.
+class CommandReader {
+ public:
+  // `type` may be null.
+  CommandReader(EntryStream stream, const Config& config, const StateMachineType* type);
+
+  std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
+  void seek_to_index(Index index);
+  Index load_snapshot();
+  [[nodiscard]] const StateMachine& get_state_machine() const;
+  [[nodiscard]] const EntryStream& get_stream() const { return stream_; }
+
+ private:
+  void check_state_is_complete() const;
+
+  EntryStream stream_;
+  std::unique_ptr<LocalState> local_state_;
+  bool is_state_incomplete_ = false;  // An exception interrupted a change of local_state_.
+  std::vector<CommittedCommand> commands_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <random>
+
+#include "client/endpoint.h"
+#include "io/linux_clock.h"
+#include "stream/entry_stream.h"
+
+namespace flatlog {
+
+// What a process outside the cluster needs to open an EntryStream. It outlives its streams.
+class RemoteLog {
+ public:
+  explicit RemoteLog(Config config)
+      : config_(std::move(config)), network_(create_client_network(config_, "subscriber")) {}
+
+  // Sets options.sources to `node_id`, or to all nodes if it is 0.
+  EntryStream open_stream(EntryStreamOptions options, ReplicaId node_id = 0) {
+    options.sources = get_subscriber_sources(config_, node_id, std::random_device()());
+    return {config_, *network_, clock_, std::move(options)};
+  }
+
+  // Returns the highest commit index among the replicas that answer, which covers every command
+  // acknowledged before the call if the leader is among them. Throws ClusterUnavailable if none answers.
+  Index query_commit_index();
+
+  [[nodiscard]] const Config& get_config() const { return config_; }
+
+ private:
+  Config config_;
+  LinuxClock clock_;
+  std::unique_ptr<Network> network_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,50 @@
+#include "flatlog/subscriber.h"
+
+#include "config/config_file.h"
+#include "stream/command_reader.h"
+#include "stream/remote_log.h"
+
+namespace flatlog {
+
+struct Subscriber::Implementation {
+  Implementation(const std::filesystem::path& config_path, SubscriberOptions options)
+      : log(load_config(config_path)),
+        reader(log.open_stream({.first_index = options.first_index,
+                                .last_index = options.last_index,
+                                .unavailable_timeout_ns = options.unavailable_timeout_ns,
+                                .on_disconnect = std::move(options.on_disconnect)},
+                               options.node_id),
+               log.get_config(), options.state_machine_type) {}
+
+  RemoteLog log;
+  CommandReader reader;
+};
+
+Subscriber::Subscriber(const std::filesystem::path& config_path, SubscriberOptions options) {
+  if (options.first_index > options.last_index) {
+    throw_error("first_index={} is above last_index={}", options.first_index, options.last_index);
+  }
+  implementation_ = std::make_unique<Implementation>(config_path, std::move(options));
+}
+
+Subscriber::~Subscriber() = default;
+Subscriber::Subscriber(Subscriber&& other) noexcept = default;
+Subscriber& Subscriber::operator=(Subscriber&& other) noexcept = default;
+
+std::span<const CommittedCommand> Subscriber::read_commands(Nanoseconds timeout_ns) {
+  return implementation_->reader.read_commands(timeout_ns);
+}
+
+bool Subscriber::is_finished() const { return implementation_->reader.get_stream().is_finished(); }
+
+Index Subscriber::get_next_index() const { return implementation_->reader.get_stream().get_next_index(); }
+
+Index Subscriber::get_commit_index() const { return implementation_->reader.get_stream().get_commit_index(); }
+
+void Subscriber::seek_to_index(Index index) { implementation_->reader.seek_to_index(index); }
+
+Index Subscriber::load_snapshot() { return implementation_->reader.load_snapshot(); }
+
+const StateMachine& Subscriber::get_state_machine() const { return implementation_->reader.get_state_machine(); }
+
+}  // namespace flatlog
