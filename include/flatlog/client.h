@@ -82,7 +82,7 @@ struct Completion {
   Status status = Status::kOk;
   Reason reason = Reason::kNone;
   bool is_query = false;
-  bool has_conflicting_reply = false;  // After duplicate_command: two kOk replies differed in index or result.
+  bool has_conflicting_reply = false;  // After duplicate_command: a later reply contradicted the first kOk.
   std::uint32_t attempt_count = 0;     // How often the request was sent.
   SessionId session_id = 0;            // 0 for a query, and for a command that was never sent.
   Sequence sequence = 0;
@@ -166,7 +166,7 @@ class BlockingClient {
  public:
   explicit BlockingClient(const std::filesystem::path& config_path, const ClientOptions& options = {});
   explicit BlockingClient(Client& client);
-  explicit BlockingClient(std::unique_ptr<EventLoop> loop);
+  explicit BlockingClient(std::unique_ptr<EventLoop> loop);  // `loop` has no sessions.
   // Closes the session, waiting briefly for the leader.
   ~BlockingClient();
   BlockingClient(const BlockingClient&) = delete;
@@ -180,7 +180,8 @@ class BlockingClient {
   [[nodiscard]] std::string describe_replicas() const { return loop_->describe_replicas(); }
 
  private:
-  Completion wait_for_completion(const SubmitResult& submitted);
+  using SubmitMethod = SubmitResult (EventLoop::*)(SessionHandle, Bytes, const RequestOptions&);
+  Completion execute_request(SubmitMethod submit, Bytes payload, Nanoseconds timeout_ns);
 
   std::unique_ptr<Client> owned_client_;
   std::unique_ptr<EventLoop> loop_;

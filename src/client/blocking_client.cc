@@ -1,0 +1,54 @@
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "client/event_loop.h"
+#include "client/leader_tracker.h"
+#include "flatlog/client.h"
+
+namespace flatlog {
+namespace {
+
+// An application that only queries never registers. The smallest window costs the cluster the least.
+constexpr SessionOptions kSessionOptions{.window_size = 1, .registers_on_open = false};
+constexpr Nanoseconds kRejectionCheckIntervalNs = 20 * kMillisecond;
+constexpr Nanoseconds kCloseTimeoutNs = 250 * kMillisecond;
+
+}  // namespace
+
+BlockingClient::BlockingClient(const std::filesystem::path& config_path, const ClientOptions& options)
+    : owned_client_(std::make_unique<Client>(config_path, options)),
+      loop_(owned_client_->create_event_loop(kBlockingLoopOptions)),
+      session_(loop_->open_session(kSessionOptions)) {}
+
+BlockingClient::BlockingClient(Client& client) : BlockingClient(client.create_event_loop(kBlockingLoopOptions)) {}
+
+BlockingClient::BlockingClient(std::unique_ptr<EventLoop> loop)
+    : loop_(std::move(loop)), session_(loop_->open_session(kSessionOptions)) {}
+
+BlockingClient::~BlockingClient() { loop_->close_all_sessions(kCloseTimeoutNs); }
+
+Completion BlockingClient::execute_command(Bytes command, Nanoseconds timeout_ns) {
+  const Completion completion = execute_request(&EventLoop::submit_command, command, timeout_ns);
+  // kSessionExpired guarantees that the command was not applied, so a new session may submit it.
+  if (completion.status != Status::kSessionExpired) return completion;
+  return execute_request(&EventLoop::submit_command, command, timeout_ns);
+}
+
+Completion BlockingClient::execute_query(Bytes query, Nanoseconds timeout_ns) {
+  return execute_request(&EventLoop::submit_query, query, timeout_ns);
+}
+
+Completion BlockingClient::execute_request(SubmitMethod submit, Bytes payload, Nanoseconds timeout_ns) {
+  if (payload.size() > kMaxCommandBytes) return {.status = Status::kInvalidRequest, .reason = Reason::kCommandTooLarge};
+  while (!loop_->wait_until_ready(std::min(timeout_ns, kRejectionCheckIntervalNs))) {
+    if (loop_->get_cluster_state().is_rejected) throw_rejection(loop_->describe_replicas());
+    if (timeout_ns <= kRejectionCheckIntervalNs) return {.status = Status::kNotLeader};
+    timeout_ns -= kRejectionCheckIntervalNs;
+  }
+  const SubmitResult submitted = (*loop_.*submit)(session_, payload, {.timeout_ns = timeout_ns});
+  CHECK(submitted.is_accepted());  // The pool and the window are empty.
+  return loop_->poll(kNoDeadline).front();
+}
+
+}  // namespace flatlog

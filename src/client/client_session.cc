@@ -1,0 +1,372 @@
+#include "client/client_session.h"
+
+#include <algorithm>
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kBusyRetryIntervalNs = kMillisecond;
+constexpr Nanoseconds kWriteRetryIntervalNs = 200 * kMicrosecond;
+constexpr Nanoseconds kRegistrationRetryIntervalNs = 100 * kMillisecond;
+
+bool needs_other_leader(Status status) { return status == Status::kNotLeader || status == Status::kOutcomeUnknown; }
+
+// An attempt whose reply will never be read may have been appended.
+void abandon_attempts(Request& request) {
+  if (request.attempts.unanswered_count == 0) return;
+  request.attempts.unanswered_count = 0;
+  request.attempts.may_be_appended = true;
+  if (request.completion.status != Status::kOk) request.completion.status = Status::kNotLeader;
+}
+
+bool conflicts_with_result(const Completion& completion, const ReplyHeader& header, Bytes payload) {
+  if (header.status == Status::kOk) {
+    return header.index != completion.index || !std::ranges::equal(payload, completion.get_result());
+  }
+  return header.status == Status::kInvalidRequest || header.status == Status::kResultDiscarded;
+}
+
+void record_reply(Request& request, const ReplyHeader& header, Bytes payload) {
+  Completion& completion = request.completion;
+  if (completion.status == Status::kOk) {
+    completion.has_conflicting_reply |= conflicts_with_result(completion, header, payload);
+    return;
+  }
+  request.attempts.may_be_appended |= header.status == Status::kOutcomeUnknown;
+  completion.status = needs_other_leader(header.status) ? Status::kNotLeader : header.status;
+  completion.reason = header.reason;
+  completion.timing = {header.read_time_ns, header.append_delay_ns, header.commit_delay_ns, header.send_delay_ns};
+  if (header.status != Status::kOk) return;
+  completion.index = header.index;
+  completion.result_size_bytes = static_cast<std::uint32_t>(payload.size());
+  copy_bytes(completion.result, payload);
+}
+
+bool is_outcome_unknown(const Request& request) {
+  return request.attempts.may_be_appended && !request.completion.is_query && request.completion.status != Status::kOk;
+}
+
+}  // namespace
+
+ClientSession::ClientSession(LoopContext& context, SessionHandle handle, const SessionOptions& options)
+    : context_(context),
+      handle_(handle),
+      options_(options),
+      transport_(context, handle.index, options.window_size),
+      control_time_ns_(options.registers_on_open ? 0 : kNoDeadline),
+      commands_(options.window_size),
+      queries_(options.window_size) {
+  schedule_timer(context_.now_ns);
+}
+
+SessionState ClientSession::get_state() const {
+  if (lifecycle_ == Lifecycle::kClosed) return SessionState::kClosed;
+  if (lifecycle_ == Lifecycle::kClosing) return SessionState::kClosing;
+  const bool is_ready = transport_.is_connected_to_leader() && (session_id_ != 0 || !options_.registers_on_open);
+  return is_ready ? SessionState::kReady : SessionState::kConnecting;
+}
+
+SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const RequestOptions& options) {
+  const bool is_query = type == RequestType::kQuery;
+  RequestWindow& window = get_window(is_query);
+  if (payload.size() > kMaxCommandBytes) return {Status::kInvalidRequest, Reason::kCommandTooLarge};
+  if (window.is_full()) return {Status::kBusy, Reason::kWindowFull};
+  Request* request = context_.pool.allocate_request(payload);
+  if (request == nullptr) return {Status::kBusy, Reason::kQueueFull};
+
+  const Sequence sequence = window.insert_request(*request);
+  request->session = this;
+  request->submit_number = ++submit_count_;
+  request->completion = {
+      .token = options.token, .status = Status::kNotLeader, .is_query = is_query, .sequence = sequence};
+  requests_.push_back(*request);
+  if (first_unsent_ == nullptr) first_unsent_ = request;
+  context_.request_timers.schedule_no_later_than(*request, compute_deadline(context_.now_ns, options.timeout_ns));
+  return {.sequence = sequence};
+}
+
+bool ClientSession::queue_duplicate(Sequence sequence) {
+  Request* request = commands_.find_request(sequence);
+  if (request == nullptr || has_expired_session(*request)) return false;
+  queue_attempt(*request);
+  return true;
+}
+
+void ClientSession::abandon_connection() {
+  transport_.drop_connection();
+  has_connection_answered_ = false;
+  if (std::exchange(is_control_request_pending_, false)) control_time_ns_ = 0;
+  requests_.visit_elements([this](Request& request) {
+    if (request.attempts.unanswered_count == 0) return;
+    abandon_attempts(request);
+    retry_or_finish(request);
+  });
+}
+
+// ---- Sending ----
+
+void ClientSession::send_requests() {
+  if (lifecycle_ == Lifecycle::kClosing) advance_closing();
+  if (lifecycle_ == Lifecycle::kClosed || !prepare_connection()) return;
+  if (!transport_.is_awaiting_replies()) is_draining_ = false;
+  const bool is_delayed = context_.now_ns < resume_time_ns_;
+  if (is_delayed) schedule_timer(resume_time_ns_);
+
+  FrameConnection& connection = transport_.get_connection();
+  for (bool is_done = false; !is_done;) {
+    is_done = is_delayed || is_draining_ || append_queued_requests();
+    if (!connection.write_output()) {
+      abandon_connection();
+      return;
+    }
+    if (connection.has_output()) {
+      schedule_timer(context_.now_ns + kWriteRetryIntervalNs);
+      return;
+    }
+  }
+}
+
+bool ClientSession::prepare_connection() {
+  if (transport_.is_connected_to_leader()) return true;
+  const auto& leader = context_.tracker.get_leader();
+  if (!leader) return false;
+  // A deposed leader may be paused or partitioned, so its replies are not waited for.
+  if (transport_.is_awaiting_replies()) abandon_connection();
+  resume_time_ns_ = 0;
+  return transport_.activate_connection(*leader);
+}
+
+// Returns false if the output buffer is full.
+bool ClientSession::append_queued_requests() {
+  for (; first_unsent_ != nullptr; first_unsent_ = requests_.get_next(*first_unsent_)) {
+    Request& request = *first_unsent_;
+    if (request.attempts.unsent_count > 0 && !request.completion.is_query && session_id_ == 0) {
+      control_time_ns_ = 0;
+      break;
+    }
+    while (request.attempts.unsent_count > 0) {
+      if (!append_attempt(request)) return false;
+    }
+  }
+  return append_control_request();
+}
+
+bool ClientSession::append_attempt(Request& request) {
+  Completion& completion = request.completion;
+  RequestHeader header{.sequence = completion.sequence};
+  if (!completion.is_query) {
+    header.session_id = session_id_;
+    header.mark = commands_.get_mark();
+  }
+  const auto payload = transport_.append_request(completion.is_query ? RequestType::kQuery : RequestType::kCommand,
+                                                 header, request.payload_size_bytes);
+  if (!payload) return false;
+  request.copy_payload(*payload);
+  completion.session_id = header.session_id;
+  ++completion.attempt_count;
+  --request.attempts.unsent_count;
+  ++request.attempts.unanswered_count;
+  return true;
+}
+
+// Returns false if the output buffer is full.
+bool ClientSession::append_control_request() {
+  const bool closes = lifecycle_ == Lifecycle::kClosing && requests_.is_empty();
+  if (is_control_request_pending_ || (!closes && context_.now_ns < control_time_ns_)) return true;
+  if (session_id_ == 0) {
+    const auto payload = transport_.append_request(RequestType::kRegisterSession, {}, sizeof(RegisterRequest));
+    if (!payload) return false;
+    store_struct(*payload, RegisterRequest{options_.window_size});
+  } else {
+    const RequestType type = closes ? RequestType::kCloseSession : RequestType::kKeepAlive;
+    if (!transport_.append_request(type, {.session_id = session_id_}, 0)) return false;
+  }
+  is_control_request_pending_ = true;
+  return true;
+}
+
+// ---- Receiving ----
+
+void ClientSession::handle_readable(std::size_t slot_index) {
+  if (!transport_.is_active_slot(slot_index)) {
+    transport_.check_standby_connection(slot_index);
+    return;
+  }
+  if (!read_replies(slot_index)) {
+    // A leader at its connection limit closes each new connection. Redialing at once would flood it.
+    if (!has_connection_answered_) context_.dialer.delay_dials(slot_index, context_.now_ns);
+    abandon_connection();
+  }
+  send_requests();
+}
+
+// Returns false if the connection is closed or violates the protocol.
+bool ClientSession::read_replies(std::size_t slot_index) {
+  const bool is_open = transport_.get_connection().read_input();
+  for (;;) {
+    const auto [status, frame] = transport_.take_reply();
+    if (status != FrameStatus::kComplete) return is_open && status == FrameStatus::kIncomplete;
+    const auto header = load_struct<ReplyHeader>(frame);
+    if (!handle_reply(header, frame.subspan(sizeof(header)))) return false;
+    has_connection_answered_ = true;
+    if (needs_other_leader(header.status)) {
+      is_draining_ = true;
+      context_.tracker.report_not_leader(slot_index, context_.now_ns);
+    }
+  }
+}
+
+bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload) {
+  if (header.status > Status::kInvalidRequest) return false;
+  if (header.status == Status::kSessionExpired && header.session_id == session_id_ && session_id_ != 0) {
+    handle_session_expiry();
+  }
+  switch (static_cast<RequestType>(header.frame.type)) {
+    case RequestType::kCommand:
+    case RequestType::kQuery:
+      handle_request_reply(header, payload);
+      return true;
+    case RequestType::kRegisterSession:
+      return std::exchange(is_control_request_pending_, false) && handle_registration_reply(header, payload);
+    case RequestType::kKeepAlive:
+      if (session_id_ != 0 && !needs_other_leader(header.status)) postpone_control_request(keep_alive_interval_ns_);
+      return std::exchange(is_control_request_pending_, false);
+    case RequestType::kCloseSession:
+      if (lifecycle_ != Lifecycle::kClosing || !requests_.is_empty()) return false;
+      handle_close_reply(header.status);
+      return std::exchange(is_control_request_pending_, false);
+    default:
+      return false;
+  }
+}
+
+void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payload) {
+  const bool is_query = static_cast<RequestType>(header.frame.type) == RequestType::kQuery;
+  Request* request = get_window(is_query).find_request(header.sequence);
+  // The request may have timed out.
+  if (request == nullptr || request->attempts.unanswered_count == 0) return;
+  if (request->completion.session_id != header.session_id) return;
+  if (header.status == Status::kOk && header.session_id == session_id_ && !is_query) {
+    control_time_ns_ = context_.now_ns + keep_alive_interval_ns_;
+  }
+  record_reply(*request, header, payload);
+  if (--request->attempts.unanswered_count == 0) retry_or_finish(*request);
+}
+
+bool ClientSession::handle_registration_reply(const ReplyHeader& header, Bytes payload) {
+  if (session_id_ != 0) return false;
+  if (needs_other_leader(header.status)) return true;
+  if (header.status == Status::kOk) {
+    if (payload.size() != sizeof(RegisterResult)) return false;
+    const auto result = load_struct<RegisterResult>(payload);
+    if (result.session_id == 0) return false;
+    session_id_ = result.session_id;
+    keep_alive_interval_ns_ = std::clamp(result.timeout_ns / 4, kMillisecond, 3600 * kSecond);
+    postpone_control_request(keep_alive_interval_ns_);
+    return true;
+  }
+  postpone_control_request(options_.registers_on_open ? kRegistrationRetryIntervalNs : kNoDeadline);
+  requests_.visit_elements([&](Request& request) {
+    if (request.completion.is_query || request.completion.attempt_count > 0) return;
+    record_reply(request, header, {});
+    finish_request(request);
+  });
+  return true;
+}
+
+void ClientSession::handle_close_reply(Status status) {
+  if (status == Status::kBusy) {
+    resume_time_ns_ = context_.now_ns + kBusyRetryIntervalNs;
+  } else if (!needs_other_leader(status)) {
+    session_id_ = 0;
+  }
+}
+
+// Commands with an unanswered attempt wait for its reply, which may still be kOk.
+void ClientSession::handle_session_expiry() {
+  session_id_ = 0;
+  control_time_ns_ = options_.registers_on_open ? 0 : kNoDeadline;
+  requests_.visit_elements([this](Request& request) {
+    if (!has_expired_session(request)) return;
+    request.attempts.unsent_count = 0;
+    if (request.attempts.unanswered_count == 0) retry_or_finish(request);
+  });
+}
+
+// ---- Outcomes ----
+
+bool ClientSession::has_expired_session(const Request& request) const {
+  return request.completion.session_id != 0 && request.completion.session_id != session_id_;
+}
+
+void ClientSession::queue_attempt(Request& request) {
+  ++request.attempts.unsent_count;
+  if (first_unsent_ == nullptr || request.submit_number < first_unsent_->submit_number) first_unsent_ = &request;
+}
+
+// Precondition: no attempt is unanswered.
+void ClientSession::retry_or_finish(Request& request) {
+  Completion& completion = request.completion;
+  const bool retries_busy = completion.status == Status::kBusy && is_outcome_unknown(request);
+  if (completion.status != Status::kNotLeader && !retries_busy) {
+    finish_request(request);
+  } else if (has_expired_session(request)) {
+    completion.status = Status::kSessionExpired;
+    finish_request(request);
+  } else {
+    if (retries_busy) resume_time_ns_ = context_.now_ns + kBusyRetryIntervalNs;
+    request.attempts.unsent_count = 0;
+    queue_attempt(request);
+  }
+}
+
+void ClientSession::finish_request(Request& request) {
+  Completion& completion = request.completion;
+  if (is_outcome_unknown(request)) {
+    completion.status = Status::kOutcomeUnknown;
+    completion.reason = Reason::kNone;
+  }
+  if (first_unsent_ == &request) first_unsent_ = requests_.get_next(request);
+  get_window(completion.is_query).remove_request(completion.sequence);
+  context_.request_timers.cancel_timer(request);
+  request.unlink();
+  context_.finished_requests.push_back(request);
+}
+
+// ---- Timers ----
+
+void ClientSession::handle_request_timeout(Request& request) {
+  abandon_attempts(request);
+  finish_request(request);
+  send_requests();
+}
+
+// The timer fires at least once per retransmission timeout, so that requests never need to move it.
+void ClientSession::handle_timer() {
+  if (context_.now_ns >= transport_.get_silence_deadline()) abandon_connection();
+  schedule_timer(compute_deadline(context_.now_ns, context_.options.retransmission_timeout_ns));
+  schedule_timer(transport_.get_silence_deadline());
+  if (control_time_ns_ > context_.now_ns) schedule_timer(control_time_ns_);
+  send_requests();
+}
+
+void ClientSession::postpone_control_request(Nanoseconds delay_ns) {
+  control_time_ns_ = compute_deadline(context_.now_ns, delay_ns);
+  schedule_timer(control_time_ns_);
+}
+
+void ClientSession::advance_closing() {
+  if (!requests_.is_empty()) return;
+  close_deadline_ns_ = std::min(close_deadline_ns_, context_.now_ns + kDefaultRequestTimeoutNs);
+  const bool may_be_registered = session_id_ != 0 || is_control_request_pending_;
+  if (may_be_registered && context_.now_ns < close_deadline_ns_) {
+    schedule_timer(close_deadline_ns_);
+    return;
+  }
+  lifecycle_ = Lifecycle::kClosed;
+  transport_.close_all_connections();
+  context_.session_timers.cancel_timer(*this);
+  context_.closed_session_indexes.push_back(handle_.index);
+}
+
+}  // namespace flatlog

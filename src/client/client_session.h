@@ -1,0 +1,82 @@
+#pragma once
+
+#include "client/loop_context.h"
+#include "client/session_transport.h"
+
+namespace flatlog {
+
+// The client's side of one session: registration, send order, retries and the outcome of each request.
+// As a ListNode, it is in the loop's list of sessions with deferred requests.
+class ClientSession : public ListNode, public TimerNode {
+ public:
+  ClientSession(LoopContext& context, SessionHandle handle, const SessionOptions& options);
+
+  [[nodiscard]] SessionHandle get_handle() const { return handle_; }
+  [[nodiscard]] SessionState get_state() const;
+  [[nodiscard]] bool is_open() const { return lifecycle_ == Lifecycle::kOpen; }
+  [[nodiscard]] bool has_all_standby_connections() const { return transport_.has_all_standby_connections(); }
+
+  // These four take effect at the next send_requests. `type` is kCommand or kQuery.
+  SubmitResult queue_request(RequestType type, Bytes payload, const RequestOptions& options);
+  bool queue_duplicate(Sequence sequence);
+  void start_closing() { lifecycle_ = Lifecycle::kClosing; }
+  // Gives up the active connection, and queues the requests that it has not answered.
+  void abandon_connection();
+
+  // Sends what is queued, as far as there is a leader and the socket accepts it.
+  void send_requests();
+
+  void handle_readable(std::size_t slot_index);
+  void handle_timer();
+  void handle_request_timeout(Request& request);
+
+ private:
+  enum class Lifecycle : std::uint8_t { kOpen, kClosing, kClosed };
+
+  [[nodiscard]] RequestWindow& get_window(bool is_query) { return is_query ? queries_ : commands_; }
+  [[nodiscard]] bool has_expired_session(const Request& request) const;
+  [[nodiscard]] bool prepare_connection();
+  bool append_control_request();
+  bool append_queued_requests();
+  bool append_attempt(Request& request);
+
+  bool read_replies(std::size_t slot_index);
+  bool handle_reply(const ReplyHeader& header, Bytes payload);
+  bool handle_registration_reply(const ReplyHeader& header, Bytes payload);
+  void handle_request_reply(const ReplyHeader& header, Bytes payload);
+  void handle_close_reply(Status status);
+  void handle_session_expiry();
+
+  void queue_attempt(Request& request);
+  void retry_or_finish(Request& request);
+  void finish_request(Request& request);
+  void advance_closing();
+  void postpone_control_request(Nanoseconds delay_ns);
+  void schedule_timer(Nanoseconds deadline_ns) { context_.session_timers.schedule_no_later_than(*this, deadline_ns); }
+
+  LoopContext& context_;
+  SessionHandle handle_;
+  SessionOptions options_;
+  Lifecycle lifecycle_ = Lifecycle::kOpen;
+  SessionTransport transport_;
+  bool has_connection_answered_ = false;
+
+  SessionId session_id_ = 0;  // 0 until registered, and again after expiry.
+  // Registration, keep-alives and closing use one request at a time.
+  bool is_control_request_pending_ = false;
+  Nanoseconds control_time_ns_ = 0;  // When a registration or keep-alive is due.
+  Nanoseconds keep_alive_interval_ns_ = 0;
+  Nanoseconds close_deadline_ns_ = kNoDeadline;
+
+  // Numbering continues across registrations, so that a number never names two commands.
+  RequestWindow commands_;
+  RequestWindow queries_;
+  IntrusiveList<Request> requests_;  // Unfinished, in submit order.
+  Request* first_unsent_ = nullptr;  // No earlier request has an unsent attempt.
+  std::uint64_t submit_count_ = 0;
+  // After a retryable refusal, sending waits for the other replies, so that all retries keep their order.
+  bool is_draining_ = false;
+  Nanoseconds resume_time_ns_ = 0;  // After a kBusy that must be retried.
+};
+
+}  // namespace flatlog

@@ -1,0 +1,232 @@
+#include "client/event_loop.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "client/client_session.h"
+
+namespace flatlog {
+namespace {
+
+// The bounds on the work of one poll.
+constexpr std::size_t kMaxReadsPerStep = 32;
+constexpr std::size_t kMaxSessionTimersPerStep = 16;
+constexpr std::size_t kMaxCompletionsPerPoll = 1024;
+
+void validate_options(const EventLoopOptions& options) {
+  if (options.max_requests == 0) throw_error("max_requests=0 must be at least 1");
+  if (options.payload_pool_bytes < kMaxCommandBytes) {
+    throw_error("payload_pool_bytes={} must be at least {}, the size of the largest command",
+                options.payload_pool_bytes, kMaxCommandBytes);
+  }
+  if (options.retransmission_timeout_ns < kMillisecond) {
+    throw_error("retransmission_timeout_ns={} must be at least {}", options.retransmission_timeout_ns, kMillisecond);
+  }
+}
+
+class PollingEventLoop final : public EventLoop {
+ public:
+  PollingEventLoop(const Config& config, Network& network, Clock& clock, const EventLoopOptions& options)
+      : clock_(clock),
+        context_(config, network, options),
+        completions_(std::min(options.max_requests, kMaxCompletionsPerPoll)) {}
+
+  SessionHandle open_session(const SessionOptions& options) override {
+    if (options.window_size < 1 || options.window_size > kMaxWindowSize) {
+      throw_error("window_size={} must be from 1 to {}", options.window_size, kMaxWindowSize);
+    }
+    read_clock();
+    const SessionHandle handle = allocate_handle();
+    sessions_[handle.index] = std::make_unique<ClientSession>(context_, handle, options);
+    return handle;
+  }
+
+  void close_session(SessionHandle handle) override {
+    ClientSession& session = get_open_session(handle);
+    session.start_closing();
+    read_clock();
+    session.send_requests();
+  }
+
+  [[nodiscard]] SessionState get_session_state(SessionHandle handle) const override {
+    const ClientSession* session = find_session(handle);
+    return session == nullptr ? SessionState::kClosed : session->get_state();
+  }
+
+  SubmitResult submit_command(SessionHandle handle, Bytes command, const RequestOptions& options) override {
+    return submit_request(handle, RequestType::kCommand, command, options);
+  }
+
+  SubmitResult submit_query(SessionHandle handle, Bytes query, const RequestOptions& options) override {
+    return submit_request(handle, RequestType::kQuery, query, options);
+  }
+
+  void flush_requests() override {
+    while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
+  }
+
+  std::span<const Completion> poll(Nanoseconds timeout_ns) override {
+    run_until([this] { return !context_.finished_requests.is_empty(); }, compute_deadline(read_clock(), timeout_ns));
+    std::size_t count = 0;
+    while (count < completions_.size() && !context_.finished_requests.is_empty()) {
+      Request& request = *context_.finished_requests.pop_front();
+      completions_[count++] = request.completion;
+      context_.pool.free_request(request);
+    }
+    return std::span(completions_).first(count);
+  }
+
+  bool wait_until_ready(Nanoseconds timeout_ns) override {
+    return wait_for_sessions(timeout_ns, [](const ClientSession& session) {
+      return !session.is_open() ||
+             (session.get_state() == SessionState::kReady && session.has_all_standby_connections());
+    });
+  }
+
+  bool close_all_sessions(Nanoseconds timeout_ns) override {
+    for (const auto& session : sessions_) {
+      if (session->is_open()) close_session(session->get_handle());
+    }
+    return wait_for_sessions(timeout_ns,
+                             [](const ClientSession& session) { return session.get_state() == SessionState::kClosed; });
+  }
+
+  [[nodiscard]] ClusterState get_cluster_state() const override { return context_.tracker.get_cluster_state(); }
+  [[nodiscard]] std::string describe_replicas() const override { return context_.tracker.describe_replicas(); }
+
+  bool duplicate_command(SessionHandle handle, Sequence sequence) override {
+    ClientSession& session = get_open_session(handle);
+    if (!session.queue_duplicate(sequence)) return false;
+    read_clock();
+    session.send_requests();
+    return true;
+  }
+
+  void reconnect_session(SessionHandle handle) override { get_open_session(handle).abandon_connection(); }
+
+ private:
+  Nanoseconds read_clock() { return context_.now_ns = clock_.get_monotonic_ns(); }
+
+  SessionHandle allocate_handle() {
+    if (!context_.closed_session_indexes.empty()) {
+      const SessionHandle closed = sessions_[context_.closed_session_indexes.back()]->get_handle();
+      context_.closed_session_indexes.pop_back();
+      return {closed.index, closed.generation + 1};
+    }
+    sessions_.emplace_back();
+    context_.closed_session_indexes.reserve(sessions_.capacity());
+    context_.session_timers.reserve_timers(sessions_.capacity());
+    context_.dialer.reserve_dialers(sessions_.size());
+    return {static_cast<std::uint32_t>(sessions_.size() - 1), 1};
+  }
+
+  [[nodiscard]] ClientSession* find_session(SessionHandle handle) const {
+    if (handle.index >= sessions_.size()) return nullptr;
+    ClientSession* session = sessions_[handle.index].get();
+    return session->get_handle().generation == handle.generation ? session : nullptr;
+  }
+
+  [[nodiscard]] ClientSession& get_open_session(SessionHandle handle) const {
+    ClientSession* session = find_session(handle);
+    if (session == nullptr || !session->is_open()) {
+      throw_error("the session with index={} and generation={} is not open in this event loop; call open_session",
+                  handle.index, handle.generation);
+    }
+    return *session;
+  }
+
+  SubmitResult submit_request(SessionHandle handle, RequestType type, Bytes payload, const RequestOptions& options) {
+    ClientSession& session = get_open_session(handle);
+    read_clock();
+    const SubmitResult result = session.queue_request(type, payload, options);
+    if (!options.defers_send) {
+      session.send_requests();
+    } else if (!session.is_linked()) {
+      deferred_sessions_.push_back(session);
+    }
+    return result;
+  }
+
+  template <typename Predicate>
+  bool wait_for_sessions(Nanoseconds timeout_ns, Predicate predicate) {
+    const Nanoseconds deadline_ns = compute_deadline(read_clock(), timeout_ns);
+    run_step(0);
+    std::size_t index = 0;
+    const auto is_done = [&] {
+      while (index < sessions_.size() && predicate(*sessions_[index])) ++index;
+      return index == sessions_.size();
+    };
+    return run_until(is_done, deadline_ns);
+  }
+
+  // Runs at least one step.
+  template <typename Condition>
+  bool run_until(Condition condition, Nanoseconds deadline_ns) {
+    flush_requests();
+    for (;;) {
+      run_step(condition() ? 0 : deadline_ns);
+      if (condition()) return true;
+      if (context_.now_ns >= deadline_ns || read_clock() >= deadline_ns) return false;
+    }
+  }
+
+  // Input comes before timers, so that a reply that waited in the socket is not taken for a timeout.
+  void run_step(Nanoseconds deadline_ns) {
+    read_connections(
+        std::min({deadline_ns, context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline(),
+                  context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline()}));
+    context_.tracker.advance_time(context_.now_ns);
+    if (context_.tracker.take_leader_change() && context_.tracker.get_leader()) {
+      for (const auto& session : sessions_) session->send_requests();
+    }
+    for (const std::uint64_t token : context_.dialer.advance_time(context_.now_ns)) {
+      sessions_[std::bit_cast<PollerToken>(token).session_number - 1]->send_requests();
+    }
+    run_timers();
+  }
+
+  void read_connections(Nanoseconds deadline_ns) {
+    const Nanoseconds timeout_ns = std::max<Nanoseconds>(deadline_ns - context_.now_ns, 0);
+    const std::size_t token_count = context_.poller->wait_readable(tokens_, timeout_ns);
+    if (timeout_ns > 0) read_clock();
+    for (const std::uint64_t token : std::span(tokens_).first(token_count)) {
+      const auto [slot_index, session_number] = std::bit_cast<PollerToken>(token);
+      if (session_number == 0) {
+        context_.tracker.read_notices(slot_index, context_.now_ns);
+      } else {
+        sessions_[session_number - 1]->handle_readable(slot_index);
+      }
+    }
+  }
+
+  void run_timers() {
+    for (std::size_t count = 0; count < kMaxCompletionsPerPoll; ++count) {
+      Request* request = context_.request_timers.pop_expired(context_.now_ns);
+      if (request == nullptr) break;
+      request->session->handle_request_timeout(*request);
+    }
+    for (std::size_t count = 0; count < kMaxSessionTimersPerStep; ++count) {
+      ClientSession* session = context_.session_timers.pop_expired(context_.now_ns);
+      if (session == nullptr) break;
+      session->handle_timer();
+    }
+  }
+
+  Clock& clock_;
+  LoopContext context_;
+  IntrusiveList<ClientSession> deferred_sessions_;
+  std::vector<std::unique_ptr<ClientSession>> sessions_;  // A closed session stays until its index is reused.
+  std::array<std::uint64_t, kMaxReadsPerStep> tokens_{};
+  std::vector<Completion> completions_;
+};
+
+}  // namespace
+
+std::unique_ptr<EventLoop> create_event_loop(const Config& config, Network& network, Clock& clock,
+                                             const EventLoopOptions& options) {
+  validate_options(options);
+  return std::make_unique<PollingEventLoop>(config, network, clock, options);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,113 @@
+#include "client/leader_tracker.h"
+
+#include <algorithm>
+
+namespace flatlog {
+
+LeaderTracker::LeaderTracker(const Config& config, Network& network, Poller& poller,
+                             const ReplicaWatch::Options& options) {
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.is_observer) configured_members_.push_back({.id = node.id, .address = node.address});
+  }
+  if (configured_members_.empty()) throw_error("the configuration has no replica; create one with `flatlog init`");
+  const std::size_t slot_count = configured_members_.size() + kMaxMembers;
+  watches_.reserve(slot_count);
+  for (std::size_t index = 0; index < slot_count; ++index) watches_.emplace_back(network, poller, index, options);
+  for (const Member& member : configured_members_) find_watch(0)->assign_replica(member.id, member.address);
+}
+
+ClusterState LeaderTracker::get_cluster_state() const {
+  const auto count_dials = [this](DialStatus status) {
+    return std::ranges::count_if(
+        watches_, [&](const ReplicaWatch& watch) { return watch.get_id() != 0 && watch.get_dial_status() == status; });
+  };
+  // A paused replica never finishes its first dial, so the rejections need only outnumber those dials.
+  const bool is_rejected =
+      count_dials(DialStatus::kConnected) == 0 && count_dials(DialStatus::kRejected) > count_dials(DialStatus::kIdle);
+  return {.leader_id = leader_ ? leader_->id : 0, .term = leader_term_, .is_rejected = is_rejected};
+}
+
+std::string LeaderTracker::describe_replicas() const {
+  std::string description;
+  for (const ReplicaWatch& watch : watches_) {
+    if (watch.get_id() == 0) continue;
+    if (!description.empty()) description += "; ";
+    description += watch.describe_state();
+  }
+  return description;
+}
+
+void LeaderTracker::advance_time(Nanoseconds now_ns) {
+  if (now_ns < next_deadline_ns_) return;
+  next_deadline_ns_ = kNoDeadline;
+  for (ReplicaWatch& watch : watches_) next_deadline_ns_ = std::min(next_deadline_ns_, watch.advance_time(now_ns));
+  select_leader();
+}
+
+void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
+  ReplicaWatch& watch = watches_[slot_index];
+  watch.read_notices(now_ns);
+  next_deadline_ns_ = now_ns;
+
+  const LeaderNotice* notice = watch.get_notice();
+  if (notice != nullptr && notice->term >= leader_term_) {
+    const bool is_serving = notice->is_serving != 0;
+    const bool names_new_leader = notice->term > leader_term_ && (is_serving || notice->leader_id != 0);
+    if (names_new_leader) leader_term_ = notice->term;
+    select_leader();
+    if (is_serving && notice->membership.find_member(watch.get_id()) != nullptr) {
+      remove_former_members(notice->membership);
+    }
+    if (is_serving || !leader_) add_new_members(notice->membership);
+    ReplicaWatch* named_watch = names_new_leader ? find_watch(notice->leader_id) : nullptr;
+    if (named_watch != nullptr) named_watch->skip_redial_delay();
+  }
+  select_leader();
+}
+
+void LeaderTracker::report_not_leader(std::size_t slot_index, Nanoseconds now_ns) {
+  if (!leader_ || leader_->slot_index != slot_index) return;
+  watches_[slot_index].invalidate_notice(now_ns);
+  next_deadline_ns_ = now_ns;
+  select_leader();
+}
+
+void LeaderTracker::select_leader() {
+  std::optional<Leader> leader;
+  for (std::size_t index = 0; index < watches_.size(); ++index) {
+    const LeaderNotice* notice = watches_[index].get_notice();
+    if (notice != nullptr && notice->is_serving != 0 && notice->term == leader_term_) {
+      leader = Leader{index, watches_[index].get_id()};
+    }
+  }
+  has_leader_changed_ |= leader != leader_;
+  leader_ = leader;
+}
+
+void LeaderTracker::remove_former_members(const Membership& membership) {
+  for (ReplicaWatch& watch : watches_) {
+    if (watch.get_id() != 0 && membership.find_member(watch.get_id()) == nullptr) watch.assign_replica(0, {});
+  }
+}
+
+void LeaderTracker::add_new_members(const Membership& membership) {
+  for (const Member& member : membership.get_members()) {
+    ReplicaWatch* unused_watch = find_watch(0);
+    if (unused_watch == nullptr || find_watch(member.id) != nullptr) continue;
+    const auto configured = std::ranges::find(configured_members_, member.id, &Member::id);
+    unused_watch->assign_replica(member.id,
+                                 configured == configured_members_.end() ? member.address : configured->address);
+  }
+}
+
+ReplicaWatch* LeaderTracker::find_watch(ReplicaId id) {
+  const auto watch = std::ranges::find(watches_, id, &ReplicaWatch::get_id);
+  return watch == watches_.end() ? nullptr : &*watch;
+}
+
+void throw_rejection(const std::string& description) {
+  throw_error("the cluster rejected the handshake ({}); use its own cluster.toml and a certificate with the right role",
+              description);
+}
+
+}  // namespace flatlog

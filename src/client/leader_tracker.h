@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/replica_watch.h"
+#include "config/config.h"
+#include "flatlog/client.h"
+
+namespace flatlog {
+
+// Watches every replica, follows membership changes, and names the replica that serves. Each replica
+// has a slot, whose index is also the Poller token of its watch connection.
+class LeaderTracker {
+ public:
+  struct Leader {
+    std::size_t slot_index = 0;
+    ReplicaId id = 0;
+
+    bool operator==(const Leader&) const = default;
+  };
+
+  // Throws Error if `config` has no replica.
+  LeaderTracker(const Config& config, Network& network, Poller& poller, const ReplicaWatch::Options& options);
+
+  // Indexed by slot. The size never changes.
+  [[nodiscard]] std::span<const ReplicaWatch> get_watches() const { return watches_; }
+  [[nodiscard]] const std::optional<Leader>& get_leader() const { return leader_; }
+  [[nodiscard]] ClusterState get_cluster_state() const;
+  [[nodiscard]] std::string describe_replicas() const;
+
+  // Call advance_time after each wait, and wait no longer than get_next_deadline.
+  void advance_time(Nanoseconds now_ns);
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return next_deadline_ns_; }
+  void read_notices(std::size_t slot_index, Nanoseconds now_ns);
+
+  // The replica refused a request as a non-leader. If it is the leader, there is none until its next notice.
+  void report_not_leader(std::size_t slot_index, Nanoseconds now_ns);
+
+  // Returns whether get_leader has changed since the last call, even if it has changed back.
+  bool take_leader_change() { return std::exchange(has_leader_changed_, false); }
+
+ private:
+  void select_leader();
+  void remove_former_members(const Membership& membership);
+  void add_new_members(const Membership& membership);
+  ReplicaWatch* find_watch(ReplicaId id);
+
+  std::vector<Member> configured_members_;  // Their addresses override those in notices.
+  std::vector<ReplicaWatch> watches_;
+  std::optional<Leader> leader_;
+  bool has_leader_changed_ = false;
+  Term leader_term_ = 0;  // The highest term known to have a leader. Earlier leaders are deposed.
+  Nanoseconds next_deadline_ns_ = 0;
+};
+
+// Throws the Error for ClusterState::is_rejected. `description` comes from describe_replicas.
+[[noreturn]] void throw_rejection(const std::string& description);
+
+}  // namespace flatlog

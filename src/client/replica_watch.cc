@@ -1,0 +1,119 @@
+#include "client/replica_watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/timer_heap.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kRedialIntervalNs = 50 * kMillisecond;
+constexpr Nanoseconds kRejectedRedialIntervalNs = kSecond;
+constexpr std::size_t kNoticeFrameBytes = sizeof(ReplyHeader) + sizeof(LeaderNotice);
+constexpr FrameHeader kRequestFrameHeader = make_frame_header(RequestType::kWatchLeader, sizeof(RequestHeader));
+
+}  // namespace
+
+ReplicaWatch::ReplicaWatch(Network& network, Poller& poller, std::uint64_t token, const Options& options)
+    : poller_(poller),
+      token_(token),
+      options_(options),
+      dial_(network),
+      connection_(4 * kNoticeFrameBytes, sizeof(RequestHeader)) {}
+
+void ReplicaWatch::assign_replica(ReplicaId id, const Address& address) {
+  close_connection("no answer to the handshake", 0);
+  id_ = id;
+  address_ = address;
+  dial_status_ = DialStatus::kIdle;
+  skip_redial_delay();
+}
+
+std::string ReplicaWatch::describe_state() const {
+  std::string_view state(error_.data(), error_size_bytes_);
+  if (has_notice_ && notice_.is_serving != 0) {
+    state = "serving";
+  } else if (has_notice_) {
+    state = notice_.leader_id == 0 ? "knows no leader" : "not serving";
+  }
+  return fmt::format("replica {} at {}:{}: {}", id_, address_.get_host(), address_.port, state);
+}
+
+Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
+  if (dial_.is_pending()) finish_dial(now_ns);
+  if (connection_.is_open() && now_ns >= silence_deadline_ns_) {
+    if (is_awaiting_notice_) {
+      close_connection("no answer within retransmission_timeout_ns", now_ns);
+    } else {
+      request_notice(now_ns);
+    }
+  }
+  if (connection_.has_output() && !connection_.write_output()) close_connection("connection closed", now_ns);
+  if (connection_.is_open()) return connection_.has_output() ? now_ns + 100 * kMicrosecond : silence_deadline_ns_;
+
+  if (id_ == 0) return dial_.get_poll_deadline(now_ns);
+  if (!dial_.is_pending() && now_ns >= next_dial_time_ns_) dial_.start_dial(address_, options_.channel, id_, now_ns);
+  return dial_.is_pending() ? dial_.get_poll_deadline(now_ns) : next_dial_time_ns_;
+}
+
+void ReplicaWatch::read_notices(Nanoseconds now_ns) {
+  if (!connection_.is_open()) return;
+  if (!connection_.read_input()) {
+    close_connection("connection closed", now_ns);
+    return;
+  }
+  for (;;) {
+    const auto [status, frame] = connection_.take_frame(kNoticeFrameBytes, kNoticeFrameBytes);
+    if (status == FrameStatus::kIncomplete) return;
+    if (status == FrameStatus::kMalformed || load_struct<FrameHeader>(frame).type != kRequestFrameHeader.type) {
+      close_connection("malformed leader notice", now_ns);
+      return;
+    }
+    notice_ = load_struct<LeaderNotice>(frame.subspan(sizeof(ReplyHeader)));
+    has_notice_ = true;
+    is_awaiting_notice_ = false;
+    silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
+  }
+}
+
+void ReplicaWatch::invalidate_notice(Nanoseconds now_ns) {
+  notice_.is_serving = 0;
+  request_notice(now_ns);
+}
+
+void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
+  DialResult result = dial_.poll_dial();
+  if (dial_.is_pending() || dial_.get_recipient_id() != id_) return;
+  dial_status_ = result.status;
+  if (result.status != DialStatus::kConnected) {
+    store_error(result.error);
+    next_dial_time_ns_ =
+        now_ns + (result.status == DialStatus::kRejected ? kRejectedRedialIntervalNs : kRedialIntervalNs);
+    return;
+  }
+  store_error("connected, but no leader notice arrived");
+  poller_.add_connection(*result.connection, token_);
+  connection_.replace_connection(std::move(result.connection));
+  request_notice(now_ns);
+}
+
+void ReplicaWatch::request_notice(Nanoseconds now_ns) {
+  // The output is full only if it still holds the previous request, which has the same effect.
+  std::ignore = connection_.append_frame(RequestHeader{.frame = kRequestFrameHeader});
+  is_awaiting_notice_ = true;
+  silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
+}
+
+void ReplicaWatch::close_connection(std::string_view error, Nanoseconds now_ns) {
+  connection_.replace_connection(nullptr);
+  store_error(error);
+  next_dial_time_ns_ = has_notice_ ? now_ns : now_ns + kRedialIntervalNs;
+  has_notice_ = false;
+}
+
+void ReplicaWatch::store_error(std::string_view error) { error_size_bytes_ = error.copy(error_.data(), error_.size()); }
+
+}  // namespace flatlog

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "client/dial_attempt.h"
+#include "io/frame_connection.h"
+#include "protocol/client_messages.h"
+
+namespace flatlog {
+
+// Keeps a kWatchLeader connection to one replica, and that replica's latest notice.
+class ReplicaWatch {
+ public:
+  struct Options {
+    Channel channel = Channel::kClient;
+    Nanoseconds silence_timeout_ns = 0;  // Also the interval between probes of an idle connection.
+  };
+
+  ReplicaWatch(Network& network, Poller& poller, std::uint64_t token, const Options& options);
+
+  // `id` 0 makes the watch unused.
+  void assign_replica(ReplicaId id, const Address& address);
+
+  [[nodiscard]] ReplicaId get_id() const { return id_; }
+  [[nodiscard]] const Address& get_address() const { return address_; }
+  // Null unless the current connection has delivered one.
+  [[nodiscard]] const LeaderNotice* get_notice() const { return has_notice_ ? &notice_ : nullptr; }
+  // The result of the last finished dial, or kIdle.
+  [[nodiscard]] DialStatus get_dial_status() const { return dial_status_; }
+  [[nodiscard]] std::string describe_state() const;
+
+  // Dials, probes and detects silence. Returns the time of the next call.
+  Nanoseconds advance_time(Nanoseconds now_ns);
+  void read_notices(Nanoseconds now_ns);
+  // Treats the replica as not serving until it sends another notice, and asks for one.
+  void invalidate_notice(Nanoseconds now_ns);
+  void skip_redial_delay() { next_dial_time_ns_ = 0; }
+
+ private:
+  void finish_dial(Nanoseconds now_ns);
+  void request_notice(Nanoseconds now_ns);
+  void close_connection(std::string_view error, Nanoseconds now_ns);
+  void store_error(std::string_view error);
+
+  Poller& poller_;
+  std::uint64_t token_;
+  Options options_;
+  ReplicaId id_ = 0;
+  Address address_;
+  DialAttempt dial_;
+  DialStatus dial_status_ = DialStatus::kIdle;
+  Nanoseconds next_dial_time_ns_ = 0;
+  FrameConnection connection_;
+  bool is_awaiting_notice_ = false;
+  Nanoseconds silence_deadline_ns_ = 0;
+  bool has_notice_ = false;
+  LeaderNotice notice_;
+  std::array<char, 400> error_{};
+  std::size_t error_size_bytes_ = 0;
+};
+
+}  // namespace flatlog

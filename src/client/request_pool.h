@@ -1,0 +1,92 @@
+// The memory of an event loop's unfinished requests.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "client/intrusive_list.h"
+#include "client/timer_heap.h"
+#include "flatlog/client.h"
+
+namespace flatlog {
+
+class ClientSession;
+
+// Payloads are chains of equal blocks, so that no mix of sizes fragments the pool.
+struct PayloadBlock {
+  static constexpr std::size_t kSizeBytes = 128;
+
+  PayloadBlock* next = nullptr;
+  std::array<std::byte, kSizeBytes> bytes{};
+};
+
+// What the attempts of one request have shown so far.
+struct AttemptState {
+  std::uint32_t unsent_count = 1;
+  std::uint32_t unanswered_count = 0;  // On the session's current connection.
+  bool may_be_appended = false;        // No later refusal clears it.
+};
+
+struct Request : ListNode, TimerNode {
+  ClientSession* session = nullptr;
+  std::uint64_t submit_number = 0;  // Orders the session's commands and queries together.
+  PayloadBlock* first_block = nullptr;
+  std::size_t payload_size_bytes = 0;
+  AttemptState attempts;
+  Completion completion;  // Its status is that of the latest reply, and stays kOk once it is.
+
+  // `output` has payload_size_bytes.
+  void copy_payload(MutableBytes output) const;
+};
+
+class RequestPool {
+ public:
+  RequestPool(std::size_t max_requests, std::size_t payload_pool_bytes);
+
+  // Returns an unlinked request that holds a copy of `payload`, or null if the pool is full.
+  Request* allocate_request(Bytes payload);
+  // Precondition: `request` is unlinked.
+  void free_request(Request& request);
+
+ private:
+  IntrusiveList<Request> free_requests_;
+  std::vector<Request> requests_;
+  std::vector<PayloadBlock> blocks_;
+  PayloadBlock* first_free_block_ = nullptr;
+  std::size_t free_block_count_;
+};
+
+// Numbers requests from 1, and finds the unfinished ones by number.
+class RequestWindow {
+ public:
+  explicit RequestWindow(std::size_t window_size) : window_size_(window_size), slots_(std::bit_ceil(window_size)) {}
+
+  [[nodiscard]] bool is_full() const { return next_sequence_ - mark_ >= window_size_; }
+  // The lowest unfinished number.
+  [[nodiscard]] Sequence get_mark() const { return mark_; }
+
+  Sequence insert_request(Request& request) {
+    slots_[get_slot_index(next_sequence_)] = &request;
+    return next_sequence_++;
+  }
+
+  [[nodiscard]] Request* find_request(Sequence sequence) const {
+    return sequence >= mark_ && sequence < next_sequence_ ? slots_[get_slot_index(sequence)] : nullptr;
+  }
+
+  void remove_request(Sequence sequence) {
+    slots_[get_slot_index(sequence)] = nullptr;
+    while (mark_ < next_sequence_ && slots_[get_slot_index(mark_)] == nullptr) ++mark_;
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_slot_index(Sequence sequence) const { return sequence & (slots_.size() - 1); }
+
+  std::size_t window_size_;
+  std::vector<Request*> slots_;
+  Sequence mark_ = 1;
+  Sequence next_sequence_ = 1;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,99 @@
+#include "client/session_dialer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/timer_heap.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxDialsPerReplica = 16;
+constexpr Nanoseconds kRetryIntervalNs = 20 * kMillisecond;
+
+}  // namespace
+
+SessionDialer::SessionDialer(Network& network, Poller& poller, const LeaderTracker& tracker,
+                             const EventLoopOptions& options)
+    : network_(network), poller_(poller), tracker_(tracker), options_(options), slots_(tracker.get_watches().size()) {
+  connected_tokens_.reserve(slots_.size() * kMaxDialsPerReplica);
+}
+
+void SessionDialer::reserve_dialers(std::size_t session_count) {
+  const std::size_t dial_count = std::min(session_count, kMaxDialsPerReplica);
+  for (Slot& slot : slots_) {
+    while (slot.dials.size() < dial_count) slot.dials.emplace_back(network_);
+  }
+}
+
+void SessionDialer::request_connection(std::size_t slot_index, SessionLink& link) {
+  slots_[slot_index].waiting_links.push_back(link);
+  next_deadline_ns_ = 0;
+}
+
+void SessionDialer::delay_dials(std::size_t slot_index, Nanoseconds now_ns) {
+  slots_[slot_index].retry_time_ns = now_ns + kRetryIntervalNs;
+}
+
+std::span<const std::uint64_t> SessionDialer::advance_time(Nanoseconds now_ns) {
+  connected_tokens_.clear();
+  next_deadline_ns_ = kNoDeadline;
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].pending_count > 0) finish_dials(index, now_ns);
+    if (!slots_[index].waiting_links.is_empty()) start_dials(index, now_ns);
+  }
+  return connected_tokens_;
+}
+
+bool SessionDialer::is_standby_needed(std::size_t slot_index) const {
+  return options_.uses_standby_connections && tracker_.get_watches()[slot_index].get_notice() != nullptr;
+}
+
+void SessionDialer::finish_dials(std::size_t slot_index, Nanoseconds now_ns) {
+  Slot& slot = slots_[slot_index];
+  for (DialAttempt& dial : slot.dials) {
+    if (!dial.is_pending()) continue;
+    DialResult result = dial.poll_dial();
+    next_deadline_ns_ = std::min(next_deadline_ns_, dial.get_poll_deadline(now_ns));
+    if (dial.is_pending()) continue;
+    --slot.pending_count;
+    if (result.status != DialStatus::kConnected) {
+      delay_dials(slot_index, now_ns);
+    } else if (SessionLink* link = slot.waiting_links.pop_front()) {
+      poller_.add_connection(*result.connection, link->token);
+      link->connection = std::move(result.connection);
+      link->replica_id = dial.get_recipient_id();
+      connected_tokens_.push_back(link->token);
+    }
+  }
+}
+
+void SessionDialer::start_dials(std::size_t slot_index, Nanoseconds now_ns) {
+  Slot& slot = slots_[slot_index];
+  const auto& leader = tracker_.get_leader();
+  const bool is_leader = leader && leader->slot_index == slot_index;
+  if (!is_leader && (slot.pending_count > 0 || !is_standby_needed(slot_index))) return;
+  const Nanoseconds start_time_ns = std::max(slot.retry_time_ns, is_leader ? 0 : slot.standby_dial_time_ns);
+  if (now_ns < start_time_ns) {
+    next_deadline_ns_ = std::min(next_deadline_ns_, start_time_ns);
+    return;
+  }
+
+  // Each waiting link justifies one dial. Pending dials count for the first links.
+  const ReplicaWatch& watch = tracker_.get_watches()[slot_index];
+  const SessionLink* link = slot.waiting_links.get_first();
+  for (std::size_t count = 0; count < slot.pending_count && link != nullptr; ++count) {
+    link = slot.waiting_links.get_next(*link);
+  }
+  for (DialAttempt& dial : slot.dials) {
+    if (link == nullptr) break;
+    if (dial.is_pending()) continue;
+    dial.start_dial(watch.get_address(), Channel::kClient, watch.get_id(), now_ns);
+    ++slot.pending_count;
+    slot.standby_dial_time_ns = compute_deadline(now_ns, options_.standby_dial_interval_ns);
+    next_deadline_ns_ = std::min(next_deadline_ns_, dial.get_poll_deadline(now_ns));
+    link = is_leader ? slot.waiting_links.get_next(*link) : nullptr;
+  }
+}
+
+}  // namespace flatlog

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/intrusive_list.h"
+#include "client/leader_tracker.h"
+
+namespace flatlog {
+
+// One session's connection to the replica in one slot of the LeaderTracker.
+struct SessionLink : ListNode {
+  std::uint64_t token = 0;       // For the Poller.
+  ReplicaId replica_id = 0;      // Of the connection. The slot may since have been assigned to another replica.
+  ConnectionPointer connection;  // Null while it is awaited, and while the session uses it.
+};
+
+// Opens the connections of all sessions of an event loop: many at a time to the leader, and one per
+// standby_dial_interval_ns to each other replica that answers its watch.
+class SessionDialer {
+ public:
+  SessionDialer(Network& network, Poller& poller, const LeaderTracker& tracker, const EventLoopOptions& options);
+
+  // Allocates the dialers that `session_count` sessions can use.
+  void reserve_dialers(std::size_t session_count);
+
+  // Queues `link` until it gets a connection or is unlinked.
+  void request_connection(std::size_t slot_index, SessionLink& link);
+  // The replica did not accept or keep a connection.
+  void delay_dials(std::size_t slot_index, Nanoseconds now_ns);
+
+  // Returns the tokens of the links that got a connection, which is then in the Poller.
+  std::span<const std::uint64_t> advance_time(Nanoseconds now_ns);
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return next_deadline_ns_; }
+
+  [[nodiscard]] bool is_standby_needed(std::size_t slot_index) const;
+
+ private:
+  struct Slot {
+    IntrusiveList<SessionLink> waiting_links;
+    std::vector<DialAttempt> dials;
+    std::size_t pending_count = 0;
+    Nanoseconds retry_time_ns = 0;
+    Nanoseconds standby_dial_time_ns = 0;
+  };
+
+  void finish_dials(std::size_t slot_index, Nanoseconds now_ns);
+  void start_dials(std::size_t slot_index, Nanoseconds now_ns);
+
+  Network& network_;
+  Poller& poller_;
+  const LeaderTracker& tracker_;
+  EventLoopOptions options_;
+  std::vector<Slot> slots_;
+  std::vector<std::uint64_t> connected_tokens_;
+  Nanoseconds next_deadline_ns_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,101 @@
+#include "client/session_transport.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+namespace flatlog {
+namespace {
+
+// Sessions with large windows get buffers for large batches, and 20,000 small ones stay small.
+std::size_t get_batch_bytes(std::size_t window_size) { return std::clamp(window_size * 16, kKibibyte, 64 * kKibibyte); }
+
+}  // namespace
+
+SessionTransport::SessionTransport(LoopContext& context, std::uint32_t session_index, std::size_t window_size)
+    : context_(context),
+      connection_(get_batch_bytes(window_size), kMaxRequestBytes + get_batch_bytes(window_size)),
+      links_(context.tracker.get_watches().size()) {
+  for (std::uint32_t index = 0; index < links_.size(); ++index) {
+    links_[index].token = std::bit_cast<std::uint64_t>(PollerToken{index, session_index + 1});
+    replace_link(index);
+  }
+}
+
+bool SessionTransport::has_all_standby_connections() const {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (links_[index].is_linked() && context_.dialer.is_standby_needed(index)) return false;
+  }
+  return true;
+}
+
+Nanoseconds SessionTransport::get_silence_deadline() const {
+  if (!is_awaiting_replies()) return kNoDeadline;
+  return compute_deadline(progress_time_ns_, context_.options.retransmission_timeout_ns);
+}
+
+bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) {
+  if (active_ && context_.options.uses_standby_connections) {
+    links_[active_->slot_index].connection = connection_.replace_connection(nullptr);
+    active_.reset();
+  }
+  drop_connection();
+
+  SessionLink& link = links_[leader.slot_index];
+  if (link.connection != nullptr && link.replica_id != leader.id) replace_link(leader.slot_index);
+  if (link.connection == nullptr) return false;
+  connection_.replace_connection(std::move(link.connection));
+  active_ = leader;
+  return true;
+}
+
+void SessionTransport::drop_connection() {
+  if (!active_) return;
+  connection_.replace_connection(nullptr);
+  unanswered_count_ = 0;
+  replace_link(active_->slot_index);
+  active_.reset();
+}
+
+void SessionTransport::close_all_connections() {
+  drop_connection();
+  for (SessionLink& link : links_) {
+    link.unlink();
+    link.connection.reset();
+  }
+}
+
+void SessionTransport::check_standby_connection(std::size_t slot_index) {
+  const ConnectionPointer& connection = links_[slot_index].connection;
+  if (connection == nullptr) return;
+  std::array<std::byte, 1> buffer{};
+  const TransferResult result = connection->read_bytes(buffer);
+  if (result.is_closed || result.size_bytes > 0) replace_link(slot_index);
+}
+
+std::optional<MutableBytes> SessionTransport::append_request(RequestType type, RequestHeader header,
+                                                             std::size_t payload_size_bytes) {
+  const MutableBytes frame = connection_.append_output(sizeof(header) + payload_size_bytes);
+  if (frame.empty()) return std::nullopt;
+  header.frame = make_frame_header(type, frame.size());
+  store_struct(frame, header);
+  if (unanswered_count_++ == 0) progress_time_ns_ = context_.now_ns;
+  return frame.subspan(sizeof(header));
+}
+
+FrameResult SessionTransport::take_reply() {
+  const FrameResult result = connection_.take_frame(sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes);
+  if (result.status != FrameStatus::kComplete) return result;
+  if (!is_awaiting_replies()) return {FrameStatus::kMalformed};
+  --unanswered_count_;
+  progress_time_ns_ = context_.now_ns;
+  return result;
+}
+
+void SessionTransport::replace_link(std::size_t slot_index) {
+  links_[slot_index].connection.reset();
+  context_.dialer.request_connection(slot_index, links_[slot_index]);
+}
+
+}  // namespace flatlog
