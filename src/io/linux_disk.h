@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "io/disk.h"
 #include "io/faults.h"
@@ -23,6 +24,7 @@ struct LinuxDiskOptions {
   bool uses_wait_descriptor = false;
   const InjectedFaults* faults = nullptr;  // Must outlive the disk and its files.
   bool is_read_only = false;               // Nothing is created or written, and tmpfs is accepted.
+  std::vector<int> worker_cpus;            // For the kernel workers of kIoUring. Empty: the kernel chooses.
 };
 
 // Creates `path` with mode 0700 if it is missing, and locks it until the Disk is destroyed: shared

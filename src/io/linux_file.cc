@@ -1,0 +1,50 @@
+#include "io/linux_file.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace flatlog {
+
+std::size_t LinuxFile::read_at(std::uint64_t offset, MutableBytes buffer) {
+  std::size_t total_bytes = 0;
+  while (total_bytes < buffer.size()) {
+    const MutableBytes remainder = buffer.subspan(total_bytes);
+    const ssize_t result = TEMP_FAILURE_RETRY(
+        pread(descriptor_.get(), remainder.data(), remainder.size(), static_cast<off_t>(offset + total_bytes)));
+    if (result < 0) throw_system_error("cannot read {} bytes at offset {} of {}", buffer.size(), offset, path_);
+    total_bytes += static_cast<std::size_t>(result);
+    // An unaligned count means the end of the file, and direct I/O rejects a read at that offset.
+    if (result == 0 || total_bytes % kDiskBufferAlignment != 0) break;
+  }
+  return total_bytes;
+}
+
+void LinuxFile::write_at(std::uint64_t offset, Bytes bytes) {
+  if (const auto error_number = static_cast<std::int64_t>(load_faults().disk_error_number); error_number != 0) {
+    throw_write_error(offset, bytes.size(), -error_number);
+  }
+  while (!bytes.empty()) {
+    const ssize_t result =
+        TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (result <= 0) throw_write_error(offset, bytes.size(), result < 0 ? -errno : 0);
+    offset += static_cast<std::size_t>(result);
+    bytes = bytes.subspan(static_cast<std::size_t>(result));
+  }
+}
+
+void LinuxFile::sync_data() {
+  if (fdatasync(descriptor_.get()) != 0) throw_system_error("cannot sync {}", path_);
+}
+
+std::uint64_t LinuxFile::get_size_bytes() const {
+  struct stat status{};
+  if (fstat(descriptor_.get(), &status) != 0) throw_system_error("cannot read the size of {}", path_);
+  return static_cast<std::uint64_t>(status.st_size);
+}
+
+void LinuxFile::throw_write_error(std::uint64_t offset, std::size_t size_bytes, std::int64_t result) const {
+  throw_error("cannot write {} bytes at offset {} of {}: {}", size_bytes, offset, path_,
+              result < 0 ? describe_errno(static_cast<int>(-result)) : fmt::format("short write of {} bytes", result));
+}
+
+}  // namespace flatlog

@@ -1,0 +1,42 @@
+// The kernel interfaces for durable writes. Each writes with RWF_DSYNC, the per-request form of O_DSYNC.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+struct WriteRequest {
+  int descriptor = -1;
+  std::uint64_t offset = 0;
+  Bytes bytes;
+  std::size_t slot_index = 0;
+};
+
+struct WriteCompletion {
+  std::size_t slot_index = 0;
+  std::int64_t result = 0;  // The number of bytes written, or a negated errno.
+};
+
+// The destructor waits for the writes in flight.
+class WriteBackend {
+ public:
+  virtual ~WriteBackend() = default;
+  // Returns the result if the write has already finished or failed. Otherwise reap_completion will.
+  virtual std::optional<std::int64_t> start_write(const WriteRequest& request) = 0;
+  virtual std::optional<WriteCompletion> reap_completion() = 0;
+  // Readable when reap_completion has a result, or -1.
+  [[nodiscard]] virtual int get_wait_descriptor() const = 0;
+};
+
+enum class CompletionSignal : std::uint8_t { kNone, kDescriptor };
+
+std::unique_ptr<WriteBackend> create_aio_backend(std::size_t depth, CompletionSignal signal);
+std::unique_ptr<WriteBackend> create_io_uring_backend(std::size_t depth, std::span<const int> worker_cpus);
+std::unique_ptr<WriteBackend> create_blocking_backend();
+
+}  // namespace flatlog
