@@ -8,5 +8,13 @@ namespace flatlog {
 // Each adds its subcommand, whose callback runs it. A callback fails by throwing Error, or
 // CLI::RuntimeError(exit_code) if it has already printed the cause.
 void add_init_command(CLI::App& app);
+void add_format_command(CLI::App& app);
+void add_serve_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_ledger_command(CLI::App& app);
+void add_submit_command(CLI::App& app);
+void add_tail_command(CLI::App& app);
+void add_admin_command(CLI::App& app);
 
 }  // namespace flatlog

@@ -33,6 +33,25 @@ CLI::Validator make_decimal_validator(std::uint64_t minimum, std::uint64_t maxim
   return {normalize_decimal, ""};
 }
 
+CLI::Option* add_replica_option(CLI::App& command, ReplicaId& id, const std::string& description) {
+  return add_decimal_option(command, "--replica", id, description, 1)->type_name("ID");
+}
+
+void add_request_options(CLI::App& command, RequestArguments& arguments) {
+  add_config_option(command, arguments.config_path);
+  add_decimal_option(command, "--timeout-ms", arguments.timeout_ms, "Includes all retries", 1)->capture_default_str();
+  command.add_option("--certificate", arguments.certificate_name, "With TLS, present NAME.pem from tls_directory")
+      ->type_name("NAME")
+      ->capture_default_str();
+  add_json_flag(command, arguments.is_json);
+}
+
+std::string format_address(const Address& address) {
+  const std::string_view host = address.get_host();
+  return host.find(':') == std::string_view::npos ? fmt::format("{}:{}", host, address.port)
+                                                  : fmt::format("[{}]:{}", host, address.port);
+}
+
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
   std::fflush(stdout);

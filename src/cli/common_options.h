@@ -30,6 +30,25 @@ CLI::Option* add_decimal_option(CLI::App& command, const std::string& name, T& v
   return command.add_option(name, value, description)->transform(make_decimal_validator(minimum, maximum));
 }
 
+// Adds --replica.
+CLI::Option* add_replica_option(CLI::App& command, ReplicaId& id, const std::string& description);
+
+// The options of a command that sends requests to a running cluster.
+struct RequestArguments {
+  std::filesystem::path config_path;
+  std::uint32_t timeout_ms = 5000;
+  std::string certificate_name = "client";
+  bool is_json = false;
+
+  [[nodiscard]] Nanoseconds get_timeout_ns() const { return timeout_ms * kMillisecond; }
+};
+
+// Adds --config, --timeout-ms, --certificate and --json, with the current values as the defaults.
+void add_request_options(CLI::App& command, RequestArguments& arguments);
+
+// Returns "host:port".
+std::string format_address(const Address& address);
+
 // Prints one line on standard output.
 void print_json(const Json& value);
 

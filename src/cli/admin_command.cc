@@ -1,0 +1,300 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <map>
+
+#include "base/check.h"
+#include "cli/built_in_types.h"
+#include "cli/cluster_connection.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+#include "io/certificates.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::uint32_t kMillion = 1'000'000;
+
+// The state of one subcommand that talks to the cluster.
+class AdminSession {
+ public:
+  explicit AdminSession(const RequestArguments& arguments)
+      : arguments_(arguments),
+        config_(load_checked_config(arguments.config_path)),
+        connection_(config_, arguments.certificate_name, Channel::kAdmin) {}
+
+  [[nodiscard]] const Config& get_config() const { return config_; }
+
+  // Throws Error unless the reply is kOk.
+  LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
+    const LeaderReply reply =
+        connection_.get_client().send_to_leader(type, view_bytes(payload), arguments_.get_timeout_ns());
+    if (reply.status != Status::kOk) fail_request(reply.status, reply.reason);
+    return reply;
+  }
+
+  // Returns the nodes that accepted the request. Throws Error if one refuses it, or none answers.
+  std::vector<ReplicaId> send_to_nodes(std::span<const ReplicaId> ids, RequestType type,
+                                       const FixedLayout auto& payload) {
+    const auto replies =
+        connection_.get_client().send_to_nodes(ids, type, view_bytes(payload), arguments_.get_timeout_ns());
+    std::vector<ReplicaId> accepted_ids;
+    for (const NodeReply& reply : replies) {
+      if (reply.reachability != Reachability::kAnswered) continue;
+      if (!reply.is_ok()) fail_request(reply.header.status, reply.header.reason);
+      accepted_ids.push_back(reply.id);
+    }
+    if (accepted_ids.empty()) throw_error("no replica answers ({}); see `flatlog status`", replies.front().error);
+    return accepted_ids;
+  }
+
+  // Throws Error, naming `event`, after the timeout.
+  NodeStatuses wait_until(std::string_view event, const std::function<bool(const NodeStatuses&)>& is_done) {
+    NodeStatuses nodes = connection_.wait_for_statuses(arguments_.get_timeout_ns(), is_done);
+    if (!is_done(nodes)) {
+      throw_error("timeout after {} ms while waiting for {}; see `flatlog status`, or raise --timeout-ms",
+                  arguments_.timeout_ms, event);
+    }
+    return nodes;
+  }
+
+  void print_result(const Json& fields, const std::string& text) const {
+    Json report = {{"status", get_name(Status::kOk)}};
+    report.update(fields);
+    if (arguments_.is_json) {
+      print_json(report);
+    } else {
+      fmt::print("{}\n", text);
+    }
+  }
+
+ private:
+  [[noreturn]] void fail_request(Status status, Reason reason) const {
+    if (arguments_.is_json) print_json({{"status", get_name(status)}, {"reason", get_name(reason)}});
+    throw Error(explain_refusal(status, reason));
+  }
+
+  RequestArguments arguments_;
+  Config config_;
+  ClusterConnection connection_;
+};
+
+CLI::App* add_admin_subcommand(CLI::App& admin, const std::string& name, const std::string& description,
+                               std::function<void(AdminSession&)> run_subcommand, std::uint32_t timeout_ms = 10'000) {
+  auto arguments =
+      std::make_shared<RequestArguments>(RequestArguments{.timeout_ms = timeout_ms, .certificate_name = "admin"});
+  CLI::App* command = admin.add_subcommand(name, description);
+  add_request_options(*command, *arguments);
+  return command->callback([arguments, run_subcommand = std::move(run_subcommand)] {
+    AdminSession session(*arguments);
+    run_subcommand(session);
+  });
+}
+
+void transfer_leadership(AdminSession& session, ReplicaId target_id) {
+  const ReplicaId previous_id =
+      session.send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id}).leader_id;
+  const ReplicaId leader_id = find_serving_leader(session.wait_until("the new leader", [&](const NodeStatuses& nodes) {
+    const ReplicaId id = find_serving_leader(nodes);
+    return target_id != 0 ? id == target_id : id != 0 && id != previous_id;
+  }));
+  session.print_result({{"leader_id", leader_id}}, fmt::format("Replica {} is the leader.", leader_id));
+}
+
+void change_membership(AdminSession& session, RequestType type, const MemberRequest& request,
+                       std::string_view outcome) {
+  const Index index = session.send_to_leader(type, request).index;
+  session.print_result({{"replica", request.id}, {"index", index}},
+                       fmt::format("Replica {} is {}.", request.id, outcome));
+}
+
+void add_learner(AdminSession& session, ReplicaId id) {
+  const NodeConfig& node = session.get_config().get_node(id);
+  if (node.is_observer || node.is_founding_member) {
+    throw_error(
+        "node {} is an observer or a founding member; a new member needs a [[replica]] table with a new id and "
+        "founding_member = false",
+        id);
+  }
+  change_membership(session, RequestType::kAddLearner, {id, node.address}, "a learner; promote it once it is verified");
+}
+
+void promote_learner(AdminSession& session, ReplicaId id) {
+  change_membership(session, RequestType::kPromoteLearner, {id}, "a voter");
+}
+
+void remove_member(AdminSession& session, ReplicaId id) {
+  change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
+}
+
+void add_member_subcommands(CLI::App& admin) {
+  const auto add_subcommand = [&](const std::string& name, const std::string& description,
+                                  void (*run_subcommand)(AdminSession&, ReplicaId)) {
+    auto id = std::make_shared<ReplicaId>();
+    CLI::App* command =
+        add_admin_subcommand(admin, name, description, [=](AdminSession& session) { run_subcommand(session, *id); });
+    return add_replica_option(*command, *id, "The replica");
+  };
+  add_subcommand("transfer-leadership", "Hand leadership to --replica, or to the best follower", transfer_leadership);
+  add_subcommand("add-learner", "Add a configured replica as a non-voting member", add_learner)->required();
+  add_subcommand("promote", "Make a verified learner a voter", promote_learner)->required();
+  add_subcommand("remove", "Remove a voter or learner", remove_member)->required();
+}
+
+void add_bare_majority_subcommand(CLI::App& admin) {
+  auto duration_ms = std::make_shared<std::uint32_t>(60'000);
+  const auto allow_bare_majority = [duration_ms](AdminSession& session) {
+    std::vector<ReplicaId> ids;
+    for (const NodeConfig& node : session.get_config().nodes) {
+      if (!node.is_observer) ids.push_back(node.id);
+    }
+    ids = session.send_to_nodes(ids, RequestType::kAllowBareMajority, BareMajorityRequest{*duration_ms * kMillisecond});
+    session.print_result(
+        {{"replicas", ids}, {"duration_ms", *duration_ms}},
+        fmt::format("Replicas {} accept a bare majority for {} ms.", fmt::join(ids, ", "), *duration_ms));
+  };
+  CLI::App* command = add_admin_subcommand(
+      admin, "allow-bare-majority",
+      "Recover with exactly a majority; this asserts that none of their disks was rolled back", allow_bare_majority);
+  add_decimal_option(*command, "--duration-ms", *duration_ms, "How long the permission lasts", 1)
+      ->capture_default_str();
+}
+
+// Returns the answering nodes that apply the log: the leader's members, and observers.
+NodeStatuses select_active_nodes(NodeStatuses nodes) {
+  const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
+  if (leader == nodes.end()) return {};
+  std::erase_if(nodes, [membership = leader->status.membership](const NodeStatus& node) {
+    return !has_answered(node) || (node.status.role != Role::kObserver && membership.find_member(node.id) == nullptr);
+  });
+  return nodes;
+}
+
+void save_snapshots(AdminSession& session) {
+  const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{.saves_snapshot = 1}).index;
+  const NodeStatuses nodes = session.wait_until("the snapshots", [index](const NodeStatuses& all_nodes) {
+    const NodeStatuses active = select_active_nodes(all_nodes);
+    return !active.empty() &&
+           std::ranges::all_of(active, [index](const NodeStatus& node) { return node.status.snapshot_index >= index; });
+  });
+  std::vector<ReplicaId> ids;
+  for (const NodeStatus& node : select_active_nodes(nodes)) ids.push_back(node.id);
+  session.print_result({{"index", index}, {"replicas", ids}},
+                       fmt::format("Nodes {} have a snapshot at or above index {}.", fmt::join(ids, ", "), index));
+}
+
+void compare_checksums(AdminSession& session) {
+  const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{}).index;
+  // Another checkpoint may follow this one, so any common index at or above it will do.
+  const NodeStatuses nodes =
+      select_active_nodes(session.wait_until("the state checksums", [index](const NodeStatuses& all_nodes) {
+        const NodeStatuses active = select_active_nodes(all_nodes);
+        return !active.empty() && std::ranges::all_of(active, [&](const NodeStatus& node) {
+          return node.status.state_checksum_index >= index &&
+                 node.status.state_checksum_index == active.front().status.state_checksum_index;
+        });
+      }));
+  const ReplicaStatus& first = nodes.front().status;
+  Json checksums = Json::array();
+  std::string text = fmt::format("State checksums at index {}:", first.state_checksum_index);
+  for (const NodeStatus& node : nodes) {
+    const std::string checksum = fmt::format("{:016x}", node.status.state_checksum);
+    checksums.push_back({{"id", node.id}, {"state_checksum", checksum}});
+    text += fmt::format("\n{:>4}  {}", node.id, checksum);
+  }
+  const bool is_equal = std::ranges::all_of(
+      nodes, [&](const NodeStatus& node) { return node.status.state_checksum == first.state_checksum; });
+  session.print_result({{"index", first.state_checksum_index}, {"equal", is_equal}, {"replicas", checksums}}, text);
+  if (!is_equal)
+    throw_error(
+        "the state checksums differ; stop the nodes of the minority, keep their data for analysis, and rebuild them");
+}
+
+void add_fault_subcommand(CLI::App& admin) {
+  struct FaultArguments {
+    ReplicaId id = 0;
+    std::uint32_t disk_delay_us = 0;
+    std::uint32_t network_delay_us = 0;
+    std::uint32_t network_loss_ppm = 0;
+    bool is_partitioned = false;
+    std::string disk_error = "none";
+  };
+  static const std::map<std::string, std::uint64_t> error_numbers = {{"none", 0}, {"EIO", EIO}, {"ENOSPC", ENOSPC}};
+  auto fault = std::make_shared<FaultArguments>();
+  const auto inject_fault = [fault](AdminSession& session) {
+    const FaultSettings settings{fault->disk_delay_us * kMicrosecond, fault->network_delay_us * kMicrosecond,
+                                 fault->network_loss_ppm, fault->is_partitioned ? 1U : 0U,
+                                 error_numbers.at(fault->disk_error)};
+    session.send_to_nodes(std::span(&fault->id, 1), RequestType::kSetFaults, settings);
+    session.print_result({{"replica", fault->id}}, fmt::format("Replaced the faults of replica {}.", fault->id));
+  };
+  CLI::App* command = add_admin_subcommand(
+      admin, "inject-fault", "Replace a replica's injected faults; without a fault, clear them", inject_fault);
+  add_replica_option(*command, fault->id, "The replica")->required();
+  add_decimal_option(*command, "--disk-delay-us", fault->disk_delay_us, "Added to each durable write");
+  add_decimal_option(*command, "--network-delay-us", fault->network_delay_us, "Added to each peer message");
+  add_decimal_option(*command, "--network-loss-ppm", fault->network_loss_ppm, "Peer messages lost per million", 0,
+                     kMillion);
+  command->add_flag("--partition", fault->is_partitioned, "Silently drop all peer traffic");
+  command->add_option("--disk-error", fault->disk_error, "Fail each write with this error")
+      ->check(CLI::IsMember(error_numbers));
+}
+
+void add_certificate_subcommand(CLI::App& admin) {
+  struct CertificateArguments {
+    std::filesystem::path config_path;
+    CertificateRequest request;
+    ReplicaId id = 0;
+    std::string role = "client";
+    bool is_json = false;
+  };
+  static const std::map<std::string, CertificateRole> roles = {{"client", CertificateRole::kClient},
+                                                               {"subscriber", CertificateRole::kSubscriber},
+                                                               {"admin", CertificateRole::kAdmin}};
+  auto arguments = std::make_shared<CertificateArguments>();
+  CLI::App* command =
+      admin.add_subcommand("issue-certificate", "Issue or renew a certificate with the CA in tls_directory");
+  add_config_option(*command, arguments->config_path);
+  CLI::App* subject = command->add_option_group("Subject")->require_option(1);
+  CLI::Option* name = subject->add_option("--name", arguments->request.name, "A client, subscriber or administrator");
+  add_replica_option(*subject, arguments->id, "A replica or observer");
+  command->add_option("--role", arguments->role, "The role of --name")
+      ->check(CLI::IsMember(roles))
+      ->capture_default_str()
+      ->needs(name);
+  add_decimal_option(*command, "--days", arguments->request.validity_days, "Until it expires", 1, 36'500)
+      ->capture_default_str();
+  add_json_flag(*command, arguments->is_json);
+  command->callback([arguments] {
+    const Config config = load_checked_config(arguments->config_path);
+    CertificateRequest& request = arguments->request;
+    request.cluster_id = config.cluster_id;
+    request.role = arguments->id != 0 ? CertificateRole::kPeer : roles.at(arguments->role);
+    if (arguments->id != 0) request.name = get_node_certificate_name(arguments->id);
+    issue_certificate(config.tls.directory, request);
+    const TlsFiles files = get_tls_files(config.tls.directory, request.name);
+    if (arguments->is_json) {
+      print_json({{"certificate", files.certificate_path}, {"key", files.key_path}, {"role", get_name(request.role)}});
+    } else {
+      fmt::print("Wrote {} and {}.\n", files.certificate_path.string(), files.key_path.string());
+    }
+  });
+}
+
+}  // namespace
+
+void add_admin_command(CLI::App& app) {
+  constexpr std::uint32_t kCheckpointTimeoutMs = 600'000;
+  CLI::App* admin = app.add_subcommand("admin", "Operate a running cluster")->require_subcommand(1);
+  add_member_subcommands(*admin);
+  add_bare_majority_subcommand(*admin);
+  add_admin_subcommand(*admin, "snapshot", "Save a snapshot on every reachable node", save_snapshots,
+                       kCheckpointTimeoutMs);
+  add_admin_subcommand(*admin, "checksum", "Compare the reachable nodes' states at one index", compare_checksums,
+                       kCheckpointTimeoutMs);
+  add_fault_subcommand(*admin);
+  add_certificate_subcommand(*admin);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,142 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+#include <set>
+
+#include "base/check.h"
+#include "cli/built_in_types.h"
+#include "cli/cluster_connection.h"
+#include "cli/commands.h"
+#include "cli/data_directory.h"
+#include "cli/init_options.h"
+#include "config/local_cluster.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kPollIntervalNs = 50 * kMillisecond;
+constexpr Nanoseconds kStatusTimeoutNs = 500 * kMillisecond;
+constexpr int kErrorExitStatus = 1;
+
+struct ClusterArguments {
+  ClusterInitOptions options;
+  bool is_json = false;
+};
+
+// Blocks SIGINT and SIGTERM in this thread and in those that it starts later.
+class StopSignals {
+ public:
+  StopSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  // Returns whether one arrived. Precondition: timeout_ns is below a second.
+  bool wait_for_signal(Nanoseconds timeout_ns) {
+    const timespec timeout{.tv_nsec = timeout_ns};
+    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+class Supervisor {
+ public:
+  Supervisor(const std::filesystem::path& config_path, bool is_json)
+      : config_path_(config_path), is_json_(is_json), cluster_({.config_path = config_path, .uses_log_files = false}) {}
+
+  void run_nodes() {
+    const Config& config = cluster_.get_config();
+    // If any node has data, one that has none lost it, and must rejoin from its peers.
+    if (std::ranges::none_of(config.nodes, has_files, &NodeConfig::data_directory)) format_replicas();
+    connection_.emplace(config, "client", Channel::kClient);
+    cluster_.start_nodes();
+    for (const NodeConfig& node : config.nodes) running_ids_.insert(node.id);
+    while (!signals_.wait_for_signal(kPollIntervalNs)) {
+      report_exits();
+      if (connection_) report_leader();
+    }
+    cluster_.stop_nodes();
+  }
+
+ private:
+  void format_replicas() {
+    try {
+      cluster_.format_replicas();
+    } catch (const Error& error) {
+      throw_error("{}. Before you retry, delete the data directories that this command created", error.what());
+    }
+  }
+
+  void report_exits() {
+    for (const ReplicaId id : std::set(running_ids_)) {
+      const std::optional<int> exit_status = cluster_.wait_for_exit(id, 0);
+      if (!exit_status) continue;
+      running_ids_.erase(id);
+      if (connection_ && *exit_status == kErrorExitStatus) {
+        cluster_.stop_nodes();
+        throw_error("node {} failed to start; see its message above", id);
+      }
+      print_event(
+          {{"event", "exit"}, {"replica", id}, {"exit_status", *exit_status}},
+          fmt::format("Node {0} exited with status {1}. Restart it with: flatlog serve --config {2} --replica {0}", id,
+                      *exit_status, config_path_.string()));
+    }
+    if (running_ids_.empty()) throw_error("all nodes have exited; run this command again to restart them");
+  }
+
+  void report_leader() {
+    const ReplicaId leader_id = find_serving_leader(connection_->get_client().get_statuses(kStatusTimeoutNs));
+    if (leader_id == 0) return;
+    connection_.reset();
+    print_event({{"event", "ready"}, {"leader_id", leader_id}, {"config", config_path_}},
+                fmt::format("The cluster is ready: replica {} is the leader. Press Ctrl-C to stop it.\n"
+                            "Try: flatlog status --config {}",
+                            leader_id, config_path_.string()));
+  }
+
+  void print_event(const Json& event, const std::string& text) const {
+    if (is_json_) {
+      print_json(event);
+    } else {
+      fmt::print("{}\n", text);
+      std::fflush(stdout);
+    }
+  }
+
+  std::filesystem::path config_path_;
+  bool is_json_;
+  StopSignals signals_;  // Precedes the members that start threads.
+  LocalCluster cluster_;
+  std::optional<ClusterConnection> connection_;  // Until a leader serves.
+  std::set<ReplicaId> running_ids_;
+};
+
+void run_cluster(const CLI::App& command, const ClusterArguments& arguments) {
+  const std::filesystem::path config_path = arguments.options.directory / kConfigFileName;
+  if (std::filesystem::exists(config_path)) {
+    fmt::print(stderr, "Using the existing {}. The options of init have no effect on it.\n", config_path.string());
+  } else {
+    run_init(command, arguments.options);
+  }
+  // Reports a wrong configuration once, rather than from every node.
+  get_built_in_type(load_checked_config(config_path));
+  Supervisor(config_path, arguments.is_json).run_nodes();
+}
+
+}  // namespace
+
+void add_cluster_command(CLI::App& app) {
+  auto arguments = std::make_shared<ClusterArguments>();
+  CLI::App* command = app.add_subcommand("cluster", "Run all nodes on this host, after init and format if needed");
+  add_init_options(*command, arguments->options);
+  add_json_flag(*command, arguments->is_json);
+  command->callback([command, arguments] { run_cluster(*command, *arguments); });
+}
+
+}  // namespace flatlog

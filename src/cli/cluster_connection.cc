@@ -1,0 +1,86 @@
+#include "cli/cluster_connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "client/endpoint.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
+constexpr Nanoseconds kPollTimeoutNs = kSecond;
+
+const char* find_remedy(Status status, Reason reason) {
+  static const std::map<Reason, const char*> reason_remedies = {
+      {Reason::kSessionsFull, "all sessions or window slots are in use; raise max_sessions or max_window_slots"},
+      {Reason::kLogFull, "the log is full until the next snapshot; retry, and consider a larger segment_count"},
+      {Reason::kChangeInProgress, "another membership change or transfer has not finished; retry"},
+      {Reason::kCommandTooLarge, "a command has at most 4096 bytes"},
+      {Reason::kPermissionDenied, "the certificate lacks the role; pass another with --certificate"},
+      {Reason::kFaultInjectionDisabled, "set fault_injection = true and restart the replica"},
+      {Reason::kUnknownReplica, "the replica is not a member in the required role; see `flatlog status`"},
+      {Reason::kReplicaIdUsed, "a new member needs an id above every id that the cluster has used"},
+      {Reason::kReplicaNotCaughtUp,
+       "the replica is not running, not verified or behind; see `flatlog status` and retry"},
+      {Reason::kMemberCountOutOfRange, "a cluster has at least 1 voter and at most 9 members"},
+  };
+  if (reason_remedies.contains(reason)) return reason_remedies.at(reason);
+  if (status == Status::kNotLeader)
+    return "no leader answered before the timeout, and nothing was applied; see `flatlog status`";
+  if (status == Status::kOutcomeUnknown)
+    return "the request may or may not take effect; check the result before you repeat it";
+  return "nothing was applied; retry";
+}
+
+}  // namespace
+
+ClusterConnection::ClusterConnection(const Config& config, std::string_view certificate_name, Channel channel)
+    : network_(create_client_network(config, certificate_name)), client_(config, *network_, clock_, channel) {}
+
+NodeStatuses ClusterConnection::wait_for_statuses(Nanoseconds timeout_ns,
+                                                  const std::function<bool(const NodeStatuses&)>& is_done) {
+  const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
+  for (;;) {
+    NodeStatuses nodes = client_.get_statuses(kPollTimeoutNs);
+    if (is_done(nodes) || clock_.get_monotonic_ns() >= deadline_ns) return nodes;
+    clock_.sleep_for(kPollIntervalNs);
+  }
+}
+
+ReplicaId find_serving_leader(const NodeStatuses& nodes) {
+  const NodeStatus* leader = nullptr;
+  for (const NodeStatus& node : nodes) {
+    if (!has_answered(node) || node.status.is_serving == 0) continue;
+    if (leader == nullptr || node.status.term > leader->status.term) leader = &node;
+  }
+  return leader == nullptr ? 0 : leader->id;
+}
+
+std::string explain_missing_leader(const NodeStatuses& nodes) {
+  if (std::ranges::none_of(nodes, has_answered)) {
+    return fmt::format("no node answers ({}); check that `flatlog serve` runs with this configuration",
+                       nodes.front().error);
+  }
+  std::set<WaitReason> reasons;
+  for (const NodeStatus& node : nodes) {
+    if (has_answered(node) && node.status.wait_reason != WaitReason::kNone) reasons.insert(node.status.wait_reason);
+  }
+  // The voters' reasons say what to do.
+  if (reasons.size() > 1) reasons.erase(WaitReason::kAwaitingRepair);
+  if (reasons.empty()) return "the leader does not answer this client, or has not started to serve";
+  std::vector<std::string_view> explanations;
+  std::ranges::transform(reasons, std::back_inserter(explanations), get_explanation);
+  return fmt::to_string(fmt::join(explanations, "; "));
+}
+
+std::string explain_refusal(Status status, Reason reason) {
+  const std::string name =
+      reason == Reason::kNone ? get_name(status) : fmt::format("{} ({})", get_name(status), get_name(reason));
+  return fmt::format("{}: {}", name, find_remedy(status, reason));
+}
+
+}  // namespace flatlog

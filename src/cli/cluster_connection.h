@@ -1,0 +1,42 @@
+// Status and admin requests over real sockets.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/admin_client.h"
+#include "io/linux_clock.h"
+
+namespace flatlog {
+
+using NodeStatuses = std::vector<NodeStatus>;
+
+class ClusterConnection {
+ public:
+  ClusterConnection(const Config& config, std::string_view certificate_name, Channel channel);
+
+  AdminClient& get_client() { return client_; }
+
+  // Polls all nodes until `is_done` accepts their statuses or `timeout_ns` passes, and returns the last ones.
+  NodeStatuses wait_for_statuses(Nanoseconds timeout_ns, const std::function<bool(const NodeStatuses&)>& is_done);
+
+ private:
+  LinuxClock clock_;
+  std::unique_ptr<Network> network_;
+  AdminClient client_;
+};
+
+inline bool has_answered(const NodeStatus& node) { return node.reachability == Reachability::kAnswered; }
+
+// Returns the serving leader with the highest term, or 0.
+ReplicaId find_serving_leader(const NodeStatuses& nodes);
+
+// Returns why no leader serves, and what to run.
+std::string explain_missing_leader(const NodeStatuses& nodes);
+
+// Returns the status or the reason, its cause and the remedy.
+std::string explain_refusal(Status status, Reason reason);
+
+}  // namespace flatlog

@@ -1,0 +1,64 @@
+#include "cli/command_json.h"
+
+#include <fmt/compile.h>
+
+#include <cstdio>
+#include <system_error>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "cli/text_encoding.h"
+
+namespace flatlog {
+namespace {
+
+using ledger::Operation;
+
+constexpr std::size_t kFlushSizeBytes = 64 * kKibibyte;
+
+void append_hex_field(fmt::memory_buffer& output, std::string_view name, Bytes bytes) {
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(",\"{}\":\""), name);
+  append_hex(output, bytes);
+  output.push_back('"');
+}
+
+void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& request, Bytes user_data) {
+  const fmt::appender appender(output);
+  const Operation operation = request.operation;
+  fmt::format_to(appender, FMT_COMPILE(",\"operation\":\"{}\""), get_name(operation));
+  if (operation == Operation::kDeposit || operation == Operation::kHold) {
+    fmt::format_to(appender, FMT_COMPILE(",\"account\":{}"), request.account_id);
+  }
+  if (operation != Operation::kDeposit)
+    fmt::format_to(appender, FMT_COMPILE(",\"hold_id\":{}"), convert_to_integer(request.hold_id));
+  if (operation != Operation::kRelease) fmt::format_to(appender, FMT_COMPILE(",\"amount\":{}"), request.amount);
+  if (operation == Operation::kHold) fmt::format_to(appender, FMT_COMPILE(",\"timeout_ms\":{}"), request.timeout_ms);
+  if (!user_data.empty()) append_hex_field(output, "user_data_hex", user_data);
+}
+
+}  // namespace
+
+CommandPrinter::CommandPrinter(std::string_view state_machine) : is_ledger_(state_machine == get_ledger_type().name) {}
+
+void CommandPrinter::print_command(const CommittedCommand& command) {
+  const CommandContext& context = command.context;
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(R"({{"index":{},"session_id":{},"sequence":{},"timestamp_ns":{})"),
+                 context.index, context.session_id, context.sequence, context.timestamp_ns);
+  const auto request = is_ledger_ ? ledger::decode_request(command.payload) : std::nullopt;
+  if (request && request->operation <= Operation::kSettle) {
+    append_ledger_fields(buffer_, *request, command.payload.subspan(ledger::kRequestBytes));
+  } else {
+    append_hex_field(buffer_, "payload_hex", command.payload);
+  }
+  buffer_.append(std::string_view("}\n"));
+  if (buffer_.size() >= kFlushSizeBytes) flush_output();
+}
+
+void CommandPrinter::flush_output() {
+  if (std::fwrite(buffer_.data(), 1, buffer_.size(), stdout) != buffer_.size() || std::fflush(stdout) != 0) {
+    throw_error("cannot write to standard output: {}", std::generic_category().message(errno));
+  }
+  buffer_.clear();
+}
+
+}  // namespace flatlog

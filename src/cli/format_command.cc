@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include <random>
+
+#include "base/check.h"
+#include "cli/built_in_types.h"
+#include "cli/cluster_connection.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+#include "cli/data_directory.h"
+#include "io/certificates.h"
+#include "io/linux_disk.h"
+#include "server/replica.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kPeerTimeoutNs = 500 * kMillisecond;
+
+struct FormatArguments {
+  std::filesystem::path config_path;
+  ReplicaId id = 0;
+  bool is_json = false;
+};
+
+// A formatted directory claims to have forgotten nothing, so a member that lost its disk must not get one.
+void check_cluster_is_new(const Config& config, ReplicaId id) {
+  constexpr std::string_view kRemedy =
+      "if it lost its disk, run `flatlog serve`, which rebuilds it from its peers; for a new cluster, run `flatlog "
+      "init`";
+  const std::filesystem::path marker_path = get_marker_path(config.marker_directory, config.cluster_id, id);
+  if (std::filesystem::exists(marker_path)) {
+    throw_error("replica {} has already run on this host ({} exists); {}", id, marker_path.string(), kRemedy);
+  }
+  // Asking the other nodes needs the client role.
+  if (config.tls.is_enabled && !std::filesystem::exists(get_tls_files(config.tls.directory, "client").key_path)) return;
+  ClusterConnection connection(config, "client", Channel::kClient);
+  for (const NodeStatus& node : connection.get_client().get_statuses(kPeerTimeoutNs)) {
+    if (!has_answered(node) || node.status.commit_index == 0) continue;
+    throw_error("replica {} belongs to a running cluster (node {} has commit index {}); {}", id, node.id,
+                node.status.commit_index, kRemedy);
+  }
+}
+
+void run_format(const FormatArguments& arguments) {
+  const Config config = load_checked_config(arguments.config_path);
+  const NodeConfig& node = config.get_node(arguments.id);
+  if (node.is_observer || !node.is_founding_member) {
+    throw_error("node {} is not a founding member and needs no format; run `flatlog serve`", node.id);
+  }
+  // format_storage refuses a directory that is in use.
+  if (!has_files(node.data_directory)) check_cluster_is_new(config, node.id);
+
+  const LinuxDiskOptions disk_options{.backend = config.disk_backend,
+                                      .allow_volatile_storage = config.allow_volatile_storage};
+  const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
+  const std::unique_ptr<Disk> snapshot_disk =
+      node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
+  const std::size_t log_size_bytes = config.segment_count * config.segment_size_bytes;
+  fmt::print(stderr, "Formatting replica {}: {} MiB of log in {}\n", node.id, log_size_bytes / kMebibyte,
+             node.data_directory.string());
+  std::random_device device;
+  format_storage(get_storage_options(config, node.id, std::uniform_int_distribution<std::uint64_t>()(device)),
+                 *log_disk, snapshot_disk ? *snapshot_disk : *log_disk, config.get_founding_membership());
+  if (arguments.is_json) {
+    print_json({{"replica", node.id}, {"data_directory", node.data_directory}, {"log_size_bytes", log_size_bytes}});
+  } else {
+    fmt::print(stderr, "Formatted replica {}.\n", node.id);
+  }
+}
+
+}  // namespace
+
+void add_format_command(CLI::App& app) {
+  auto arguments = std::make_shared<FormatArguments>();
+  CLI::App* command = app.add_subcommand("format", "Create a founding member's data directory");
+  add_config_option(*command, arguments->config_path);
+  add_replica_option(*command, arguments->id, "The founding member")->required();
+  add_json_flag(*command, arguments->is_json);
+  command->callback([arguments] { run_format(*arguments); });
+}
+
+}  // namespace flatlog

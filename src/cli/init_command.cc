@@ -1,0 +1,77 @@
+#include <fmt/format.h>
+
+#include "cli/built_in_types.h"
+#include "cli/commands.h"
+#include "cli/init_options.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::uint64_t kMaxObserverCount = 10'000;
+
+struct InitArguments {
+  ClusterInitOptions options;
+  bool is_json = false;
+};
+
+void print_result(const std::filesystem::path& path, const InitArguments& arguments) {
+  const Config config = load_config(path);
+  const std::size_t replica_count = config.get_founding_membership().member_count;
+  if (arguments.is_json) {
+    print_json({{"config", path},
+                {"cluster_id", config.cluster_id},
+                {"replica_count", replica_count},
+                {"observer_count", arguments.options.observer_count},
+                {"base_port", config.nodes.front().address.port},
+                {"tls", config.tls.is_enabled}});
+    return;
+  }
+  fmt::print("Wrote {}: cluster {}, replicas: {}, observers: {}.\n", path.string(), config.cluster_id, replica_count,
+             arguments.options.observer_count);
+  if (config.tls.is_enabled) fmt::print("The certificates belong in {}.\n", config.tls.directory.string());
+  if (arguments.options.hosts.empty()) {
+    fmt::print("Start it with: flatlog cluster --directory {}\n", arguments.options.directory.string());
+  } else {
+    fmt::print("Copy it to each host, and run `flatlog format` once and then `flatlog serve` there.\n");
+  }
+}
+
+}  // namespace
+
+void add_init_options(CLI::App& command, ClusterInitOptions& options) {
+  command.add_option("--directory", options.directory, "Holds cluster.toml and the data")
+      ->required()
+      ->type_name("DIRECTORY");
+  add_decimal_option(command, "--replicas", options.replica_count,
+                     "Voters; the default is 5, or one for each of several --hosts", 1, kMaxMembers);
+  add_decimal_option(command, "--base-port", options.base_port, "The first of 100 ports; 0 selects free ones")
+      ->capture_default_str();
+  command.add_option("--hosts", options.hosts, "The nodes' hosts, in order; implies --tls unless insecure=true is set")
+      ->delimiter(',')
+      ->type_name("A,B");
+  command.add_flag("--tls", options.use_tls, "Create a CA and certificates, and use mutual TLS");
+  add_decimal_option(command, "--observers", options.observer_count, "Non-voting nodes that serve the log", 0,
+                     kMaxObserverCount);
+  add_decimal_option(command, "--fan-out", options.observer_fan_out, "Observers that one node feeds", 1,
+                     kMaxObserverCount)
+      ->capture_default_str();
+  add_set_option(command, options.overrides);
+}
+
+std::filesystem::path run_init(const CLI::App& command, ClusterInitOptions options) {
+  if (command.count("--replicas") == 0 && options.hosts.size() > 1 && options.observer_count == 0) {
+    options.replica_count = options.hosts.size();
+  }
+  options.state_machine_types = get_built_in_types();
+  return init_cluster(options);
+}
+
+void add_init_command(CLI::App& app) {
+  auto arguments = std::make_shared<InitArguments>();
+  CLI::App* command = app.add_subcommand("init", "Write the cluster.toml of a new cluster");
+  add_init_options(*command, arguments->options);
+  add_json_flag(*command, arguments->is_json);
+  command->callback([command, arguments] { print_result(run_init(*command, arguments->options), *arguments); });
+}
+
+}  // namespace flatlog

@@ -1,0 +1,42 @@
+#include <array>
+
+#include "base/logging.h"
+#include "cli/built_in_types.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+#include "flatlog/server.h"
+#include "io/linux_clock.h"
+
+namespace flatlog {
+namespace {
+
+struct ServeArguments {
+  std::filesystem::path config_path;
+  ReplicaId id = 0;
+  bool is_json = false;
+};
+
+void print_json_log_message(LogLevel level, std::string_view message) {
+  constexpr std::array kLevelNames = {"info", "warning", "error"};
+  print_json({{"time_ns", LinuxClock().get_wall_ns()},
+              {"level", kLevelNames.at(static_cast<std::size_t>(level))},
+              {"message", message}});
+}
+
+void run_serve(const ServeArguments& arguments) {
+  if (arguments.is_json) set_log_sink(print_json_log_message);
+  run_server(arguments.config_path, arguments.id, get_built_in_type(load_checked_config(arguments.config_path)));
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& app) {
+  auto arguments = std::make_shared<ServeArguments>();
+  CLI::App* command = app.add_subcommand("serve", "Run one replica or observer until SIGINT or SIGTERM");
+  add_config_option(*command, arguments->config_path);
+  add_replica_option(*command, arguments->id, "The node to run")->required();
+  add_json_flag(*command, arguments->is_json);
+  command->callback([arguments] { run_serve(*arguments); });
+}
+
+}  // namespace flatlog

@@ -1,0 +1,163 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "base/check.h"
+#include "cli/built_in_types.h"
+#include "cli/cluster_connection.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+
+namespace flatlog {
+namespace {
+
+struct StatusArguments {
+  RequestArguments request{.timeout_ms = 1000};
+  bool is_watching = false;
+  std::uint32_t interval_ms = 1000;
+  std::uint32_t wait_ms = 0;
+};
+
+bool is_observer(const Config& config, ReplicaId id) {
+  return std::ranges::any_of(config.nodes, [id](const NodeConfig& node) { return node.id == id && node.is_observer; });
+}
+
+Json make_optional_id(ReplicaId id) { return id == 0 ? Json() : Json(id); }
+
+Json make_status_json(const ReplicaStatus& status) {
+  return {
+      {"role", get_name(status.role)},
+      {"verified", status.recovery_state == RecoveryState::kVerified},
+      {"recovery_state", get_name(status.recovery_state)},
+      {"wait_reason", get_name(status.wait_reason)},
+      {"leader_id", make_optional_id(status.leader_id)},
+      {"process_id", status.process_id},
+      {"term", status.term},
+      {"last_index", status.last_index},
+      {"durable_index", status.durable_index},
+      {"commit_index", status.commit_index},
+      {"applied_index", status.applied_index},
+      {"first_retained_index", status.first_retained_index},
+      {"snapshot_index", status.snapshot_index},
+      {"log_checksum", fmt::format("{:016x}", status.log_checksum)},
+      {"log_free_bytes", status.log_free_bytes},
+      {"log_capacity_bytes", status.log_capacity_bytes},
+      {"election_count", status.election_count},
+      {"hot_path_allocations", status.hot_path_allocations},
+      {"hot_path_page_faults", status.hot_path_page_faults},
+  };
+}
+
+Json make_node_json(const NodeStatus& node) {
+  Json result = {{"id", node.id}, {"address", format_address(node.address)}, {"reachable", has_answered(node)}};
+  const Json values = make_status_json(node.status);
+  for (const auto& item : values.items()) result[item.key()] = has_answered(node) ? item.value() : Json();
+  if (!has_answered(node)) result["error"] = node.error;
+  return result;
+}
+
+// Returns the usage of each table, by the key that sizes it.
+Json make_tables_json(const Config& config, const ReplicaStatus& status) {
+  Json tables;
+  const auto add_table = [&](const std::string& name, std::uint64_t used, std::uint64_t capacity) {
+    if (!name.empty()) tables[name] = {{"used", used}, {"capacity", capacity}};
+  };
+  add_table("max_sessions", status.session_count, status.settings.max_sessions);
+  add_table("max_window_slots", status.window_slot_count, status.settings.max_window_slots);
+  for (const StateMachineType& type : get_built_in_types()) {
+    if (type.name != config.state_machine) continue;
+    for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
+      add_table(type.capacity_names[index], status.state_machine_occupancy[index],
+                status.settings.state_machine.capacities[index]);
+    }
+  }
+  return tables;
+}
+
+Json make_report(const Config& config, const NodeStatuses& nodes) {
+  const ReplicaId leader_id = find_serving_leader(nodes);
+  Json report = {{"leader_id", make_optional_id(leader_id)}, {"replicas", Json::array()}, {"observers", Json::array()}};
+  for (const NodeStatus& node : nodes) {
+    report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node));
+    if (node.id != leader_id) continue;
+    report["voters"] = report["learners"] = Json::array();
+    for (const Member& member : node.status.membership.get_members()) {
+      report[member.is_voter != 0 ? "voters" : "learners"].push_back(member.id);
+    }
+    report["tables"] = make_tables_json(config, node.status);
+  }
+  if (leader_id == 0) report["explanation"] = explain_missing_leader(nodes);
+  return report;
+}
+
+void print_node_table(const NodeStatuses& nodes) {
+  constexpr std::string_view kRowFormat = "{:>4}  {:<21}  {:<13}  {:<10}  {:>6}  {:>12}  {:>12}  {:>12}  {:>10}\n";
+  fmt::print(kRowFormat, "ID", "ADDRESS", "ROLE", "STATE", "TERM", "COMMIT", "APPLIED", "SNAPSHOT", "HOT ALLOCS");
+  for (const NodeStatus& node : nodes) {
+    const ReplicaStatus& status = node.status;
+    if (has_answered(node)) {
+      fmt::print(kRowFormat, node.id, format_address(node.address), get_name(status.role),
+                 get_name(status.recovery_state), status.term, status.commit_index, status.applied_index,
+                 status.snapshot_index, status.hot_path_allocations);
+    } else {
+      fmt::print("{:>4}  {:<21}  unreachable: {}\n", node.id, format_address(node.address), node.error);
+    }
+  }
+}
+
+void print_report(const StatusArguments& arguments, const Config& config, const NodeStatuses& nodes) {
+  const Json report = make_report(config, nodes);
+  if (arguments.request.is_json) {
+    print_json(report);
+    return;
+  }
+  if (arguments.is_watching) fmt::print("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n");
+  print_node_table(nodes);
+  if (report["leader_id"].is_null()) {
+    fmt::print("\nNo leader: {}.\n", report["explanation"].get<std::string>());
+  } else {
+    fmt::print("\nLeader: {}. Voters: {}. Learners: {}.\n", report["leader_id"].dump(), report["voters"].dump(),
+               report["learners"].dump());
+    for (const auto& table : report["tables"].items()) {
+      fmt::print("{:<20} {:>12} of {}\n", table.key(), table.value()["used"].dump(), table.value()["capacity"].dump());
+    }
+  }
+  std::fflush(stdout);
+}
+
+void run_status(const StatusArguments& arguments) {
+  const Config config = load_checked_config(arguments.request.config_path);
+  ClusterConnection connection(config, arguments.request.certificate_name, Channel::kClient);
+  const auto fetch_statuses = [&] { return connection.get_client().get_statuses(arguments.request.get_timeout_ns()); };
+  if (arguments.is_watching) {
+    for (LinuxClock clock;; clock.sleep_for(arguments.interval_ms * kMillisecond))
+      print_report(arguments, config, fetch_statuses());
+  }
+  const bool is_waiting = arguments.wait_ms > 0;
+  const NodeStatuses nodes = is_waiting
+                                 ? connection.wait_for_statuses(arguments.wait_ms * kMillisecond, find_serving_leader)
+                                 : fetch_statuses();
+  print_report(arguments, config, nodes);
+  if (is_waiting ? find_serving_leader(nodes) == 0 : std::ranges::none_of(nodes, has_answered)) {
+    throw_error("no leader: {}", explain_missing_leader(nodes));
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  auto arguments = std::make_shared<StatusArguments>();
+  CLI::App* command = app.add_subcommand("status", "Show the leader and the state of each node");
+  add_request_options(*command, arguments->request);
+  CLI::Option* watch = command->add_flag("--watch", arguments->is_watching, "Refresh until interrupted");
+  add_decimal_option(*command, "--interval-ms", arguments->interval_ms, "Between refreshes", 1)
+      ->capture_default_str()
+      ->needs(watch);
+  add_decimal_option(*command, "--wait-ms", arguments->wait_ms, "Wait this long for a leader, and fail without one", 1)
+      ->excludes(watch);
+  command->callback([arguments] { run_status(*arguments); });
+}
+
+}  // namespace flatlog
