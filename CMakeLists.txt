@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(flatlog VERSION 0.1.0 LANGUAGES CXX)
 
 option(FLATLOG_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(FLATLOG_BUILD_FUZZERS "Link the libFuzzer targets; needs clang" OFF)
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)

@@ -1,17 +1,14 @@
 find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
 # Simulated disk, network and clock, included as "support/<name>.h".
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
-if(support_sources)
-  add_library(flatlog_test_support STATIC ${support_sources})
-  flatlog_set_compile_options(flatlog_test_support)
-  target_include_directories(flatlog_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(flatlog_test_support PUBLIC flatlog_io)
-  include(support/module.cmake OPTIONAL)
-else()
-  add_library(flatlog_test_support INTERFACE)
-endif()
+add_library(flatlog_test_support STATIC ${support_sources})
+flatlog_set_compile_options(flatlog_test_support)
+target_include_directories(flatlog_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(flatlog_test_support PUBLIC flatlog_io)
+include(support/module.cmake OPTIONAL)
 
 # unit/<module>/*.cc becomes the executable <module>_test.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
@@ -20,9 +17,10 @@ foreach(unit_directory IN LISTS unit_directories)
   file(GLOB sources CONFIGURE_DEPENDS ${unit_directory}/*.cc)
   add_executable(${module}_test ${sources})
   flatlog_set_compile_options(${module}_test)
-  target_link_libraries(${module}_test PRIVATE flatlog_${module} flatlog_test_support GTest::gtest_main GTest::gmock)
+  target_link_libraries(${module}_test PRIVATE flatlog_${module} flatlog_test_support GTest::gtest_main GTest::gmock
+                                               rapidcheck)
   include(${unit_directory}/module.cmake OPTIONAL)
-  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST)
+  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endforeach()
 
 foreach(directory simulation cluster fuzz)

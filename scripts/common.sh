@@ -1,0 +1,54 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. Changes to the repository root.
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+
+# Installs those of the named Debian packages that are missing. Needs root or sudo only if one is.
+install_packages() {
+  local package missing_packages=() privilege_command=()
+  if ! command -v dpkg-query > /dev/null; then
+    echo "This is not a Debian system. Assuming that the equivalents of these packages are installed: $*" >&2
+    return
+  fi
+  for package in "$@"; do
+    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2> /dev/null) == installed* ]] ||
+      missing_packages+=("$package")
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+
+  ((EUID == 0)) || privilege_command=(sudo)
+  echo "Installing ${missing_packages[*]}" >&2
+  if ! { "${privilege_command[@]}" apt-get update -qq &&
+    "${privilege_command[@]}" env DEBIAN_FRONTEND=noninteractive \
+      apt-get install -qq --no-install-recommends "${missing_packages[@]}"; } >&2; then
+    echo "Cannot install the missing packages. Run as root: apt-get install ${missing_packages[*]}" >&2
+    return 1
+  fi
+}
+
+install_build_packages() {
+  install_packages g++ cmake ninja-build pkgconf libaio-dev libcli11-dev libcpp-httplib-dev libfmt-dev libssl-dev \
+    libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+}
+
+install_test_packages() {
+  install_build_packages
+  install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest
+}
+
+# Prints CMAKE_BUILD_PARALLEL_LEVEL if it is set. Otherwise allows one compiler per core and per GiB of
+# available memory.
+get_job_count() {
+  local core_count memory_gib
+  core_count=$(nproc)
+  memory_gib=$(awk '/^MemAvailable:/ { print int($2 / 1048576) }' /proc/meminfo)
+  echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((memory_gib < 1 ? 1 : memory_gib < core_count ? memory_gib : core_count))}"
+}
+
+# Configures and builds the CMake preset $1 with its tests, and runs them. A test may start several threads
+# or processes, so each gets two cores.
+test_preset() {
+  cmake --preset "$1" --log-level=WARNING > /dev/null
+  cmake --build --preset "$1" --parallel "$(get_job_count)"
+  ctest --preset "$1" --parallel "$((($(get_job_count) + 1) / 2))"
+}

@@ -1,0 +1,34 @@
+#!/bin/bash
+# Checks the format and the lint rules of all tracked C++, Python, shell and alert rule files.
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+install_test_packages
+install_packages clang-format-19 clang-tidy-19 flake8 git mypy shellcheck
+
+# Runs the command after `--` on the tracked files that match the patterns before it, if there are any.
+check_files() {
+  local patterns=()
+  while [[ $1 != -- ]]; do
+    patterns+=("$1")
+    shift
+  done
+  shift
+  echo "Checking ${patterns[*]}"
+  git ls-files -z -- "${patterns[@]}" | xargs --null --no-run-if-empty "$@"
+}
+
+check_files '*.cc' '*.h' -- clang-format-19 --dry-run --Werror
+check_files '*.sh' .ci/run -- shellcheck --external-sources --source-path=scripts
+check_files '*.py' -- /usr/bin/python3 -m flake8
+check_files '*.py' ':!tests/*' ':!*/tests/*' -- /usr/bin/python3 -m mypy --strict
+
+if [[ -d packaging/prometheus ]]; then
+  install_packages prometheus
+  check_files 'packaging/prometheus/*rules.y*ml' 'packaging/prometheus/*alerts.y*ml' -- promtool check rules
+  check_files 'packaging/prometheus/*test.y*ml' -- promtool test rules
+fi
+
+cmake --preset release --log-level=WARNING > /dev/null
+check_files '*.cc' -- --max-procs="$(get_job_count)" --max-args=1 \
+  clang-tidy-19 --quiet --extra-arg=-fno-caret-diagnostics -p build/release
