@@ -1,0 +1,102 @@
+#include "stream/command_reader.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "stream_cluster.h"
+
+namespace flatlog {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class ByteCounter final : public StateMachine {
+ public:
+  std::size_t apply_command(const CommandContext& /*context*/, Bytes command, ResultBuffer /*result*/) override {
+    byte_count_ += command.size();
+    return 0;
+  }
+  [[nodiscard]] std::size_t execute_query(Bytes /*query*/, ResultBuffer /*result*/) const override { return 0; }
+  void save_snapshot(SnapshotOutput& output) const override { output.write_bytes(view_bytes(byte_count_)); }
+  void load_snapshot(SnapshotInput& input) override { input.read_bytes(view_mutable_bytes(byte_count_)); }
+  [[nodiscard]] std::array<std::uint64_t, 6> get_occupancy() const override { return {byte_count_}; }
+
+ private:
+  std::uint64_t byte_count_ = 0;
+};
+
+// The log starts with a settings entry and a session registration.
+struct CommandReaderTest : ::testing::Test, StreamCluster {
+  CommandReaderTest() {
+    config.state_machine = type.name;
+    origin = std::make_unique<LocalState>(config, type);
+    apply_entry({.type = EntryType::kSettings}, view_bytes(origin->state.get_local_settings()));
+    session_id = apply_entry({.type = EntryType::kRegisterSession}, view_bytes(SessionRegistration{0, 64}));
+  }
+
+  SessionId apply_entry(const EntryHeader& header, Bytes payload) {
+    commit_entry(header, payload);
+    return origin->state.apply_entry(nodes[1]->ring.get_entry(ids.back().index));
+  }
+
+  void commit_commands(std::size_t count) {
+    for (std::size_t number = 0; number < count; ++number) {
+      apply_entry({.timestamp_ns = 5, .session_id = session_id, .sequence = ++sequence, .type = EntryType::kCommand},
+                  ByteVector(100));
+    }
+  }
+
+  StateMachineType type{.name = "counter",
+                        .create = [](const auto&, auto&) { return std::make_unique<ByteCounter>(); }};
+  std::unique_ptr<LocalState> origin;
+  SessionId session_id = 0;
+  Sequence sequence = 0;
+};
+
+TEST_F(CommandReaderTest, WaitsPastEntriesThatAreNotCommands) {
+  CommandReader reader(open_stream({2}), config, nullptr);
+  scheduler.schedule_after(50 * kMillisecond, [&] { commit_commands(1); });
+  const std::span<const CommittedCommand> commands = reader.read_commands(kSecond);
+  ASSERT_EQ(commands.size(), 1);
+  EXPECT_EQ(commands[0].context.index, 3);
+  EXPECT_EQ(commands[0].context.timestamp_ns, 5);
+  EXPECT_EQ(commands[0].context.session_id, session_id);
+  EXPECT_EQ(commands[0].context.sequence, 1);
+  EXPECT_EQ(commands[0].payload.size(), 100);
+}
+
+TEST_F(CommandReaderTest, StateMachineContinuesFromSnapshot) {
+  commit_commands(1000);
+  VectorOutput snapshot;
+  origin->state.save_snapshot(snapshot);
+  for (const auto& [id, node] : nodes) node->storage.compact_log(ids.back(), snapshot.content);
+  commit_commands(500);
+
+  CommandReader reader(open_stream({1, 2, 3}, {.last_index = ids.back().index}), config, &type);
+  EXPECT_THROW(reader.read_commands(kSecond), IndexNotRetained);
+  EXPECT_EQ(reader.load_snapshot(), 1002);
+  std::size_t command_count = 0;
+  while (const std::size_t count = reader.read_commands(kSecond).size()) command_count += count;
+  EXPECT_EQ(command_count, 500);
+  EXPECT_EQ(reader.get_state_machine().get_occupancy()[0], 150'000);
+}
+
+TEST_F(CommandReaderTest, StateMachineIsUnusableAfterFailedLoad) {
+  VectorOutput snapshot;
+  origin->state.save_snapshot(snapshot);
+  nodes[2]->storage.compact_log(ids.back(), snapshot.content);
+  nodes[2]->storage.snapshot.back() ^= std::byte{1};
+  CommandReader reader(open_stream({2}), config, &type);
+  EXPECT_THROW(reader.load_snapshot(), ClusterUnavailable);
+  EXPECT_THAT([&] { reader.read_commands(0); }, ThrowsMessage<Error>(HasSubstr("incomplete")));
+}
+
+TEST_F(CommandReaderTest, StateMachineCannotSkipEntries) {
+  EXPECT_THROW(CommandReader(open_stream({2}, {.first_index = 2}), config, &type), Error);
+  CommandReader reader(open_stream({2}), config, &type);
+  EXPECT_THROW(reader.seek_to_index(2), Error);
+}
+
+}  // namespace
+}  // namespace flatlog
