@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <random>
-
 #include "base/check.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
@@ -10,7 +8,7 @@
 #include "cli/data_directory.h"
 #include "io/certificates.h"
 #include "io/linux_disk.h"
-#include "server/replica.h"
+#include "server/format_replica.h"
 
 namespace flatlog {
 namespace {
@@ -51,17 +49,10 @@ void run_format(const FormatArguments& arguments) {
   // format_storage refuses a directory that is in use.
   if (!has_files(node.data_directory)) check_cluster_is_new(config, node.id);
 
-  const LinuxDiskOptions disk_options{.backend = config.disk_backend,
-                                      .allow_volatile_storage = config.allow_volatile_storage};
-  const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
-  const std::unique_ptr<Disk> snapshot_disk =
-      node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
   const std::size_t log_size_bytes = config.segment_count * config.segment_size_bytes;
   fmt::print(stderr, "Formatting replica {}: {} MiB of log in {}\n", node.id, log_size_bytes / kMebibyte,
              node.data_directory.string());
-  std::random_device device;
-  format_storage(get_storage_options(config, node.id, std::uniform_int_distribution<std::uint64_t>()(device)),
-                 *log_disk, snapshot_disk ? *snapshot_disk : *log_disk, config.get_founding_membership());
+  format_replica(config, node.id);
   if (arguments.is_json) {
     print_json({{"replica", node.id}, {"data_directory", node.data_directory}, {"log_size_bytes", log_size_bytes}});
   } else {

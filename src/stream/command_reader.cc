@@ -23,9 +23,7 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
     is_state_incomplete_ = local_state_ != nullptr;
     while (const std::optional<Entry> entry = take_entry(entries)) {
       if (local_state_) local_state_->state.apply_entry(*entry);
-      const EntryHeader& header = entry->header;
-      if (header.type != EntryType::kCommand) continue;
-      commands_.push_back({{header.index, header.timestamp_ns, header.session_id, header.sequence}, entry->payload});
+      if (entry->header.type == EntryType::kCommand) commands_.push_back(make_committed_command(*entry));
     }
     is_state_incomplete_ = false;
   }

@@ -9,6 +9,12 @@
 
 namespace flatlog {
 
+// Precondition: `entry` is a command.
+inline CommittedCommand make_committed_command(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  return {{header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload};
+}
+
 // The part of Subscriber that is independent of the network and the clock. Its methods have the same contracts.
 class CommandReader {
  public:

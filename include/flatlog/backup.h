@@ -1,0 +1,53 @@
+// Backups, the continuous archive, and restoring either as a new cluster. All functions throw Error.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "flatlog/state_machine.h"
+#include "flatlog/subscriber.h"
+
+namespace flatlog {
+
+struct BackupResult {
+  Index snapshot_index = 0;  // 0 if the backup has all entries from index 1 instead.
+  Index last_index = 0;
+};
+
+// Creates `directory`, which must not exist, with a snapshot and the entries after it, at least up to
+// the commit index at the time of the call. The directory appears only when it is complete and synced.
+BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory);
+
+struct ArchiveOptions {
+  Index last_index = kMaxIndex;
+  // If no node retains the next entry, store a snapshot and continue after it instead of failing.
+  bool allows_gap = false;
+  std::uint64_t file_size_bytes = std::uint64_t{256} << 20;
+  // Called at least every 100 ms while the cluster is reachable, with the last synced index. False stops.
+  std::function<bool(Index)> on_progress;
+};
+
+// Appends committed entries to the archive in `directory`, from where it ends, until last_index.
+// Returns the last synced index. The process may be killed at any time.
+Index run_archive(const std::filesystem::path& config_path, const std::filesystem::path& directory,
+                  const ArchiveOptions& options = {});
+
+struct RestoreOptions {
+  std::vector<std::filesystem::path> source_directories;  // Backups and archives of one cluster.
+  Index last_index = kMaxIndex;                           // kMaxIndex: the last entry of the sources.
+  ReplicaId replica_id = 0;  // Create only this replica's directory; needs last_index. 0: all founding members'.
+};
+
+struct RestoreResult {
+  Index last_index = 0;
+  std::uint64_t state_checksum = 0;  // Equals the original cluster's at last_index.
+};
+
+// Creates the data directories of the new cluster in `config_path`, in place of `flatlog format`.
+// Never overwrites one.
+RestoreResult restore_cluster(const std::filesystem::path& config_path, const RestoreOptions& options,
+                              const StateMachineType& type);
+
+}  // namespace flatlog

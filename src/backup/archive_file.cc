@@ -1,0 +1,137 @@
+#include "backup/archive_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <charconv>
+#include <system_error>
+
+#include "io/private_directory.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+using FilePointer = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+constexpr const char* kTemporaryName = "incomplete.tmp";
+
+FilePointer open_file(const fs::path& path, const char* mode) {
+  FilePointer file(std::fopen(path.c_str(), mode), &std::fclose);
+  if (!file) throw_system_error("cannot open {}", path.native());
+  return file;
+}
+
+const char* get_extension(ArchiveFileType type) { return type == ArchiveFileType::kEntries ? ".entries" : ".snapshot"; }
+
+// An entries file is named by its first index, and a snapshot by its last one.
+Index get_name_offset(ArchiveFileType type) { return type == ArchiveFileType::kEntries ? 1 : 0; }
+
+std::string format_file_name(ArchiveFileType type, Index base_index) {
+  return fmt::format("{:020}{}", base_index + get_name_offset(type), get_extension(type));
+}
+
+std::uint64_t compute_header_checksum(const ArchiveHeader& header) {
+  return compute_checksum(view_bytes(header).first(offsetof(ArchiveHeader, header_checksum)));
+}
+
+}  // namespace
+
+ArchiveOrigin make_archive_origin(ClusterId cluster_id, std::string_view state_machine) {
+  ArchiveOrigin origin{cluster_id};
+  std::ranges::copy(state_machine.substr(0, origin.state_machine.size() - 1), origin.state_machine.begin());
+  return origin;
+}
+
+std::vector<ArchiveFileName> list_archive_files(const fs::path& directory, ArchiveFileType type) {
+  std::error_code error;
+  const fs::directory_iterator iterator(directory, error);
+  if (error) throw_error("cannot list {}: {}", directory.string(), error.message());
+  std::vector<ArchiveFileName> names;
+  for (const fs::directory_entry& entry : iterator) {
+    const std::string name = entry.path().filename().string();
+    Index index = 0;
+    std::from_chars(name.data(), std::to_address(name.end()), index);
+    const Index base_index = index - get_name_offset(type);
+    if (index > 0 && name == format_file_name(type, base_index)) names.push_back({entry.path(), base_index});
+  }
+  std::ranges::sort(names, {}, &ArchiveFileName::base_index);
+  return names;
+}
+
+FileDescriptor lock_directory(const fs::path& directory) {
+  create_private_directory(directory);
+  FileDescriptor descriptor = open_directory(directory);
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  if (errno != EWOULDBLOCK) throw_system_error("cannot lock {}", directory.native());
+  throw_error("another process writes to {}; stop it, or use another directory", directory.native());
+}
+
+ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
+    : path_(name.path), file_(open_file(path_, access == Access::kRead ? "re" : "r+e")) {
+  const bool is_complete = read_bytes(view_mutable_bytes(header_)) == sizeof(ArchiveHeader);
+  position_ = 0;
+  if (is_complete && header_.magic == kArchiveMagic && header_.version != kArchiveVersion) {
+    throw_error("{} has archive format version {}, and this build reads version {}; upgrade flatlog", path_.string(),
+                header_.version, kArchiveVersion);
+  }
+  if (!is_complete || header_.header_checksum != compute_header_checksum(header_) ||
+      path_.filename() != format_file_name(header_.type, header_.base_id.index)) {
+    throw_error("{} has a corrupt header or was renamed; replace it with an intact copy", path_.string());
+  }
+}
+
+ArchiveFile::ArchiveFile(const fs::path& directory, const ArchiveHeader& header)
+    : path_(directory / kTemporaryName), file_(open_file(path_, "w+e")), header_(header) {
+  fs::permissions(path_, fs::perms::owner_read | fs::perms::owner_write);
+  check_result(std::fseek(file_.get(), sizeof(ArchiveHeader), SEEK_SET) == 0, "seek in");
+}
+
+std::size_t ArchiveFile::read_bytes(MutableBytes bytes) {
+  const std::size_t size_bytes = bytes.empty() ? 0 : std::fread(bytes.data(), 1, bytes.size(), file_.get());
+  check_result(std::ferror(file_.get()) == 0, "read");
+  position_ += size_bytes;
+  return size_bytes;
+}
+
+void ArchiveFile::append_bytes(Bytes bytes) {
+  check_result(std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) == bytes.size(), "write");
+  position_ += bytes.size();
+}
+
+void ArchiveFile::truncate_content(std::uint64_t size_bytes) {
+  const auto file_size_bytes = static_cast<off_t>(sizeof(ArchiveHeader) + size_bytes);
+  check_result(ftruncate(fileno(file_.get()), file_size_bytes) == 0, "truncate");
+  check_result(std::fseek(file_.get(), file_size_bytes, SEEK_SET) == 0, "seek in");
+  position_ = size_bytes;
+}
+
+void ArchiveFile::sync_content() {
+  check_result(std::fflush(file_.get()) == 0, "write");
+  check_result(fdatasync(fileno(file_.get())) == 0, "sync");
+  header_.synced_size_bytes = position_;
+  write_header();
+  check_result(fdatasync(fileno(file_.get())) == 0, "sync");
+}
+
+void ArchiveFile::publish_file() {
+  sync_content();
+  const fs::path final_path = path_.parent_path() / format_file_name(header_.type, header_.base_id.index);
+  fs::rename(path_, final_path);
+  path_ = final_path;
+  sync_directory_entries(path_.parent_path());
+}
+
+void ArchiveFile::write_header() {
+  header_.header_checksum = compute_header_checksum(header_);
+  check_result(pwrite(fileno(file_.get()), &header_, sizeof(header_), 0) == sizeof(header_), "write");
+}
+
+void ArchiveFile::check_result(bool has_succeeded, const char* operation) const {
+  if (!has_succeeded) throw_system_error("cannot {} {}", operation, path_.native());
+}
+
+}  // namespace flatlog

@@ -1,0 +1,88 @@
+// The files of backups and archives: an ArchiveHeader, and then entries or a snapshot's content.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "io/file_descriptor.h"
+#include "protocol/entry.h"
+
+namespace flatlog {
+
+inline constexpr std::uint64_t kArchiveMagic = 0x48435241474F4C46;  // "FLOGARCH"
+inline constexpr std::uint32_t kArchiveVersion = 1;
+
+enum class ArchiveFileType : std::uint32_t { kEntries = 1, kSnapshot = 2 };
+
+// The cluster that a file came from.
+struct ArchiveOrigin {
+  ClusterId cluster_id = 0;
+  std::array<char, 64> state_machine{};  // Its name, cut to 63 bytes and padded with zeros.
+};
+
+ArchiveOrigin make_archive_origin(ClusterId cluster_id, std::string_view state_machine);
+
+struct ArchiveHeader {
+  std::uint64_t magic = kArchiveMagic;
+  std::uint32_t version = kArchiveVersion;
+  ArchiveFileType type{};
+  ArchiveOrigin origin;
+  EntryId base_id;  // The entry before the file's first one, or the snapshot's last one.
+  // Of the content that was synced before this header was written. Damage within it is corruption;
+  // beyond it, an interrupted write.
+  std::uint64_t synced_size_bytes = 0;
+  std::uint64_t content_checksum = 0;  // Snapshots only. Entries have their own.
+  std::uint64_t header_checksum = 0;   // Of the preceding bytes.
+};
+static_assert(sizeof(ArchiveHeader) == 136);
+
+struct ArchiveFileName {
+  std::filesystem::path path;
+  Index base_index = 0;
+};
+
+// Returns the files of `type` in `directory`, by base index.
+std::vector<ArchiveFileName> list_archive_files(const std::filesystem::path& directory, ArchiveFileType type);
+
+// Creates `directory` with mode 0700 if it is missing, and locks it until the result is destroyed.
+// Throws Error if it is locked.
+FileDescriptor lock_directory(const std::filesystem::path& directory);
+
+// All methods throw Error with the path and the cause.
+class ArchiveFile {
+ public:
+  enum class Access : std::uint8_t { kRead, kReadWrite };
+
+  // Verifies the header, and is positioned at the content.
+  ArchiveFile(const ArchiveFileName& name, Access access);
+  // Creates a file that is not listed until publish_file.
+  ArchiveFile(const std::filesystem::path& directory, const ArchiveHeader& header);
+
+  [[nodiscard]] const ArchiveHeader& get_header() const { return header_; }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::uint64_t get_position() const { return position_; }  // In the content.
+
+  // Returns the number of bytes read, which is short only at the end of the file.
+  std::size_t read_bytes(MutableBytes bytes);
+  void append_bytes(Bytes bytes);
+  // Removes the content from `size_bytes` on, and appends there.
+  void truncate_content(std::uint64_t size_bytes);
+  // Makes the content durable, and then records its size in the header.
+  void sync_content();
+  // Syncs the file, and gives it its final name.
+  void publish_file();
+
+ private:
+  void write_header();
+  void check_result(bool has_succeeded, const char* operation) const;
+
+  std::filesystem::path path_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  ArchiveHeader header_;
+  std::uint64_t position_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,122 @@
+#include "backup/archive_reader.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/units.h"
+#include "session/checksum_output.h"
+
+namespace flatlog {
+namespace {
+
+class FileInput final : public SnapshotInput {
+ public:
+  explicit FileInput(ArchiveFile& file) : file_(file) {}
+
+  void read_bytes(MutableBytes bytes) override {
+    if (file_.read_bytes(bytes) != bytes.size()) throw_error("the snapshot {} ends early", file_.get_path().string());
+  }
+
+ private:
+  ArchiveFile& file_;
+};
+
+void verify_snapshot(ArchiveFile file) {
+  ChecksumOutput output;
+  std::vector<std::byte> buffer(kMebibyte);
+  while (const std::size_t size_bytes = file.read_bytes(buffer)) output.write_bytes(Bytes(buffer).first(size_bytes));
+  if (output.get_checksum() != file.get_header().content_checksum) {
+    throw_error("{} is corrupt; replace it with an intact copy, or move it away to use an older snapshot",
+                file.get_path().string());
+  }
+}
+
+}  // namespace
+
+std::optional<Entry> EntryFileReader::read_entry() {
+  const MutableBytes buffer(buffer_);
+  std::size_t size_bytes = file_.read_bytes(buffer.first(sizeof(EntryHeader)));
+  if (size_bytes == sizeof(EntryHeader)) {
+    const std::size_t entry_size_bytes = get_entry_size(load_struct<EntryHeader>(buffer).payload_size_bytes);
+    size_bytes += file_.read_bytes(buffer.first(std::min(entry_size_bytes, buffer.size())).subspan(size_bytes));
+  }
+  Bytes bytes = buffer.first(size_bytes);
+  const std::optional<Entry> entry = take_entry(bytes);
+  if (entry && verify_entry(*entry, last_id_)) {
+    last_id_ = entry->get_id();
+    verified_bytes_ += size_bytes;
+    return entry;
+  }
+  if (verified_bytes_ >= file_.get_header().synced_size_bytes) return std::nullopt;
+  throw_error("{} is corrupt or truncated at entry {}; replace it with an intact copy, or stop at index {}",
+              file_.get_path().string(), last_id_.index + 1, last_id_.index);
+}
+
+ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories) {
+  if (directories.empty()) throw_error("no backup or archive directory was given");
+  for (const std::filesystem::path& directory : directories) {
+    const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
+    if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
+    if (entry_files_.empty()) origin_ = ArchiveFile(names[0], ArchiveFile::Access::kRead).get_header().origin;
+    std::ignore = open_file(names[0]);
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      entry_files_.push_back({names[index], index + 1 < names.size() ? names[index + 1].base_index : kMaxIndex});
+    }
+    std::ranges::copy(list_archive_files(directory, ArchiveFileType::kSnapshot), std::back_inserter(snapshot_files_));
+  }
+  std::ranges::stable_sort(entry_files_, {}, [](const EntryFile& file) { return file.name.base_index; });
+  std::ranges::stable_sort(snapshot_files_, {}, &ArchiveFileName::base_index);
+}
+
+ArchiveFile ArchiveReader::open_file(const ArchiveFileName& name) const {
+  ArchiveFile file(name, ArchiveFile::Access::kRead);
+  if (file.get_header().origin.cluster_id != origin_.cluster_id) {
+    throw_error("{} belongs to cluster {:016x}, and the other files to {:016x}; use the files of one cluster",
+                name.path.string(), file.get_header().origin.cluster_id, origin_.cluster_id);
+  }
+  return file;
+}
+
+EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const {
+  const auto end = std::ranges::upper_bound(snapshot_files_, max_index, {}, &ArchiveFileName::base_index);
+  if (end == snapshot_files_.begin()) return {};
+  verify_snapshot(open_file(*std::prev(end)));
+  ArchiveFile file = open_file(*std::prev(end));
+  FileInput input(file);
+  load_content(input);
+  return file.get_header().base_id;
+}
+
+Index ArchiveReader::read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
+                                  const std::function<void(const Entry&)>& visit_entry) const {
+  Index next_index = first_index;
+  for (const auto& [name, max_last_index] : entry_files_) {
+    if (next_index > last_index) break;
+    if (max_last_index < next_index) continue;
+    if (name.base_index >= next_index) {
+      throw_error(
+          "entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
+          "indexes on one side of the gap",
+          next_index, name.base_index, name.path.string());
+    }
+    ArchiveFile file = open_file(name);
+    for (EntryFileReader reader(file); next_index <= last_index;) {
+      if (previous && previous->index == reader.get_last_id().index && *previous != reader.get_last_id()) {
+        throw_error("entry {} in {} differs from that in the other files; use the files of one history",
+                    previous->index, name.path.string());
+      }
+      const std::optional<Entry> entry = reader.read_entry();
+      if (!entry) break;
+      if (entry->header.index < next_index) continue;
+      visit_entry(*entry);
+      previous = entry->get_id();
+      ++next_index;
+    }
+  }
+  if (last_index != kMaxIndex && next_index <= last_index) {
+    throw_error("index {} was requested, but the files end before index {}", last_index, next_index);
+  }
+  return next_index - 1;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,66 @@
+// Verified reading of backups and archives. Damage, a gap or a mix of histories throws Error.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "backup/archive_file.h"
+#include "flatlog/subscriber.h"
+
+namespace flatlog {
+
+// Reads the entries of one file, and verifies their chain.
+class EntryFileReader {
+ public:
+  explicit EntryFileReader(ArchiveFile& file) : file_(file), last_id_(file.get_header().base_id) {}
+
+  // Returns the next entry, valid until the next call, or nullopt at the end or at an interrupted write.
+  std::optional<Entry> read_entry();
+
+  [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
+  [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
+
+ private:
+  ArchiveFile& file_;
+  EntryId last_id_;
+  std::uint64_t verified_bytes_ = 0;
+  std::array<std::byte, kMaxEntryBytes> buffer_{};
+};
+
+// The union of some backups and archives of one cluster.
+class ArchiveReader {
+ public:
+  // Throws Error if a directory has no archive files.
+  explicit ArchiveReader(std::span<const std::filesystem::path> directories);
+
+  [[nodiscard]] ClusterId get_cluster_id() const { return origin_.cluster_id; }
+  [[nodiscard]] std::string_view get_state_machine_name() const {
+    return {origin_.state_machine.begin(), std::ranges::find(origin_.state_machine, '\0')};
+  }
+  [[nodiscard]] Index get_first_index() const { return entry_files_.front().name.base_index + 1; }
+
+  // Verifies the newest snapshot at or below `max_index`, and passes it to `load_content`. Returns its
+  // last entry, or zeros if there is none.
+  EntryId load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const;
+
+  // Calls `visit_entry` for the entries from `first_index` to `last_index`, or to the end if that is
+  // kMaxIndex. They must follow `previous`, if given. Returns the last index visited, or first_index - 1.
+  Index read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
+                     const std::function<void(const Entry&)>& visit_entry) const;
+
+ private:
+  struct EntryFile {
+    ArchiveFileName name;
+    Index max_last_index = kMaxIndex;  // The base index of the next file in its directory.
+  };
+
+  [[nodiscard]] ArchiveFile open_file(const ArchiveFileName& name) const;
+
+  ArchiveOrigin origin_;
+  std::vector<EntryFile> entry_files_;  // By base index.
+  std::vector<ArchiveFileName> snapshot_files_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,70 @@
+// Creates a new cluster's data directories from backups and archives.
+#include "backup/archive_reader.h"
+#include "config/config_file.h"
+#include "flatlog/backup.h"
+#include "server/format_replica.h"
+#include "stream/local_state.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<ReplicaId> select_replicas(const Config& config, const RestoreOptions& options) {
+  const Membership membership = config.get_founding_membership();
+  if (options.replica_id == 0) {
+    std::vector<ReplicaId> ids;
+    for (const Member& member : membership.get_members()) ids.push_back(member.id);
+    return ids;
+  }
+  if (!membership.has_voter(config.get_node(options.replica_id).id)) {
+    throw_error("node {} is not a founding member; start it with an empty data directory", options.replica_id);
+  }
+  if (options.last_index == kMaxIndex) {
+    throw_error("restoring one replica needs an index (--to), so that all replicas get the same state");
+  }
+  return {options.replica_id};
+}
+
+void check_directories_are_empty(const NodeConfig& node) {
+  for (const fs::path& directory : {node.data_directory, node.snapshot_directory}) {
+    if (!fs::exists(directory)) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      if (entry.is_directory()) continue;  // Such as lost+found.
+      throw_error("{} is not empty; restore needs a cluster that `flatlog init` created and nothing has formatted",
+                  directory.string());
+    }
+  }
+}
+
+void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
+  const EntryId base_id = reader.load_snapshot(last_index, [&](SnapshotInput& input) { state.load_snapshot(input); });
+  reader.read_entries(base_id.index + 1, last_index, base_id, [&](const Entry& entry) { state.apply_entry(entry); });
+  if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
+}
+
+}  // namespace
+
+RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
+                              const StateMachineType& type) {
+  const Config config = load_config(config_path);
+  const ArchiveReader reader(options.source_directories);
+  if (reader.get_cluster_id() == config.cluster_id) {
+    throw_error(
+        "{} has the cluster id of the backup, so surviving replicas could join the restored cluster; create "
+        "a new configuration with `flatlog init`",
+        config_path.string());
+  }
+  const std::vector<ReplicaId> ids = select_replicas(config, options);
+  for (const ReplicaId id : ids) check_directories_are_empty(config.get_node(id));
+
+  LocalState local(config, type);
+  ReplicatedState& state = local.state;
+  replay_archive(reader, options.last_index, state);
+  state.replace_membership(config.get_founding_membership());
+  const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
+  for (const ReplicaId id : ids) format_replica(config, id, snapshot);
+  return {state.get_applied_id().index, state.compute_state_checksum()};
+}
+
+}  // namespace flatlog

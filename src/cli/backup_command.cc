@@ -1,0 +1,153 @@
+// flatlog backup, archive, read-archive and restore.
+#include <fmt/core.h>
+
+#include "backup/archive_reader.h"
+#include "cli/built_in_types.h"
+#include "cli/command_json.h"
+#include "cli/commands.h"
+#include "cli/common_options.h"
+#include "flatlog/backup.h"
+#include "io/linux_clock.h"
+#include "stream/command_reader.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kProgressIntervalNs = kSecond;
+
+struct BackupArguments {
+  std::filesystem::path config_path;
+  std::filesystem::path directory;
+  bool is_json = false;
+};
+
+struct ArchiveArguments : BackupArguments {
+  ArchiveOptions options;
+  std::uint32_t file_size_mib = ArchiveOptions().file_size_bytes / kMebibyte;
+};
+
+struct ReadArchiveArguments {
+  std::vector<std::filesystem::path> directories;
+  Index first_index = 0;
+  Index last_index = kMaxIndex;
+  bool is_json = false;
+};
+
+struct RestoreArguments {
+  std::filesystem::path config_path;
+  RestoreOptions options;
+  bool is_json = false;
+};
+
+void run_backup(const BackupArguments& arguments) {
+  const BackupResult result = create_backup(arguments.config_path, arguments.directory);
+  if (arguments.is_json) {
+    print_json({{"snapshot_index", result.snapshot_index}, {"last_index", result.last_index}});
+  } else {
+    fmt::print("Backed up to index {} in {}.\n", result.last_index, arguments.directory.string());
+  }
+}
+
+void run_archive_command(ArchiveArguments arguments) {
+  std::optional<Index> printed_index;
+  const auto print_index = [&](Index index) {
+    if (std::exchange(printed_index, index) == index) return;
+    if (arguments.is_json) {
+      print_json({{"last_index", index}});
+    } else {
+      fmt::print("Archived to index {}.\n", index);
+    }
+    std::fflush(stdout);
+  };
+  arguments.options.file_size_bytes = arguments.file_size_mib * kMebibyte;
+  arguments.options.on_progress = [&, print_time_ns = Nanoseconds{0}](Index index) mutable {
+    if (read_monotonic_ns() >= print_time_ns) {
+      print_time_ns = read_monotonic_ns() + kProgressIntervalNs;
+      print_index(index);
+    }
+    return true;
+  };
+  print_index(run_archive(arguments.config_path, arguments.directory, arguments.options));
+}
+
+void run_read_archive(const ReadArchiveArguments& arguments) {
+  const ArchiveReader reader(arguments.directories);
+  const Index first_index = arguments.first_index == 0 ? reader.get_first_index() : arguments.first_index;
+  if (arguments.last_index < first_index) {
+    throw_error("--to {} is below the first index, {}; the range is inclusive", arguments.last_index, first_index);
+  }
+  CommandPrinter printer(reader.get_state_machine_name());
+  try {
+    reader.read_entries(first_index, arguments.last_index, std::nullopt, [&](const Entry& entry) {
+      if (entry.header.type == EntryType::kCommand) printer.print_command(make_committed_command(entry));
+    });
+  } catch (const Error&) {
+    printer.flush_output();
+    throw;
+  }
+  printer.flush_output();
+}
+
+void run_restore(const RestoreArguments& arguments) {
+  const StateMachineType& type = get_built_in_type(load_checked_config(arguments.config_path));
+  const RestoreResult result = restore_cluster(arguments.config_path, arguments.options, type);
+  const std::string checksum = fmt::format("{:016x}", result.state_checksum);
+  if (arguments.is_json) {
+    print_json({{"last_index", result.last_index}, {"state_checksum", checksum}});
+  } else {
+    fmt::print("Restored to index {}, with state checksum {}.\n", result.last_index, checksum);
+  }
+}
+
+void add_backup_options(CLI::App& command, BackupArguments& arguments, const std::string& directory_description) {
+  add_config_option(command, arguments.config_path);
+  command.add_option("--directory", arguments.directory, directory_description)->required();
+  add_json_flag(command, arguments.is_json);
+}
+
+}  // namespace
+
+void add_backup_command(CLI::App& app) {
+  auto arguments = std::make_shared<BackupArguments>();
+  CLI::App* command = app.add_subcommand("backup", "Copy a running cluster's snapshot and log to a new directory");
+  add_backup_options(*command, *arguments, "The directory to create");
+  command->callback([arguments] { run_backup(*arguments); });
+}
+
+void add_archive_command(CLI::App& app) {
+  auto arguments = std::make_shared<ArchiveArguments>();
+  CLI::App* command = app.add_subcommand("archive", "Continuously append committed entries to an archive");
+  add_backup_options(*command, *arguments, "The archive to create or continue");
+  add_decimal_option(*command, "--to", arguments->options.last_index, "The last index; without it, follow the log", 1);
+  command->add_flag("--allow-gap", arguments->options.allows_gap,
+                    "If the next entry is no longer retained, continue from a snapshot");
+  add_decimal_option(*command, "--file-size-mib", arguments->file_size_mib, "Start a new file at this size", 1)
+      ->capture_default_str();
+  command->callback([arguments] { run_archive_command(*arguments); });
+}
+
+void add_read_archive_command(CLI::App& app) {
+  auto arguments = std::make_shared<ReadArchiveArguments>();
+  CLI::App* command =
+      app.add_subcommand("read-archive", "Verify and print the commands of an archive, one JSON object per line");
+  command->add_option("--directory", arguments->directories, "An archive or backup; repeatable")->required();
+  add_decimal_option(*command, "--from", arguments->first_index, "The first index; without it, the first stored", 1);
+  add_decimal_option(*command, "--to", arguments->last_index, "The last index; without it, the last stored", 1);
+  add_json_flag(*command, arguments->is_json);
+  command->callback([arguments] { run_read_archive(*arguments); });
+}
+
+void add_restore_command(CLI::App& app) {
+  auto arguments = std::make_shared<RestoreArguments>();
+  RestoreOptions& options = arguments->options;
+  CLI::App* command =
+      app.add_subcommand("restore", "Create a new cluster's data directories from backups and archives");
+  add_config_option(*command, arguments->config_path);
+  command->add_option("--from", options.source_directories, "A backup or archive; repeatable")->required();
+  add_decimal_option(*command, "--to", options.last_index, "The last index; without it, the last stored", 1);
+  add_replica_option(*command, options.replica_id, "Create only this replica's directory; needs --to");
+  add_json_flag(*command, arguments->is_json);
+  command->callback([arguments] { run_restore(*arguments); });
+}
+
+}  // namespace flatlog

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "../stream/entry_encoding.h"
+#include "backup/archive_reader.h"
+#include "backup/archive_writer.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr std::size_t kEntryBytes = get_entry_size(8);
+constexpr std::size_t kEntriesPerFile = 10;
+
+auto throws_error(const char* text) { return ThrowsMessage<Error>(HasSubstr(text)); }
+
+void flip_bit(const fs::path& path, std::size_t offset) {
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  const int value = file.seekg(static_cast<std::streamoff>(offset)).get();
+  file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(value ^ 2));
+}
+
+struct ConstantInput final : SnapshotInput {
+  void read_bytes(MutableBytes bytes) override { std::ranges::fill(bytes, std::byte{9}); }
+};
+
+struct ArchiveTest : ::testing::Test {
+  void TearDown() override { fs::remove_all(root); }
+
+  static ArchiveWriter open_writer(const fs::path& path, ClusterId cluster_id = 1) {
+    return {path, make_archive_origin(cluster_id, "ledger"), kEntriesPerFile * kEntryBytes};
+  }
+
+  // Equal values of `history` give equal entries.
+  static void append_entries(ArchiveWriter& writer, Index last_index, std::uint64_t history = 0) {
+    while (writer.get_last_id().index < last_index) {
+      writer.append_entries(
+          encode_entry({.sequence = 1, .type = EntryType::kCommand}, view_bytes(history), writer.get_last_id()));
+    }
+  }
+
+  static EntryId write_archive(const fs::path& path, Index last_index, std::uint64_t history = 0) {
+    ArchiveWriter writer = open_writer(path);
+    append_entries(writer, last_index, history);
+    writer.sync_entries();
+    return writer.get_last_id();
+  }
+
+  static void write_snapshot(const fs::path& path, const EntryId& last_id) {
+    ConstantInput content;
+    open_writer(path).append_snapshot({last_id, 100, compute_checksum(ByteVector(100, std::byte{9}))}, content);
+  }
+
+  // Returns the last index read.
+  static Index read_archive(const std::vector<fs::path>& paths, Index first_index = 1, Index last_index = kMaxIndex) {
+    return ArchiveReader(paths).read_entries(first_index, last_index, std::nullopt,
+                                             [&](const Entry& entry) { EXPECT_EQ(entry.header.index, first_index++); });
+  }
+
+  [[nodiscard]] fs::path get_file_path(Index first_index) const {
+    return directory / fmt::format("{:020}.entries", first_index);
+  }
+
+  fs::path root = fs::temp_directory_path() / fmt::format("flatlog-archive-test-{}", getpid());
+  fs::path directory = root / "archive";
+  fs::path other_directory = root / "other";
+};
+
+TEST_F(ArchiveTest, ResumesAndReadsAnyRangeAcrossFiles) {
+  for (const Index last_index : {5, 10, 35}) write_archive(directory, last_index);
+  EXPECT_EQ(list_archive_files(directory, ArchiveFileType::kEntries).size(), 4);
+  EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
+  EXPECT_EQ(read_archive({directory}), 35);
+  EXPECT_EQ(read_archive({directory}, 10, 21), 21);
+  EXPECT_THAT([&] { read_archive({directory}, 1, 36); }, throws_error("end before index 36"));
+}
+
+TEST_F(ArchiveTest, InterruptedWriteIsIgnoredAndReplaced) {
+  for (std::size_t size_bytes = 0; size_bytes < 2 * kEntryBytes; size_bytes += 7) {
+    write_archive(directory, 3);
+    {
+      ArchiveWriter writer = open_writer(directory);
+      append_entries(writer, 5);
+    }
+    fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + 3 * kEntryBytes + size_bytes);
+    EXPECT_EQ(read_archive({directory}), 3 + size_bytes / kEntryBytes);
+    write_archive(directory, 12);
+    EXPECT_EQ(read_archive({directory}), 12);
+    fs::remove_all(directory);
+  }
+}
+
+TEST_F(ArchiveTest, EveryFlippedBitOfSyncedDataIsDetected) {
+  write_archive(directory, 2);
+  for (std::size_t offset = 0; offset < fs::file_size(get_file_path(1)); ++offset) {
+    flip_bit(get_file_path(1), offset);
+    EXPECT_THROW(read_archive({directory}), Error) << offset;
+    EXPECT_THROW(open_writer(directory), Error) << offset;
+    flip_bit(get_file_path(1), offset);
+  }
+  EXPECT_EQ(read_archive({directory}), 2);
+}
+
+TEST_F(ArchiveTest, TruncationOfSyncedDataIsDetected) {
+  write_archive(directory, 5);
+  fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + 4 * kEntryBytes);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("corrupt or truncated at entry 5"));
+  EXPECT_EQ(read_archive({directory}, 1, 4), 4);
+}
+
+TEST_F(ArchiveTest, MissingFileIsGapUnlessAnotherDirectoryHasItsEntries) {
+  write_archive(directory, 35);
+  write_archive(other_directory, 23);
+  fs::remove(get_file_path(11));
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 11 to 20 are missing"));
+  EXPECT_EQ(read_archive({directory}, 21), 35);
+  EXPECT_EQ(read_archive({directory, other_directory}), 35);
+}
+
+TEST_F(ArchiveTest, FilesOfAnotherHistoryOrClusterAreRefused) {
+  write_archive(directory, 5);
+  write_archive(other_directory, 20, /*history=*/1);
+  EXPECT_THAT([&] { read_archive({directory, other_directory}); }, throws_error("entry 5 in"));
+  EXPECT_THAT([&] { open_writer(directory, /*cluster_id=*/2); }, throws_error("a new directory for each cluster"));
+}
+
+TEST_F(ArchiveTest, UnknownVersionIsRefusedByName) {
+  write_archive(directory, 1);
+  flip_bit(get_file_path(1), offsetof(ArchiveHeader, version));
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("archive format version 3"));
+}
+
+TEST_F(ArchiveTest, SecondWriterIsRefused) {
+  const ArchiveWriter writer = open_writer(directory);
+  EXPECT_THAT([&] { open_writer(directory); }, throws_error("another process"));
+}
+
+TEST_F(ArchiveTest, SnapshotStartsNewRangeAndIsVerifiedBeforeUse) {
+  const EntryId snapshot_id = write_archive(other_directory, 50);
+  write_archive(directory, 5);
+  write_snapshot(directory, snapshot_id);
+  write_archive(directory, 60);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 6 to 50 are missing"));
+  EXPECT_EQ(read_archive({directory}, 51), 60);
+
+  const ArchiveReader reader(std::vector{directory});
+  ByteVector content(100);
+  const auto load_content = [&](SnapshotInput& input) { input.read_bytes(content); };
+  EXPECT_EQ(reader.load_snapshot(49, load_content), EntryId{});
+  EXPECT_EQ(reader.load_snapshot(50, load_content), snapshot_id);
+  EXPECT_EQ(content, ByteVector(100, std::byte{9}));
+  flip_bit(list_archive_files(directory, ArchiveFileType::kSnapshot).at(0).path, sizeof(ArchiveHeader) + 99);
+  EXPECT_THAT([&] { reader.load_snapshot(50, [](SnapshotInput&) { FAIL(); }); }, throws_error("is corrupt"));
+}
+
+}  // namespace
+}  // namespace flatlog
