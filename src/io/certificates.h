@@ -1,4 +1,4 @@
-// The certificates of mutual TLS. A subject has O=<cluster id>, one OU=<role> for each of its roles
+// The certificates of mutual TLS. A subject has O=<decimal cluster id>, one OU=<role> for each of its roles
 // and CN=<name>. The name of a peer is node-<id>.
 #pragma once
 

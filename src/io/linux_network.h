@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,6 +15,10 @@
 
 namespace flatlog {
 
+// Returns the numeric addresses of a host name, or throws Error. It may block.
+using HostLookup = std::function<std::vector<std::string>(const std::string& name)>;
+std::vector<std::string> lookup_system_host(const std::string& name);
+
 struct LinuxNetworkOptions {
   ClusterId cluster_id = 0;
   ReplicaId node_id = 0;  // 0 in a client.
@@ -21,9 +27,13 @@ struct LinuxNetworkOptions {
   bool insecure = false;  // Allows plaintext outside loopback.
   std::optional<TlsFiles> tls;
   Nanoseconds handshake_timeout_ns = 5 * kSecond;
-  // Incoming connections that have not finished the handshake. Beyond it, the longest idle one is closed.
+  // Incoming connections that have not finished the handshake. At the limit, a new one replaces the
+  // oldest, once that has used a twentieth of handshake_timeout_ns.
   std::size_t max_pending_handshakes = 512;
   std::vector<int> background_cpus;  // Empty: the background threads inherit the caller's affinity.
+  HostLookup lookup_host = lookup_system_host;
+  // A TLS connection replaces its sending key after this much data, within the AES-GCM limit of RFC 8446.
+  std::size_t key_update_interval_bytes = 128 * kGibibyte;
 };
 
 // Binds the port and starts the background threads. Throws Error if the port is in use, a TLS file is

@@ -48,7 +48,7 @@ FileDescriptor open_private_file(const std::string& path) {
 
 std::filesystem::path get_marker_path(const std::filesystem::path& directory, ClusterId cluster_id,
                                       ReplicaId replica_id) {
-  return directory / fmt::format("flatlog-{:016x}-{}.marker", cluster_id, replica_id);
+  return directory / fmt::format("flatlog-{}-{}.marker", cluster_id, replica_id);
 }
 
 std::unique_ptr<MarkerPage> open_marker_page(const std::filesystem::path& directory, ClusterId cluster_id,

@@ -89,7 +89,7 @@ class Dialer {
 class Listener {
  public:
   virtual ~Listener() = default;
-  // Makes no system call. Returns null if no connection is waiting.
+  // Returns null if no connection is waiting. Makes no system call while none arrives.
   virtual ConnectionPointer accept_connection() = 0;
   // Readable when a connection may be waiting, or -1. Only a thread that is about to sleep needs it.
   [[nodiscard]] virtual int get_wait_descriptor() const = 0;

@@ -1,0 +1,142 @@
+#include "io/socket.h"
+
+#include <linux/sockios.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <array>
+#include <cstring>
+#include <limits>
+
+#include "io/linux_network.h"
+
+namespace flatlog {
+namespace {
+
+constexpr int kKeepaliveIdleS = 10;
+constexpr int kKeepaliveIntervalS = 5;
+constexpr int kUserTimeoutMs = 30'000;
+
+// Every user may select reno. BBR paces small writes, which adds latency.
+constexpr std::string_view kCongestionControl = "reno";
+
+void set_option(int socket, int level, int name, int value) {
+  CHECK(setsockopt(socket, level, name, &value, sizeof(value)) == 0);
+}
+
+[[noreturn]] void throw_bind_error(const Address& address) {
+  if (errno != EADDRINUSE) throw_system_error("cannot listen on {}:{}", address.get_host(), address.port);
+  throw_error("cannot listen on {}:{}: the port is in use; stop the process that uses it or configure another port",
+              address.get_host(), address.port);
+}
+
+// Linux can pick the destination port as the source port of a local connection if nothing listens on it.
+bool is_connected_to_itself(int socket) {
+  SocketAddress local;
+  SocketAddress remote;
+  return getsockname(socket, local.get_pointer(), &local.size_bytes) == 0 &&
+         getpeername(socket, remote.get_pointer(), &remote.size_bytes) == 0 &&
+         std::memcmp(local.get_pointer(), remote.get_pointer(), local.size_bytes) == 0;
+}
+
+TransferResult convert_failure() { return {.is_closed = errno != EAGAIN && errno != EINTR}; }
+
+}  // namespace
+
+std::optional<SocketAddress> parse_numeric_address(std::string_view host, std::uint16_t port) {
+  const std::string numeric_host(host == "localhost" ? "127.0.0.1" : host);
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (getaddrinfo(numeric_host.c_str(), std::to_string(port).c_str(), &hints, &results) != 0) return std::nullopt;
+  SocketAddress address{.size_bytes = results->ai_addrlen};
+  std::memcpy(&address.storage, results->ai_addr, results->ai_addrlen);
+  freeaddrinfo(results);
+  return address;
+}
+
+std::string format_numeric_host(const SocketAddress& address) {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(address.get_pointer(), address.size_bytes, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
+bool is_loopback_host(std::string_view host) {
+  const std::optional<SocketAddress> address = parse_numeric_address(host, 0);
+  if (!address) return false;
+  const std::string canonical_host = format_numeric_host(*address);
+  return canonical_host.starts_with("127.") || canonical_host == "::1";
+}
+
+FileDescriptor create_socket(int family) {
+  FileDescriptor result(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!result.is_open()) return result;
+  // On an outgoing socket, this keeps its TIME_WAIT state from blocking a node that binds the same port.
+  set_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(result.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(result.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleS);
+  set_option(result.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
+  set_option(result.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
+  setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  return result;
+}
+
+FileDescriptor bind_socket(const Address& address) {
+  FileDescriptor socket;
+  const auto bind_host = [&](std::string_view host) {
+    const std::optional<SocketAddress> local = parse_numeric_address(host, address.port);
+    if (!local) return false;
+    socket = create_socket(local->storage.ss_family);
+    if (!socket.is_open()) return false;
+    if (local->storage.ss_family == AF_INET6) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    return bind(socket.get(), local->get_pointer(), local->size_bytes) == 0;
+  };
+  const bool is_bound = is_loopback_host(address.get_host())
+                            ? bind_host(address.get_host())
+                            : bind_host("::") || (errno == EAFNOSUPPORT && bind_host("0.0.0.0"));
+  if (!is_bound) throw_bind_error(address);
+  // With SO_REUSEADDR set, a second process could bind the port until this one listens.
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 0);
+  return socket;
+}
+
+void listen_on_socket(int socket, const Address& address) {
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (listen(socket, std::numeric_limits<int>::max()) != 0) throw_bind_error(address);
+}
+
+int get_connect_error(int socket) {
+  int error_number = 0;
+  socklen_t size_bytes = sizeof(error_number);
+  CHECK(getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size_bytes) == 0);
+  return error_number == 0 && is_connected_to_itself(socket) ? ECONNREFUSED : error_number;
+}
+
+TransferResult receive_from_socket(int socket, MutableBytes buffer, int flags) {
+  const ssize_t result = recv(socket, buffer.data(), buffer.size(), flags);
+  if (result < 0) return convert_failure();
+  return {.size_bytes = static_cast<std::size_t>(result), .is_closed = result == 0 && !buffer.empty()};
+}
+
+TransferResult send_to_socket(int socket, Bytes bytes) {
+  const ssize_t result = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (result < 0) return convert_failure();
+  return {.size_bytes = static_cast<std::size_t>(result)};
+}
+
+bool has_unacknowledged_output(int socket) {
+  int size_bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &size_bytes) == 0 && size_bytes > 0;
+}
+
+void discard_input(int socket) {
+  constexpr int kMaxReadCount = 128;  // Covers the largest default receive buffer, and ends under a flood.
+  std::array<std::byte, 64 * kKibibyte> buffer;
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    if (receive_from_socket(socket, buffer).size_bytes < buffer.size()) return;
+  }
+}
+
+}  // namespace flatlog
