@@ -31,7 +31,7 @@ void load_vector_state(StreamCluster& cluster, const nlohmann::json& vectors) {
                           .sequence = entry.at("sequence"),
                           .type = entry.at("type")},
                          decode_hex(entry.at("payload")));
-    EXPECT_EQ(encode_hex(cluster.nodes[1]->storage.log.at(entry.at("index"))), entry.at("hex"));
+    EXPECT_EQ(encode_hex(cluster.nodes[1]->storage.log.at(entry.at("index"))), entry.at("hex").get<std::string>());
   }
   const nlohmann::json& snapshot = vectors.at("snapshot");
   const EntryId snapshot_id = cluster.ids.at(snapshot.at("index"));
@@ -52,7 +52,7 @@ TEST(StreamProtocolTest, ServerMatchesVectors) {
     const StreamRequest request{make_frame_header(fields.at("type").get<std::uint16_t>(), sizeof(StreamRequest)),
                                 fields.at("first_index"), fields.at("last_index"), fields.at("max_payload_bytes"),
                                 fields.at("avoids_leader")};
-    EXPECT_EQ(encode_hex(view_bytes(request)), fields.at("hex"));
+    EXPECT_EQ(encode_hex(view_bytes(request)), fields.at("hex").get<std::string>());
     std::string expected;
     for (const nlohmann::json& frame : exchange.at("frames")) expected += frame.at("hex").get<std::string>();
     EXPECT_EQ(encode_hex(cluster.exchange_bytes(exchange.at("node_id"), view_bytes(request))), expected);
