@@ -1,0 +1,41 @@
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <span>
+
+#include "base/arena.h"
+#include "base/check.h"
+
+namespace flatlog {
+
+// A first-in, first-out queue of fixed capacity, for one thread.
+template <typename T>
+class FixedQueue {
+ public:
+  FixedQueue(Arena& arena, std::size_t capacity) : slots_(arena.allocate_array<T>(std::bit_ceil(capacity))) {}
+
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] const T& front() const { return slots_[head_]; }
+
+  void push(const T& value) {
+    CHECK(size_ < slots_.size());
+    slots_[(head_ + size_++) & (slots_.size() - 1)] = value;
+  }
+
+  T pop() {
+    CHECK(size_ > 0);
+    const T value = slots_[head_];
+    // An empty queue restarts at the first slot, which is still in the cache.
+    head_ = --size_ == 0 ? 0 : (head_ + 1) & (slots_.size() - 1);
+    return value;
+  }
+
+ private:
+  std::span<T> slots_;
+  std::size_t head_ = 0;
+  std::size_t size_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,285 @@
+#include "server/admission.h"
+
+#include "base/mutation.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kBatchSize = 32;  // Requests per channel and cycle.
+// This fraction of the log is reserved for the entries that elections need.
+constexpr std::size_t kLogReserveDivisor = 8;
+// No-ops per heartbeat interval while the state machine has overdue timer work.
+constexpr int kOverdueNoOpCount = 256;
+constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
+
+}  // namespace
+
+Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels,
+                     Raft& raft, const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies)
+    : replica_(replica),
+      faults_(faults),
+      channels_(channels.begin(), channels.end()),
+      raft_(raft),
+      log_(log),
+      state_(state),
+      replies_(replies),
+      storage_statistics_(replica.storage.get_statistics()) {}
+
+bool Admission::has_applied_term_start() const {
+  return raft_.can_serve() &&
+         (state_.get_applied_id().index >= raft_.get_term_start_index() || is_mutation_active("serve_before_no_op"));
+}
+
+bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
+
+bool Admission::is_log_full(std::size_t unwritten_bytes) const {
+  const std::size_t reserve_bytes = storage_statistics_.capacity_bytes.load() / kLogReserveDivisor;
+  return storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
+}
+
+std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
+  now_ns_ = now_ns;
+  durable_index_ = durable_index;
+  std::size_t request_count = 0;
+  for (std::size_t index = 0; index < channels_.size(); ++index) request_count += admit_channel(index);
+  return request_count;
+}
+
+std::size_t Admission::admit_channel(std::size_t channel_index) {
+  RecordQueue& queue = channels_[channel_index]->requests;
+  if (queue.peek_record().empty()) return 0;
+  std::array<Bytes, kBatchSize> batch;
+  std::size_t count = 0;
+  for (; count < kBatchSize && !(batch[count] = queue.peek_record()).empty(); ++count) {
+    queue.pop_record();
+    const RequestHeader header = load_struct<RequestRecord>(batch[count]).header;
+    if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(header.session_id, header.sequence);
+  }
+  for (const Bytes bytes : std::span(batch).first(count)) {
+    const auto record = load_struct<RequestRecord>(bytes);
+    admit_request({.connection_token = record.connection_token,
+                   .session_id = record.header.session_id,
+                   .sequence = record.header.sequence,
+                   .read_time_ns = record.read_time_ns,
+                   .payload_checksum = static_cast<std::uint32_t>(record.payload_checksum),
+                   .channel_index = static_cast<std::uint32_t>(channel_index),
+                   .type = RequestType{record.header.frame.type}},
+                  record, bytes.subspan(sizeof(record)));
+  }
+  queue.release_records();
+  return count;
+}
+
+void Admission::admit_request(Requester requester, const RequestRecord& record, Bytes payload) {
+  if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kSetFaults) {
+    return admit_local_request(requester, payload);
+  }
+  if (!is_serving()) return replies_.send_reply(requester, Status::kNotLeader);
+  switch (requester.type) {
+    case RequestType::kCommand:
+    case RequestType::kKeepAlive:
+    case RequestType::kCloseSession:
+      return admit_session_request(requester, record, payload);
+    case RequestType::kQuery:
+      if (!replies_.defer_query(requester, payload, raft_.request_read_round(), log_.get_commit_index())) {
+        replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
+      }
+      return;
+    case RequestType::kRegisterSession:
+      return admit_registration(requester, record.identity, load_struct<RegisterRequest>(payload));
+    case RequestType::kCheckpoint:
+      if (!reserve_space(requester, payload.size())) return;
+      return defer_appended(requester, raft_.append_entry(EntryType::kCheckpoint, payload));
+    default:
+      return admit_member_request(requester, load_struct<MemberRequest>(payload));
+  }
+}
+
+void Admission::adopt_session(Session& session) const {
+  const Term term = raft_.get_vote_state().term;
+  if (session.admission_term == term) return;
+  session.admission_term = term;
+  session.admitted_mark = session.replicated.mark;
+  session.last_request_ns = raft_.get_running_time_ns();
+}
+
+void Admission::admit_session_request(Requester& requester, const RequestRecord& record, Bytes payload) {
+  Session* session = state_.get_sessions().find_session(requester.session_id);
+  if (session != nullptr) adopt_session(*session);
+  if (session == nullptr || session->admitted_mark == Session::kClosingMark) {
+    return replies_.send_reply(requester, Status::kSessionExpired);
+  }
+  if (session->replicated.identity != record.identity) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kSessionOfOtherIdentity);
+  }
+  session->last_request_ns = raft_.get_running_time_ns();
+  if (requester.type == RequestType::kCommand) {
+    admit_command(requester, *session, record.header.mark, payload);
+  } else if (requester.type == RequestType::kKeepAlive) {
+    replies_.send_reply(requester, Status::kOk);
+  } else if (reserve_space(requester, 0)) {
+    defer_appended(requester, close_session(*session));
+  }
+}
+
+void Admission::admit_command(Requester& requester, Session& session, Sequence mark, Bytes payload) {
+  const Sequence sequence = requester.sequence;
+  if (mark == 0 || mark > sequence || sequence >= Session::kClosingMark - kMaxWindowSize) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
+  }
+  mark = std::max(mark, session.admitted_mark);
+  if (sequence < mark) return replies_.send_reply(requester, Status::kResultDiscarded);
+  if (sequence - mark >= session.replicated.window_size) {
+    return replies_.send_reply(requester, Status::kBusy, Reason::kWindowFull);
+  }
+  const SessionTable& sessions = state_.get_sessions();
+  WindowSlot& slot = sessions.get_window_slot(session, sequence);
+  if (!is_mutation_active("skip_deduplication")) {
+    if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester);
+    const bool is_in_flight = slot.admitted_sequence == sequence && slot.admitted_term == session.admission_term &&
+                              slot.admitted_index > state_.get_applied_id().index;
+    if (is_in_flight) return replies_.defer_reply(requester, log_.get_last_index());
+  }
+  if (!reserve_space(requester, payload.size())) return;
+  session.admitted_mark = mark;
+  slot.admitted_term = session.admission_term;
+  slot.admitted_sequence = sequence;
+  slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
+                                            .sequence = sequence,
+                                            .payload_checksum = requester.payload_checksum,
+                                            .mark_distance = static_cast<std::uint16_t>(sequence - mark),
+                                            .type = EntryType::kCommand},
+                                           payload);
+  defer_appended(requester, slot.admitted_index);
+  // The state machine's cache misses overlap with replication.
+  state_.get_state_machine().prefetch_command(payload);
+}
+
+void Admission::admit_registration(Requester& requester, std::uint64_t identity, const RegisterRequest& request) {
+  const ClusterSettings& settings = state_.get_settings();
+  if (request.window_size == 0 || request.window_size > kMaxWindowSize ||
+      SessionTable::round_window_size(request.window_size) > settings.max_window_slots) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kWindowSizeOutOfRange);
+  }
+  const Term term = raft_.get_vote_state().term;
+  if (registrations_.term != term || registrations_.last_index <= state_.get_applied_id().index) {
+    const SessionTable& sessions = state_.get_sessions();
+    registrations_ = {term, 0, sessions.get_session_count(), sessions.get_window_slot_count()};
+  }
+  const SessionRegistration registration{identity, SessionTable::round_window_size(request.window_size)};
+  if (registrations_.session_count >= settings.max_sessions ||
+      registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
+    return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
+  }
+  if (!reserve_space(requester, sizeof(registration))) return;
+  registrations_.last_index = raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
+  ++registrations_.session_count;
+  registrations_.window_slot_count += registration.window_size;
+  defer_appended(requester, registrations_.last_index);
+}
+
+void Admission::admit_member_request(const Requester& requester, const MemberRequest& request) {
+  Reason reason = Reason::kNone;
+  if (requester.type == RequestType::kTransferLeadership) {
+    reason = raft_.start_transfer(request.id);
+  } else if (requester.type == RequestType::kAddLearner) {
+    const bool has_address = request.address.port != 0 && !request.address.get_host().empty();
+    reason = has_address ? raft_.add_learner(request.id, request.address) : Reason::kMalformedFrame;
+  } else if (requester.type == RequestType::kPromoteLearner) {
+    reason = raft_.promote_learner(request.id);
+  } else {
+    reason = raft_.remove_member(request.id);
+  }
+  if (reason != Reason::kNone) {
+    replies_.send_reply(requester, reason < Reason::kMalformedFrame ? Status::kBusy : Status::kInvalidRequest, reason);
+  } else if (requester.type != RequestType::kTransferLeadership && log_.has_uncommitted_membership()) {
+    replies_.defer_reply(requester, log_.get_last_index());
+  } else {
+    replies_.send_reply(requester, Status::kOk, Reason::kNone, log_.get_commit_index());
+  }
+}
+
+void Admission::admit_local_request(const Requester& requester, Bytes payload) {
+  if (requester.type == RequestType::kAllowBareMajority) {
+    const Nanoseconds duration_ns = load_struct<BareMajorityRequest>(payload).duration_ns;
+    raft_.allow_bare_majority(std::clamp<Nanoseconds>(duration_ns, 0, kMaxBareMajorityDurationNs));
+  } else if (replica_.config.fault_injection) {
+    faults_.store(load_struct<FaultSettings>(payload));
+  } else {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kFaultInjectionDisabled);
+  }
+  replies_.send_reply(requester, Status::kOk);
+}
+
+bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
+  if (!raft_.has_room_for(payload_size_bytes)) {
+    replies_.send_reply(requester, Status::kBusy, Reason::kRingFull);
+    return false;
+  }
+  if (is_log_full(replica_.ring.get_bytes_after(durable_index_))) {
+    replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
+    return false;
+  }
+  return true;
+}
+
+void Admission::defer_appended(Requester& requester, Index index) {
+  requester.append_delay_ns = get_delay_ns(requester.read_time_ns, now_ns_);
+  replies_.defer_reply(requester, index);
+}
+
+Index Admission::close_session(Session& session) {
+  session.admitted_mark = Session::kClosingMark;
+  return raft_.append_entry({.session_id = session.replicated.id,
+                             .payload_checksum = compute_payload_checksum({}),
+                             .type = EntryType::kCloseSession},
+                            {});
+}
+
+void Admission::run_timers() {
+  if (!is_serving() || is_log_full(0)) return;
+  update_settings();
+  expire_sessions();
+  advance_log_time();
+}
+
+void Admission::update_settings() {
+  const Term term = raft_.get_vote_state().term;
+  if (!has_applied_term_start() || !raft_.has_room_for(sizeof(ClusterSettings)) ||
+      (settings_id_.term == term && settings_id_.index > state_.get_applied_id().index)) {
+    return;
+  }
+  if (const std::optional<ClusterSettings> settings = raft_.find_new_settings(state_.get_settings())) {
+    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(*settings)), term};
+  }
+}
+
+// Visits the whole table about eight times per timeout.
+void Admission::expire_sessions() {
+  const Config& config = replica_.config;
+  const std::span<Session> table = state_.get_sessions().get_table_slots();
+  const std::size_t visit_count =
+      std::min(table.size(), 1 + table.size() * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
+  for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
+    Session& session = table[expiry_cursor_++ % table.size()];
+    if (session.replicated.id == 0) continue;
+    adopt_session(session);
+    if (session.admitted_mark != Session::kClosingMark &&
+        raft_.get_running_time_ns() - session.last_request_ns > config.session_timeout_ns) {
+      close_session(session);
+    }
+  }
+}
+
+// Commands advance log time too, so no-ops are appended only after a heartbeat interval without any.
+void Admission::advance_log_time() {
+  const bool is_idle = timer_last_index_ == log_.get_last_index() && timer_last_index_ == state_.get_applied_id().index;
+  const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
+  if (is_idle && deadline_ns <= raft_.get_log_time_ns()) {
+    const int no_op_count = deadline_ns <= state_.get_timestamp_ns() ? kOverdueNoOpCount : 1;
+    for (int count = 0; count < no_op_count && raft_.has_room_for(0); ++count) raft_.append_entry(EntryType::kNoOp);
+  }
+  timer_last_index_ = log_.get_last_index();
+}
+
+}  // namespace flatlog

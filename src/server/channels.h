@@ -1,0 +1,104 @@
+// The queues between the sequencer and the other agents and tasks.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <limits>
+
+#include "base/record_queue.h"
+#include "base/seqlock.h"
+#include "io/network.h"
+#include "protocol/client_messages.h"
+#include "protocol/entry.h"
+#include "protocol/peer_messages.h"
+
+namespace flatlog {
+
+// Followed by the request's payload, whose size the client agent has validated.
+struct RequestRecord {
+  std::uint64_t connection_token = 0;
+  std::uint64_t identity = 0;
+  Nanoseconds read_time_ns = 0;
+  std::uint64_t payload_checksum = 0;
+  RequestHeader header;
+};
+
+// Followed by at most kMaxResultBytes.
+struct ReplyRecord {
+  std::uint64_t connection_token = 0;
+  ReplyHeader header;
+};
+
+// Returns the value of a ReplyHeader delay field.
+inline std::uint32_t get_delay_ns(Nanoseconds start_ns, Nanoseconds end_ns) {
+  return std::clamp<Nanoseconds>(end_ns - start_ns, 1, std::numeric_limits<std::uint32_t>::max());
+}
+
+// Each request gets one reply, and the agent keeps at most get_max_outstanding unanswered, so the
+// reply queue is never full.
+struct ClientChannel {
+  ClientChannel(Arena& arena, std::size_t queue_size_bytes)
+      : requests(arena, queue_size_bytes), replies(arena, 2 * queue_size_bytes) {}
+
+  [[nodiscard]] std::size_t get_max_outstanding() const {
+    return 2 * replies.get_max_record_bytes() / (sizeof(std::uint64_t) + sizeof(ReplyRecord) + kMaxResultBytes) - 2;
+  }
+
+  RecordQueue requests;
+  RecordQueue replies;
+};
+
+// Followed by a frame. The agent completes an AppendRequest with the ring's entries up to last_index.
+struct OutboundRecord {
+  std::uint64_t peer_id = 0;
+  Nanoseconds queued_ns = 0;
+  std::uint64_t ring_generation = 0;
+  Index last_index = 0;  // 0 if the frame is complete.
+};
+
+// Followed by a frame, or by nothing if the peer's process has exited.
+struct InboundRecord {
+  std::uint64_t peer_id = 0;
+};
+
+struct PeerTarget {
+  ReplicaId id = 0;
+  std::uint32_t is_dialed = 0;
+  Address address;
+
+  bool operator==(const PeerTarget&) const = default;
+};
+
+// The sequencer's side of one slot of the peer table.
+struct PeerChannel {
+  PeerChannel(Arena& arena, std::size_t queue_size_bytes)
+      : requests(arena, queue_size_bytes), responses(arena, queue_size_bytes) {}
+
+  RecordQueue requests;
+  RecordQueue responses;
+  Seqlock<PeerTarget> target;
+  // An accepted connection, stored after the target that it belongs to. The agent takes ownership.
+  std::atomic<Connection*> accepted = nullptr;
+};
+
+// Committed entries and snapshots from the fetcher.
+struct FetchChannel {
+  enum class InstallStage : std::uint8_t {
+    kIdle,
+    kRequested,  // By the fetcher, after it set install_term and install_id.
+    kGranted,    // The sequencer leaves the serving state alone until kLoaded.
+    kLoaded,     // The sequencer switches the log to the snapshot, and then sets kIdle.
+  };
+
+  FetchChannel(Arena& arena, std::size_t queue_size_bytes) : entries(arena, queue_size_bytes) {}
+
+  RecordQueue entries;  // A Term, followed by entries.
+  std::atomic<bool> is_fetch_needed = false;
+  std::atomic<bool> has_rejected_entries = false;
+  std::atomic<InstallStage> install_stage = InstallStage::kIdle;
+  Term install_term = 0;
+  EntryId install_id;
+};
+
+}  // namespace flatlog
