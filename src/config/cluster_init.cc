@@ -23,6 +23,7 @@
 #include "config/config_writer.h"
 #include "config/cpu_map.h"
 #include "io/certificates.h"
+#include "io/linux_network.h"
 
 namespace flatlog {
 namespace {

@@ -1,6 +1,5 @@
 #include "config/config_file.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -11,6 +10,7 @@
 #include "base/check.h"
 #include "config/config_keys.h"
 #include "config/config_validation.h"
+#include "io/linux_network.h"
 
 namespace flatlog {
 namespace {
@@ -125,15 +125,6 @@ StateMachineOptions get_state_machine_options(const Config& config, const StateM
     options[name] = value;
   }
   return options;
-}
-
-bool is_loopback_host(std::string_view host) {
-  const std::string name(host);
-  in_addr ipv4{};
-  if (inet_pton(AF_INET, name.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  in6_addr ipv6{};
-  if (inet_pton(AF_INET6, name.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
-  return host == "localhost";
 }
 
 std::string_view get_canonical_host(const NodeConfig& node) {

@@ -23,9 +23,6 @@ Config parse_config(std::string_view text, const std::filesystem::path& path,
 // state machine or a key that the type does not have.
 StateMachineOptions get_state_machine_options(const Config& config, const StateMachineType& type);
 
-// Returns whether `host` is "localhost" or an address in 127.0.0.0/8 or ::1.
-bool is_loopback_host(std::string_view host);
-
 // Returns a name that is equal for the nodes of one host: "localhost" for all loopback addresses.
 std::string_view get_canonical_host(const NodeConfig& node);
 

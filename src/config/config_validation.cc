@@ -8,6 +8,7 @@
 #include <set>
 
 #include "config/config_file.h"
+#include "io/linux_network.h"
 
 namespace flatlog {
 namespace {
