@@ -1,0 +1,127 @@
+#include "storage/directory.h"
+
+#include <array>
+#include <utility>
+
+#include "base/logging.h"
+#include "storage/files.h"
+#include "storage/segment_set.h"
+#include "storage/snapshot_slots.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMinSegmentCount = 2;
+constexpr std::size_t kMaxSegmentSizeBytes = 2 * kGibibyte;
+
+// The metadata file appears last, so an interrupted preparation leaves a directory that counts as empty.
+void prepare_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
+                       const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot,
+                       RecoveryState recovery_state) {
+  const DirectoryIdentity identity{.cluster_id = options.cluster_id,
+                                   .replica_id = options.replica_id,
+                                   .block_size_bytes = static_cast<std::uint32_t>(log_disk.get_block_size_bytes()),
+                                   .segment_size_bytes = options.segment_size_bytes,
+                                   .salt = derive_random_id(options, 0),
+                                   .founding_membership = founding_membership};
+  SnapshotSlots snapshots(options, snapshot_disk);
+  snapshots.load_headers();
+  SegmentSet(log_disk, identity, options.segment_count).free_other_segments(0, 0, options.transfer_size_bytes);
+  snapshots.clear_slots();
+  if (snapshot) {
+    const std::unique_ptr<SnapshotWriter> writer = snapshots.create_writer({});
+    snapshot->write_content(*writer);
+    writer->finish_content(snapshot->last_id);
+    writer->publish_snapshot();
+  }
+  MetadataFile::create_file(log_disk, identity,
+                            {.write_generation = identity.salt,
+                             .segment_count = options.segment_count,
+                             .term = snapshot ? snapshot->last_id.term : 0,
+                             .log_start_index = snapshot ? snapshot->last_id.index + 1 : 1,
+                             .is_damaged = recovery_state == RecoveryState::kDamaged ? 1U : 0U});
+}
+
+// Whether the metadata file or a written segment exists. An interrupted format leaves neither.
+bool holds_replica_data(Disk& disk) {
+  if (open_existing_file(disk, kMetadataFileName)) return true;
+  const AlignedBuffer buffer(get_slot_size(disk));
+  for (std::size_t number = 0; const auto file = open_existing_file(disk, get_segment_name(number)); ++number) {
+    const Bytes block = buffer.read_file(*file, 0);
+    if (block.size() < sizeof(BatchHeader)) continue;
+    const auto header = load_struct<BatchHeader>(block);
+    if (header.prefix.magic == kBatchMagic && header.size_bytes > 0) return true;
+  }
+  return false;
+}
+
+void check_directory(const StorageOptions& options, const Disk& disk, const MetadataFile& metadata) {
+  const DirectoryIdentity& identity = metadata.get_identity();
+  if (identity.cluster_id != options.cluster_id || identity.replica_id != options.replica_id) {
+    throw_error("{} belongs to replica {} of cluster {}, not to replica {} of cluster {}; use another data directory",
+                disk.get_path(), identity.replica_id, identity.cluster_id, options.replica_id, options.cluster_id);
+  }
+  if (identity.segment_size_bytes != options.segment_size_bytes) {
+    throw_error("{} has segment_size_bytes={}, which cannot change to {}; restore the setting and raise segment_count",
+                disk.get_path(), identity.segment_size_bytes, options.segment_size_bytes);
+  }
+  if (metadata.get_record().segment_count > options.segment_count) {
+    throw_error("{} has segment_count={}, which cannot decrease to {}; restore the setting", disk.get_path(),
+                metadata.get_record().segment_count, options.segment_count);
+  }
+}
+
+}  // namespace
+
+void check_options(const StorageOptions& options, const Disk& log_disk) {
+  const std::size_t block_size_bytes = log_disk.get_block_size_bytes();
+  if (options.segment_size_bytes % block_size_bytes != 0) {
+    throw_error("segment_size_bytes={} is not a multiple of block_size_bytes={} of {}", options.segment_size_bytes,
+                block_size_bytes, log_disk.get_path());
+  }
+  const std::size_t min_size_bytes = get_min_batch_capacity(block_size_bytes);
+  if (options.segment_size_bytes < min_size_bytes || options.segment_size_bytes > kMaxSegmentSizeBytes) {
+    throw_error("segment_size_bytes={} must be from {} to {}", options.segment_size_bytes, min_size_bytes,
+                kMaxSegmentSizeBytes);
+  }
+  if (options.segment_count < kMinSegmentCount) {
+    throw_error("segment_count={} must be at least {}", options.segment_count, kMinSegmentCount);
+  }
+  if (options.write_depth == 0 || options.transfer_size_bytes == 0) {
+    throw_error("write_depth={} and transfer_size_bytes={} must be at least 1", options.write_depth,
+                options.transfer_size_bytes);
+  }
+}
+
+MetadataFile open_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk) {
+  std::optional<MetadataFile> metadata = MetadataFile::open_file(log_disk);
+  if (!metadata) {
+    log_message(LogLevel::kInfo, "{} has no readable metadata; preparing it to rejoin from the other replicas",
+                log_disk.get_path());
+    prepare_directory(options, log_disk, snapshot_disk, {}, std::nullopt, RecoveryState::kDamaged);
+    metadata = MetadataFile::open_file(log_disk);
+  }
+  if (!metadata) {
+    throw_error("{}/{} is unreadable right after it was written; replace the disk", log_disk.get_path(),
+                kMetadataFileName);
+  }
+  check_directory(options, log_disk, *metadata);
+  return std::move(*metadata);
+}
+
+std::uint64_t derive_random_id(const StorageOptions& options, std::uint64_t input) {
+  const std::array<std::uint64_t, 4> fields = {options.random_seed, options.cluster_id, options.replica_id, input};
+  return std::max<std::uint64_t>(compute_checksum(view_bytes(fields)), 1);
+}
+
+void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
+                    const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot) {
+  check_options(options, log_disk);
+  if (holds_replica_data(log_disk)) {
+    throw_error("{} already holds a replica's data; format never overwrites it, so use an empty directory",
+                log_disk.get_path());
+  }
+  prepare_directory(options, log_disk, snapshot_disk, founding_membership, snapshot, RecoveryState::kUnverified);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,134 @@
+#include "storage/log_scan.h"
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+namespace flatlog {
+namespace {
+
+// A batch that an earlier start left beyond the end of its log is not part of the log.
+bool is_of_expected_generation(const BatchHeader& header, const MetadataRecord& record) {
+  return header.position < record.generation_position || header.write_generation == record.write_generation;
+}
+
+// Returns the newest intact first batch that leaves no entry above the snapshot in an older segment.
+std::optional<Batch> read_start_batch(const SegmentSet& segments, const MetadataRecord& record, Index snapshot_index,
+                                      BatchReader& reader) {
+  std::vector<LogPosition> positions;
+  for (const Segment& segment : segments.get_segments()) {
+    if (segment.first_index <= snapshot_index + 1 && is_of_expected_generation(segment.first_batch, record)) {
+      positions.push_back(segment.first_batch.position);
+    }
+  }
+  std::ranges::sort(positions, std::greater{});
+  for (const LogPosition position : positions) {
+    if (auto batch = reader.read_batch(position)) return batch;
+  }
+  return std::nullopt;
+}
+
+void set_segment_range(const SegmentSet& segments, LogPosition start_position, LogScan& scan) {
+  const std::size_t segment_size_bytes = segments.get_segment_size();
+  scan.end_sequence = (scan.last_batch.position / segment_size_bytes) + 1;
+  scan.first_sequence = start_position / segment_size_bytes;
+  while (scan.first_sequence > 0 && segments.find_segment((scan.first_sequence - 1) * segment_size_bytes) != nullptr) {
+    --scan.first_sequence;
+  }
+}
+
+void replay_batches(const SegmentSet& segments, const MetadataRecord& record, Index snapshot_index, BatchReader& reader,
+                    EntryReplayer& replayer, LogScan& scan) {
+  std::optional<Batch> batch = read_start_batch(segments, record, snapshot_index, reader);
+  if (!batch) return;
+  const BatchHeader start_header = batch->header;
+  do {
+    if (!replayer.add_batch(*batch)) {
+      scan.damage = fmt::format("the batch at log position {} with first_index={} does not continue the log",
+                                batch->header.position, batch->header.first_index);
+      break;
+    }
+    scan.last_batch = batch->header;
+    batch = reader.read_batch(scan.last_batch.get_end_position());
+  } while (batch && batch->header.previous_checksum == scan.last_batch.prefix.checksum &&
+           is_of_expected_generation(batch->header, record));
+  if (scan.last_batch.size_bytes == 0) return;
+
+  set_segment_range(segments, start_header.position, scan);
+  scan.log_start_index = std::max(record.log_start_index, scan.last_batch.log_start_index);
+  // The older segments were not read, and their last writes may have been lost while in flight.
+  if (scan.last_batch.durable_position < start_header.position) {
+    scan.log_start_index = std::max(scan.log_start_index, start_header.first_index);
+  }
+}
+
+std::string find_missing_file(const SegmentSet& segments, const MetadataRecord& record) {
+  const std::size_t file_count = std::min(record.segment_count, segments.get_segments().size());
+  for (std::size_t number = 0; number < file_count; ++number) {
+    const Segment& segment = segments.get_segments()[number];
+    if (!segment.file) return fmt::format("{} is missing or too short", segment.name);
+  }
+  return {};
+}
+
+std::string describe_lost_range(LogPosition end_position, LogPosition durable_position) {
+  return fmt::format("the log is unreadable at position {}, but was durable up to position {}", end_position,
+                     durable_position);
+}
+
+// Returns the highest durable_position of this generation's headers in `segment`, from `offset` on.
+LogPosition find_durable_position(const SegmentSet& segments, const Segment& segment, std::uint64_t offset,
+                                  std::uint64_t write_generation, const AlignedBuffer& buffer) {
+  LogPosition durable_position = 0;
+  for (; offset < segments.get_segment_size(); offset += buffer.get_bytes().size()) {
+    const Bytes bytes = buffer.read_file(*segment.file, offset);
+    for (std::size_t start = 0; start < bytes.size(); start += segments.get_block_size()) {
+      const auto header = segments.decode_batch_header(bytes.subspan(start), offset + start);
+      if (header && header->write_generation == write_generation) {
+        durable_position = std::max(durable_position, header->durable_position);
+      }
+    }
+  }
+  return durable_position;
+}
+
+}  // namespace
+
+LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
+                 std::size_t transfer_size_bytes, const EntryCallback& on_entry) {
+  LogScan scan{.last_id = snapshot_id, .log_start_index = snapshot_id.index + 1};
+  if (record.log_start_index > snapshot_id.index + 1) {
+    scan.damage = fmt::format("the log starts at index {}, but the newest intact snapshot ends at index {}",
+                              record.log_start_index, snapshot_id.index);
+    return scan;
+  }
+  BatchReader reader(segments, transfer_size_bytes);
+  EntryReplayer replayer(snapshot_id, on_entry);
+  replay_batches(segments, record, snapshot_id.index, reader, replayer, scan);
+  scan.last_id = replayer.finish_replay();
+  if (replayer.is_history_obsolete()) scan.log_start_index = snapshot_id.index + 1;
+
+  if (scan.damage.empty()) scan.damage = find_missing_file(segments, record);
+  if (scan.damage.empty() && scan.last_batch.get_end_position() < record.generation_position) {
+    scan.damage = describe_lost_range(scan.last_batch.get_end_position(), record.generation_position);
+  }
+  return scan;
+}
+
+std::string find_damage_past_tail(const SegmentSet& segments, const MetadataRecord& record, const LogScan& scan,
+                                  std::size_t transfer_size_bytes) {
+  const LogPosition end_position = scan.last_batch.get_end_position();
+  const std::uint64_t end_sequence = end_position / segments.get_segment_size();
+  const AlignedBuffer buffer(round_up(transfer_size_bytes, segments.get_block_size()));
+  for (const Segment& segment : segments.get_segments()) {
+    const bool is_free_or_older = segment.sequence == kNoSequence || segment.sequence < end_sequence;
+    if (!segment.file || (segment.is_header_intact && is_free_or_older)) continue;
+    const std::uint64_t offset = segment.sequence == end_sequence ? end_position % segments.get_segment_size() : 0;
+    const LogPosition durable_position =
+        find_durable_position(segments, segment, offset, record.write_generation, buffer);
+    if (durable_position > end_position) return describe_lost_range(end_position, durable_position);
+  }
+  return {};
+}
+
+}  // namespace flatlog

@@ -1,0 +1,31 @@
+// The read-only part of recovery.
+#pragma once
+
+#include <string>
+
+#include "storage/entry_replayer.h"
+#include "storage/segment_set.h"
+
+namespace flatlog {
+
+struct LogScan {
+  BatchHeader last_batch;  // Value-initialized if the log is empty.
+  EntryId last_id;         // The last entry replayed, or the snapshot's.
+  Index log_start_index = 1;
+  // The segments that belong to the log are [first_sequence, end_sequence).
+  std::uint64_t first_sequence = 0;
+  std::uint64_t end_sequence = 0;
+  std::string damage;  // Why durable data is known to be missing; empty if it is not.
+};
+
+// Passes the entries that follow `snapshot_id` to `on_entry`. Reads from the segment that holds the
+// snapshot's index to the first invalid batch.
+LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
+                 std::size_t transfer_size_bytes, const EntryCallback& on_entry);
+
+// Tells corruption from a torn tail without a marker. Returns a description if a batch header past the
+// end of `scan` shows that more of the log was durable, else an empty string.
+std::string find_damage_past_tail(const SegmentSet& segments, const MetadataRecord& record, const LogScan& scan,
+                                  std::size_t transfer_size_bytes);
+
+}  // namespace flatlog

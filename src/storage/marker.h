@@ -1,0 +1,49 @@
+// What this host remembers about its disk across process restarts.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "storage/disk_format.h"
+
+namespace flatlog {
+
+struct MarkerState {
+  std::uint64_t incarnation_id = 0;
+  std::uint64_t metadata_sequence = 0;
+  LogPosition log_position = 0;
+  RecoveryState recovery_state = RecoveryState::kDamaged;
+  std::array<std::uint8_t, 7> reserved{};
+};
+
+// The page holds a store count and two alternating states, so a kill never leaves a partial state.
+class Marker {
+ public:
+  explicit Marker(MarkerPage& page) : bytes_(page.get_bytes()) {}
+
+  // Returns nullopt after a reboot.
+  [[nodiscard]] std::optional<MarkerState> load_state() const {
+    const std::uint64_t store_count = get_store_count().load(std::memory_order_acquire);
+    if (store_count == 0) return std::nullopt;
+    return load_struct<MarkerState>(get_copy(store_count));
+  }
+
+  void store_state(const MarkerState& state) {
+    const std::uint64_t store_count = get_store_count().load(std::memory_order_relaxed) + 1;
+    store_struct(get_copy(store_count), state);
+    get_store_count().store(store_count, std::memory_order_release);
+  }
+
+ private:
+  [[nodiscard]] std::atomic_ref<std::uint64_t> get_store_count() const {
+    return std::atomic_ref(*static_cast<std::uint64_t*>(static_cast<void*>(bytes_.data())));
+  }
+  [[nodiscard]] MutableBytes get_copy(std::uint64_t store_count) const {
+    return bytes_.subspan(sizeof(store_count) + (store_count % 2 * sizeof(MarkerState)));
+  }
+
+  MutableBytes bytes_;
+};
+
+}  // namespace flatlog

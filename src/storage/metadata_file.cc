@@ -1,0 +1,91 @@
+#include "storage/metadata_file.h"
+
+#include "storage/files.h"
+
+namespace flatlog {
+namespace {
+
+constexpr const char* kTemporaryFileName = "metadata.new";
+
+void check_format_version(const Disk& disk, Bytes first_slot) {
+  if (first_slot.size() < sizeof(RecordPrefix)) return;
+  const auto prefix = load_struct<RecordPrefix>(first_slot);
+  if (prefix.magic == kIdentityMagic && prefix.version != kDiskFormatVersion) {
+    throw_error("{} has disk format version {}, but this build supports only version {}; use the release that wrote it",
+                disk.get_path(), prefix.version, kDiskFormatVersion);
+  }
+}
+
+void check_geometry(const Disk& disk, const DirectoryIdentity& identity) {
+  const std::size_t block_size_bytes = identity.block_size_bytes;
+  if (block_size_bytes == 0 || block_size_bytes % disk.get_block_size_bytes() != 0 ||
+      get_slot_size(disk) % block_size_bytes != 0 || identity.segment_size_bytes == 0 ||
+      identity.segment_size_bytes % block_size_bytes != 0) {
+    throw_error(
+        "{} was written with block_size_bytes={} and segment_size_bytes={}, which a device with block_size_bytes={} "
+        "cannot use; move it back, or start with an empty directory to rejoin from the other replicas",
+        disk.get_path(), block_size_bytes, identity.segment_size_bytes, disk.get_block_size_bytes());
+  }
+}
+
+}  // namespace
+
+std::optional<MetadataFile> MetadataFile::open_file(Disk& disk) {
+  MetadataFile metadata(open_existing_file(disk, kMetadataFileName), get_slot_size(disk));
+  if (!metadata.file_ || !metadata.load_identity(disk)) return std::nullopt;
+  check_geometry(disk, metadata.identity_);
+  metadata.load_record();
+  return metadata;
+}
+
+void MetadataFile::create_file(Disk& disk, const DirectoryIdentity& identity, MetadataRecord record) {
+  MetadataFile metadata(disk.open_file(kTemporaryFileName), get_slot_size(disk));
+  metadata.identity_ = identity;
+  metadata.repair_identity();
+  for (record.sequence = 0; record.sequence < kCopyCount; ++record.sequence) {
+    write_record(*metadata.file_, metadata.get_record_offset(record.sequence), metadata.slot_size_bytes_, record,
+                 identity.salt);
+  }
+  disk.rename_file(kTemporaryFileName, kMetadataFileName);
+  disk.sync_directory();
+}
+
+void MetadataFile::save_record(const MetadataRecord& record) {
+  const std::uint64_t sequence = record_.sequence + 1;
+  record_ = record;
+  record_.sequence = sequence;
+  write_record(*file_, get_record_offset(sequence), slot_size_bytes_, record_, identity_.salt);
+}
+
+void MetadataFile::repair_identity() {
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    if (!is_identity_intact_[copy]) write_record(*file_, copy * slot_size_bytes_, slot_size_bytes_, identity_, 0);
+  }
+}
+
+bool MetadataFile::load_identity(const Disk& disk) {
+  const AlignedBuffer buffer(slot_size_bytes_);
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    const auto identity = decode_record<DirectoryIdentity>(buffer.read_file(*file_, copy * slot_size_bytes_), 0);
+    is_identity_intact_[copy] = identity.has_value();
+    if (identity) identity_ = *identity;
+  }
+  if (is_identity_intact_[0] || is_identity_intact_[1]) return true;
+  check_format_version(disk, buffer.read_file(*file_, 0));
+  return false;
+}
+
+void MetadataFile::load_record() {
+  const AlignedBuffer buffer(slot_size_bytes_);
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    const auto record =
+        decode_record<MetadataRecord>(buffer.read_file(*file_, get_record_offset(copy)), identity_.salt);
+    if (!record) {
+      has_corrupt_record_ = true;
+    } else if (record->sequence >= record_.sequence) {
+      record_ = *record;
+    }
+  }
+}
+
+}  // namespace flatlog

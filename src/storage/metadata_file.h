@@ -1,0 +1,53 @@
+// The file that holds two copies of the directory identity and two alternating metadata records.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "storage/disk_format.h"
+
+namespace flatlog {
+
+inline constexpr const char* kMetadataFileName = "metadata";
+
+class MetadataFile {
+ public:
+  // Returns nullopt if the file is missing or has no intact identity. Throws Error for an unknown
+  // format version or an unusable block size. Writes nothing.
+  static std::optional<MetadataFile> open_file(Disk& disk);
+  // Atomically creates or replaces the file.
+  static void create_file(Disk& disk, const DirectoryIdentity& identity, MetadataRecord record);
+
+  [[nodiscard]] const DirectoryIdentity& get_identity() const { return identity_; }
+  // The newest intact record, or a damaged one if neither is intact.
+  [[nodiscard]] const MetadataRecord& get_record() const { return record_; }
+  [[nodiscard]] bool has_corrupt_record() const { return has_corrupt_record_; }
+
+  // Durably writes `record` with the next sequence number.
+  void save_record(const MetadataRecord& record);
+  // Rewrites a corrupt copy of the identity.
+  void repair_identity();
+
+  [[nodiscard]] File& get_file() const { return *file_; }
+  [[nodiscard]] std::uint64_t get_record_offset(std::uint64_t sequence) const {
+    return (kCopyCount + (sequence % kCopyCount)) * slot_size_bytes_;
+  }
+
+ private:
+  static constexpr std::size_t kCopyCount = 2;
+
+  MetadataFile(std::unique_ptr<File> file, std::size_t slot_size_bytes)
+      : file_(std::move(file)), slot_size_bytes_(slot_size_bytes) {}
+  bool load_identity(const Disk& disk);
+  void load_record();
+
+  std::unique_ptr<File> file_;
+  std::size_t slot_size_bytes_;
+  DirectoryIdentity identity_;
+  std::array<bool, kCopyCount> is_identity_intact_{};
+  MetadataRecord record_{.is_damaged = 1};
+  bool has_corrupt_record_ = false;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,121 @@
+#include "storage/segment_set.h"
+
+#include <algorithm>
+
+#include "storage/files.h"
+
+namespace flatlog {
+namespace {
+
+// Not zero, because thin-provisioned devices may leave zero blocks unallocated.
+constexpr std::byte kUnusedFill{0xa5};
+
+}  // namespace
+
+std::string get_segment_name(std::size_t file_number) { return fmt::format("segment-{:04}", file_number); }
+
+SegmentSet::SegmentSet(Disk& disk, const DirectoryIdentity& identity, std::size_t segment_count)
+    : disk_(disk),
+      block_size_bytes_(identity.block_size_bytes),
+      segment_size_bytes_(identity.segment_size_bytes),
+      salt_(identity.salt) {
+  for (std::size_t number = 0; number < segment_count; ++number)
+    segments_.emplace_back().name = get_segment_name(number);
+}
+
+void SegmentSet::load_headers() {
+  const AlignedBuffer buffer(block_size_bytes_);
+  for (Segment& segment : segments_) {
+    std::unique_ptr<File> file = open_existing_file(disk_, segment.name);
+    if (!file || file->get_size_bytes() < segment_size_bytes_) continue;
+    segment.file = std::move(file);
+    const Bytes block = buffer.read_file(*segment.file, 0);
+    segment.is_header_intact = decode_record<BatchHeader>(block, salt_).has_value();
+    if (const auto header = decode_batch_header(block, 0)) {
+      segment.first_batch = *header;
+      segment.set_contents(header->position / segment_size_bytes_, header->first_index);
+    }
+  }
+}
+
+void SegmentSet::free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence,
+                                     std::size_t transfer_size_bytes) {
+  check_free_space();
+  for (Segment& segment : segments_) {
+    if (segment.sequence >= first_sequence && segment.sequence < end_sequence) continue;
+    if (segment.is_header_intact && segment.sequence == kNoSequence) continue;
+    if (!segment.is_header_intact) write_whole_file(segment, transfer_size_bytes);
+    write_record(*segment.file, 0, block_size_bytes_, BatchHeader{}, salt_);
+    segment.is_header_intact = true;
+    segment.set_contents(kNoSequence, kNoIndex);
+  }
+  disk_.sync_directory();
+}
+
+void SegmentSet::sync_files() {
+  for (const Segment& segment : segments_) {
+    if (segment.file) segment.file->sync_data();
+  }
+}
+
+const Segment* SegmentSet::find_segment(LogPosition position) const {
+  const std::uint64_t sequence = position / segment_size_bytes_;
+  for (const Segment& segment : segments_) {
+    if (segment.sequence == sequence) return &segment;
+  }
+  return nullptr;
+}
+
+std::uint64_t SegmentSet::get_oldest_sequence() const {
+  std::uint64_t oldest_sequence = kNoSequence;
+  for (const Segment& segment : segments_) oldest_sequence = std::min(oldest_sequence, segment.sequence.load());
+  return oldest_sequence;
+}
+
+Index SegmentSet::find_first_index_above(Index index) const {
+  Index lowest_index = kNoIndex;
+  for (const Segment& segment : segments_) {
+    const Index first_index = segment.first_index;
+    if (first_index > index) lowest_index = std::min(lowest_index, first_index);
+  }
+  return lowest_index;
+}
+
+std::optional<BatchHeader> SegmentSet::decode_batch_header(Bytes bytes, std::uint64_t offset) const {
+  const auto header = decode_record<BatchHeader>(bytes, salt_);
+  if (!header || header->position % segment_size_bytes_ != offset || header->size_bytes % block_size_bytes_ != 0 ||
+      header->size_bytes > segment_size_bytes_ - offset ||
+      sizeof(BatchHeader) + header->entry_bytes > header->size_bytes || header->first_index == 0 ||
+      header->first_index > header->last_index) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+void SegmentSet::check_free_space() {
+  std::uint64_t needed_bytes = 0;
+  for (const Segment& segment : segments_) {
+    if (segment.file) continue;
+    const std::unique_ptr<File> file = open_existing_file(disk_, segment.name);
+    needed_bytes += segment_size_bytes_ - std::min(segment_size_bytes_, file ? file->get_size_bytes() : 0);
+  }
+  if (needed_bytes > disk_.get_free_bytes()) {
+    throw_error(
+        "{} has {} free bytes, but segment_count={} and segment_size_bytes={} need {} more; free disk space or "
+        "lower segment_count",
+        disk_.get_path(), disk_.get_free_bytes(), segments_.size(), segment_size_bytes_, needed_bytes);
+  }
+}
+
+void SegmentSet::write_whole_file(Segment& segment, std::size_t transfer_size_bytes) {
+  segment.file = disk_.open_file(segment.name);
+  const std::size_t step_bytes =
+      std::min(segment_size_bytes_, round_up(kTransfersPerSync * transfer_size_bytes, block_size_bytes_));
+  const AlignedBuffer buffer(step_bytes, kUnusedFill);
+  for (std::uint64_t offset = 0; offset < segment_size_bytes_; offset += step_bytes) {
+    segment.file->write_at(offset, buffer.get_bytes().first(std::min(step_bytes, segment_size_bytes_ - offset)));
+    segment.file->sync_data();
+  }
+}
+
+}  // namespace flatlog

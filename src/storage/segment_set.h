@@ -1,0 +1,74 @@
+// The segment files, and which part of the log each one holds.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "storage/disk_format.h"
+
+namespace flatlog {
+
+inline constexpr std::uint64_t kNoSequence = std::numeric_limits<std::uint64_t>::max();
+inline constexpr Index kNoIndex = std::numeric_limits<Index>::max();
+
+struct Segment {
+  std::string name;
+  std::unique_ptr<File> file;  // Null if the file is missing or too short.
+  bool is_header_intact = false;
+  BatchHeader first_batch;  // As found at startup.
+
+  // After startup only the log writer changes these.
+  std::atomic<std::uint64_t> sequence = kNoSequence;  // kNoSequence if the segment is free.
+  std::atomic<Index> first_index = kNoIndex;          // Of its first batch.
+
+  void set_contents(std::uint64_t new_sequence, Index new_first_index) {
+    first_index = new_first_index;
+    sequence = new_sequence;
+  }
+};
+
+std::string get_segment_name(std::size_t file_number);
+
+// The const methods neither block nor allocate, and any thread may call them.
+class SegmentSet {
+ public:
+  SegmentSet(Disk& disk, const DirectoryIdentity& identity, std::size_t segment_count);
+
+  // Opens the existing files and reads their first headers. Writes nothing.
+  void load_headers();
+  // Durably frees all segments outside [first_sequence, end_sequence). Creates and fully writes every
+  // file that has no intact header. Throws Error if the disk has too little space for that.
+  void free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence, std::size_t transfer_size_bytes);
+  void sync_files();
+
+  [[nodiscard]] std::size_t get_block_size() const { return block_size_bytes_; }
+  [[nodiscard]] std::size_t get_segment_size() const { return segment_size_bytes_; }
+  [[nodiscard]] std::uint64_t get_salt() const { return salt_; }
+  [[nodiscard]] std::deque<Segment>& get_segments() { return segments_; }
+  [[nodiscard]] const std::deque<Segment>& get_segments() const { return segments_; }
+
+  // Returns null if no segment holds `position`.
+  [[nodiscard]] const Segment* find_segment(LogPosition position) const;
+  [[nodiscard]] std::uint64_t get_oldest_sequence() const;
+  // Returns the lowest first_index above `index`, or kNoIndex.
+  [[nodiscard]] Index find_first_index_above(Index index) const;
+
+  // Returns the header at the start of `bytes`, if it is an intact header of a batch at `offset` of a segment.
+  [[nodiscard]] std::optional<BatchHeader> decode_batch_header(Bytes bytes, std::uint64_t offset) const;
+
+ private:
+  void check_free_space();
+  void write_whole_file(Segment& segment, std::size_t transfer_size_bytes);
+
+  Disk& disk_;
+  std::size_t block_size_bytes_;
+  std::size_t segment_size_bytes_;
+  std::uint64_t salt_;
+  std::deque<Segment> segments_;
+};
+
+}  // namespace flatlog

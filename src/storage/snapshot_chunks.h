@@ -1,0 +1,57 @@
+// A snapshot's content on disk: chunks of equal size, each of which starts with its checksum.
+#pragma once
+
+#include <functional>
+
+#include "storage/aligned_buffer.h"
+#include "storage/disk_format.h"
+
+namespace flatlog {
+
+class ChunkReader final : public SnapshotReader {
+ public:
+  // The chunks start at `start_offset`, which is the size of the header's slot.
+  ChunkReader(File& file, std::size_t start_offset, const SnapshotHeader& header);
+
+  [[nodiscard]] const SnapshotInfo& get_info() const override { return header_.info; }
+  void read_bytes(MutableBytes bytes) override;
+  // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one.
+  void verify_chunks();
+
+ private:
+  void load_chunk();
+
+  File& file_;
+  std::size_t start_offset_;
+  SnapshotHeader header_;
+  AlignedBuffer buffer_;
+  Bytes unread_bytes_;
+  std::uint64_t chunk_number_ = 0;
+  std::uint64_t unloaded_bytes_;
+};
+
+class ChunkWriter {
+ public:
+  // Uses the sequence and chunk size of `header`.
+  ChunkWriter(File& file, std::size_t start_offset, const SnapshotHeader& header,
+              std::function<void(std::size_t)> before_write);
+
+  void write_bytes(Bytes bytes);
+  // Writes and syncs the last chunk.
+  SnapshotInfo finish_content(const EntryId& last_id);
+
+ private:
+  void write_chunk();
+
+  XXH3_state_t content_hash_{};
+  File& file_;
+  std::size_t start_offset_;
+  std::uint64_t sequence_;
+  std::function<void(std::size_t)> before_write_;
+  AlignedBuffer buffer_;
+  MutableBytes free_space_;
+  std::uint64_t chunk_number_ = 0;
+  std::uint64_t content_bytes_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,125 @@
+#include "storage/snapshot_slots.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "storage/files.h"
+#include "storage/snapshot_chunks.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxChunkSizeBytes = 64 * kMebibyte;
+
+bool has_valid_chunk_size(const SnapshotHeader& header, std::size_t slot_size_bytes) {
+  return header.chunk_size_bytes > 0 && header.chunk_size_bytes <= kMaxChunkSizeBytes &&
+         header.chunk_size_bytes % slot_size_bytes == 0;
+}
+
+}  // namespace
+
+class SnapshotSlots::SlotWriter final : public SnapshotWriter {
+ public:
+  SlotWriter(SnapshotSlots& slots, const SlotContents& contents, std::function<void(std::size_t)> before_write)
+      : chunks_(*slots.files_.at(contents.slot), get_slot_size(slots.disk_), contents.header, std::move(before_write)),
+        slots_(slots),
+        contents_(contents) {}
+
+  void write_bytes(Bytes bytes) override { chunks_.write_bytes(bytes); }
+
+  SnapshotInfo finish_content(const EntryId& last_id) override {
+    contents_.header.info = chunks_.finish_content(last_id);
+    is_finished_ = true;
+    return contents_.header.info;
+  }
+
+  void publish_snapshot() override {
+    CHECK(is_finished_);
+    // The log before the newest snapshot may already be recycled.
+    if (contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
+    write_record(*slots_.files_.at(contents_.slot), 0, get_slot_size(slots_.disk_), contents_.header, 0);
+    slots_.newest_.store(contents_);
+  }
+
+ private:
+  ChunkWriter chunks_;
+  SnapshotSlots& slots_;
+  SlotContents contents_;
+  bool is_finished_ = false;
+};
+
+std::string get_snapshot_name(std::size_t slot) { return fmt::format("snapshot-{}", slot); }
+
+void SnapshotSlots::load_headers() {
+  const AlignedBuffer buffer(get_slot_size(disk_));
+  for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
+    files_[slot] = open_existing_file(disk_, get_snapshot_name(slot));
+    if (!files_[slot]) continue;
+    const auto header = decode_record<SnapshotHeader>(buffer.read_file(*files_[slot], 0), 0);
+    if (!header || !has_valid_chunk_size(*header, get_slot_size(disk_))) continue;
+    if (header->cluster_id != options_.cluster_id || header->replica_id != options_.replica_id) {
+      throw_error("{}/{} belongs to replica {} of cluster {}, not to replica {} of cluster {}; use another directory",
+                  disk_.get_path(), get_snapshot_name(slot), header->replica_id, header->cluster_id,
+                  options_.replica_id, options_.cluster_id);
+    }
+    headers_[slot] = *header;
+    last_sequence_ = std::max(last_sequence_.load(), header->sequence);
+  }
+}
+
+std::string SnapshotSlots::verify_slot(std::size_t slot) const {
+  try {
+    ChunkReader(*files_.at(slot), get_slot_size(disk_), headers_.at(slot)).verify_chunks();
+    return {};
+  } catch (const SnapshotUnreadable& error) {
+    return error.what();
+  }
+}
+
+void SnapshotSlots::select_intact_snapshot() {
+  const std::size_t newer_slot = headers_[0].sequence > headers_[1].sequence ? 0 : 1;
+  for (const std::size_t slot : {newer_slot, 1 - newer_slot}) {
+    if (headers_[slot].sequence == 0) continue;
+    const std::string failure = verify_slot(slot);
+    if (failure.empty()) {
+      newest_.store({slot, headers_[slot]});
+      return;
+    }
+    log_message(LogLevel::kWarning, "ignoring {}/{}: {}", disk_.get_path(), get_snapshot_name(slot), failure);
+  }
+}
+
+void SnapshotSlots::sync_files() {
+  for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
+    if (!files_[slot]) files_[slot] = disk_.open_file(get_snapshot_name(slot));
+    files_[slot]->sync_data();
+  }
+  disk_.sync_directory();
+}
+
+void SnapshotSlots::clear_slots() {
+  sync_files();
+  for (const auto& file : files_) {
+    if (file->get_size_bytes() > 0) write_record(*file, 0, get_slot_size(disk_), SnapshotHeader{}, 0);
+  }
+  headers_ = {};
+}
+
+std::unique_ptr<SnapshotReader> SnapshotSlots::open_newest() {
+  const SlotContents newest = newest_.load();
+  if (newest.header.sequence == 0) return nullptr;
+  return std::make_unique<ChunkReader>(*files_.at(newest.slot), get_slot_size(disk_), newest.header);
+}
+
+std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(std::size_t)> before_write) {
+  const std::size_t chunk_size_bytes =
+      round_up(std::min(options_.transfer_size_bytes, kMaxChunkSizeBytes), get_slot_size(disk_));
+  const SnapshotHeader header{.cluster_id = options_.cluster_id,
+                              .replica_id = options_.replica_id,
+                              .chunk_size_bytes = static_cast<std::uint32_t>(chunk_size_bytes),
+                              .sequence = ++last_sequence_};
+  return std::make_unique<SlotWriter>(*this, SlotContents{1 - newest_.load().slot, header}, std::move(before_write));
+}
+
+}  // namespace flatlog

@@ -1,0 +1,60 @@
+// The two snapshot files, which are overwritten alternately.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/seqlock.h"
+#include "storage/disk_format.h"
+
+namespace flatlog {
+
+inline constexpr std::size_t kSnapshotSlotCount = 2;
+
+std::string get_snapshot_name(std::size_t slot);
+
+class SnapshotSlots final : public SnapshotStore {
+ public:
+  SnapshotSlots(const StorageOptions& options, Disk& disk) : options_(options), disk_(disk) {}
+
+  // ---- Startup ----
+
+  // Opens the existing files and reads their headers. Writes nothing. Throws Error for a snapshot of
+  // another cluster or replica.
+  void load_headers();
+  // The header that load_headers found. Its sequence is 0 if the slot has no intact one.
+  [[nodiscard]] const SnapshotHeader& get_header(std::size_t slot) const { return headers_.at(slot); }
+  // Reads all chunks. Returns why the slot is unreadable, or an empty string.
+  [[nodiscard]] std::string verify_slot(std::size_t slot) const;
+  // Makes the newest snapshot whose content is intact the newest one.
+  void select_intact_snapshot();
+  // Creates the missing files and makes both durable.
+  void sync_files();
+  // Durably discards both snapshots.
+  void clear_slots();
+
+  // ---- SnapshotStore ----
+
+  [[nodiscard]] SnapshotInfo get_newest_info() const override { return newest_.load().header.info; }
+  std::unique_ptr<SnapshotReader> open_newest() override;
+  std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
+
+ private:
+  class SlotWriter;
+
+  struct SlotContents {
+    std::size_t slot = 1;
+    SnapshotHeader header;
+  };
+
+  StorageOptions options_;
+  Disk& disk_;
+  std::array<std::unique_ptr<File>, kSnapshotSlotCount> files_;
+  std::array<SnapshotHeader, kSnapshotSlotCount> headers_;
+  Seqlock<SlotContents> newest_;
+  std::atomic<std::uint64_t> last_sequence_ = 0;
+};
+
+}  // namespace flatlog
