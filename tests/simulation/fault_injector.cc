@@ -1,0 +1,409 @@
+#include "simulation/fault_injector.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kAdminTimeoutNs = 300 * kMillisecond;
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
+                             std::vector<SimulatedSubscriber*> subscribers)
+    : cluster_(cluster),
+      clients_(std::move(clients)),
+      subscribers_(std::move(subscribers)),
+      base_conditions_(cluster.get_network().get_conditions()),
+      founding_count_(cluster.get_config().get_founding_membership().member_count),
+      mean_gap_ns_(20 * kMillisecond << draw_uniform(get_random(), 0, 3)),
+      max_duration_ns_(mean_gap_ns_ << draw_uniform(get_random(), 1, 4)),
+      leader_probability_(0.2 * draw_uniform(get_random(), 0, 3)),
+      targets_new_leaders_(draw_chance(0.5)) {
+  const std::vector<Fault> all_faults = {
+      {"crash", &FaultInjector::crash_node},
+      {"crash at a disk operation", &FaultInjector::crash_at_disk_operation},
+      {"power loss", &FaultInjector::power_off_node},
+      {"stop of many nodes", &FaultInjector::stop_many_nodes},
+      {"shutdown", &FaultInjector::shut_down_node},
+      {"empty disk", &FaultInjector::wipe_disk},
+      {"old disk", &FaultInjector::restore_old_disk},
+      {"bit flips", &FaultInjector::flip_disk_bits},
+      {"write error", &FaultInjector::fail_disk},
+      {"slow disk", &FaultInjector::slow_down_disk},
+      {"stalled disk", &FaultInjector::stall_disk},
+      {"isolation", &FaultInjector::isolate_node},
+      {"partition", &FaultInjector::split_network},
+      {"asymmetric partition", &FaultInjector::block_random_links},
+      {"degraded network", &FaultInjector::degrade_network},
+      {"connection reset", &FaultInjector::reset_connections},
+      {"process pause", &FaultInjector::pause_node},
+      {"thread pause", &FaultInjector::pause_thread},
+      {"clock jump", &FaultInjector::jump_clock},
+      {"consumer fault", &FaultInjector::disturb_consumer},
+      {"leadership transfer", &FaultInjector::transfer_leadership},
+      {"checkpoint", &FaultInjector::request_checkpoint},
+      {"membership change", &FaultInjector::change_membership},
+      {"capacity growth", &FaultInjector::grow_capacities},
+  };
+  const double enable_probability = 0.2 * draw_uniform(get_random(), 1, 4);
+  while (faults_.empty()) {
+    for (const Fault& fault : all_faults) {
+      if (draw_chance(enable_probability)) faults_.insert(faults_.end(), draw_uniform(get_random(), 1U, 4U), fault);
+    }
+  }
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    node.set_exit_callback([this, &node] {
+      if (!is_stopped_ && draw_chance(0.3)) node.lose_power();
+      schedule_restart(node);
+    });
+  }
+}
+
+void FaultInjector::inject_faults(Nanoseconds duration_ns) {
+  Scheduler& scheduler = cluster_.get_scheduler();
+  const History& history = cluster_.get_history();
+  for (const Nanoseconds end_ns = scheduler.get_now_ns() + duration_ns; scheduler.get_now_ns() < end_ns;) {
+    // The moments after an election are the most sensitive ones.
+    const bool waits_for_election = targets_new_leaders_ && draw_chance(0.5);
+    const std::size_t leader_count = history.get_leader_count();
+    const Nanoseconds gap_ns = draw_uniform<Nanoseconds>(get_random(), 1, draw_chance(0.2) ? kMillisecond : 2 * mean_gap_ns_);
+    if (scheduler.wait_until([&] { return waits_for_election && history.get_leader_count() != leader_count; }, gap_ns)) {
+      scheduler.sleep_for(draw_uniform<Nanoseconds>(get_random(), 1, 2 * kMillisecond));
+    }
+    const Fault& fault = faults_[get_random()() % faults_.size()];
+    SimulatedNode& node = draw_node();
+    log_message(LogLevel::kInfo, "fault: {}, node {}", fault.name, node.get_id());
+    (this->*fault.inject)(node);
+  }
+}
+
+void FaultInjector::stop_faults() {
+  log_message(LogLevel::kInfo, "faults stop");
+  is_stopped_ = true;
+  admin_fibers_.clear();
+  cluster_.get_network().unblock_all_links();
+  cluster_.get_network().get_conditions() = base_conditions_;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    SimulatedDisk& disk = node.get_disk();
+    disk.set_extra_latency(0);
+    disk.stall_until(0);
+    disk.crash_at_operation(0);
+    node.pause_process(0);
+    if (node.get_start_count() > 0) node.start_process();
+  }
+}
+
+void FaultInjector::allow_bare_majority_if_needed() {
+  forget_repaired_disks();
+  ReplicaIds ids;
+  bool is_requested = false;
+  bool is_any_damaged = false;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    const ReplicaStatus status = node.get_status();
+    if (status.id == 0 || status.role == Role::kObserver) continue;
+    const bool is_damaged = status.recovery_state == RecoveryState::kDamaged;
+    const auto loss = data_losses_.find(status.id);
+    if (!is_damaged && loss != data_losses_.end() && loss->second.may_be_undetected) return;
+    is_requested |= status.wait_reason == WaitReason::kBareMajority;
+    is_any_damaged |= is_damaged;
+    ids.push_back(status.id);
+  }
+  if (!is_requested || !is_any_damaged) return;
+  log_message(LogLevel::kInfo, "the operator allows a bare majority");
+  const BareMajorityRequest request{.duration_ns = 10 * kSecond};
+  cluster_.create_admin_client().send_to_nodes(ids, RequestType::kAllowBareMajority, view_bytes(request), kAdminTimeoutNs);
+}
+
+Nanoseconds FaultInjector::draw_duration_ns() {
+  return draw_uniform<Nanoseconds>(get_random(), 1, draw_chance(0.2) ? 10 * kMillisecond : max_duration_ns_);
+}
+
+SimulatedNode& FaultInjector::draw_node() {
+  std::vector<SimulatedNode*> candidates;
+  const bool prefers_leader = draw_chance(leader_probability_);
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (prefers_leader && node.is_leader() && draw_chance(0.8)) return node;
+    if (node.get_start_count() > 0) candidates.push_back(&node);
+  }
+  return *candidates[get_random()() % candidates.size()];
+}
+
+void FaultInjector::schedule_undo(std::function<void()> undo) {
+  cluster_.get_scheduler().schedule_after(draw_duration_ns(), std::move(undo));
+}
+
+void FaultInjector::schedule_restart(SimulatedNode& node) {
+  schedule_undo([&node] {
+    if (!node.is_running()) log_message(LogLevel::kInfo, "start of node {}", node.get_id());
+    node.start_process();
+  });
+}
+
+void FaultInjector::stop_node(SimulatedNode& node) {
+  if (draw_chance(0.5)) {
+    power_off_node(node);
+  } else {
+    crash_node(node);
+  }
+}
+
+void FaultInjector::forget_repaired_disks() {
+  std::erase_if(data_losses_, [this](const auto& item) {
+    const SimulatedNode& node = cluster_.get_node(item.first);
+    return node.get_start_count() > item.second.start_count &&
+           node.get_status().recovery_state == RecoveryState::kVerified;
+  });
+}
+
+bool FaultInjector::try_record_data_loss(SimulatedNode& node, bool may_be_undetected) {
+  if (cluster_.get_config().get_node(node.get_id()).is_observer) return true;
+  // The first election needs all founding members.
+  if (cluster_.get_history().get_log_time_ns() == 0) return false;
+  forget_repaired_disks();
+  std::size_t other_count = 0;
+  for (const auto& [id, loss] : data_losses_) {
+    if (id == node.get_id()) continue;
+    if (may_be_undetected && loss.may_be_undetected) return false;
+    ++other_count;
+  }
+  if (other_count >= founding_count_ / 2) return false;
+  data_losses_[node.get_id()] = {node.get_start_count(), may_be_undetected};
+  log_message(LogLevel::kInfo, "node {} loses data", node.get_id());
+  return true;
+}
+
+void FaultInjector::block_links(const std::vector<std::pair<HostId, HostId>>& links) {
+  SimulatedNetwork& network = cluster_.get_network();
+  for (const auto& [source, destination] : links) network.block_link(source, destination);
+  log_message(LogLevel::kInfo, "links blocked: {}", links);
+  schedule_undo([&network, links] {
+    log_message(LogLevel::kInfo, "links unblocked: {}", links);
+    for (const auto& [source, destination] : links) network.unblock_link(source, destination);
+  });
+}
+
+void FaultInjector::start_admin_fiber(std::function<void(AdminClient&)> body) {
+  admin_fibers_.remove_if([](const Fiber& fiber) { return fiber.is_finished(); });
+  admin_fibers_.emplace_back(cluster_.get_scheduler(), [this, body = std::move(body)] {
+    AdminClient admin = cluster_.create_admin_client();
+    body(admin);
+  });
+}
+
+void FaultInjector::crash_node(SimulatedNode& node) {
+  log_message(LogLevel::kInfo, "crash of node {}", node.get_id());
+  node.crash_process();
+  schedule_restart(node);
+}
+
+void FaultInjector::crash_at_disk_operation(SimulatedNode& node) {
+  node.get_disk().crash_at_operation(draw_uniform(get_random(), 1, 20));
+}
+
+void FaultInjector::power_off_node(SimulatedNode& node) {
+  log_message(LogLevel::kInfo, "power loss of node {}", node.get_id());
+  node.lose_power();
+  schedule_restart(node);
+}
+
+void FaultInjector::stop_many_nodes(SimulatedNode& /*node*/) {
+  const bool stops_all = draw_chance(0.4);
+  const bool loses_power = draw_chance(0.5);
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.get_start_count() == 0 || (!stops_all && draw_chance(0.5))) continue;
+    if (loses_power) {
+      power_off_node(node);
+    } else {
+      stop_node(node);
+    }
+  }
+}
+
+void FaultInjector::shut_down_node(SimulatedNode& node) { node.request_shutdown(); }
+
+void FaultInjector::wipe_disk(SimulatedNode& node) {
+  if (!try_record_data_loss(node, false)) return;
+  stop_node(node);
+  node.replace_disk({});
+}
+
+void FaultInjector::restore_old_disk(SimulatedNode& node) {
+  if (old_images_.empty() || draw_chance(0.3)) {
+    old_images_[node.get_id()] = node.get_disk().copy_image();
+    return;
+  }
+  const auto position = old_images_.contains(node.get_id()) ? old_images_.find(node.get_id()) : old_images_.begin();
+  SimulatedNode& target = cluster_.get_node(position->first);
+  if (!try_record_data_loss(target, true)) return;
+  stop_node(target);
+  target.replace_disk(position->second);
+}
+
+void FaultInjector::flip_disk_bits(SimulatedNode& node) {
+  if (!try_record_data_loss(node, true)) return;
+  for (int count = draw_uniform(get_random(), 1, 4); count > 0; --count) node.get_disk().flip_random_bit();
+  // A running replica may meet the corruption before a restart does.
+  if (node.is_running()) node.allow_error_exit();
+  schedule_undo([this, &node, start_count = node.get_start_count()] {
+    if (node.get_start_count() != start_count) return;
+    if (is_stopped_) {
+      crash_node(node);
+    } else {
+      stop_node(node);
+    }
+  });
+}
+
+void FaultInjector::fail_disk(SimulatedNode& node) { node.fail_disk_writes(); }
+
+void FaultInjector::slow_down_disk(SimulatedNode& node) {
+  node.get_disk().set_extra_latency(kMillisecond << draw_uniform(get_random(), 0, 6));
+  schedule_undo([&node] { node.get_disk().set_extra_latency(0); });
+}
+
+void FaultInjector::stall_disk(SimulatedNode& node) { node.stall_disk(2 * draw_duration_ns()); }
+
+void FaultInjector::isolate_node(SimulatedNode& node) {
+  const int directions = std::min(draw_uniform(get_random(), 1, 5), 3);
+  std::vector<std::pair<HostId, HostId>> links;
+  for (const SimulatedNode& other : cluster_.get_nodes()) {
+    if (&other == &node) continue;
+    if (directions != 1) links.emplace_back(node.get_id(), other.get_id());
+    if (directions != 2) links.emplace_back(other.get_id(), node.get_id());
+  }
+  block_links(links);
+}
+
+void FaultInjector::split_network(SimulatedNode& /*node*/) {
+  std::map<HostId, bool> sides;
+  for (const SimulatedNode& node : cluster_.get_nodes()) sides[node.get_id()] = draw_chance(0.5);
+  for (const SimulatedClient* client : clients_) {
+    if (draw_chance(0.5)) sides[client->get_host_id()] = draw_chance(0.5);
+  }
+  std::vector<std::pair<HostId, HostId>> links;
+  for (const auto& [source, source_side] : sides) {
+    for (const auto& [destination, destination_side] : sides) {
+      if (source_side != destination_side) links.emplace_back(source, destination);
+    }
+  }
+  block_links(links);
+}
+
+void FaultInjector::block_random_links(SimulatedNode& /*node*/) {
+  std::vector<std::pair<HostId, HostId>> links;
+  for (const SimulatedNode& source : cluster_.get_nodes()) {
+    for (const SimulatedNode& destination : cluster_.get_nodes()) {
+      if (&source != &destination && draw_chance(0.25)) links.emplace_back(source.get_id(), destination.get_id());
+    }
+  }
+  block_links(links);
+}
+
+void FaultInjector::degrade_network(SimulatedNode& /*node*/) {
+  NetworkConditions& conditions = cluster_.get_network().get_conditions();
+  const auto draw_probability = [this] { return draw_chance(0.5) ? 0.05 * draw_uniform(get_random(), 1, 8) : 0; };
+  conditions.frame_loss_probability = draw_probability();
+  conditions.frame_duplication_probability = draw_probability();
+  conditions.frame_delay_probability = draw_probability();
+  conditions.max_frame_delay_ns = 4 * max_duration_ns_;
+  conditions.max_delay_ns = base_conditions_.max_delay_ns + (draw_chance(0.3) ? draw_duration_ns() / 16 : 0);
+  // Some runs stay degraded until the faults stop.
+  if (draw_chance(0.8)) schedule_undo([this, &conditions] { conditions = base_conditions_; });
+}
+
+void FaultInjector::reset_connections(SimulatedNode& node) {
+  if (draw_chance(0.3)) {
+    cluster_.get_network().reset_connections(node.get_id());
+    return;
+  }
+  for (int count = draw_uniform(get_random(), 1, 8); count > 0; --count) cluster_.get_network().reset_random_connection();
+}
+
+void FaultInjector::pause_node(SimulatedNode& node) { node.pause_process(draw_duration_ns()); }
+
+void FaultInjector::pause_thread(SimulatedNode& node) { node.pause_random_thread(draw_duration_ns()); }
+
+void FaultInjector::jump_clock(SimulatedNode& node) {
+  // The first entry takes its time from the wall clock, which nothing can check.
+  if (cluster_.get_history().get_log_time_ns() == 0) return;
+  const Nanoseconds limit_ns = draw_chance(0.5) ? 100'000 * kSecond : kSecond;
+  node.get_clock().jump_wall_clock(draw_uniform(get_random(), -limit_ns, limit_ns));
+}
+
+void FaultInjector::disturb_consumer(SimulatedNode& node) {
+  SimulatedClient& client = *clients_[get_random()() % clients_.size()];
+  if (!subscribers_.empty() && draw_chance(0.3)) {
+    subscribers_[get_random()() % subscribers_.size()]->pause_process(2 * draw_duration_ns());
+  } else if (draw_chance(0.5)) {
+    client.pause_process(2 * draw_duration_ns());
+  } else {
+    block_links({{node.get_id(), client.get_host_id()}});
+  }
+}
+
+void FaultInjector::transfer_leadership(SimulatedNode& node) {
+  start_admin_fiber([request = MemberRequest{.id = node.is_leader() ? 0 : node.get_id()}](AdminClient& admin) {
+    admin.send_to_leader(RequestType::kTransferLeadership, view_bytes(request), kAdminTimeoutNs);
+  });
+}
+
+void FaultInjector::request_checkpoint(SimulatedNode& /*node*/) {
+  start_admin_fiber([request = CheckpointRequest{.saves_snapshot = get_random()() % 2}](AdminClient& admin) {
+    admin.send_to_leader(RequestType::kCheckpoint, view_bytes(request), kAdminTimeoutNs);
+  });
+}
+
+// Replaces members one by one, so that there are never fewer voters than founding members.
+void FaultInjector::change_membership(SimulatedNode& node) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  if (leader_id == 0) return;
+  const Membership membership = cluster_.get_node(leader_id).get_status().membership;
+  const auto members = membership.get_members();
+  const auto is_retained = [this](const Member& member) { return !removal_targets_.contains(member.id); };
+  RequestType type = RequestType::kRemoveMember;
+  MemberRequest request;
+  if (const auto target = std::ranges::find_if_not(members, is_retained); target != members.end()) {
+    request.id = target->id;
+  } else if (const auto learner = std::ranges::find(members, 0U, &Member::is_voter); learner != members.end()) {
+    type = RequestType::kPromoteLearner;
+    request.id = learner->id;
+  } else if (members.size() > founding_count_) {
+    if (membership.find_member(node.get_id()) == nullptr) return;
+    request.id = node.get_id();
+    removal_targets_.insert(request.id);
+  } else {
+    type = RequestType::kAddLearner;
+    request.id = membership.highest_used_id + 1;
+    if (request.id > cluster_.get_nodes().size() || cluster_.get_config().get_node(request.id).is_observer) return;
+    request.address = cluster_.get_config().get_node(request.id).address;
+    cluster_.get_node(request.id).start_process();
+  }
+  start_admin_fiber([this, type, request](AdminClient& admin) {
+    const LeaderReply reply = admin.send_to_leader(type, view_bytes(request), kAdminTimeoutNs);
+    log_message(LogLevel::kInfo, "membership request {} for node {}: {} {}", static_cast<int>(type), request.id,
+                get_name(reply.status), get_name(reply.reason));
+    if (reply.status != Status::kOk || draw_chance(0.3)) return;
+    cluster_.get_scheduler().schedule_after(draw_duration_ns() / 4, [this] {
+      if (!is_stopped_) change_membership(draw_node());
+    });
+  });
+}
+
+void FaultInjector::grow_capacities(SimulatedNode& node) {
+  Config& config = cluster_.get_config();
+  ++config.state_machine_options["capacity"];
+  if (draw_chance(0.5)) config.max_sessions += 2;
+  if (draw_chance(0.5)) config.max_window_slots += 128;
+  if (draw_chance(0.3) && config.segment_count < 12) ++config.segment_count;
+  // The cluster waits only for its members, so the operator restarts all other nodes first.
+  for (SimulatedNode& other : cluster_.get_nodes()) {
+    const ReplicaId id = other.get_id();
+    const bool is_certain_member = id <= founding_count_ && !removal_targets_.contains(id);
+    if (other.is_running() && (&other == &node || !is_certain_member)) crash_node(other);
+  }
+}
+
+}  // namespace flatlog

@@ -1,0 +1,95 @@
+// Random faults, within the bound under which flatlog promises safety and recovery: at most one
+// replica has an undetected old disk, and at most a minority has lost data.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "simulation/simulated_cluster.h"
+
+namespace flatlog {
+
+class FaultInjector {
+ public:
+  // Enables a random subset of the faults, with random weights. `clients` and `subscribers` are targets too.
+  FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
+                std::vector<SimulatedSubscriber*> subscribers);
+
+  // Blocks for `duration_ns`.
+  void inject_faults(Nanoseconds duration_ns);
+  // Ends all faults, and starts every node that was ever started.
+  void stop_faults();
+  // Acts as the operator of a cluster that may need the bare-majority command: sends it if a replica
+  // asks for it while another is damaged, and no undamaged replica may have an old disk.
+  void allow_bare_majority_if_needed();
+
+ private:
+  struct Fault {
+    const char* name;
+    void (FaultInjector::*inject)(SimulatedNode& node);
+  };
+
+  // A disk that may lack data, until a process started after `start_count` is verified.
+  struct DataLoss {
+    std::uint64_t start_count = 0;
+    bool may_be_undetected = false;
+  };
+
+  Random& get_random() { return cluster_.get_scheduler().get_random(); }
+  bool draw_chance(double probability) { return cluster_.get_scheduler().draw_chance(probability); }
+  Nanoseconds draw_duration_ns();
+  SimulatedNode& draw_node();
+  void schedule_undo(std::function<void()> undo);
+  void schedule_restart(SimulatedNode& node);
+  void stop_node(SimulatedNode& node);
+  void forget_repaired_disks();
+  bool try_record_data_loss(SimulatedNode& node, bool may_be_undetected);
+  void block_links(const std::vector<std::pair<HostId, HostId>>& links);
+  void start_admin_fiber(std::function<void(AdminClient&)> body);
+
+  void crash_node(SimulatedNode& node);
+  void crash_at_disk_operation(SimulatedNode& node);
+  void power_off_node(SimulatedNode& node);
+  void stop_many_nodes(SimulatedNode& node);
+  void shut_down_node(SimulatedNode& node);
+  void wipe_disk(SimulatedNode& node);
+  void restore_old_disk(SimulatedNode& node);
+  void flip_disk_bits(SimulatedNode& node);
+  void fail_disk(SimulatedNode& node);
+  void slow_down_disk(SimulatedNode& node);
+  void stall_disk(SimulatedNode& node);
+  void isolate_node(SimulatedNode& node);
+  void split_network(SimulatedNode& node);
+  void block_random_links(SimulatedNode& node);
+  void degrade_network(SimulatedNode& node);
+  void reset_connections(SimulatedNode& node);
+  void pause_node(SimulatedNode& node);
+  void pause_thread(SimulatedNode& node);
+  void jump_clock(SimulatedNode& node);
+  void disturb_consumer(SimulatedNode& node);
+  void transfer_leadership(SimulatedNode& node);
+  void request_checkpoint(SimulatedNode& node);
+  void change_membership(SimulatedNode& node);
+  void grow_capacities(SimulatedNode& node);
+
+  SimulatedCluster& cluster_;
+  std::vector<SimulatedClient*> clients_;
+  std::vector<SimulatedSubscriber*> subscribers_;
+  NetworkConditions base_conditions_;
+  std::size_t founding_count_;
+  std::vector<Fault> faults_;  // Each enabled fault, repeated by its weight.
+  Nanoseconds mean_gap_ns_;
+  Nanoseconds max_duration_ns_;
+  double leader_probability_;
+  bool targets_new_leaders_;
+  bool is_stopped_ = false;
+
+  std::map<ReplicaId, DataLoss> data_losses_;
+  std::map<ReplicaId, DiskImage> old_images_;
+  std::set<ReplicaId> removal_targets_;
+  std::list<Fiber> admin_fibers_;
+};
+
+}  // namespace flatlog

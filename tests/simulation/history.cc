@@ -1,0 +1,140 @@
+#include "simulation/history.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace flatlog {
+namespace {
+
+// Starts each payload, so that commands can be found in the bytes of a disk write.
+struct CommandPrefix {
+  std::uint64_t magic = 0x444E414D4D4F4321;
+  CommandId id = 0;
+};
+static_assert(sizeof(CommandPrefix) == History::kMinCommandBytes);
+
+bool is_refusal(std::optional<Status> outcome) {
+  return outcome && *outcome != Status::kOk && *outcome != Status::kOutcomeUnknown;
+}
+
+StateDigest load_digest(Bytes result) {
+  require_property(result.size() == sizeof(StateDigest), "wrong result: size_bytes={}", result.size());
+  return load_struct<StateDigest>(result);
+}
+
+}  // namespace
+
+CommandId History::create_command(std::size_t size_bytes) {
+  commands_.push_back({.size_bytes = std::max(size_bytes, kMinCommandBytes)});
+  return commands_.size() - 1;
+}
+
+std::vector<std::byte> History::get_payload(CommandId id) const {
+  std::vector<std::byte> payload(commands_.at(id).size_bytes, static_cast<std::byte>(id));
+  store_struct(payload, CommandPrefix{.id = id});
+  return payload;
+}
+
+std::optional<CommandId> History::find_command_id(Bytes payload) const {
+  if (payload.size() < sizeof(CommandPrefix)) return std::nullopt;
+  const auto prefix = load_struct<CommandPrefix>(payload);
+  if (prefix.magic != CommandPrefix().magic || prefix.id >= commands_.size()) return std::nullopt;
+  return prefix.id;
+}
+
+void History::record_outcome(CommandId id, Status status, Index index, Bytes result) {
+  Command& command = commands_.at(id);
+  require_property(!command.outcome, "second outcome: command_id={}", id);
+  command.outcome = status;
+  require_property(!is_refusal(status) || !command.position, "refused command applied: command_id={} status={}", id,
+                   get_name(status));
+  if (status != Status::kOk) return;
+  if (!command.position) throw Violation(fmt::format("acknowledged command not applied: command_id={}", id));
+  const AppliedCommand& applied = applied_commands_[*command.position];
+  require_property(applied.index == index && applied.result == load_digest(result),
+                   "wrong result: command_id={} reply_index={} applied_index={}", id, index, applied.index);
+  observed_count_ = std::max(observed_count_, applied.result.command_count);
+}
+
+void History::record_read(std::uint64_t observed_count_at_start, Bytes result) {
+  const StateDigest digest = load_digest(result);
+  require_property(digest.command_count >= observed_count_at_start, "stale read: command_count={} expected at least {}",
+                   digest.command_count, observed_count_at_start);
+  require_property(digest.command_count == 0 || (digest.command_count <= applied_commands_.size() &&
+                                                 applied_commands_[digest.command_count - 1].result == digest),
+                   "read of a state that never existed: command_count={}", digest.command_count);
+  observed_count_ = std::max(observed_count_, digest.command_count);
+}
+
+void History::record_subscribed_entry(Index expected_index, const Entry& entry) {
+  require_property(entry.header.index == expected_index, "subscriber gap or duplicate: index={} expected_index={}",
+                   entry.header.index, expected_index);
+  record_checksum("log", entry.header.index, entry.header.checksum);
+  record_checksum("payload", entry.header.index, compute_checksum(entry.payload));
+}
+
+void History::record_durable_write(ReplicaId replica_id, Bytes log_bytes) {
+  for (std::size_t offset = sizeof(EntryHeader); offset < log_bytes.size(); offset += sizeof(std::uint64_t)) {
+    if (const std::optional<CommandId> id = find_command_id(log_bytes.subspan(offset))) {
+      const auto header = load_struct<EntryHeader>(log_bytes.subspan(offset - sizeof(EntryHeader)));
+      commands_[*id].durable_copies.emplace(header.index, header.timestamp_ns, replica_id);
+    }
+  }
+}
+
+void History::record_apply(const CommandContext& context, Bytes payload, const StateDigest& result) {
+  const std::optional<CommandId> id = find_command_id(payload);
+  if (!id) throw Violation(fmt::format("applied a command that nobody sent: index={}", context.index));
+  const AppliedCommand applied{*id, context.index, context.timestamp_ns, context.session_id, context.sequence, result};
+  const std::size_t position = result.command_count - 1;
+  if (position == applied_commands_.size()) record_first_apply(applied, payload);
+  require_property(position < applied_commands_.size() && applied_commands_[position] == applied,
+                   "applied sequences differ: position={} index={} command_id={}", position, context.index, *id);
+}
+
+void History::record_first_apply(const AppliedCommand& applied, Bytes payload) {
+  Command& command = commands_[applied.id];
+  require_property(std::ranges::equal(payload, get_payload(applied.id)), "payload changed: command_id={}", applied.id);
+  require_property(!command.position && applied_sequences_.emplace(applied.session_id, applied.sequence).second,
+                   "command applied twice: command_id={} index={}", applied.id, applied.index);
+  require_property(!is_refusal(command.outcome), "refused command applied: command_id={} index={}", applied.id,
+                   applied.index);
+  require_property(applied_commands_.empty() || applied_commands_.back().index < applied.index,
+                   "applied sequences differ: index={} does not increase", applied.index);
+  const auto copy_count = static_cast<std::size_t>(std::ranges::count_if(command.durable_copies, [&](const auto& copy) {
+    return std::get<0>(copy) == applied.index && std::get<1>(copy) == applied.timestamp_ns;
+  }));
+  require_property(copy_count >= quorum_size_, "committed without a durable majority: index={} copy_count={} of {}",
+                   applied.index, copy_count, quorum_size_);
+  command.position = applied_commands_.size();
+  applied_commands_.push_back(applied);
+  record_checksum("payload", applied.index, compute_checksum(payload));
+}
+
+void History::record_log_time(Nanoseconds timestamp_ns) {
+  if (log_time_ns_ == 0) first_log_time_ns_ = timestamp_ns;
+  log_time_ns_ = std::max(log_time_ns_, timestamp_ns);
+  // Slewing at most doubles the rate of log time. Injected jumps are far longer than a run.
+  require_property(log_time_ns_ - first_log_time_ns_ <= 2 * scheduler_.get_now_ns(),
+                   "log time jumped: {} ns since the first entry", log_time_ns_ - first_log_time_ns_);
+}
+
+void History::record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number) {
+  const auto [leader, is_new] = leaders_.try_emplace(term, replica_id, process_number);
+  require_property(leader->second == std::pair(replica_id, process_number),
+                   "two leaders in one term: term={} replicas {} and {}", term, leader->second.first, replica_id);
+}
+
+void History::record_status(const ReplicaStatus& status) {
+  record_checksum("log", status.applied_index, status.log_checksum);
+  record_checksum("result", status.applied_index, status.result_checksum);
+  record_checksum("state", status.state_checksum_index, status.state_checksum);
+}
+
+void History::record_checksum(std::string_view kind, Index index, std::uint64_t checksum) {
+  const auto [recorded, is_new] = checksums_.try_emplace({kind, index}, checksum);
+  require_property(recorded->second == checksum, "checksums differ: kind={} index={}", kind, index);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,116 @@
+// The record of one simulated run, and the safety checks on it.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <stdexcept>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/admin_messages.h"
+#include "support/scheduler.h"
+
+namespace flatlog {
+
+// A broken promise. It is not an Error, so that the product never catches it.
+class Violation : public std::logic_error {
+ public:
+  using std::logic_error::logic_error;
+};
+
+template <typename... Args>
+void require_property(bool condition, fmt::format_string<Args...> format, Args&&... args) {
+  if (!condition) throw Violation(fmt::format(format, std::forward<Args>(args)...));
+}
+
+using CommandId = std::uint64_t;  // Numbers the commands of a run, from 0.
+
+// The state of RecordingStateMachine, and the result of each command and query.
+struct StateDigest {
+  std::uint64_t command_count = 0;
+  std::uint64_t checksum = 0;  // Chained over everything that the state machine was told.
+
+  bool operator==(const StateDigest&) const = default;
+};
+
+struct AppliedCommand {
+  CommandId id = 0;
+  Index index = 0;
+  Nanoseconds timestamp_ns = 0;
+  SessionId session_id = 0;
+  Sequence sequence = 0;
+  StateDigest result;
+
+  bool operator==(const AppliedCommand&) const = default;
+};
+
+// Every record_ and check_ method throws Violation.
+class History {
+ public:
+  History(const Scheduler& scheduler, std::size_t quorum_size) : scheduler_(scheduler), quorum_size_(quorum_size) {}
+
+  // ---- Clients ----
+
+  // Returns the next id. The payload has at least kMinCommandBytes.
+  static constexpr std::size_t kMinCommandBytes = 16;
+  CommandId create_command(std::size_t size_bytes);
+  [[nodiscard]] std::vector<std::byte> get_payload(CommandId id) const;
+  // The final outcome that the application saw.
+  void record_outcome(CommandId id, Status status, Index index, Bytes result);
+
+  // A read is linearizable if it includes every command that any client had observed when it started.
+  [[nodiscard]] std::uint64_t get_observed_count() const { return observed_count_; }
+  void record_read(std::uint64_t observed_count_at_start, Bytes result);
+
+  // A subscriber that needed `expected_index` received `entry`.
+  void record_subscribed_entry(Index expected_index, const Entry& entry);
+
+  // ---- Replicas ----
+
+  // `log_bytes` is the content of a log write that is now durable.
+  void record_durable_write(ReplicaId replica_id, Bytes log_bytes);
+  // Call before a membership change that may lower the quorum.
+  void lower_quorum_size(std::size_t quorum_size) { quorum_size_ = std::min(quorum_size_, quorum_size); }
+  void record_apply(const CommandContext& context, Bytes payload, const StateDigest& result);
+  void record_log_time(Nanoseconds timestamp_ns);
+  // `process_number` counts the replica's starts.
+  void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
+  void record_status(const ReplicaStatus& status);
+
+  [[nodiscard]] const std::vector<AppliedCommand>& get_applied_commands() const { return applied_commands_; }
+  [[nodiscard]] bool is_applied(CommandId id) const { return commands_.at(id).position.has_value(); }
+  [[nodiscard]] std::optional<Status> get_outcome(CommandId id) const { return commands_.at(id).outcome; }
+  [[nodiscard]] std::size_t get_leader_count() const { return leaders_.size(); }
+  [[nodiscard]] Nanoseconds get_log_time_ns() const { return log_time_ns_; }
+
+ private:
+  struct Command {
+    std::size_t size_bytes = 0;
+    std::optional<Status> outcome;
+    std::optional<std::size_t> position;  // In applied_commands_.
+    // The (index, timestamp, replica) of each entry with this command that was ever durable.
+    std::set<std::tuple<Index, Nanoseconds, ReplicaId>> durable_copies;
+  };
+
+  // Everyone reports the same `checksum` for one `kind` and `index`.
+  void record_checksum(std::string_view kind, Index index, std::uint64_t checksum);
+  void record_first_apply(const AppliedCommand& applied, Bytes payload);
+  [[nodiscard]] std::optional<CommandId> find_command_id(Bytes payload) const;
+
+  const Scheduler& scheduler_;
+  std::size_t quorum_size_;
+  std::vector<Command> commands_;
+  std::vector<AppliedCommand> applied_commands_;
+  std::set<std::pair<SessionId, Sequence>> applied_sequences_;
+  std::uint64_t observed_count_ = 0;
+  Nanoseconds log_time_ns_ = 0;
+  Nanoseconds first_log_time_ns_ = 0;
+  std::map<Term, std::pair<ReplicaId, std::uint64_t>> leaders_;
+  std::map<std::pair<std::string_view, Index>, std::uint64_t> checksums_;
+};
+
+}  // namespace flatlog

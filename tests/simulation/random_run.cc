@@ -1,0 +1,192 @@
+#include "simulation/random_run.h"
+
+#include <initializer_list>
+
+#include "simulation/fault_injector.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kRecoveryTimeoutNs = 30 * kSecond;
+
+template <typename T>
+T draw_one_of(Random& random, std::initializer_list<T> values) {
+  return std::data(values)[random() % values.size()];
+}
+
+Config draw_config(Random& random) {
+  Config config = get_small_config();
+  config.election_timeout_ns = draw_one_of(random, {40, 60, 100}) * kMillisecond;
+  config.recovery_timeout_ns = draw_one_of(random, {2, 4}) * config.election_timeout_ns;
+  config.disk_stall_timeout_ns = draw_one_of(random, {1, 2, 5}) * config.election_timeout_ns;
+  config.session_timeout_ns = draw_one_of(random, {300, 600, 60'000}) * kMillisecond;
+  config.max_sessions = draw_one_of(random, {4, 8, 32});
+  config.max_window_slots = draw_one_of(random, {512, 2048});
+  config.ring_size_bytes <<= draw_one_of(random, {0, 0, 1, 2});
+  config.queue_size_bytes <<= draw_one_of(random, {0, 0, 1});
+  config.segment_size_bytes <<= draw_one_of(random, {0, 0, 1});
+  config.segment_count = draw_one_of(random, {4, 5, 6, 8});
+  config.max_write_bytes <<= draw_one_of(random, {0, 1});
+  config.write_depth = draw_one_of(random, {1, 2, 4});
+  config.state_machine_options = {{"capacity", 1},
+                                  {"snapshot_padding_bytes", draw_one_of(random, {0, 1000, 20'000})},
+                                  {"timer_interval_ns", draw_one_of(random, {0, 0, 50}) * kMillisecond}};
+  return config;
+}
+
+ClusterOptions draw_cluster_options(Random& random) {
+  ClusterOptions options{.seed = random(),
+                         .replica_count = draw_one_of(random, {1U, 3U, 3U, 3U, 3U, 3U, 5U, 5U, 5U, 5U, 7U}),
+                         .spare_count = draw_one_of(random, {0U, 1U, 3U}),
+                         .observer_count = draw_one_of(random, {0U, 0U, 0U, 0U, 1U, 2U}),
+                         .config = draw_config(random)};
+  options.node.client_agent_count = draw_one_of(random, {1, 2});
+  options.node.peer_agent_count = draw_one_of(random, {1, 1, 2, 3});
+  options.node.max_poll_delay_ns = draw_one_of(random, {20, 100, 500}) * kMicrosecond;
+  options.node.poll_skip_probability = draw_one_of(random, {0.0, 0.0, 0.1});
+  options.node.max_timer_slack_ns = draw_one_of(random, {2, 10, 10}) * kMillisecond;
+  options.node.disk.max_latency_ns = draw_one_of(random, {100, 500, 3000}) * kMicrosecond;
+  options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
+  options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
+  options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
+  options.network.handshake_timeout_ns = 200 * kMillisecond;
+  options.network.keepalive_timeout_ns = draw_one_of(random, {500, 3000}) * kMillisecond;
+  options.network.drops_frames_on_blocked_link = draw_one_of(random, {false, true});
+  return options;
+}
+
+// Open-loop traffic in bursts, from all clients.
+class Workload {
+ public:
+  explicit Workload(SimulatedCluster& cluster)
+      : scheduler_(cluster.get_scheduler()), timer_(scheduler_, [this] { submit_burst(); }) {
+    Random& random = scheduler_.get_random();
+    mean_gap_ns_ = draw_one_of(random, {5, 10, 30}) * kMillisecond;
+    max_burst_count_ = draw_one_of(random, {1, 4, 16, 64});
+    max_command_bytes_ = draw_one_of<std::size_t>(random, {64, 512, 2048, kMaxCommandBytes});
+    query_probability_ = draw_one_of(random, {0.05, 0.2, 0.5});
+    churn_probability_ = draw_one_of(random, {0.0, 0.02, 0.1});
+    for (int count = draw_uniform(random, 1, 3); count > 0; --count) {
+      clients_.push_back(&cluster.add_client({.session_count = draw_one_of(random, {1U, 2U}),
+                                              .window_size = draw_one_of(random, {4U, 64U, 128U}),
+                                              .uses_standby_connections = draw_one_of(random, {false, true}),
+                                              .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond}));
+    }
+    timer_.schedule_at(scheduler_.get_now_ns());
+  }
+
+  [[nodiscard]] const std::vector<SimulatedClient*>& get_clients() const { return clients_; }
+  void stop_traffic() { timer_.cancel(); }
+
+ private:
+  void submit_burst() {
+    Random& random = scheduler_.get_random();
+    SimulatedClient& client = *clients_[random() % clients_.size()];
+    const int request_count = scheduler_.draw_chance(0.2) ? draw_uniform(random, 1, max_burst_count_) : 1;
+    for (int index = 0; index < request_count; ++index) {
+      if (scheduler_.draw_chance(query_probability_)) {
+        client.submit_query();
+      } else {
+        client.submit_command(draw_uniform<std::size_t>(random, 1, max_command_bytes_));
+      }
+    }
+    if (scheduler_.draw_chance(churn_probability_)) client.duplicate_command();
+    if (scheduler_.draw_chance(churn_probability_)) client.reconnect_session();
+    if (scheduler_.draw_chance(churn_probability_ / 4)) client.replace_session();
+    timer_.schedule_at(scheduler_.get_now_ns() + draw_uniform<Nanoseconds>(random, 1, 2 * mean_gap_ns_));
+  }
+
+  Scheduler& scheduler_;
+  Timer timer_;
+  std::vector<SimulatedClient*> clients_;
+  Nanoseconds mean_gap_ns_ = 0;
+  int max_burst_count_ = 0;
+  std::size_t max_command_bytes_ = 0;
+  double query_probability_ = 0;
+  double churn_probability_ = 0;
+};
+
+class RandomRun {
+ public:
+  explicit RandomRun(const ClusterOptions& options) : cluster_(options), workload_(cluster_) {
+    if (cluster_.get_scheduler().draw_chance(0.4)) subscribers_.push_back(&cluster_.add_subscriber());
+    injector_ = std::make_unique<FaultInjector>(cluster_, workload_.get_clients(), subscribers_);
+  }
+
+  RunSummary run_phases() {
+    Scheduler& scheduler = cluster_.get_scheduler();
+    if (scheduler.draw_chance(0.8)) cluster_.wait_until([this] { return cluster_.find_leader() != 0; });
+    injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond);
+    injector_->stop_faults();
+    check_recovery();
+    const History& history = cluster_.get_history();
+    const StateDigest digest = history.get_applied_commands().back().result;
+    return {scheduler.get_event_count(), digest.command_count, digest.checksum, history.get_leader_count()};
+  }
+
+ private:
+  void check_recovery() {
+    require_progress("every member is verified", [this] { return cluster_.is_converged(0); });
+    workload_.stop_traffic();
+    require_progress("every request has an outcome", [this] {
+      return std::ranges::none_of(workload_.get_clients(), &SimulatedClient::get_unfinished_count);
+    });
+    commit_new_command();
+    const Index index = commit_checkpoint();
+    require_progress("every node has applied the last entry", [&] { return cluster_.is_converged(index); });
+    require_progress("every subscriber has read the last entry", [&] {
+      return std::ranges::all_of(subscribers_, [&](const auto* subscriber) { return subscriber->get_next_index() > index; });
+    });
+    cluster_.advance_time(5 * cluster_.get_config().heartbeat_interval_ns);
+    for (const SimulatedNode& node : cluster_.get_nodes()) cluster_.get_history().record_status(node.get_status());
+  }
+
+  // The session table may be full, so any one client is enough.
+  void commit_new_command() {
+    const History& history = cluster_.get_history();
+    std::vector<CommandId> ids;
+    require_progress("a new command commits", [&] {
+      if (std::ranges::any_of(ids, [&](CommandId id) { return history.get_outcome(id) == Status::kOk; })) return true;
+      for (SimulatedClient* client : workload_.get_clients()) {
+        if (client->get_unfinished_count() == 0) ids.push_back(client->submit_command());
+      }
+      return false;
+    });
+  }
+
+  Index commit_checkpoint() {
+    LeaderReply reply;
+    require_progress("a checkpoint commits", [&] {
+      reply = cluster_.create_admin_client().send_to_leader(RequestType::kCheckpoint, view_bytes(CheckpointRequest{}), kSecond);
+      return reply.status == Status::kOk;
+    });
+    return reply.index;
+  }
+
+  void require_progress(std::string_view goal, const std::function<bool()>& condition) {
+    const Scheduler& scheduler = cluster_.get_scheduler();
+    const Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
+    while (!cluster_.wait_until(condition, 3 * cluster_.get_config().recovery_timeout_ns)) {
+      if (scheduler.get_now_ns() >= deadline_ns) {
+        throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));
+      }
+      injector_->allow_bare_majority_if_needed();
+    }
+  }
+
+  SimulatedCluster cluster_;
+  Workload workload_;
+  std::vector<SimulatedSubscriber*> subscribers_;
+  std::unique_ptr<FaultInjector> injector_;
+};
+
+}  // namespace
+
+RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
+  Random random(seed);
+  ClusterOptions options = draw_cluster_options(random);
+  options.prints_log = prints_log;
+  return RandomRun(options).run_phases();
+}
+
+}  // namespace flatlog

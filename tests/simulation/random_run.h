@@ -1,0 +1,20 @@
+// One randomized run: a cluster, a workload and faults, all drawn from a seed.
+#pragma once
+
+#include <cstdint>
+
+namespace flatlog {
+
+struct RunSummary {
+  std::uint64_t event_count = 0;
+  std::uint64_t command_count = 0;   // Applied.
+  std::uint64_t state_checksum = 0;  // After the last command.
+  std::uint64_t leader_count = 0;
+
+  bool operator==(const RunSummary&) const = default;
+};
+
+// Throws Violation if a safety property breaks, or if the cluster does not recover after the faults stop.
+RunSummary run_random_simulation(std::uint64_t seed, bool prints_log = false);
+
+}  // namespace flatlog

@@ -1,0 +1,262 @@
+#include "simulation/simulated_node.h"
+
+#include <algorithm>
+#include <list>
+
+#include "base/logging.h"
+#include "support/fiber.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kAddressSpaceBytes = 256 * kMebibyte;
+
+SimulatedDiskOptions draw_disk_options(SimulatedDiskOptions options, Random& random) {
+  options.seed = random();
+  return options;
+}
+
+struct AgentThread {
+  Agent* agent = nullptr;
+  Nanoseconds pause_end_ns = 0;
+};
+
+}  // namespace
+
+// The members are destroyed in the reverse order: first the fibers, then what they use.
+struct SimulatedNode::Process {
+  explicit Process(SimulatedNode& node)
+      : config(node.environment_.config),
+        endpoint(node.environment_.network,
+                 {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
+        replica(config, node.id_, node.environment_.type,
+                {.arena = arena,
+                 .devices = {node.disk_, node.disk_, node.marker_, node.clock_},
+                 .network = endpoint,
+                 .published = published,
+                 .process = statistics,
+                 .random_seed = node.scheduler_.get_random()(),
+                 .client_agent_count = node.environment_.options.client_agent_count,
+                 .peer_agent_count = node.environment_.options.peer_agent_count}) {}
+
+  PublishedState published;
+  Config config;
+  Arena arena{kAddressSpaceBytes};
+  SimulatedEndpoint endpoint;
+  ProcessStatistics statistics;
+  Replica replica;
+  std::vector<AgentThread> agents;  // Empty until the replica has recovered.
+  std::list<Fiber> fibers;
+  Nanoseconds pause_end_ns = 0;
+  Nanoseconds next_status_time_ns = 0;
+  bool is_shutting_down = false;
+};
+
+SimulatedNode::SimulatedNode(ReplicaId id, const NodeEnvironment& environment)
+    : id_(id),
+      environment_(environment),
+      scheduler_(environment.network.get_scheduler()),
+      clock_(scheduler_),
+      disk_clock_(scheduler_),
+      disk_(disk_clock_, draw_disk_options(environment.options.disk, scheduler_.get_random())),
+      poll_timer_(scheduler_, [this] { run_poll_round(); }),
+      exit_timer_(scheduler_, [this] { handle_exit(); }) {
+  const Config& config = environment.config;
+  if (config.get_founding_membership().find_member(id) != nullptr) {
+    SimulatedDisk instant_disk(disk_clock_, {.block_size_bytes = disk_.get_block_size_bytes()});
+    format_storage(get_storage_options(config, id, scheduler_.get_random()()), instant_disk, instant_disk,
+                   config.get_founding_membership());
+    disk_.restore_image(instant_disk.copy_image());
+  }
+  clock_.set_max_timer_slack(environment.options.max_timer_slack_ns);
+  disk_.set_flush_hook([this](Bytes bytes) { environment_.history.record_durable_write(id_, bytes); });
+}
+
+SimulatedNode::~SimulatedNode() = default;
+
+template <typename Work>
+bool SimulatedNode::run_guarded(const Work& work) {
+  try {
+    work();
+    return true;
+  } catch (const Error& error) {
+    require_property(is_error_exit_allowed_, "unexpected exit: {} (replica {})", error.what(), id_);
+    log_message(LogLevel::kError, "exit: {}", error.what());
+    last_error_ = error.what();
+  } catch (const SimulatedCrash&) {
+    log_message(LogLevel::kError, "crash at a disk operation");
+  }
+  exit_timer_.schedule_at(scheduler_.get_now_ns());
+  return false;
+}
+
+void SimulatedNode::start_process() {
+  if (process_) return;
+  if (environment_.network.is_host_powered_off(id_)) {
+    environment_.network.power_on_host(id_);
+    clock_.set_monotonic_offset(draw_uniform(scheduler_.get_random(), -scheduler_.get_now_ns(), 100 * kSecond) + kSecond);
+  }
+  ++start_count_;
+  process_ = std::make_unique<Process>(*this);
+  process_->endpoint.set_activity_callback([this] { request_poll(); });
+  process_->fibers.emplace_back(scheduler_, [this, &replica = process_->replica] {
+    if (run_guarded([&] { replica.recover(); })) start_threads();
+  });
+}
+
+void SimulatedNode::start_threads() {
+  const ReplicaAgents& agents = process_->replica.get_agents();
+  process_->agents = {{agents.sequencer}, {agents.log_writer}};
+  for (Agent* agent : agents.client_agents) process_->agents.push_back({agent});
+  for (Agent* agent : agents.peer_agents) process_->agents.push_back({agent});
+  for (const NamedTask& named : agents.tasks) {
+    process_->fibers.emplace_back(scheduler_, [this, &task = *named.task] { run_task(task); });
+  }
+  request_poll();
+}
+
+void SimulatedNode::run_task(Task& task) {
+  run_guarded([&] {
+    for (;;) {
+      const Nanoseconds start_ns = scheduler_.get_now_ns();
+      task.run_step();
+      if (scheduler_.get_now_ns() == start_ns) scheduler_.sleep_for(kMicrosecond);
+    }
+  });
+}
+
+void SimulatedNode::crash_process() {
+  if (!process_) return;
+  process_.reset();
+  poll_timer_.cancel();
+  exit_timer_.cancel();
+  is_error_exit_allowed_ = false;
+  disk_.crash_process();
+  disk_.crash_at_operation(0);
+  disk_.set_write_failure(false);
+}
+
+void SimulatedNode::lose_power() {
+  environment_.network.power_off_host(id_);
+  crash_process();
+  disk_.lose_power();
+  marker_.clear_page();
+  record_disk_content();
+}
+
+void SimulatedNode::handle_exit() {
+  crash_process();
+  if (exit_callback_) exit_callback_();
+}
+
+void SimulatedNode::request_shutdown() {
+  if (!process_ || process_->agents.empty()) return;
+  process_->is_shutting_down = true;
+  process_->replica.request_shutdown();
+  request_poll();
+}
+
+void SimulatedNode::pause_process(Nanoseconds duration_ns) {
+  if (!process_) return;
+  process_->pause_end_ns = scheduler_.get_now_ns() + duration_ns;
+  for (Fiber& fiber : process_->fibers) fiber.pause_until(process_->pause_end_ns);
+  poll_timer_.schedule_at(process_->pause_end_ns);
+}
+
+void SimulatedNode::pause_random_thread(Nanoseconds duration_ns) {
+  if (!process_) return;
+  const Nanoseconds end_ns = scheduler_.get_now_ns() + duration_ns;
+  const std::size_t agent_count = process_->agents.size();
+  const auto index = draw_uniform<std::size_t>(scheduler_.get_random(), 0, agent_count + process_->fibers.size() - 1);
+  if (index < agent_count) {
+    process_->agents[index].pause_end_ns = end_ns;
+  } else {
+    std::next(process_->fibers.begin(), static_cast<std::ptrdiff_t>(index - agent_count))->pause_until(end_ns);
+  }
+}
+
+void SimulatedNode::stall_disk(Nanoseconds duration_ns) { disk_.stall_until(scheduler_.get_now_ns() + duration_ns); }
+
+void SimulatedNode::fail_disk_writes() {
+  if (!process_) return;
+  allow_error_exit();
+  disk_.set_write_failure(true);
+}
+
+void SimulatedNode::replace_disk(const DiskImage& image) {
+  crash_process();
+  disk_.restore_image(image);
+  record_disk_content();
+}
+
+bool SimulatedNode::is_leader() const { return process_ && !process_->agents.empty() && process_->replica.is_leader(); }
+
+ReplicaStatus SimulatedNode::get_status() const {
+  return process_ && !process_->agents.empty() ? process_->replica.get_status() : ReplicaStatus{};
+}
+
+bool SimulatedNode::is_executing() const {
+  const auto is_current = [this](const Fiber& fiber) { return &fiber == scheduler_.get_current_fiber(); };
+  return is_polling_ || (process_ && std::ranges::any_of(process_->fibers, is_current));
+}
+
+void SimulatedNode::request_poll() {
+  if (!process_ || process_->agents.empty()) return;
+  const auto delay_ns = draw_uniform<Nanoseconds>(scheduler_.get_random(), 1, environment_.options.max_poll_delay_ns);
+  poll_timer_.schedule_no_later_than(std::max(scheduler_.get_now_ns() + delay_ns, process_->pause_end_ns));
+}
+
+void SimulatedNode::run_poll_round() {
+  if (process_->agents.empty()) return;
+  bool has_work = false;
+  is_polling_ = true;
+  const bool is_alive = run_guarded([&] { has_work = poll_agents(); });
+  is_polling_ = false;
+  if (!is_alive || (process_->is_shutting_down && process_->replica.is_ready_to_exit())) {
+    handle_exit();
+    return;
+  }
+  record_status();
+  if (has_work) {
+    request_poll();
+  } else {
+    schedule_idle_poll();
+  }
+}
+
+bool SimulatedNode::poll_agents() {
+  std::vector<AgentThread>& agents = process_->agents;
+  std::swap(agents.front(), agents[scheduler_.get_random()() % agents.size()]);
+  bool has_work = false;
+  for (const AgentThread& thread : agents) {
+    if (thread.pause_end_ns > scheduler_.get_now_ns()) continue;
+    if (scheduler_.draw_chance(environment_.options.poll_skip_probability) ||
+        thread.agent->poll(clock_.get_monotonic_ns()) > 0) {
+      has_work = true;
+    }
+  }
+  return has_work;
+}
+
+void SimulatedNode::schedule_idle_poll() {
+  const Nanoseconds now_ns = scheduler_.get_now_ns();
+  poll_timer_.schedule_no_later_than(now_ns + process_->config.heartbeat_interval_ns / 2);
+  // A completion that is already due belongs to a paused agent.
+  const Nanoseconds completion_time_ns = disk_.get_next_completion_time_ns().value_or(0);
+  if (completion_time_ns > now_ns) poll_timer_.schedule_no_later_than(completion_time_ns);
+}
+
+void SimulatedNode::record_status() {
+  History& history = environment_.history;
+  if (process_->replica.is_leader()) history.record_leader(process_->published.term, id_, start_count_);
+  if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
+  process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
+  history.record_status(get_status());
+}
+
+// Finds the entries that span blocks which became durable one by one.
+void SimulatedNode::record_disk_content() {
+  for (const auto& [name, content] : disk_.copy_image()) environment_.history.record_durable_write(id_, content);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,113 @@
+// One host of a simulated cluster: its clock, disk and marker, and the replica process while it runs.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "server/replica.h"
+#include "simulation/history.h"
+#include "support/simulated_clock.h"
+#include "support/simulated_disk.h"
+#include "support/simulated_network.h"
+
+namespace flatlog {
+
+struct NodeOptions {
+  std::size_t client_agent_count = 1;
+  std::size_t peer_agent_count = 1;
+  Nanoseconds max_poll_delay_ns = 20 * kMicrosecond;  // From new work to the next round of polls.
+  double poll_skip_probability = 0;                   // That an agent sits out a round.
+  Nanoseconds max_timer_slack_ns = kMillisecond;      // Added to the sleeps of tasks.
+  SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
+};
+
+// What all nodes of a cluster share. It outlives them.
+struct NodeEnvironment {
+  const Config& config;  // Read at each start.
+  const NodeOptions& options;
+  const StateMachineType& type;
+  SimulatedNetwork& network;
+  History& history;
+};
+
+class SimulatedNode {
+ public:
+  // Formats the disk of a founding member. The process is not running.
+  SimulatedNode(ReplicaId id, const NodeEnvironment& environment);
+  ~SimulatedNode();
+  SimulatedNode(const SimulatedNode&) = delete;
+  SimulatedNode& operator=(const SimulatedNode&) = delete;
+
+  // ---- The process. Each of these does nothing if the process is not in a suitable state. ----
+
+  void start_process();
+  void crash_process();
+  // Also loses unsynced writes and the marker. The host is silent until start_process.
+  void lose_power();
+  // The process exits once it has handed over leadership.
+  void request_shutdown();
+  void pause_process(Nanoseconds duration_ns);
+  // Pauses one agent or task, chosen at random.
+  void pause_random_thread(Nanoseconds duration_ns);
+  // Runs after the process exits by itself: after a shutdown, a disk error or a SimulatedCrash.
+  void set_exit_callback(std::function<void()> callback) { exit_callback_ = std::move(callback); }
+
+  // ---- The disk ----
+
+  SimulatedDisk& get_disk() { return disk_; }
+  void stall_disk(Nanoseconds duration_ns);
+  // The next write fails, and all writes until the process exits.
+  void fail_disk_writes();
+  // Crashes the process, and replaces all files.
+  void replace_disk(const DiskImage& image);
+  // Lets the current process, or else the next one, exit with an Error. Any other Error is a Violation.
+  void allow_error_exit() { is_error_exit_allowed_ = true; }
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+
+  // ---- Observation ----
+
+  [[nodiscard]] ReplicaId get_id() const { return id_; }
+  SimulatedClock& get_clock() { return clock_; }
+  [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
+  // False while the process is down or recovers.
+  [[nodiscard]] bool is_leader() const;
+  // Default-initialized while the process is down or recovers.
+  [[nodiscard]] ReplicaStatus get_status() const;
+  // True during a call into this node's agents or tasks.
+  [[nodiscard]] bool is_executing() const;
+
+ private:
+  struct Process;
+
+  void start_threads();
+  void run_task(Task& task);
+  // Calls `work`, and schedules the process's exit if it throws an Error or a SimulatedCrash.
+  template <typename Work>
+  bool run_guarded(const Work& work);
+  void request_poll();
+  void run_poll_round();
+  bool poll_agents();
+  void schedule_idle_poll();
+  void record_status();
+  void record_disk_content();
+  void handle_exit();
+
+  ReplicaId id_;
+  NodeEnvironment environment_;
+  Scheduler& scheduler_;
+  SimulatedClock clock_;
+  SimulatedClock disk_clock_;  // Has no timer slack.
+  SimulatedDisk disk_;
+  SimulatedMarkerPage marker_;
+  Timer poll_timer_;
+  Timer exit_timer_;
+  std::function<void()> exit_callback_;
+  std::uint64_t start_count_ = 0;
+  bool is_polling_ = false;
+  bool is_error_exit_allowed_ = false;
+  std::string last_error_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace flatlog
