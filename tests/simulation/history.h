@@ -80,6 +80,8 @@ class History {
   // `process_number` counts the replica's starts.
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
   void record_status(const ReplicaStatus& status);
+  // For a scenario beyond the fault bound, in which the log is expected to change.
+  void forget_checksums() { checksums_.clear(); }
 
   [[nodiscard]] const std::vector<AppliedCommand>& get_applied_commands() const { return applied_commands_; }
   [[nodiscard]] bool is_applied(CommandId id) const { return commands_.at(id).position.has_value(); }

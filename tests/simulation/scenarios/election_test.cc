@@ -1,0 +1,145 @@
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+using ElectionScenario = Scenario;
+
+TEST_F(ElectionScenario, FollowerCutOffFromTheLeaderDoesNotDeposeIt) {
+  start_cluster();
+  const Term term = get_status(1).term;
+  get_network().block_link(1, 5);
+  get_network().block_link(5, 1);
+  advance_time(3 * kSecond);
+  heal_network();
+  converge_cluster();
+  EXPECT_EQ(get_status(5).term, term);
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ElectionScenario, LeaderThatCannotReceiveIsReplaced) {
+  start_cluster();
+  for (const ReplicaId id : {2, 3, 4, 5}) get_network().block_link(id, 1);
+  wait_for_leader(1);
+  commit_commands(1);
+  EXPECT_FALSE(get_node(1).is_leader());
+}
+
+TEST_F(ElectionScenario, EveryLinkPatternWithAConnectedMajorityCommits) {
+  constexpr std::array<std::pair<ReplicaId, ReplicaId>, 3> kPairs{{{1, 2}, {1, 3}, {2, 3}}};
+  for (unsigned pattern = 0; pattern < 64; ++pattern) {
+    start_cluster({.replica_count = 3});
+    bool has_connected_pair = false;
+    for (unsigned index = 0; index < kPairs.size(); ++index) {
+      const auto [first, second] = kPairs[index];
+      const unsigned blocked_directions = pattern >> (2 * index) & 3U;
+      if ((blocked_directions & 1U) != 0) get_network().block_link(first, second);
+      if ((blocked_directions & 2U) != 0) get_network().block_link(second, first);
+      has_connected_pair |= blocked_directions == 0;
+    }
+    const CommandId id = get_client().submit_command();
+    advance_time(2 * kSecond);
+    EXPECT_EQ(get_history().get_outcome(id) == Status::kOk, has_connected_pair) << "pattern " << pattern;
+  }
+}
+
+TEST_F(ElectionScenario, LongerLogWithALowerTermWinsAgainstAHigherTerm) {
+  start_cluster({.network = {.drops_frames_on_blocked_link = true}});
+  set_partition({1, 2});
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kVoteResponse; });
+  const CommandId id = get_client().submit_command();
+  wait_until("the terms diverge", [&] { return get_status(3).term > get_status(1).term + 2; });
+  ASSERT_GT(get_status(1).last_index, get_status(3).last_index);
+  crash_nodes({4, 5});
+  heal_network();
+  EXPECT_LE(wait_for_leader(), 2);
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+}
+
+TEST_F(ElectionScenario, PausesCauseNoElection) {
+  start_cluster();
+  get_node(1).pause_process(40 * kMillisecond);
+  commit_commands(1);
+  get_node(2).pause_process(2 * kSecond);
+  advance_time(3 * kSecond);
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.pause_process(2 * kSecond);
+  advance_time(3 * kSecond);
+  converge_cluster();
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ElectionScenario, SlowWriteOnTheLeaderDelaysNoCommitAndCausesNoElection) {
+  start_cluster();
+  const Nanoseconds start_ns = get_now_ns();
+  stall_disks({1}, 40 * kMillisecond);
+  commit_commands(5);
+  EXPECT_LT(get_now_ns() - start_ns, 20 * kMillisecond);
+  advance_time(kSecond);
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ElectionScenario, LeaderWithAStalledDiskTransfersAndDoesNotWinAgain) {
+  start_cluster();
+  stall_disks({1}, 100 * kSecond);
+  commit_commands(1);
+  const ReplicaId second_leader_id = wait_for_leader(1);
+  crash_nodes({second_leader_id});
+  EXPECT_NE(wait_for_leader(), 1);
+  commit_commands(1);
+}
+
+TEST_F(ElectionScenario, TransferUnderLoadElectsTheTargetAndLosesNothing) {
+  start_cluster();
+  std::vector<CommandId> ids;
+  const Fiber load(get_cluster().get_scheduler(), [&] {
+    for (; ids.size() < 60; advance_time(200 * kMicrosecond)) ids.push_back(get_client().submit_command());
+  });
+  advance_time(2 * kMillisecond);
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 4).is_ok());
+  advance_time(50 * kMillisecond);
+  EXPECT_EQ(get_cluster().find_leader(), 4);
+  for (const CommandId id : ids) EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+}
+
+TEST_F(ElectionScenario, LeaderResumesServiceIfTheTransferRequestIsLost) {
+  start_cluster();
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kTimeoutNow; });
+  const Nanoseconds start_ns = get_now_ns();
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+  commit_commands(1);
+  EXPECT_FALSE(get_dropped_frames().empty());
+  EXPECT_LT(get_now_ns() - start_ns, 2 * get_cluster().get_config().election_timeout_ns);
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ElectionScenario, TransferToALaggingReplicaIsRefused) {
+  start_cluster();
+  set_partition({2});
+  commit_commands(20, 1000);
+  EXPECT_EQ(send_member_request(1, RequestType::kTransferLeadership, 2).header.reason, Reason::kReplicaNotCaughtUp);
+}
+
+TEST_F(ElectionScenario, GracefulShutdownHandsOverWithinAnElectionTimeout) {
+  start_cluster();
+  const Nanoseconds start_ns = get_now_ns();
+  get_node(1).request_shutdown();
+  wait_for_leader(1);
+  EXPECT_LT(get_now_ns() - start_ns, get_cluster().get_config().election_timeout_ns);
+  wait_until("the process exits", [&] { return !get_node(1).is_running(); });
+}
+
+TEST_F(ElectionScenario, NoVoteIsSentBeforeItIsDurable) {
+  start_cluster({.replica_count = 3});
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kVoteResponse; });
+  stall_disks({3}, 100 * kSecond);
+  set_partition({1});
+  wait_until("replica 2 campaigns", [&] { return get_status(2).term > get_status(1).term; });
+  advance_time(kSecond);
+  require_property(get_dropped_frames().empty(), "vote sent before it was durable");
+  stall_disks({3}, 0);
+  heal_network();
+  converge_cluster();
+}
+
+}  // namespace
+}  // namespace flatlog
