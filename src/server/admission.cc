@@ -237,8 +237,9 @@ Index Admission::close_session(Session& session) {
 }
 
 void Admission::run_timers() {
-  if (!is_serving() || is_log_full(0)) return;
+  if (is_log_full(0)) return;
   update_settings();
+  if (!is_serving()) return;
   expire_sessions();
   advance_log_time();
 }
