@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "io/socket.h"
+
 namespace flatlog {
 namespace {
 
@@ -186,6 +188,8 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
   const bool is_sent = send_hello(connection, answer, cause);
   if (!cause.empty()) return reject_handshake(std::move(cause));
   if (!is_sent) return describe_closure(connection);
+  // The stream server has its own timeout, and must be able to tell a stalled consumer the reason.
+  if (request.channel == Channel::kStream) allow_stalled_reader(connection.get_socket());
   connection.set_info({request.channel, request.sender_id, subject ? subject->compute_identity() : 0});
   return {DialStatus::kConnected};
 }

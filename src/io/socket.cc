@@ -83,6 +83,8 @@ FileDescriptor create_socket(int family) {
   return result;
 }
 
+void allow_stalled_reader(int socket) { set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0); }
+
 FileDescriptor bind_socket(const Address& address) {
   FileDescriptor socket;
   const auto bind_host = [&](std::string_view host) {

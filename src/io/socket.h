@@ -31,6 +31,10 @@ void listen_on_socket(int socket, const Address& address);
 // Returns an unconnected socket with the options of all connections, or a closed one and errno.
 FileDescriptor create_socket(int family);
 
+// Keeps the connection open while its remote side is alive and reads nothing. By default the kernel
+// resets it, and drops the output that is still buffered.
+void allow_stalled_reader(int socket);
+
 // Returns 0 if the socket is connected, else the errno of its failed connect.
 int get_connect_error(int socket);
 
