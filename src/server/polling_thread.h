@@ -1,0 +1,88 @@
+#pragma once
+
+#include <poll.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/agent.h"
+#include "config/config.h"
+#include "io/file_descriptor.h"
+#include "server/replica.h"
+
+namespace flatlog {
+
+// An agent that different threads poll as the replica's role changes.
+struct alignas(kCacheLineBytes) SharedAgent {
+  explicit SharedAgent(Agent* shared) : agent(shared) {}
+
+  bool try_lock() {
+    return !is_locked.load(std::memory_order_relaxed) && !is_locked.exchange(true, std::memory_order_acquire);
+  }
+  void unlock() { is_locked.store(false, std::memory_order_release); }
+
+  Agent* agent;
+  std::atomic<bool> is_locked = false;
+};
+
+struct ThreadPlan {
+  enum class Activation : std::uint8_t { kAlways, kWhileLeader, kWhileNotLeader };
+
+  std::string name;
+  CpuList cpus;  // Empty: inherited.
+  // Polled in this order. A kWhileLeader thread locks its agents for as long as it is active. Any
+  // other thread locks an agent for one poll, and skips it while another thread has it.
+  std::vector<SharedAgent*> agents;
+  Activation activation = Activation::kAlways;
+  Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
+  bool is_hot_path = true;          // Its allocations and page faults are counted.
+  bool may_block = false;           // In disk submissions, so its context switches are not counted.
+};
+
+// Runs one ThreadPlan.
+class PollingThread {
+ public:
+  PollingThread(ThreadPlan plan, const Replica& replica, ProcessStatistics& statistics);
+
+  // `other` sleeps, and needs a wake-up after this thread did work.
+  void wake_after_work(PollingThread& other) { work_consumers_.push_back(&other); }
+  // `other` needs a wake-up when this thread sees the leadership change.
+  void wake_after_role_change(PollingThread& other) { role_consumers_.push_back(&other); }
+
+  [[nodiscard]] const ThreadPlan& get_plan() const { return plan_; }
+  // Returns after request_stop.
+  void run_loop();
+  void request_stop();
+
+ private:
+  struct Usage {
+    std::uint64_t page_faults = 0;
+    std::uint64_t blocking_switches = 0;
+  };
+
+  [[nodiscard]] bool is_active() const;
+  void run_active_period();
+  std::size_t poll_agents();
+  void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
+  void wake_up();
+  static Usage read_usage();
+  void record_usage();
+
+  const ThreadPlan plan_;
+  const Replica& replica_;
+  ProcessStatistics& statistics_;
+  std::vector<PollingThread*> work_consumers_;
+  std::vector<PollingThread*> role_consumers_;
+  EventSemaphore wake_semaphore_;
+  std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
+  Usage usage_;
+  Nanoseconds now_ns_ = 0;
+  bool was_leader_ = false;
+  std::atomic<bool> is_stop_requested_ = false;
+  alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
+};
+
+}  // namespace flatlog

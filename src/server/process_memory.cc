@@ -1,0 +1,78 @@
+#include "server/process_memory.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+// Returns MemAvailable, or the lowest limit of the process's control group and its ancestors if that is less.
+std::uint64_t read_available_memory() {
+  std::uint64_t available_kib = 0;
+  std::ifstream memory_info("/proc/meminfo");
+  for (std::string word; memory_info >> word && word != "MemAvailable:";) {
+  }
+  memory_info >> available_kib;
+  std::uint64_t available_bytes = available_kib * kKibibyte;
+
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (std::filesystem::path group = line.substr(std::string_view("0::/").size());; group = group.parent_path()) {
+      std::uint64_t limit_bytes = 0;
+      if (std::ifstream("/sys/fs/cgroup" / group / "memory.max") >> limit_bytes) {
+        available_bytes = std::min(available_bytes, limit_bytes);
+      }
+      if (group.empty()) break;
+    }
+  }
+  return available_bytes;
+}
+
+}  // namespace
+
+void commit_arena(Arena& arena) {
+  std::string budget = fmt::format("{} MiB", arena.get_used_bytes() / kMebibyte);
+  for (const auto& [category, size_bytes] : arena.get_budget()) {
+    budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
+  }
+  const std::uint64_t available_bytes = read_available_memory();
+  if (arena.get_used_bytes() > available_bytes) {
+    throw_error(
+        "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots or the "
+        "state machine's capacities, or add memory",
+        available_bytes / kMebibyte, budget);
+  }
+  log_message(LogLevel::kInfo, "memory budget: {}", budget);
+  if (!arena.commit_memory()) {
+    log_message(LogLevel::kWarning, "memory is pre-touched but not locked; raise RLIMIT_MEMLOCK (ulimit -l) to {} MiB",
+                arena.get_used_bytes() / kMebibyte + 4);
+  }
+}
+
+void touch_program_memory() {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream fields(line);
+    std::uintptr_t start = 0;
+    std::uintptr_t end = 0;
+    char separator = 0;
+    std::string permissions;
+    fields >> std::hex >> start >> separator >> end >> permissions;
+    // Large anonymous mappings are the arena, thread stacks and sanitizer shadows.
+    const bool is_named = line.find_first_of("/[") != std::string::npos;
+    if (permissions.front() != 'r' || (!is_named && end - start >= 4 * kMebibyte)) continue;
+    madvise(std::bit_cast<void*>(start), end - start, permissions[1] == 'w' ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
+  }
+}
+
+}  // namespace flatlog

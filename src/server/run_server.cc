@@ -1,0 +1,106 @@
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/logging.h"
+#include "client/endpoint.h"
+#include "config/config_file.h"
+#include "flatlog/server.h"
+#include "io/linux_disk.h"
+#include "server/log_queue.h"
+#include "server/metrics_server.h"
+#include "server/process_memory.h"
+#include "server/thread_runtime.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kSpareDescriptorCount = 700;  // Peers, pending handshakes, polling and metrics.
+constexpr Nanoseconds kLogIntervalNs = 10 * kMillisecond;
+
+class StopSignals {
+ public:
+  StopSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+  }
+
+  // `how` is SIG_BLOCK or SIG_UNBLOCK. Threads inherit the mask.
+  void set_mask(int how) const { pthread_sigmask(how, &signals_, nullptr); }
+
+  [[nodiscard]] bool wait_for_signal() const {
+    const timespec timeout{.tv_nsec = kLogIntervalNs};
+    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
+  log_message(LogLevel::kInfo, "replica {} uses {}:{} and {} threads; {}", node.id, node.address.get_host(),
+              node.address.port, cpu_map.is_dedicated ? "dedicated" : "compact", describe_disk(node.data_directory));
+}
+
+}  // namespace
+
+void run_server(const std::filesystem::path& config_path, ReplicaId id, const StateMachineType& type) {
+  Config config = load_config(config_path, std::span(&type, 1));
+  config.state_machine_options = get_state_machine_options(config, type);
+  const NodeConfig& node = config.get_node(id);
+  const CpuMap cpu_map = resolve_cpu_map(config, id);
+  reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
+  set_thread_affinity(cpu_map.background_cpus);
+  const StopSignals signals;
+  signals.set_mask(SIG_BLOCK);
+
+  const auto published = std::make_unique<PublishedState>();
+  const LinuxDiskOptions disk_options{.backend = config.disk_backend,
+                                      .emulated_write_latency_ns = config.emulated_write_latency_ns,
+                                      .allow_volatile_storage = config.allow_volatile_storage,
+                                      .uses_wait_descriptor = !cpu_map.is_dedicated,
+                                      .faults = &published->faults,
+                                      .worker_cpus = cpu_map.background_cpus};
+  const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
+  const std::unique_ptr<Disk> snapshot_disk =
+      node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
+  const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(config, id));
+  const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
+  log_environment(node, cpu_map);
+
+  LinuxClock clock;
+  Arena arena;
+  arena.request_huge_pages();
+  ProcessStatistics statistics{.process_id = static_cast<std::uint32_t>(getpid())};
+  std::random_device device;
+  const AgentCounts counts = get_agent_counts(config, cpu_map);
+  Replica replica(config, id, type,
+                  {.arena = arena,
+                   .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock},
+                   .network = *network,
+                   .published = *published,
+                   .process = statistics,
+                   .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
+                   .client_agent_count = counts.client_agent_count,
+                   .peer_agent_count = counts.peer_agent_count});
+  const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
+
+  // Until the replica runs, a signal ends the process at once, which is as safe as any crash.
+  signals.set_mask(SIG_UNBLOCK);
+  commit_arena(arena);
+  replica.recover();
+  signals.set_mask(SIG_BLOCK);
+
+  const LogQueue log_queue;
+  touch_program_memory();
+  const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
+  while (!replica.is_ready_to_exit()) {
+    if (signals.wait_for_signal()) replica.request_shutdown();
+    LogQueue::print_messages();
+  }
+  log_message(LogLevel::kInfo, "replica {} exits", id);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,133 @@
+#include "server/thread_runtime.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include "base/logging.h"
+#include "io/cpu_set.h"
+#include "server/log_queue.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxThreadNameBytes = 15;
+
+void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAgent*>& more) {
+  agents.insert(agents.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
+  if (!cpu_map.is_dedicated) return {};
+  const std::size_t cpu_count = cpu_map.leader_cpus.size();
+  const std::size_t follower_count = config.get_founding_membership().member_count - 1;
+  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, (cpu_count * 2 + 2) / 5), 1);
+  return {cpu_count - peer_agent_count, peer_agent_count};
+}
+
+void set_thread_affinity(const CpuList& cpus) {
+  if (cpus.empty()) return;
+  const cpu_set_t cpu_set = make_cpu_set(cpus);
+  if (sched_setaffinity(0, sizeof(cpu_set), &cpu_set) != 0) throw_system_error("cannot run on CPU {}", cpus.front());
+}
+
+ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const Replica& replica, LinuxClock& clock,
+                             ProcessStatistics& statistics)
+    : config_(config), replica_(replica), clock_(clock), statistics_(statistics) {
+  if (cpu_map.is_dedicated) {
+    plan_dedicated(cpu_map);
+  } else {
+    plan_compact();
+  }
+  for (const NamedTask& named : replica.get_agents().tasks) {
+    start_thread(named.name, {}, [this, task = named.task] {
+      while (!is_stop_requested_) task->run_step();
+    });
+  }
+  // The sequencer's thread is last, so that the others are ready when it starts.
+  for (auto poller = pollers_.rbegin(); poller != pollers_.rend(); ++poller) {
+    start_thread(poller->get_plan().name, poller->get_plan().cpus, [&thread = *poller] { thread.run_loop(); });
+  }
+}
+
+ThreadRuntime::~ThreadRuntime() {
+  is_stop_requested_ = true;
+  clock_.request_stop();
+  for (PollingThread& poller : pollers_) poller.request_stop();
+}
+
+std::vector<SharedAgent*> ThreadRuntime::share_agents(const std::vector<Agent*>& agents) {
+  std::vector<SharedAgent*> shared;
+  shared.reserve(agents.size());
+  for (Agent* agent : agents) shared.push_back(&shared_agents_.emplace_back(agent));
+  return shared;
+}
+
+PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
+  return pollers_.emplace_back(std::move(plan), replica_, statistics_);
+}
+
+// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O, and a
+// background thread redirects clients. A leader adds one spinning thread per peer and client agent.
+void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
+  using Activation = ThreadPlan::Activation;
+  const ReplicaAgents& agents = replica_.get_agents();
+  const std::vector<SharedAgent*> peers = share_agents(agents.peer_agents);
+  const std::vector<SharedAgent*> clients = share_agents(agents.client_agents);
+  std::vector<SharedAgent*> sequencer_agents;
+  SharedAgent* sequencer = share_agents({agents.sequencer}).front();
+  for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
+  PollingThread& main =
+      add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents});
+  add_poller({.name = "disk-log",
+              .cpus = {cpu_map.own_cpus[1]},
+              .agents = share_agents({agents.log_writer}),
+              .may_block = true});
+  auto cpu = cpu_map.leader_cpus.begin();
+  for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
+    for (std::size_t index = 0; index < group->size(); ++index) {
+      main.wake_after_role_change(add_poller({.name = fmt::format("hot-{}-{}", kind, index),
+                                              .cpus = {*cpu++},
+                                              .agents = {(*group)[index]},
+                                              .activation = Activation::kWhileLeader}));
+    }
+  }
+  main.wake_after_role_change(add_poller({.name = "standby-client",
+                                          .agents = clients,
+                                          .activation = Activation::kWhileNotLeader,
+                                          .idle_timeout_ns = config_.heartbeat_interval_ns,
+                                          .is_hot_path = false}));
+}
+
+// The log writer has a thread of its own even here, so that heartbeats never wait for the disk.
+void ThreadRuntime::plan_compact() {
+  const ReplicaAgents& agents = replica_.get_agents();
+  std::vector<SharedAgent*> main_agents = share_agents(agents.peer_agents);
+  append_agents(main_agents, share_agents(agents.client_agents));
+  append_agents(main_agents, share_agents({agents.sequencer}));
+  const Nanoseconds heartbeat_ns = config_.heartbeat_interval_ns;
+  PollingThread& main = add_poller({.name = "hot-main", .agents = main_agents, .idle_timeout_ns = heartbeat_ns / 4});
+  PollingThread& writer = add_poller(
+      {.name = "disk-log", .agents = share_agents({agents.log_writer}), .idle_timeout_ns = 2 * heartbeat_ns});
+  main.wake_after_work(writer);
+  writer.wake_after_work(main);
+}
+
+void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body) {
+  threads_.emplace_back([name, cpus, body = std::move(body)] {
+    try {
+      pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
+      set_thread_affinity(cpus);
+      body();
+    } catch (const TaskStopped&) {
+      return;
+    } catch (const std::exception& error) {
+      LogQueue::print_messages();
+      print_log_message(LogLevel::kError, fmt::format("the replica stops: {}", error.what()));
+      _exit(1);
+    }
+  });
+}
+
+}  // namespace flatlog
