@@ -13,6 +13,15 @@ int run_command_line(int argument_count, char** arguments) {
   CLI::App app("A replicated command log with flat tail latency.", "flatlog");
   app.set_version_flag("--version", "flatlog " FLATLOG_VERSION);
   app.require_subcommand(1);
+  add_init_command(app);
+  add_format_command(app);
+  add_serve_command(app);
+  add_cluster_command(app);
+  add_status_command(app);
+  add_ledger_command(app);
+  add_submit_command(app);
+  add_tail_command(app);
+  add_admin_command(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
