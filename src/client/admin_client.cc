@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "client/leader_tracker.h"
@@ -54,8 +55,9 @@ NodeStatus decode_status(const NodeReply& reply) {
 
 // Returns the members, according to the node with the latest log, that `statuses` lacks.
 std::vector<Member> find_missing_members(const std::vector<NodeStatus>& statuses) {
-  const auto latest = std::ranges::max_element(
-      statuses, {}, [](const NodeStatus& node) { return std::pair(node.status.commit_index, node.status.last_index); });
+  const auto latest = std::ranges::max_element(statuses, {}, [](const NodeStatus& node) {
+    return std::tuple(node.reachability == Reachability::kAnswered, node.status.commit_index, node.status.last_index);
+  });
   std::vector<Member> members;
   if (latest == statuses.end()) return members;
   for (const Member& member : latest->status.membership.get_members()) {

@@ -94,7 +94,6 @@ bool ClientSession::queue_duplicate(Sequence sequence) {
 
 void ClientSession::abandon_connection() {
   transport_.drop_connection();
-  has_connection_answered_ = false;
   if (std::exchange(is_control_request_pending_, false)) control_time_ns_ = 0;
   requests_.visit_elements([this](Request& request) {
     if (request.attempts.unanswered_count == 0) return;
@@ -116,7 +115,7 @@ void ClientSession::send_requests() {
   for (bool is_done = false; !is_done;) {
     is_done = is_delayed || is_draining_ || append_queued_requests();
     if (!connection.write_output()) {
-      abandon_connection();
+      handle_connection_failure();
       return;
     }
     if (connection.has_output()) {
@@ -192,12 +191,13 @@ void ClientSession::handle_readable(std::size_t slot_index) {
     transport_.check_standby_connection(slot_index);
     return;
   }
-  if (!read_replies(slot_index)) {
-    // A leader at its connection limit closes each new connection. Redialing at once would flood it.
-    if (!has_connection_answered_) context_.dialer.delay_dials(slot_index, context_.now_ns);
-    abandon_connection();
-  }
+  if (!read_replies(slot_index)) handle_connection_failure();
   send_requests();
+}
+
+void ClientSession::handle_connection_failure() {
+  transport_.throttle_redial();
+  abandon_connection();
 }
 
 // Returns false if the connection is closed or violates the protocol.
@@ -208,7 +208,6 @@ bool ClientSession::read_replies(std::size_t slot_index) {
     if (status != FrameStatus::kComplete) return is_open && status == FrameStatus::kIncomplete;
     const auto header = load_struct<ReplyHeader>(frame);
     if (!handle_reply(header, frame.subspan(sizeof(header)))) return false;
-    has_connection_answered_ = true;
     if (needs_other_leader(header.status)) {
       is_draining_ = true;
       context_.tracker.report_not_leader(slot_index, context_.now_ns);

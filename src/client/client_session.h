@@ -27,6 +27,7 @@ class ClientSession : public ListNode, public TimerNode {
   void send_requests();
 
   void handle_readable(std::size_t slot_index);
+  void handle_member_removal() { transport_.drop_former_members(); }
   void handle_timer();
   void handle_request_timeout(Request& request);
 
@@ -40,6 +41,7 @@ class ClientSession : public ListNode, public TimerNode {
   bool append_queued_requests();
   bool append_attempt(Request& request);
 
+  void handle_connection_failure();
   bool read_replies(std::size_t slot_index);
   bool handle_reply(const ReplyHeader& header, Bytes payload);
   bool handle_registration_reply(const ReplyHeader& header, Bytes payload);
@@ -59,7 +61,6 @@ class ClientSession : public ListNode, public TimerNode {
   SessionOptions options_;
   Lifecycle lifecycle_ = Lifecycle::kOpen;
   SessionTransport transport_;
-  bool has_connection_answered_ = false;
 
   SessionId session_id_ = 0;  // 0 until registered, and again after expiry.
   // Registration, keep-alives and closing use one request at a time.

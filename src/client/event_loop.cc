@@ -177,6 +177,9 @@ class PollingEventLoop final : public EventLoop {
         std::min({deadline_ns, context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline(),
                   context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline()}));
     context_.tracker.advance_time(context_.now_ns);
+    if (context_.tracker.take_member_removal()) {
+      for (const auto& session : sessions_) session->handle_member_removal();
+    }
     if (context_.tracker.take_leader_change() && context_.tracker.get_leader()) {
       for (const auto& session : sessions_) session->send_requests();
     }

@@ -86,7 +86,9 @@ void LeaderTracker::select_leader() {
 
 void LeaderTracker::remove_former_members(const Membership& membership) {
   for (ReplicaWatch& watch : watches_) {
-    if (watch.get_id() != 0 && membership.find_member(watch.get_id()) == nullptr) watch.assign_replica(0, {});
+    if (watch.get_id() == 0 || membership.find_member(watch.get_id()) != nullptr) continue;
+    watch.assign_replica(0, {});
+    has_removed_member_ = true;
   }
 }
 

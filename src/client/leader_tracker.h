@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "client/replica_watch.h"
@@ -41,6 +42,8 @@ class LeaderTracker {
 
   // Returns whether get_leader has changed since the last call, even if it has changed back.
   bool take_leader_change() { return std::exchange(has_leader_changed_, false); }
+  // Returns whether a slot has lost its replica since the last call.
+  bool take_member_removal() { return std::exchange(has_removed_member_, false); }
 
  private:
   void select_leader();
@@ -52,6 +55,7 @@ class LeaderTracker {
   std::vector<ReplicaWatch> watches_;
   std::optional<Leader> leader_;
   bool has_leader_changed_ = false;
+  bool has_removed_member_ = false;
   Term leader_term_ = 0;  // The highest term known to have a leader. Earlier leaders are deposed.
   Nanoseconds next_deadline_ns_ = 0;
 };

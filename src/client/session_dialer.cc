@@ -57,6 +57,7 @@ void SessionDialer::finish_dials(std::size_t slot_index, Nanoseconds now_ns) {
     next_deadline_ns_ = std::min(next_deadline_ns_, dial.get_poll_deadline(now_ns));
     if (dial.is_pending()) continue;
     --slot.pending_count;
+    if (dial.get_recipient_id() != tracker_.get_watches()[slot_index].get_id()) continue;
     if (result.status != DialStatus::kConnected) {
       delay_dials(slot_index, now_ns);
     } else if (SessionLink* link = slot.waiting_links.pop_front()) {

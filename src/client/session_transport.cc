@@ -36,17 +36,18 @@ Nanoseconds SessionTransport::get_silence_deadline() const {
 }
 
 bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) {
-  if (active_ && context_.options.uses_standby_connections) {
+  if (active_ && context_.options.uses_standby_connections &&
+      active_->id == context_.tracker.get_watches()[active_->slot_index].get_id()) {
     links_[active_->slot_index].connection = connection_.replace_connection(nullptr);
     active_.reset();
   }
   drop_connection();
 
   SessionLink& link = links_[leader.slot_index];
-  if (link.connection != nullptr && link.replica_id != leader.id) replace_link(leader.slot_index);
   if (link.connection == nullptr) return false;
   connection_.replace_connection(std::move(link.connection));
   active_ = leader;
+  has_answered_ = false;
   return true;
 }
 
@@ -64,6 +65,20 @@ void SessionTransport::close_all_connections() {
     link.unlink();
     link.connection.reset();
   }
+}
+
+void SessionTransport::drop_former_members() {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const SessionLink& link = links_[index];
+    if (link.connection != nullptr && link.replica_id != context_.tracker.get_watches()[index].get_id()) {
+      replace_link(index);
+    }
+  }
+}
+
+// A leader at its connection limit closes each new connection. Redialing at once would flood it.
+void SessionTransport::throttle_redial() {
+  if (!has_answered_) context_.dialer.delay_dials(active_->slot_index, context_.now_ns);
 }
 
 void SessionTransport::check_standby_connection(std::size_t slot_index) {
@@ -89,6 +104,7 @@ FrameResult SessionTransport::take_reply() {
   if (result.status != FrameStatus::kComplete) return result;
   if (!is_awaiting_replies()) return {FrameStatus::kMalformed};
   --unanswered_count_;
+  has_answered_ = true;
   progress_time_ns_ = context_.now_ns;
   return result;
 }

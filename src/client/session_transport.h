@@ -28,11 +28,14 @@ class SessionTransport {
   // Closes the active connection, if any, and asks for a replacement.
   void drop_connection();
   void close_all_connections();
+  void drop_former_members();
   // Replaces a standby connection if it has closed.
   void check_standby_connection(std::size_t slot_index);
 
   // The remaining methods need an active connection.
   FrameConnection& get_connection() { return connection_; }
+  // The connection has failed. If it never answered, the next dial to its replica waits.
+  void throttle_redial();
   // Returns the space for a request's payload, or nullopt if the output buffer is too full.
   std::optional<MutableBytes> append_request(RequestType type, RequestHeader header, std::size_t payload_size_bytes);
   // Returns kMalformed also for a reply that no request is waiting for.
@@ -44,6 +47,7 @@ class SessionTransport {
   LoopContext& context_;
   std::optional<LeaderTracker::Leader> active_;
   FrameConnection connection_;
+  bool has_answered_ = false;
   std::size_t unanswered_count_ = 0;
   Nanoseconds progress_time_ns_ = 0;  // Of the last reply, or of the first request after all were answered.
   std::vector<SessionLink> links_;    // Indexed by slot.

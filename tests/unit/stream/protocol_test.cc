@@ -5,23 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "stream_cluster.h"
+#include "support/hex.h"
 
 namespace flatlog {
 namespace {
-
-std::string encode_hex(Bytes bytes) {
-  std::string text;
-  for (const std::byte value : bytes) text += fmt::format("{:02x}", static_cast<unsigned>(value));
-  return text;
-}
-
-ByteVector decode_hex(const std::string& text) {
-  ByteVector bytes;
-  for (std::size_t offset = 0; offset < text.size(); offset += 2) {
-    bytes.push_back(static_cast<std::byte>(std::stoi(text.substr(offset, 2), nullptr, 16)));
-  }
-  return bytes;
-}
 
 // Loads the vectors' log and snapshot into each replica.
 void load_vector_state(StreamCluster& cluster, const nlohmann::json& vectors) {
