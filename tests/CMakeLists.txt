@@ -23,7 +23,7 @@ foreach(unit_directory IN LISTS unit_directories)
   gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endforeach()
 
-foreach(directory simulation cluster fuzz)
+foreach(directory simulation cluster fuzz benchmark)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()
