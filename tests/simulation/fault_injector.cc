@@ -69,8 +69,10 @@ void FaultInjector::inject_faults(Nanoseconds duration_ns) {
     // The moments after an election are the most sensitive ones.
     const bool waits_for_election = targets_new_leaders_ && draw_chance(0.5);
     const std::size_t leader_count = history.get_leader_count();
-    const Nanoseconds gap_ns = draw_uniform<Nanoseconds>(get_random(), 1, draw_chance(0.2) ? kMillisecond : 2 * mean_gap_ns_);
-    if (scheduler.wait_until([&] { return waits_for_election && history.get_leader_count() != leader_count; }, gap_ns)) {
+    const Nanoseconds gap_ns =
+        draw_uniform<Nanoseconds>(get_random(), 1, draw_chance(0.2) ? kMillisecond : 2 * mean_gap_ns_);
+    if (scheduler.wait_until([&] { return waits_for_election && history.get_leader_count() != leader_count; },
+                             gap_ns)) {
       scheduler.sleep_for(draw_uniform<Nanoseconds>(get_random(), 1, 2 * kMillisecond));
     }
     const Fault& fault = faults_[get_random()() % faults_.size()];
@@ -114,7 +116,8 @@ void FaultInjector::allow_bare_majority_if_needed() {
   if (!is_requested || !is_any_damaged) return;
   log_message(LogLevel::kInfo, "the operator allows a bare majority");
   const BareMajorityRequest request{.duration_ns = 10 * kSecond};
-  cluster_.create_admin_client().send_to_nodes(ids, RequestType::kAllowBareMajority, view_bytes(request), kAdminTimeoutNs);
+  cluster_.create_admin_client().send_to_nodes(ids, RequestType::kAllowBareMajority, view_bytes(request),
+                                               kAdminTimeoutNs);
 }
 
 Nanoseconds FaultInjector::draw_duration_ns() {
@@ -319,7 +322,8 @@ void FaultInjector::reset_connections(SimulatedNode& node) {
     cluster_.get_network().reset_connections(node.get_id());
     return;
   }
-  for (int count = draw_uniform(get_random(), 1, 8); count > 0; --count) cluster_.get_network().reset_random_connection();
+  for (int count = draw_uniform(get_random(), 1, 8); count > 0; --count)
+    cluster_.get_network().reset_random_connection();
 }
 
 void FaultInjector::pause_node(SimulatedNode& node) { node.pause_process(draw_duration_ns()); }
@@ -330,7 +334,10 @@ void FaultInjector::jump_clock(SimulatedNode& node) {
   // The first entry takes its time from the wall clock, which nothing can check.
   if (cluster_.get_history().get_log_time_ns() == 0) return;
   const Nanoseconds limit_ns = draw_chance(0.5) ? 100'000 * kSecond : kSecond;
-  node.get_clock().jump_wall_clock(draw_uniform(get_random(), -limit_ns, limit_ns));
+  // A majority of clocks that are ahead cannot be told from an outage.
+  if (fast_clock_ids_.size() < founding_count_ / 2) fast_clock_ids_.insert(node.get_id());
+  node.get_clock().jump_wall_clock(
+      draw_uniform(get_random(), -limit_ns, fast_clock_ids_.contains(node.get_id()) ? limit_ns : 0));
 }
 
 void FaultInjector::disturb_consumer(SimulatedNode& node) {

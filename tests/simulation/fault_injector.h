@@ -89,6 +89,7 @@ class FaultInjector {
   std::map<ReplicaId, DataLoss> data_losses_;
   std::map<ReplicaId, DiskImage> old_images_;
   std::set<ReplicaId> removal_targets_;
+  std::set<ReplicaId> fast_clock_ids_;
   std::list<Fiber> admin_fibers_;
 };
 

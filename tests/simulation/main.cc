@@ -46,10 +46,12 @@ int run_main(int argument_count, char** arguments) {
   CLI::App app("Runs flatlog clusters in simulated time, with random faults. Exits with 1 if a seed fails.");
   SweepOptions options;
   bool is_verbose = false;
-  app.add_option_function<std::string>("--seeds", [&](const std::string& text) { parse_seed_range(text, options); },
-         "SEED or FIRST..LAST, inclusive")->required();
+  app.add_option_function<std::string>(
+         "--seeds", [&](const std::string& text) { parse_seed_range(text, options); }, "SEED or FIRST..LAST, inclusive")
+      ->required();
   app.add_option("--jobs", options.job_count, "Worker processes")->check(CLI::Range(1, 1024))->capture_default_str();
-  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")->capture_default_str();
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
+      ->capture_default_str();
   app.add_flag("--verbose", is_verbose, "Print every fault and log message, and stop at the first failure");
   app.add_option_function<std::string>("--mutation", activate_mutation, "Activate a deliberate bug");
   CLI11_PARSE(app, argument_count, arguments);

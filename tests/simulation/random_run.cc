@@ -67,10 +67,11 @@ class Workload {
     query_probability_ = draw_one_of(random, {0.05, 0.2, 0.5});
     churn_probability_ = draw_one_of(random, {0.0, 0.02, 0.1});
     for (int count = draw_uniform(random, 1, 3); count > 0; --count) {
-      clients_.push_back(&cluster.add_client({.session_count = draw_one_of(random, {1U, 2U}),
-                                              .window_size = draw_one_of(random, {4U, 64U, 128U}),
-                                              .uses_standby_connections = draw_one_of(random, {false, true}),
-                                              .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond}));
+      clients_.push_back(
+          &cluster.add_client({.session_count = draw_one_of(random, {1U, 2U}),
+                               .window_size = draw_one_of(random, {4U, 64U, 128U}),
+                               .uses_standby_connections = draw_one_of(random, {false, true}),
+                               .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond}));
     }
     timer_.schedule_at(scheduler_.get_now_ns());
   }
@@ -135,7 +136,8 @@ class RandomRun {
     const Index index = commit_checkpoint();
     require_progress("every node has applied the last entry", [&] { return cluster_.is_converged(index); });
     require_progress("every subscriber has read the last entry", [&] {
-      return std::ranges::all_of(subscribers_, [&](const auto* subscriber) { return subscriber->get_next_index() > index; });
+      return std::ranges::all_of(subscribers_,
+                                 [&](const auto* subscriber) { return subscriber->get_next_index() > index; });
     });
     cluster_.advance_time(5 * cluster_.get_config().heartbeat_interval_ns);
     for (const SimulatedNode& node : cluster_.get_nodes()) cluster_.get_history().record_status(node.get_status());
@@ -157,7 +159,8 @@ class RandomRun {
   Index commit_checkpoint() {
     LeaderReply reply;
     require_progress("a checkpoint commits", [&] {
-      reply = cluster_.create_admin_client().send_to_leader(RequestType::kCheckpoint, view_bytes(CheckpointRequest{}), kSecond);
+      reply = cluster_.create_admin_client().send_to_leader(RequestType::kCheckpoint, view_bytes(CheckpointRequest{}),
+                                                            kSecond);
       return reply.status == Status::kOk;
     });
     return reply.index;

@@ -27,8 +27,9 @@ SimulatedClient::SimulatedClient(HostId host_id, const Config& config, Simulated
 CommandId SimulatedClient::submit_command(std::size_t size_bytes) {
   const CommandId id = history_.create_command(size_bytes);
   Session& session = draw_session();
-  const SubmitResult result = loop_->submit_command(
-      session.handle, history_.get_payload(id), {.token = id, .timeout_ns = options_.request_timeout_ns, .defers_send = true});
+  const SubmitResult result =
+      loop_->submit_command(session.handle, history_.get_payload(id),
+                            {.token = id, .timeout_ns = options_.request_timeout_ns, .defers_send = true});
   if (result.is_accepted()) {
     session.last_sequence = result.sequence;
     ++unfinished_count_;
@@ -41,8 +42,8 @@ CommandId SimulatedClient::submit_command(std::size_t size_bytes) {
 SimulatedClient::QueryId SimulatedClient::submit_query() {
   const QueryId id = queries_.size();
   queries_.push_back({.observed_count_at_start = history_.get_observed_count()});
-  const SubmitResult result =
-      loop_->submit_query(draw_session().handle, view_bytes(id), {.token = id, .timeout_ns = options_.request_timeout_ns});
+  const SubmitResult result = loop_->submit_query(draw_session().handle, view_bytes(id),
+                                                  {.token = id, .timeout_ns = options_.request_timeout_ns});
   if (result.is_accepted()) {
     ++unfinished_count_;
   } else {

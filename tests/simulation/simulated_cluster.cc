@@ -84,7 +84,8 @@ void SimulatedCluster::print_log_line(LogLevel /*level*/, std::string_view messa
   if (logging_cluster == nullptr) return;
   const auto node = std::ranges::find_if(logging_cluster->nodes_, &SimulatedNode::is_executing);
   const std::string source = node == logging_cluster->nodes_.end() ? "------" : fmt::format("node {}", node->get_id());
-  fmt::print("{:10.6f} {} {}\n", static_cast<double>(logging_cluster->scheduler_.get_now_ns()) / kSecond, source, message);
+  fmt::print("{:10.6f} {} {}\n", static_cast<double>(logging_cluster->scheduler_.get_now_ns()) / kSecond, source,
+             message);
 }
 
 SimulatedClient& SimulatedCluster::add_client(const SimulatedClientOptions& options) {

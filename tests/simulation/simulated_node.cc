@@ -94,7 +94,8 @@ void SimulatedNode::start_process() {
   if (process_) return;
   if (environment_.network.is_host_powered_off(id_)) {
     environment_.network.power_on_host(id_);
-    clock_.set_monotonic_offset(draw_uniform(scheduler_.get_random(), -scheduler_.get_now_ns(), 100 * kSecond) + kSecond);
+    clock_.set_monotonic_offset(draw_uniform(scheduler_.get_random(), -scheduler_.get_now_ns(), 100 * kSecond) +
+                                kSecond);
   }
   ++start_count_;
   process_ = std::make_unique<Process>(*this);

@@ -23,7 +23,10 @@ class Fiber {
   void wake();
 
   // The fiber does not run before `time_ns`, like a thread that the kernel does not schedule.
-  void pause_until(Nanoseconds time_ns) { pause_end_ns_ = time_ns; }
+  void pause_until(Nanoseconds time_ns) {
+    pause_end_ns_ = time_ns;
+    wake();
+  }
 
  private:
   friend class Scheduler;

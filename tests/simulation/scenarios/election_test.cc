@@ -130,7 +130,8 @@ TEST_F(ElectionScenario, GracefulShutdownHandsOverWithinAnElectionTimeout) {
 
 TEST_F(ElectionScenario, NoVoteIsSentBeforeItIsDurable) {
   start_cluster({.replica_count = 3});
-  set_drop_rule([](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kVoteResponse; });
+  set_drop_rule(
+      [](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kVoteResponse; });
   stall_disks({3}, 100 * kSecond);
   set_partition({1});
   wait_until("replica 2 campaigns", [&] { return get_status(2).term > get_status(1).term; });

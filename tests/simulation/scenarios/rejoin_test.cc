@@ -169,7 +169,8 @@ TEST_F(RejoinScenario, MarkerDetectsACopyFromBeforeATruncation) {
   const Index long_index = get_status(1).last_index;
   const ReplicaId leader_id = wait_for_leader(1);
   // Replica 1 learns the new term, and keeps its longer log.
-  set_drop_rule([](const PeerFrame& frame) { return frame.destination == 1 && frame.type == PeerMessageType::kAppendRequest; });
+  set_drop_rule(
+      [](const PeerFrame& frame) { return frame.destination == 1 && frame.type == PeerMessageType::kAppendRequest; });
   get_network().unblock_all_links();
   wait_until("replica 1 has the new term", [&] { return get_status(1).term == get_status(leader_id).term; });
   const DiskImage image = get_node(1).get_disk().copy_image();

@@ -283,7 +283,8 @@ TEST_F(ReplicationScenario, ReplicaWithCorruptSnapshotsIsRepairedBeforeItLeads) 
   crash_nodes({1, 2, 3});
   for (const auto& [name, content] : get_node(3).get_disk().copy_image()) {
     if (name.find("snapshot") == std::string::npos) continue;
-    for (std::size_t offset = 100; offset < content.size(); offset += 512) get_node(3).get_disk().flip_bit(name, offset);
+    for (std::size_t offset = 100; offset < content.size(); offset += 512)
+      get_node(3).get_disk().flip_bit(name, offset);
   }
   start_nodes({2, 3});
   expect_no_service();

@@ -29,7 +29,8 @@ void Scenario::wait_until(std::string_view goal, const std::function<bool()>& co
 }
 
 ReplicaId Scenario::wait_for_leader(ReplicaId excluded_id) {
-  wait_until("a new leader serves", [&] { return cluster_->find_leader() != 0 && cluster_->find_leader() != excluded_id; });
+  wait_until("a new leader serves",
+             [&] { return cluster_->find_leader() != 0 && cluster_->find_leader() != excluded_id; });
   return cluster_->find_leader();
 }
 

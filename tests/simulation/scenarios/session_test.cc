@@ -107,6 +107,7 @@ TEST_F(SessionScenario, CommandOfUnknownOutcomeIsNotSentAgainInANewSession) {
 TEST_F(SessionScenario, FullTableRefusesAndAReusedSlotRejectsTheExpiredSession) {
   start_expiring_session();
   EXPECT_EQ(raw_->register_session(), 0);
+  advance_time(kSecond / 2);
   wait_until("the idle session expires", [&] { return get_status(1).session_count == 1; });
   const SessionId new_session_id = raw_->register_session();
   EXPECT_NE(new_session_id, session_id_);
