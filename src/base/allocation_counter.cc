@@ -4,14 +4,6 @@
 #include <cerrno>
 #include <cstddef>
 
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-#define FLATLOG_SANITIZER_ALLOCATOR
-#elif defined(__has_feature)
-#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
-#define FLATLOG_SANITIZER_ALLOCATOR
-#endif
-#endif
-
 namespace flatlog {
 namespace {
 

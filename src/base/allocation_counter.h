@@ -4,6 +4,14 @@
 #include <atomic>
 #include <cstdint>
 
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#define FLATLOG_SANITIZER_ALLOCATOR
+#elif defined(__has_feature)
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+#define FLATLOG_SANITIZER_ALLOCATOR
+#endif
+#endif
+
 namespace flatlog {
 
 // From now on, each call of the malloc family or of operator new on this thread increments

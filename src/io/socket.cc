@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <limits>
@@ -93,14 +94,17 @@ FileDescriptor bind_socket(const Address& address) {
     socket = create_socket(local->storage.ss_family);
     if (!socket.is_open()) return false;
     if (local->storage.ss_family == AF_INET6) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
-    return bind(socket.get(), local->get_pointer(), local->size_bytes) == 0;
+    // With SO_REUSEADDR, a second process can bind the port until this one listens. So use it only if
+    // needed, which is when connections of a previous process are in TIME_WAIT.
+    return std::ranges::any_of(std::array{0, 1}, [&](int reuses_address) {
+      set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, reuses_address);
+      return bind(socket.get(), local->get_pointer(), local->size_bytes) == 0;
+    });
   };
   const bool is_bound = is_loopback_host(address.get_host())
                             ? bind_host(address.get_host())
                             : bind_host("::") || (errno == EAFNOSUPPORT && bind_host("0.0.0.0"));
   if (!is_bound) throw_bind_error(address);
-  // With SO_REUSEADDR set, a second process could bind the port until this one listens.
-  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 0);
   return socket;
 }
 

@@ -30,8 +30,7 @@ TlsStream::TlsStream(SslPointer ssl, int socket, Side side, std::size_t key_upda
 
 TransferResult TlsStream::read_bytes(MutableBytes buffer) {
   const TlsPoolScope pool_scope;
-  may_receive_ = true;
-  has_socket_failed_ = false;
+  prepare_call();
   std::size_t total_bytes = 0;
   while (!is_input_closed_ && total_bytes < buffer.size() && (may_receive_ || SSL_has_pending(ssl_.get()) == 1)) {
     const MutableBytes remainder = buffer.subspan(total_bytes);
@@ -50,7 +49,7 @@ TransferResult TlsStream::read_bytes(MutableBytes buffer) {
 // and sends it when the caller offers the same bytes again.
 TransferResult TlsStream::write_bytes(Bytes bytes) {
   const TlsPoolScope pool_scope;
-  has_socket_failed_ = false;
+  prepare_call();
   std::size_t total_bytes = 0;
   while (!is_output_closed_ && total_bytes < bytes.size()) {
     const Bytes remainder = bytes.subspan(total_bytes);
@@ -72,16 +71,23 @@ void TlsStream::update_key_if_due(std::size_t written_bytes) {
   if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) key_usage_bytes_ = 0;
 }
 
+void TlsStream::prepare_call() {
+  may_receive_ = true;
+  has_socket_failed_ = false;
+  // SSL_get_error needs an empty error queue, and the application may share this thread.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 bool TlsStream::record_failure() {
-  // SSL_get_error would also depend on errors that the application left in this thread's queue.
-  if (!has_socket_failed_ && SSL_want(ssl_.get()) != SSL_NOTHING) return false;
+  const int error = SSL_get_error(ssl_.get(), -1);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return false;
   if (!has_socket_failed_ && failure_reason_ == 0) failure_reason_ = ERR_GET_REASON(ERR_peek_last_error());
   ERR_clear_error();
   return true;
 }
 
 bool TlsStream::advance_handshake() {
-  may_receive_ = true;
+  prepare_call();
   if (SSL_do_handshake(ssl_.get()) == 1) return true;
   is_input_closed_ = record_failure();
   return false;

@@ -43,6 +43,7 @@ class TlsStream {
 
   // Converts `result` to the conventions of a BIO callback.
   int report_transfer(BIO* bio, TransferResult result, int direction_flag, std::size_t& size_bytes);
+  void prepare_call();
   // Call after an OpenSSL function fails. Returns true unless it only waits for the socket.
   bool record_failure();
   void update_key_if_due(std::size_t written_bytes);

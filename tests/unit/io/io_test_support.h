@@ -1,0 +1,81 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <cstring>
+#include <filesystem>
+#include <thread>
+
+#include "base/allocation_counter.h"
+#include "base/check.h"
+
+namespace flatlog {
+
+// A new directory that is removed with its contents at the end of the test.
+class TestDirectory {
+ public:
+  explicit TestDirectory(const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
+    std::string path = parent / "flatlog-io-test-XXXXXX";
+    if (mkdtemp(path.data()) == nullptr) throw_error("cannot create {}", path);
+    path_ = path;
+  }
+  ~TestDirectory() { std::filesystem::remove_all(path_); }
+  TestDirectory(const TestDirectory&) = delete;
+  TestDirectory& operator=(const TestDirectory&) = delete;
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// The timeout only ends a test that would hang.
+template <typename Predicate>
+[[nodiscard]] bool wait_until(Predicate predicate) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  while (!predicate()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+  }
+  return true;
+}
+
+inline bool is_readable(int descriptor, int timeout_ms = 0) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return wait_until([&] { return poll(&request, 1, timeout_ms) >= 0; }) && request.revents != 0;
+}
+
+inline auto match_error(const std::string& text) { return testing::ThrowsMessage<Error>(testing::HasSubstr(text)); }
+
+[[gnu::noinline]] inline void touch_stack() {
+  std::array<char, 1 << 17> stack;
+  explicit_bzero(stack.data(), stack.size());
+}
+
+// Runs `work`, and expects that it neither allocates nor page-faults on this thread.
+template <typename Work>
+void expect_no_allocation_or_fault(Work work) {
+  const auto count_page_faults = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt + usage.ru_majflt;
+  };
+  touch_stack();
+  std::atomic<std::uint64_t> allocation_count = 0;
+  count_thread_allocations(&allocation_count);
+  [[maybe_unused]] const auto initial_fault_count = count_page_faults();
+  work();
+  [[maybe_unused]] const auto final_fault_count = count_page_faults();
+  count_thread_allocations(nullptr);
+  EXPECT_EQ(allocation_count.load(), 0);
+#ifndef FLATLOG_SANITIZER_ALLOCATOR
+  EXPECT_EQ(final_fault_count - initial_fault_count, 0);  // A sanitizer faults in its shadow memory.
+#endif
+}
+
+}  // namespace flatlog
