@@ -77,7 +77,7 @@ TEST(ProtocolVectorsTest, HellosMatch) {
                       .cluster_id = message.at("cluster_id"),
                       .sender_id = message.at("sender_id"),
                       .recipient_id = message.at("recipient_id")};
-    EXPECT_EQ(encode_struct(hello) + encode_hex(std::as_bytes(std::span(error))), message.at("hex"));
+    EXPECT_EQ(encode_struct(hello) + encode_hex(std::as_bytes(std::span(error))), message.at("hex").get<std::string>());
   }
 }
 
@@ -85,7 +85,8 @@ TEST(ProtocolVectorsTest, RequestsMatch) {
   for (const json& message : load_vectors("requests")) {
     const RequestHeader header{
         .session_id = message.at("session_id"), .sequence = message.at("sequence"), .mark = message.at("mark")};
-    EXPECT_EQ(encode_frame(header, message.at("type"), encode_request_payload(message)), message.at("hex"));
+    EXPECT_EQ(encode_frame(header, message.at("type"), encode_request_payload(message)),
+              message.at("hex").get<std::string>());
   }
 }
 
@@ -101,7 +102,8 @@ TEST(ProtocolVectorsTest, RepliesMatch) {
                              .leader_id = message.at("leader_id"),
                              .status = message.at("status"),
                              .reason = message.at("reason")};
-    EXPECT_EQ(encode_frame(header, message.at("type"), encode_reply_payload(message)), message.at("hex"));
+    EXPECT_EQ(encode_frame(header, message.at("type"), encode_reply_payload(message)),
+              message.at("hex").get<std::string>());
   }
 }
 
