@@ -50,8 +50,8 @@ class AccountTable {
     index_.prefetch_candidates(hasher_.compute_hash(id), [&](AccountSlot slot) { prefetch_slot(slot); });
   }
   void prefetch_slot(AccountSlot slot) const {
-    __builtin_prefetch(&accounts_[slot].id, 1);
-    __builtin_prefetch(&accounts_[slot].held, 1);
+    prefetch_line(&accounts_[slot].id);
+    prefetch_line(&accounts_[slot].held);
   }
 
   // The snapshot omits `held`, which is the sum of the open holds. Loading sets it to 0.

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "flatlog/state_machine.h"
-#include "ledger/zeroed_array.h"
+#include "ledger/table_memory.h"
 
 namespace flatlog::ledger {
 
@@ -55,8 +55,8 @@ class DeadlineTree {
   }
 
   void prefetch_slot(std::size_t slot) const {
-    __builtin_prefetch(&levels_[0][slot], 1);
-    __builtin_prefetch(levels_[1].data() + slot / kFanOut, 1);
+    prefetch_line(&levels_[0][slot]);
+    prefetch_line(levels_[1].data() + slot / kFanOut);
   }
 
  private:

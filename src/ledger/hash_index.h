@@ -8,7 +8,7 @@
 #include <limits>
 #include <span>
 
-#include "ledger/zeroed_array.h"
+#include "ledger/table_memory.h"
 
 namespace flatlog::ledger {
 
@@ -73,7 +73,7 @@ class HashIndex {
 
   void clear_entries() { std::ranges::fill(buckets_, Bucket{}); }
 
-  void prefetch_bucket(std::uint64_t hash) const { __builtin_prefetch(&buckets_[get_home_index(hash)], 1); }
+  void prefetch_bucket(std::uint64_t hash) const { prefetch_line(&buckets_[get_home_index(hash)]); }
 
   // Calls `prefetch_value` for the values in the home bucket that may belong to `hash`, and prefetches the
   // next bucket if a lookup may reach it.
@@ -83,7 +83,7 @@ class HashIndex {
     for (std::uint64_t mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
       prefetch_value(bucket.values[get_first_slot(mask)]);
     }
-    __builtin_prefetch(&bucket + (bucket.overflow_count != 0 ? 1 : 0));
+    prefetch_line(&bucket + (bucket.overflow_count != 0 ? 1 : 0));
   }
 
  private:

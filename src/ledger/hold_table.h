@@ -69,7 +69,7 @@ class HoldTable {
   void prefetch_bucket(HoldId id) const { index_.prefetch_bucket(hasher_.compute_hash(id)); }
   void prefetch_record(HoldId id) const {
     index_.prefetch_candidates(hasher_.compute_hash(id), [&](Reference reference) {
-      __builtin_prefetch(&get_id(reference), 1);
+      prefetch_line(&get_id(reference));
       if (reference < kFirstClosed) deadlines_.prefetch_slot(reference);
     });
   }

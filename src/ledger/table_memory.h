@@ -16,4 +16,10 @@ std::span<T> allocate_zeroed_array(std::pmr::memory_resource& memory, std::size_
   return {static_cast<T*>(memory.allocate(count * sizeof(T), kCacheLineBytes)), count};
 }
 
+// The empty asm is a side effect. Without it, GCC deletes calls to functions that only prefetch.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address, 1);
+  asm volatile("");
+}
+
 }  // namespace flatlog::ledger
