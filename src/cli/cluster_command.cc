@@ -45,6 +45,23 @@ class StopSignals {
   sigset_t signals_{};
 };
 
+bool has_joined_an_election(const NodeConfig& node) {
+  if (!is_formatted(node)) return false;
+  const std::unique_ptr<Disk> disk = open_linux_disk(node.data_directory, {.is_read_only = true});
+  const std::optional<MetadataFile> metadata = MetadataFile::open_file(*disk);
+  return !metadata || metadata->get_record().term > 0 || metadata->get_record().is_damaged != 0;
+}
+
+// Once the cluster has run, a member without data has lost it, and must rejoin from its peers instead.
+std::vector<ReplicaId> find_replicas_to_format(const Config& config) {
+  std::vector<ReplicaId> ids;
+  for (const NodeConfig& node : config.nodes) {
+    if (has_joined_an_election(node)) return {};
+    if (!node.is_observer && node.is_founding_member && !is_formatted(node)) ids.push_back(node.id);
+  }
+  return ids;
+}
+
 class Supervisor {
  public:
   Supervisor(const std::filesystem::path& config_path, bool is_json)
@@ -52,8 +69,7 @@ class Supervisor {
 
   void run_nodes() {
     const Config& config = cluster_.get_config();
-    // If any node has data, one that has none lost it, and must rejoin from its peers.
-    if (std::ranges::none_of(config.nodes, has_files, &NodeConfig::data_directory)) format_replicas();
+    cluster_.format_replicas(find_replicas_to_format(config));
     connection_.emplace(config, "client", Channel::kClient);
     cluster_.start_nodes();
     for (const NodeConfig& node : config.nodes) running_ids_.insert(node.id);
@@ -65,14 +81,6 @@ class Supervisor {
   }
 
  private:
-  void format_replicas() {
-    try {
-      cluster_.format_replicas();
-    } catch (const Error& error) {
-      throw_error("{}. Before you retry, delete the data directories that this command created", error.what());
-    }
-  }
-
   void report_exits() {
     for (const ReplicaId id : std::set(running_ids_)) {
       const std::optional<int> exit_status = cluster_.wait_for_exit(id, 0);

@@ -25,8 +25,8 @@ const char* find_remedy(Status status, Reason reason) {
       {Reason::kUnknownReplica, "the replica is not a member in the required role; see `flatlog status`"},
       {Reason::kReplicaIdUsed, "a new member needs an id above every id that the cluster has used"},
       {Reason::kReplicaNotCaughtUp,
-       "the replica is not running, not verified or behind; see `flatlog status` and retry"},
-      {Reason::kMemberCountOutOfRange, "a cluster has at least 1 voter and at most 9 members"},
+       "a replica that the change needs is not running, not verified or behind; see `flatlog status` and retry"},
+      {Reason::kMemberCountOutOfRange, "a cluster has 1 to 8 voters, and at most 9 members"},
   };
   if (reason_remedies.contains(reason)) return reason_remedies.at(reason);
   if (status == Status::kNotLeader)

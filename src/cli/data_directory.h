@@ -1,15 +1,15 @@
 #pragma once
 
-#include <algorithm>
 #include <filesystem>
+
+#include "config/config.h"
+#include "storage/metadata_file.h"
 
 namespace flatlog {
 
-// Returns whether `directory` exists and holds more than a new file system does.
-inline bool has_files(const std::filesystem::path& directory) {
-  return std::filesystem::is_directory(directory) &&
-         std::ranges::any_of(std::filesystem::directory_iterator(directory),
-                             [](const auto& entry) { return entry.path().filename() != "lost+found"; });
+// The metadata file is the last one that `format` or `serve` creates.
+inline bool is_formatted(const NodeConfig& node) {
+  return std::filesystem::exists(node.data_directory / kMetadataFileName);
 }
 
 }  // namespace flatlog

@@ -46,8 +46,8 @@ void run_format(const FormatArguments& arguments) {
   if (node.is_observer || !node.is_founding_member) {
     throw_error("node {} is not a founding member and needs no format; run `flatlog serve`", node.id);
   }
-  // format_storage refuses a directory that is in use.
-  if (!has_files(node.data_directory)) check_cluster_is_new(config, node.id);
+  // format_replica refuses a directory that is already formatted.
+  if (!is_formatted(node)) check_cluster_is_new(config, node.id);
 
   const std::size_t log_size_bytes = config.segment_count * config.segment_size_bytes;
   fmt::print(stderr, "Formatting replica {}: {} MiB of log in {}\n", node.id, log_size_bytes / kMebibyte,

@@ -71,11 +71,13 @@ Overrides parse_overrides(const ClusterInitOptions& options) {
     if (separator == std::string::npos) throw_error("--set {} has no value; write --set KEY=VALUE", argument);
     const std::string name = argument.substr(0, separator);
     const std::string value = argument.substr(separator + 1);
+    // Text that is not one TOML value is a string, which therefore needs no quotes.
+    overrides.insert_or_assign(name, value);
     try {
-      overrides.insert_or_assign(name, toml::parse("value = " + value).at("value"));
+      const toml::table table = toml::parse("value = " + value);
+      if (table.size() == 1) overrides.insert_or_assign(name, table.at("value"));
     } catch (const toml::parse_error&) {
-      // A string needs no quotes on the command line.
-      overrides.insert_or_assign(name, value);
+      continue;
     }
   }
   return overrides;

@@ -46,15 +46,26 @@ std::string read_string(const toml::node& value) {
   return *text;
 }
 
+bool is_alphanumeric(std::string_view text, std::string_view other_characters) {
+  return std::ranges::all_of(text, [&](char character) {
+    return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
+           other_characters.find(character) != std::string_view::npos;
+  });
+}
+
+// The name is also that of a table in the file.
+std::string read_state_machine_name(const toml::node& value) {
+  std::string name = read_string(value);
+  if (!is_alphanumeric(name, "_-") || name == "replica" || name == "observer" || find_cluster_key(name) != nullptr) {
+    throw_error("must consist of letters, digits, '_' and '-', and differ from the other keys and tables");
+  }
+  return name;
+}
+
 std::string read_host(const toml::node& value) {
   std::string host = read_string(value);
-  const auto is_host_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 ||
-           std::string_view(".-_:%").find(static_cast<char>(character)) != std::string_view::npos;
-  };
   // An IPv6 address has at least two colons, so one colon introduces a port.
-  if (!std::ranges::all_of(host, is_host_character) || std::ranges::count(host, ':') == 1 ||
-      host.size() >= sizeof(Address::host)) {
+  if (!is_alphanumeric(host, ".-_:%") || std::ranges::count(host, ':') == 1 || host.size() >= sizeof(Address::host)) {
     throw_error("must be a host name or an IP address of under {} characters, without a port or brackets",
                 sizeof(Address::host));
   }
@@ -145,7 +156,7 @@ std::vector<Key<Config>> make_cluster_keys() {
   return {
     {"cluster_id", make_integer_codec(FIELD(cluster_id), 1, kMaxInteger),
      "Checked on every connection, certificate and data directory. Never change it."},
-    {"state_machine", make_string_codec(FIELD(state_machine)),
+    {"state_machine", make_string_codec(FIELD(state_machine), read_state_machine_name),
      R"("ledger", "sequencer", or the name of an embedded one. Its options are in the table of that name.)"},
 
     {"tls", make_boolean_codec(FIELD(tls.is_enabled)),

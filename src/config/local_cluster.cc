@@ -59,8 +59,14 @@ void LocalCluster::reload_config() { config_ = load_config(options_.config_path)
 
 void LocalCluster::format_replicas() {
   const Membership founders = config_.get_founding_membership();
+  std::vector<ReplicaId> ids;
+  for (const Member& member : founders.get_members()) ids.push_back(member.id);
+  format_replicas(ids);
+}
+
+void LocalCluster::format_replicas(const std::vector<ReplicaId>& ids) {
   std::map<ReplicaId, std::unique_ptr<ChildProcess>> processes;
-  for (const Member& member : founders.get_members()) processes[member.id] = start_command("format", member.id);
+  for (const ReplicaId id : ids) processes[id] = start_command("format", id);
   for (const auto& [id, process] : processes) process->wait_for_exit();
   for (const auto& [id, process] : processes) {
     const int exit_status = process->wait_for_exit();

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "config/child_process.h"
 #include "config/config.h"
@@ -31,7 +32,8 @@ class LocalCluster {
   // Reads the file again, after nodes were added to it.
   void reload_config();
 
-  // Runs `flatlog format` for all founding members in parallel. Throws Error with the log of a failure.
+  // Runs `flatlog format` in parallel, by default for all founding members. Throws Error with the log of a failure.
+  void format_replicas(const std::vector<ReplicaId>& ids);
   void format_replicas();
 
   // Precondition: the node is not running. Does not wait for it to be ready.
