@@ -20,5 +20,6 @@ void add_backup_command(CLI::App& app);
 void add_archive_command(CLI::App& app);
 void add_read_archive_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_bench_command(CLI::App& app);
 
 }  // namespace flatlog

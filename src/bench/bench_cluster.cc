@@ -1,0 +1,137 @@
+#include "bench/bench_cluster.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <fstream>
+#include <limits>
+
+#include "base/check.h"
+#include "bench/progress.h"
+#include "config/cluster_init.h"
+#include "flatlog/ledger.h"
+#include "io/linux_disk.h"
+
+namespace flatlog::bench {
+namespace {
+
+constexpr Nanoseconds kExitTimeoutNs = 60 * kSecond;
+
+std::uint64_t read_available_memory_bytes() {
+  std::ifstream file("/proc/meminfo");
+  std::string name;
+  std::uint64_t size_kib = 0;
+  while (file >> name >> size_kib && name != "MemAvailable:") file.ignore(std::numeric_limits<int>::max(), '\n');
+  std::uint64_t limit_bytes = 0;
+  if (!(std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes)) return size_kib * kKibibyte;
+  return std::min(size_kib * kKibibyte, limit_bytes);
+}
+
+std::optional<TemporaryDirectory> create_disk_directory(const BenchClusterOptions& options) {
+  if (options.shape.profile != Profile::kDisk) return std::nullopt;
+  return std::optional<TemporaryDirectory>(std::in_place, options.directory);
+}
+
+std::filesystem::path write_config(const Workload& workload, const BenchClusterOptions& options,
+                                   const std::filesystem::path& directory,
+                                   const std::filesystem::path& marker_directory) {
+  if (options.shape.profile == Profile::kDisk && is_volatile_storage(directory)) {
+    throw_error(
+        "--directory {} is on tmpfs, where nothing is durable; use a directory on a disk, or --profile emulated",
+        options.directory.string());
+  }
+  const HostBudget budget{read_available_memory_bytes(), std::filesystem::space(directory).available};
+  std::vector<std::string> overrides = size_cluster(workload, options.shape, budget);
+  overrides.push_back("marker_directory=" + marker_directory.string());
+  overrides.insert(overrides.end(), options.overrides.begin(), options.overrides.end());
+  return init_cluster({.directory = directory,
+                       .replica_count = options.shape.replica_count,
+                       .base_port = 0,
+                       .overrides = overrides,
+                       .observer_count = workload.observer_count,
+                       .use_tls = options.uses_tls,
+                       .state_machine_types = {get_ledger_type()}});
+}
+
+}  // namespace
+
+BenchCluster::BenchCluster(const Workload& workload, BenchClusterOptions options)
+    : options_(std::move(options)),
+      memory_directory_("/dev/shm"),
+      disk_directory_(create_disk_directory(options_)),
+      config_path_(write_config(workload, options_, (disk_directory_ ? *disk_directory_ : memory_directory_).get_path(),
+                                memory_directory_.get_path())),
+      cluster_({.config_path = config_path_, .executable = std::filesystem::canonical(options_.executable)}) {
+  if (!options_.log_directory.empty()) std::filesystem::create_directories(options_.log_directory);
+  const Config& config = cluster_.get_config();
+  const ProgressBar progress(fmt::format("Formatting {} replicas with {} segments of {} MiB",
+                                         options_.shape.replica_count, config.segment_count,
+                                         config.segment_size_bytes / kMebibyte));
+  cluster_.format_replicas();
+  throw_if_interrupted();
+  cluster_.start_nodes();
+}
+
+BenchCluster::~BenchCluster() {
+  if (options_.log_directory.empty()) return;
+  std::vector<std::filesystem::path> paths{config_path_};
+  for (const NodeConfig& node : cluster_.get_config().nodes) paths.push_back(cluster_.get_log_path(node.id));
+  for (const std::filesystem::path& path : paths) {
+    std::error_code error;
+    std::filesystem::copy(path, options_.log_directory, std::filesystem::copy_options::overwrite_existing, error);
+    if (error) std::fprintf(stderr, "cannot copy %s: %s\n", path.c_str(), error.message().c_str());
+  }
+}
+
+void BenchCluster::signal_node(ReplicaId id, int signal_number) {
+  const std::scoped_lock lock(mutex_);
+  cluster_.signal_node(id, signal_number);
+}
+
+void BenchCluster::stop_node(ReplicaId id, int signal_number) {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopped_ids_.insert(id);
+    cluster_.signal_node(id, signal_number);
+  }
+  const auto has_exited = [&] {
+    const std::scoped_lock lock(mutex_);
+    return !cluster_.is_running(id);
+  };
+  if (!wait_until(has_exited, kExitTimeoutNs)) {
+    throw_error("node {} still runs {} s after signal {}", id, kExitTimeoutNs / kSecond, signal_number);
+  }
+}
+
+void BenchCluster::wipe_node(ReplicaId id) {
+  const std::scoped_lock lock(mutex_);
+  cluster_.wipe_node(id);
+}
+
+void BenchCluster::restart_node(ReplicaId id) {
+  const std::scoped_lock lock(mutex_);
+  stopped_ids_.erase(stopped_ids_.find(id));
+  if (!stopped_ids_.contains(id)) cluster_.start_node(id);
+}
+
+void BenchCluster::throw_if_node_exited() {
+  const std::scoped_lock lock(mutex_);
+  for (const NodeConfig& node : cluster_.get_config().nodes) {
+    if (stopped_ids_.contains(node.id)) continue;
+    if (const std::optional<int> exit_status = cluster_.wait_for_exit(node.id, 0)) {
+      throw_error("node {} exited with status {}; its log ends with:\n{}", node.id, *exit_status,
+                  cluster_.read_log_tail(node.id));
+    }
+  }
+}
+
+std::string BenchCluster::read_log_tails() {
+  const std::scoped_lock lock(mutex_);
+  std::string text;
+  for (const NodeConfig& node : cluster_.get_config().nodes) {
+    text += fmt::format("\nnode {}:\n{}", node.id, cluster_.read_log_tail(node.id, 4));
+  }
+  return text;
+}
+
+}  // namespace flatlog::bench

@@ -1,0 +1,196 @@
+#include "bench/benchmark.h"
+
+#include <fmt/core.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "bench/account_lease.h"
+#include "bench/load_run.h"
+#include "bench/progress.h"
+#include "config/config_file.h"
+#include "config/cpu_map.h"
+#include "io/linux_network.h"
+
+namespace flatlog::bench {
+namespace {
+
+constexpr std::size_t kSpareDescriptorCount = 384;
+constexpr std::size_t kDescriptorsPerSubscriber = 4;
+constexpr double kRatePerSleepingThread = 40'000;
+constexpr std::size_t kMaxGeneratorThreadCount = 24;
+constexpr Nanoseconds kLeaseMarginNs = 1800 * kSecond;
+constexpr std::uint64_t kAccountsLeftFree = 1000;
+
+// Returning memory to the kernel interrupts every CPU that runs a thread of this process, the generators' too.
+void keep_freed_memory() {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+}
+
+std::size_t count_required_descriptors(const Workload& workload) {
+  return workload.connection_count + (workload.subscriber_count * kDescriptorsPerSubscriber) + kSpareDescriptorCount;
+}
+
+// Returns whether the descriptor limit allows standby connections, and reserves the descriptors.
+bool reserve_connections(const Workload& workload, std::size_t replica_count) {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  const std::size_t required_count = count_required_descriptors(workload);
+  const std::size_t standby_count = workload.connection_count * (replica_count - 1);
+  const bool has_standby_connections = required_count + standby_count <= limit.rlim_max;
+  reserve_descriptors(required_count + (has_standby_connections ? standby_count : 0));
+  return has_standby_connections;
+}
+
+std::uint64_t draw_run_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
+struct GeneratorPlacement {
+  CpuList cpus;  // Empty: the threads are unpinned.
+  std::size_t max_thread_count = 0;
+};
+
+// Also moves the calling thread, and so every thread that it starts later, to the background CPUs.
+GeneratorPlacement place_threads(const Workload& workload, const Config& config) {
+  const CpuList allowed = detect_host_cpus().allowed;
+  const auto is_allowed = [&](int cpu) { return std::ranges::binary_search(allowed, cpu); };
+  const ThreadConfig& threads = config.threads;
+  if (threads.mode != ThreadMode::kCompact && !threads.generator_cpus.empty() &&
+      std::ranges::all_of(threads.generator_cpus, is_allowed) &&
+      std::ranges::all_of(threads.background_cpus, is_allowed)) {
+    set_thread_affinity(threads.background_cpus);
+    return {threads.generator_cpus, std::min(threads.generator_cpus.size(), kMaxGeneratorThreadCount)};
+  }
+  const auto thread_count = static_cast<std::size_t>(std::ceil(workload.get_peak_rate() / kRatePerSleepingThread));
+  return {{}, std::min(thread_count, std::clamp<std::size_t>(allowed.size() / 2, 1, kMaxGeneratorThreadCount))};
+}
+
+// `leader` is the status before the run's first command.
+LoadOptions make_load_options(const Workload& workload, const RunIdentity& identity, const ReplicaStatus& leader,
+                              const GeneratorPlacement& placement) {
+  const StateMachineSettings& settings = leader.settings.state_machine;
+  const std::uint64_t free_slot_count = leader.settings.max_window_slots - leader.window_slot_count;
+  return {.identity = identity,
+          .verifier = {.model = {.first_account_id = identity.first_account_id,
+                                 .account_count = workload.account_count,
+                                 .max_accounts = settings.capacities[0],
+                                 .max_holds = settings.capacities[1],
+                                 .max_early_releases = settings.capacities[2],
+                                 .closed_hold_retention_ns =
+                                     static_cast<Nanoseconds>(settings.parameters[0]) * kMillisecond},
+                       .first_index = leader.commit_index + 1},
+          .thread_plans = plan_threads(workload, placement.max_thread_count, free_slot_count),
+          .generator_cpus = placement.cpus};
+}
+
+// Returns the leader's status once it has applied the cluster's settings.
+ReplicaStatus wait_for_settings(const ClusterAccess& access) {
+  const ProgressBar progress("Waiting for a leader");
+  ReplicaStatus leader = access.wait_for_leader();
+  while (leader.settings.state_machine_id == 0) leader = access.wait_for_leader();
+  return leader;
+}
+
+void check_capacities(const Workload& workload, const Config& config, const ReplicaStatus& leader) {
+  if (config.state_machine != "ledger") {
+    throw_error(R"(state_machine = "{}", but the benchmark needs "ledger")", config.state_machine);
+  }
+  const std::uint64_t free_session_count = leader.settings.max_sessions - leader.session_count;
+  if (workload.connection_count > std::min<std::uint64_t>(free_session_count, config.max_connections)) {
+    throw_error(
+        "connection_count = {} exceeds max_connections = {} or the {} free sessions of max_sessions = {}; "
+        "lower it, or raise them",
+        workload.connection_count, config.max_connections, free_session_count, leader.settings.max_sessions);
+  }
+}
+
+Json run_load(const Workload& workload, ClusterAccess& access, const LoadOptions& options) {
+  const Config& config = access.config;
+  Json report{{"profile", config.allow_volatile_storage ? "emulated" : "disk"},
+              {"durable", !config.allow_volatile_storage},
+              {"replica_count", config.get_founding_membership().count_voters()},
+              {"tls", config.tls.is_enabled},
+              {"connection_count", workload.connection_count},
+              {"account_count", workload.account_count},
+              {"standby_connections", options.uses_standby_connections},
+              {"generator_thread_count", options.thread_plans.size()},
+              {"generator_pinned", !options.generator_cpus.empty()}};
+  report.update(LoadRun(workload, access, options).run_workload());
+  return report;
+}
+
+// Returns the number of accounts that fit in the ledger, and warns if the workload does not fit.
+std::uint64_t fit_to_ledger(const Workload& workload, const ReplicaStatus& leader, AccountLease& lease) {
+  const auto get_free_count = [&](std::size_t table) {
+    return leader.settings.state_machine.capacities.at(table) - leader.state_machine_occupancy.at(table);
+  };
+  const Nanoseconds hold_lifetime_ns =
+      std::min(workload.warmup_ns + workload.get_duration_ns(),
+               kHoldTimeoutNs + (static_cast<Nanoseconds>(leader.settings.state_machine.parameters[0]) * kMillisecond));
+  const double hold_count = compute_peak_hold_rate(workload) * convert_to_seconds(hold_lifetime_ns);
+  if (hold_count > static_cast<double>(get_free_count(1))) {
+    fmt::print(stderr,
+               "warning: the run needs up to {:.0f} holds and ledger.max_holds has room for {}; expect declines\n",
+               hold_count, get_free_count(1));
+  }
+  const std::uint64_t existing_count = lease.count_existing_accounts(workload.account_count);
+  if (workload.account_count <= existing_count + get_free_count(0)) return workload.account_count;
+  const std::uint64_t count = existing_count + get_free_count(0) - std::min(get_free_count(0), kAccountsLeftFree);
+  if (count < workload.account_count / 2) {
+    lease.release_lease();
+    throw_error("account_count = {}, but the ledger has room for {}; lower it, or raise ledger.max_accounts",
+                workload.account_count, count);
+  }
+  fmt::print(stderr, "warning: using {} accounts instead of {}, to stay below ledger.max_accounts\n", count,
+             workload.account_count);
+  return count;
+}
+
+}  // namespace
+
+Json run_on_new_cluster(const Workload& workload, const BenchClusterOptions& options) {
+  keep_freed_memory();
+  const bool uses_standby_connections =
+      reserve_connections(workload, std::max<std::size_t>(options.shape.replica_count, 1));
+  BenchCluster cluster(workload, options);
+  const GeneratorPlacement placement = place_threads(workload, load_config(cluster.get_config_path()));
+  ClusterAccess access(cluster.get_config_path(), &cluster);
+  const ReplicaStatus leader = wait_for_settings(access);
+  check_capacities(workload, access.config, leader);
+  LoadOptions load_options = make_load_options(workload, {.run_id = draw_run_id()}, leader, placement);
+  load_options.uses_standby_connections = uses_standby_connections;
+  return run_load(workload, access, load_options);
+}
+
+Json run_on_existing_cluster(Workload workload, const std::filesystem::path& config_path) {
+  if (!workload.faults.empty()) fmt::print(stderr, "warning: with --config, the workload's faults are not injected\n");
+  workload.faults.clear();
+  keep_freed_memory();
+  const Config config = load_config(config_path);
+  const bool uses_standby_connections = reserve_connections(workload, config.get_founding_membership().count_voters());
+  const GeneratorPlacement placement = place_threads(workload, config);
+  ClusterAccess access(config_path, nullptr);
+  check_capacities(workload, config, wait_for_settings(access));
+
+  const std::uint64_t run_id = draw_run_id();
+  AccountLease lease(access.client, run_id, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
+  const ReplicaStatus leader = access.wait_for_leader();
+  workload.account_count = fit_to_ledger(workload, leader, lease);
+  LoadOptions load_options = make_load_options(workload, {run_id, lease.get_first_account_id()}, leader, placement);
+  load_options.uses_standby_connections = uses_standby_connections;
+  load_options.verifier.is_cluster_shared = true;
+  Json report = run_load(workload, access, load_options);
+  const ProgressBar progress("Waiting for the last holds to expire");
+  sleep_for(kHoldTimeoutNs + kSecond);
+  lease.release_lease();
+  return report;
+}
+
+}  // namespace flatlog::bench

@@ -1,0 +1,136 @@
+#include "bench/cluster_sizing.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "bench/load_plan.h"
+#include "protocol/entry.h"
+
+namespace flatlog::bench {
+namespace {
+
+constexpr Nanoseconds kHoldRetentionNs = kSecond;
+constexpr std::uint64_t kSpareHoldCount = 65'536;
+constexpr std::uint64_t kSpareConnectionCount = 256;  // Funding, monitoring, admin and faults.
+constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindowSize};
+
+constexpr double kRingSeconds = 2;
+constexpr std::uint64_t kMinRingBytes = 64 * kMebibyte;
+constexpr double kRingMemoryFraction = 0.1;
+
+constexpr double kLogSeconds = 6;
+// The log also covers three snapshot transfers at this rate: a save, a download and the catch-up after it.
+constexpr double kSnapshotBytesPerSecond = 150e6;
+constexpr double kSnapshotBytesPerAccount = 16;
+constexpr double kSnapshotBytesPerHold = 32;
+constexpr double kSnapshotBytesPerWindowSlot = 16;
+constexpr double kPaddingBytesPerWrite = 3072;
+constexpr double kEmulatedWritesPerSecond = 30'000;
+constexpr double kDiskWritesPerSecond = 3'000;
+constexpr double kLogStorageFraction = 0.5;
+constexpr double kLogMemoryFraction = 0.3;
+constexpr std::uint64_t kMinSegmentCount = 6;
+constexpr std::uint64_t kMinSegmentBytes = 16 * kMebibyte;
+constexpr std::uint64_t kMaxSegmentBytes = 128 * kMebibyte;
+
+double compute_command_rate(const Phase& phase) { return phase.rate * (1 - phase.get_fraction(Operation::kRead)); }
+
+double compute_entry_bytes_per_s(const Phase& phase) {
+  return compute_command_rate(phase) * (sizeof(EntryHeader) + phase.get_mean_command_bytes());
+}
+
+double compute_mean_log_bytes_per_s(const Workload& workload, Profile profile) {
+  const double max_write_rate = profile == Profile::kEmulated ? kEmulatedWritesPerSecond : kDiskWritesPerSecond;
+  double bytes_per_s = 0;
+  for (const Phase& phase : workload.phases) {
+    const double padding_bytes_per_s = std::min(compute_command_rate(phase), max_write_rate) * kPaddingBytesPerWrite;
+    bytes_per_s += (compute_entry_bytes_per_s(phase) + padding_bytes_per_s) * static_cast<double>(phase.duration_ns) /
+                   static_cast<double>(workload.get_duration_ns());
+  }
+  return bytes_per_s;
+}
+
+std::uint64_t compute_ring_bytes(const Workload& workload, std::size_t node_count, const HostBudget& budget) {
+  double bytes = 0;
+  for (const Phase& phase : workload.phases) bytes = std::max(bytes, compute_entry_bytes_per_s(phase) * kRingSeconds);
+  const double limit = static_cast<double>(budget.memory_bytes) * kRingMemoryFraction / static_cast<double>(node_count);
+  return std::max(kMinRingBytes, std::min(std::bit_ceil(static_cast<std::uint64_t>(bytes)),
+                                          std::bit_floor(static_cast<std::uint64_t>(limit))));
+}
+
+std::uint64_t compute_log_bytes(const Workload& workload, const ClusterShape& shape, const HostBudget& budget,
+                                double snapshot_bytes) {
+  const double duration_s = kLogSeconds + (3 * snapshot_bytes / kSnapshotBytesPerSecond);
+  double limit = static_cast<double>(budget.storage_bytes) * kLogStorageFraction;
+  if (shape.profile == Profile::kEmulated) {
+    limit = std::min(limit, static_cast<double>(budget.memory_bytes) * kLogMemoryFraction);
+  }
+  limit /= static_cast<double>(shape.replica_count + workload.observer_count);
+  return static_cast<std::uint64_t>(
+      std::min(compute_mean_log_bytes_per_s(workload, shape.profile) * duration_s, limit));
+}
+
+// Returns the number of items that exist at once if each of `rate` per second lasts `lifetime_ns`, with slack.
+std::uint64_t compute_table_size(double rate, Nanoseconds lifetime_ns) {
+  return static_cast<std::uint64_t>(1.25 * rate * static_cast<double>(lifetime_ns) / kSecond) + kSpareHoldCount;
+}
+
+double compute_peak_early_release_rate(const Workload& workload) {
+  double rate = 0;
+  for (const Phase& phase : workload.phases) {
+    const double unmatched_fraction =
+        1 - phase.get_fraction(Operation::kRead) - (2 * phase.get_fraction(Operation::kHold));
+    rate = std::max(rate, phase.rate * std::min(unmatched_fraction, phase.get_fraction(Operation::kRelease)));
+  }
+  return rate;
+}
+
+}  // namespace
+
+double compute_peak_hold_rate(const Workload& workload) {
+  double rate = 0;
+  for (const Phase& phase : workload.phases) rate = std::max(rate, phase.rate * phase.get_fraction(Operation::kHold));
+  return rate;
+}
+
+std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {
+  const std::vector<std::uint32_t> windows = compute_window_sizes(workload, std::numeric_limits<std::uint64_t>::max());
+  const std::uint64_t window_slot_count = std::accumulate(windows.begin(), windows.end(), kSpareWindowSlotCount);
+  const std::uint64_t hold_count =
+      compute_table_size(compute_peak_hold_rate(workload), kHoldTimeoutNs + kHoldRetentionNs);
+  const double snapshot_bytes = (static_cast<double>(workload.account_count) * kSnapshotBytesPerAccount) +
+                                (static_cast<double>(hold_count) * kSnapshotBytesPerHold) +
+                                (static_cast<double>(window_slot_count) * kSnapshotBytesPerWindowSlot);
+  const std::uint64_t log_bytes = compute_log_bytes(workload, shape, budget, snapshot_bytes);
+  const std::uint64_t segment_bytes =
+      std::clamp(std::bit_floor(log_bytes / kMinSegmentCount), kMinSegmentBytes, kMaxSegmentBytes);
+  const std::size_t node_count = shape.replica_count + workload.observer_count;
+  // A reconnecting session has two connections until the server notices that the old one is closed.
+  const std::uint64_t connection_count = workload.connection_count + kSpareConnectionCount;
+  std::vector<std::string> overrides{
+      fmt::format("max_connections={}", connection_count + std::min<std::uint64_t>(workload.connection_count, 256)),
+      fmt::format("max_sessions={}", connection_count),
+      fmt::format("max_window_slots={}", window_slot_count),
+      fmt::format("max_subscribers={}", workload.subscriber_count + (2 * node_count) + 16),
+      fmt::format("ring_size_mib={}", compute_ring_bytes(workload, node_count, budget) / kMebibyte),
+      fmt::format("segment_size_mib={}", segment_bytes / kMebibyte),
+      fmt::format("segment_count={}", std::max(kMinSegmentCount, (log_bytes + (segment_bytes / 2)) / segment_bytes)),
+      fmt::format("ledger.max_accounts={}", workload.account_count),
+      fmt::format("ledger.max_holds={}", hold_count),
+      fmt::format("ledger.max_early_releases={}",
+                  compute_table_size(compute_peak_early_release_rate(workload), kHoldRetentionNs)),
+      fmt::format("ledger.closed_hold_retention_ms={}", kHoldRetentionNs / kMillisecond),
+      fmt::format("fault_injection={}", !workload.faults.empty()),
+  };
+  if (shape.profile == Profile::kEmulated) {
+    overrides.insert(overrides.end(), {"allow_volatile_storage=true", "emulated_write_latency_us=20"});
+  }
+  return overrides;
+}
+
+}  // namespace flatlog::bench

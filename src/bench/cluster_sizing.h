@@ -1,0 +1,32 @@
+// Chooses the configuration of the cluster that a benchmark starts.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/workload.h"
+
+namespace flatlog::bench {
+
+enum class Profile : std::uint8_t { kDisk, kEmulated };
+
+struct HostBudget {
+  std::uint64_t memory_bytes = 0;   // Available now.
+  std::uint64_t storage_bytes = 0;  // Free in the data directory's file system.
+};
+
+struct ClusterShape {
+  Profile profile = Profile::kDisk;
+  std::size_t replica_count = 0;
+};
+
+// Returns KEY=VALUE overrides with room for all of the workload's connections, sessions, accounts and holds, a
+// ring for 2 s of its peak, and a log of a few seconds plus the time to transfer a snapshot. The ring and the
+// log shrink to fit `budget`.
+std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget);
+
+// Returns an upper estimate of the holds that the workload creates per second in its busiest phase.
+double compute_peak_hold_rate(const Workload& workload);
+
+}  // namespace flatlog::bench

@@ -1,0 +1,50 @@
+#include "bench/collector.h"
+
+#include <algorithm>
+
+#include "io/linux_clock.h"
+
+namespace flatlog::bench {
+
+Collector::Collector(std::deque<Generator>& generators, VerificationPipeline& pipeline, const EventLog& events)
+    : generators_(generators), pipeline_(pipeline), events_(events), last_due_times_ns_(generators.size()) {}
+
+void Collector::collect_requests(Nanoseconds limit_ns) {
+  const ClusterEvents events = events_.copy_events();
+  std::vector<Outcome> outcomes;
+  BatchBounds bounds;
+  Nanoseconds min_future_send_time_ns = read_monotonic_ns();
+  for (std::size_t index = 0; index < generators_.size(); ++index) {
+    const RequestSlot* next =
+        generators_[index].get_requests().consume_requests(limit_ns, [&](const RequestSlot& slot) {
+          last_due_times_ns_[index] = slot.sample.due_time_ns;
+          const Status status = slot.sample.status;
+          if (status == Status::kOk || status == Status::kOutcomeUnknown) outcomes.push_back(slot.outcome);
+          bounds = {std::max(bounds.max_finish_time_ns, slot.sample.finish_time_ns),
+                    std::max(bounds.max_index, slot.outcome.index)};
+          if (!statistics_) return;
+          statistics_->record_sample(slot.sample, events);
+          ++request_count_;
+          if (status != Status::kOk) ++miss_count_;
+        });
+    if (next == nullptr) continue;
+    last_due_times_ns_[index] = next->sample.due_time_ns;
+    min_future_send_time_ns = std::min(min_future_send_time_ns, next->sample.due_time_ns);
+  }
+  if (statistics_) statistics_->close_windows(std::ranges::min(last_due_times_ns_));
+
+  // A linearizable cluster gives no request an index below one that it acknowledged before the request was sent.
+  batch_bounds_.push_back(bounds);
+  for (; !batch_bounds_.empty() && batch_bounds_.front().max_finish_time_ns < min_future_send_time_ns;
+       batch_bounds_.pop_front()) {
+    min_future_index_ = std::max(min_future_index_, batch_bounds_.front().max_index);
+  }
+  pipeline_.add_outcomes(std::move(outcomes), min_future_index_);
+}
+
+Json Collector::format_report(const CounterHistory& counters) {
+  CHECK(statistics_.has_value());
+  return statistics_->format_report(events_.copy_events(), counters);
+}
+
+}  // namespace flatlog::bench

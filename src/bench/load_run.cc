@@ -1,0 +1,157 @@
+#include "bench/load_run.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "bench/progress.h"
+#include "bench/text_report.h"
+
+namespace flatlog::bench {
+namespace {
+
+// Requests are aggregated this long after they were due, when the monitor has seen the events around them.
+constexpr Nanoseconds kCollectionDelayNs = 5 * StatusMonitor::kPollIntervalNs;
+constexpr Nanoseconds kCollectionIntervalNs = 20 * kMillisecond;
+constexpr Nanoseconds kStartDelayNs = 50 * kMillisecond;
+constexpr Nanoseconds kLogReadTimeoutNs = 300 * kSecond;
+
+std::deque<Generator> create_generators(const GeneratorContext& context, const std::vector<ThreadPlan>& plans) {
+  std::deque<Generator> generators;
+  for (const ThreadPlan& plan : plans) generators.emplace_back(context, plan);
+  return generators;
+}
+
+}  // namespace
+
+LoadRun::LoadRun(const Workload& workload, ClusterAccess& access, const LoadOptions& options)
+    : workload_(workload),
+      access_(access),
+      generator_cpus_(options.generator_cpus),
+      pipeline_(access.config, *access.subscriber_network, options.verifier, options.identity.run_id),
+      context_{.workload = workload,
+               .identity = options.identity,
+               .client = access.client,
+               .is_spinning = !options.generator_cpus.empty(),
+               .uses_standby_connections = options.uses_standby_connections,
+               .verifier_read_index = pipeline_.get_log_follower().get_next_index()},
+      generators_(create_generators(context_, options.thread_plans)),
+      collector_(generators_, pipeline_, access.events) {}
+
+bool LoadRun::have_generators_reached(GeneratorStage stage) const {
+  return std::ranges::all_of(generators_, [&](const Generator& generator) { return generator.get_stage() >= stage; });
+}
+
+void LoadRun::collect_until(const std::function<bool()>& condition, Nanoseconds delay_ns) {
+  access_.wait_for_cluster(
+      [&] {
+        generator_threads_.throw_if_failed();
+        if (faults_) faults_->throw_if_failed();
+        sleep_for(kCollectionIntervalNs);
+        const bool is_finished = condition();
+        collector_.collect_requests(read_monotonic_ns() - delay_ns);
+        return is_finished;
+      },
+      kEndOfTime);
+}
+
+void LoadRun::prepare_cluster() {
+  for (std::size_t index = 0; index < generators_.size(); ++index) {
+    generator_threads_.start_thread(fmt::format("generator-{}", index),
+                                    generator_cpus_.empty() ? CpuList{} : CpuList{generator_cpus_.at(index)},
+                                    [this, index](const std::stop_token& stop) { generators_[index].run_load(stop); });
+  }
+  {
+    const auto account_count = static_cast<double>(workload_.account_count);
+    ProgressBar progress(fmt::format("Funding {} accounts", format_number(account_count)));
+    const auto is_funded = [&] {
+      if (const auto failure = pipeline_.get_log_follower().get_failure())
+        throw_error("cannot read the log: {}", *failure);
+      double funded_count = 0;
+      for (const Generator& generator : generators_) funded_count += static_cast<double>(generator.get_funded_count());
+      progress.show_progress(funded_count / account_count);
+      return have_generators_reached(GeneratorStage::kConnecting);
+    };
+    collect_until(is_funded, 0);
+  }
+  const ProgressBar progress(
+      fmt::format("Opening {} connections", format_number(static_cast<double>(workload_.connection_count))));
+  collect_until([this] { return have_generators_reached(GeneratorStage::kReady); }, 0);
+  if (access_.wait_for_catch_up().size() < access_.config.nodes.size() && access_.own_cluster != nullptr) {
+    throw_error("not all nodes caught up before warmup:{}", access_.describe_nodes());
+  }
+  subscribers_.emplace(access_.config, *access_.subscriber_network, workload_.subscriber_count,
+                       access_.wait_for_leader().commit_index + 1);
+}
+
+void LoadRun::run_phases() {
+  const Nanoseconds warmup_start_ns = read_monotonic_ns() + kStartDelayNs;
+  const Nanoseconds start_ns = warmup_start_ns + workload_.warmup_ns;
+  const Nanoseconds end_ns = start_ns + workload_.get_duration_ns();
+  collector_.start_statistics(workload_, start_ns);
+  if (access_.own_cluster != nullptr) {
+    faults_.emplace(FaultEnvironment{access_.config, *access_.own_cluster, access_.monitor, access_.events,
+                                     *access_.client_network, *access_.admin_network, access_.client},
+                    workload_, start_ns);
+  }
+  context_.warmup_start_ns = warmup_start_ns;
+  ProgressBar progress(fmt::format("Running {} s of warmup and {} s of load", convert_to_seconds(workload_.warmup_ns),
+                                   convert_to_seconds(workload_.get_duration_ns())));
+  const auto is_finished = [&] {
+    const Nanoseconds now_ns = read_monotonic_ns();
+    if (now_ns >= start_ns && subscribers_) subscribers_->start_measuring();
+    progress.show_progress(
+        static_cast<double>(now_ns - warmup_start_ns) / static_cast<double>(end_ns - warmup_start_ns),
+        fmt::format("{} requests, {} misses", collector_.get_request_count(), collector_.get_miss_count()));
+    return now_ns >= end_ns + kCollectionDelayNs && have_generators_reached(GeneratorStage::kFinished);
+  };
+  collect_until(is_finished, kCollectionDelayNs);
+  collector_.collect_requests(kEndOfTime);
+}
+
+Json LoadRun::verify_run() {
+  Verification node_verification;
+  Checkpoint checkpoint;
+  Json report;
+  {
+    const ProgressBar progress("Comparing the replicas' checksums");
+    checkpoint = access_.compare_nodes(node_verification);
+    const LogFollower& follower = pipeline_.get_log_follower();
+    access_.wait_for_cluster(
+        [&] { return follower.has_finished(checkpoint.index) && subscribers_->has_finished(checkpoint.index); },
+        kLogReadTimeoutNs);
+    const std::optional<std::uint64_t> checksum = follower.find_checkpoint_checksum(checkpoint.index);
+    if (!checksum) node_verification.add_error(fmt::format("the verifier did not reach index {}", checkpoint.index));
+    if (workload_.subscriber_count > 0) {
+      report["subscribers"] = subscribers_->finish_subscribers(checkpoint.index, checksum, node_verification);
+    }
+  }
+  const Verification verification = pipeline_.finish_verification();
+  std::vector<std::string> errors = verification.errors;
+  errors.insert(errors.end(), node_verification.errors.begin(), node_verification.errors.end());
+  report["verified"] = errors.empty();
+  report["verification"] = {{"checked_command_count", verification.checked_command_count},
+                            {"checked_read_count", verification.checked_read_count},
+                            {"compared_node_count", checkpoint.compared_node_count},
+                            {"checkpoint_index", checkpoint.index},
+                            {"error_count", verification.error_count + node_verification.error_count},
+                            {"errors", errors}};
+  return report;
+}
+
+Json LoadRun::run_workload() {
+  prepare_cluster();
+  run_phases();
+  const CounterHistory counters = access_.monitor.get_counter_history();
+  if (faults_ && !faults_->is_finished()) {
+    const ProgressBar progress("Waiting for the faulted nodes to catch up");
+    access_.wait_for_cluster([this] { return faults_->is_finished(); }, kEndOfTime);
+  }
+  if (faults_) faults_->throw_if_failed();
+  generator_threads_.stop_threads();
+  Json report = verify_run();
+  report.update(collector_.format_report(counters));
+  return report;
+}
+
+}  // namespace flatlog::bench

@@ -1,0 +1,116 @@
+#include "bench/request_factory.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "bench/history.h"
+
+namespace flatlog::bench {
+namespace {
+
+constexpr ledger::Amount kFundingAmount = ledger::Amount{1} << 46U;
+constexpr ledger::Amount kMaxHoldAmount = 10'000;
+constexpr Nanoseconds kMaxOpenHoldAgeNs = kHoldTimeoutNs * 3 / 4;
+constexpr unsigned kHoldIdThreadShift = 48;
+constexpr std::size_t kMinOpenHoldCapacity = 1024;
+
+std::vector<double> get_size_weights(const Phase& phase) {
+  std::vector<double> weights(phase.sizes.size());
+  std::ranges::transform(phase.sizes, weights.begin(), &CommandSize::weight);
+  return weights;
+}
+
+std::size_t compute_open_hold_capacity(const ThreadPlan& plan) {
+  const auto hold_count = static_cast<std::size_t>(plan.peak_rate * kMaxOpenHoldAgeNs / kSecond);
+  return std::bit_ceil(hold_count + plan.max_burst_size + kMinOpenHoldCapacity);
+}
+
+}  // namespace
+
+std::uint64_t derive_seed(std::uint64_t seed, std::size_t thread_index, std::uint64_t purpose) {
+  return compute_checksum(view_bytes(std::array<std::uint64_t, 3>{seed, thread_index, purpose}));
+}
+
+RequestFactory::RequestFactory(const Workload& workload, const ThreadPlan& plan, const RunIdentity& identity,
+                               Arena& arena)
+    : identity_(identity),
+      random_(derive_seed(workload.seed, plan.thread_index, 1)),
+      payload_random_(derive_seed(workload.seed, plan.thread_index, 2)),
+      last_hold_id_(plan.thread_index << kHoldIdThreadShift),
+      open_holds_(arena.allocate_array<OpenHold>(compute_open_hold_capacity(plan))) {
+  for (std::size_t index = 0; index < workload.phases.size(); ++index) {
+    const Phase& phase = workload.phases[index];
+    phases_.push_back({phase, ZipfSampler(workload.account_count, phase.account_zipf),
+                       WeightedSampler(plan.phases[index].connection_weights),
+                       WeightedSampler({phase.mix.begin(), phase.mix.end()}),
+                       WeightedSampler(get_size_weights(phase))});
+  }
+}
+
+void RequestFactory::add_open_hold(const OpenHold& hold) {
+  if (open_hold_tail_ - open_hold_head_ == open_holds_.size()) ++open_hold_head_;
+  open_holds_[open_hold_tail_++ & (open_holds_.size() - 1)] = hold;
+}
+
+const OpenHold* RequestFactory::take_open_hold(Nanoseconds time_ns) {
+  while (open_hold_head_ < open_hold_tail_) {
+    const OpenHold& hold = open_holds_[open_hold_head_++ & (open_holds_.size() - 1)];
+    if (time_ns - hold.send_time_ns < kMaxOpenHoldAgeNs) return &hold;
+  }
+  return nullptr;
+}
+
+ledger::Request RequestFactory::draw_ledger_request(const PhaseSamplers& samplers, Nanoseconds time_ns) {
+  const auto operation = static_cast<Operation>(samplers.operations.draw_index(random_));
+  ledger::Request request{.hold_id = {++last_hold_id_, identity_.run_id}};
+  if (operation == Operation::kRelease || operation == Operation::kSettle) {
+    const Phase& phase = samplers.phase;
+    const OpenHold* hold = take_open_hold(time_ns);
+    const double closing_fraction = phase.get_fraction(Operation::kRelease) + phase.get_fraction(Operation::kSettle);
+    if (hold != nullptr || closing_fraction > phase.get_fraction(Operation::kHold) * 1.001) {
+      request.operation = operation == Operation::kSettle ? ledger::Operation::kSettle : ledger::Operation::kRelease;
+      if (hold == nullptr) return request;
+      request.hold_id.low = hold->hold_id;
+      request.amount = 1 + random_.draw_below(hold->amount);
+      return request;
+    }
+  }
+  request.account_id = identity_.first_account_id + samplers.accounts.draw_rank(random_);
+  request.operation = operation == Operation::kRead ? ledger::Operation::kBalance : ledger::Operation::kHold;
+  request.amount = 1 + random_.draw_below(kMaxHoldAmount);
+  request.timeout_ms = kHoldTimeoutNs / kMillisecond;
+  return request;
+}
+
+const PreparedRequest& RequestFactory::make_request(std::size_t phase_index, Nanoseconds time_ns) {
+  const PhaseSamplers& samplers = phases_[phase_index];
+  prepared_ = {.request = draw_ledger_request(samplers, time_ns),
+               .session_index = samplers.sessions.draw_index(random_)};
+  if (prepared_.is_query()) {
+    prepared_.subject_id = prepared_.request.account_id;
+    prepared_.payload = ledger::get_bytes(prepared_.request);
+  } else {
+    prepared_.is_duplicated = random_.draw_fraction() < samplers.phase.duplicate_fraction;
+    encode_command(samplers.phase.sizes[samplers.sizes.draw_index(random_)].size_bytes);
+  }
+  return prepared_;
+}
+
+const PreparedRequest& RequestFactory::make_deposit(std::uint64_t account_index) {
+  prepared_ = {.request = {.operation = ledger::Operation::kDeposit,
+                           .account_id = identity_.first_account_id + account_index,
+                           .hold_id = {0, identity_.run_id},
+                           .amount = kFundingAmount}};
+  encode_command(ledger::kRequestBytes + sizeof(std::uint64_t));
+  return prepared_;
+}
+
+void RequestFactory::encode_command(std::size_t size_bytes) {
+  const MutableBytes payload = MutableBytes(buffer_).first(size_bytes);
+  ledger::encode_request(prepared_.request, payload);
+  payload_random_.fill_bytes(payload.subspan(ledger::kRequestBytes));
+  prepared_.payload = payload;
+  prepared_.subject_id = compute_command_id(payload, compute_payload_checksum(payload));
+}
+
+}  // namespace flatlog::bench

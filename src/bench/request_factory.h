@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/arena.h"
+#include "bench/load_plan.h"
+#include "bench/sampling.h"
+#include "flatlog/ledger.h"
+
+namespace flatlog::bench {
+
+// The ids that belong to one run.
+struct RunIdentity {
+  std::uint64_t run_id = 0;  // Random, and never 0.
+  ledger::AccountId first_account_id = 1;
+};
+
+struct PreparedRequest {
+  ledger::Request request;
+  std::size_t session_index = 0;
+  bool is_duplicated = false;
+  std::uint64_t subject_id = 0;  // See Outcome.
+  Bytes payload;                 // Valid until the next request is made.
+
+  [[nodiscard]] bool is_query() const { return request.operation == ledger::Operation::kBalance; }
+};
+
+struct OpenHold {
+  std::uint64_t hold_id = 0;
+  ledger::Amount amount = 0;
+  Nanoseconds send_time_ns = 0;
+};
+
+// Makes the requests of one generator thread. Only the constructor allocates.
+class RequestFactory {
+ public:
+  RequestFactory(const Workload& workload, const ThreadPlan& plan, const RunIdentity& identity, Arena& arena);
+
+  // Makes a request of the phase's mix, to be sent at about `time_ns`. A release or settle names the oldest open
+  // hold that is not about to expire. Without one it becomes a hold if the mix has as many holds as releases
+  // and settles, and otherwise names an unknown hold.
+  const PreparedRequest& make_request(std::size_t phase_index, Nanoseconds time_ns);
+  const PreparedRequest& make_deposit(std::uint64_t account_index);
+
+  // Makes an acknowledged hold available to later releases and settles.
+  void add_open_hold(const OpenHold& hold);
+
+ private:
+  struct PhaseSamplers {
+    const Phase& phase;
+    ZipfSampler accounts;
+    WeightedSampler sessions;
+    WeightedSampler operations;
+    WeightedSampler sizes;
+  };
+
+  const OpenHold* take_open_hold(Nanoseconds time_ns);
+  [[nodiscard]] ledger::Request draw_ledger_request(const PhaseSamplers& samplers, Nanoseconds time_ns);
+  void encode_command(std::size_t size_bytes);
+
+  RunIdentity identity_;
+  FastRandom random_;
+  FastRandom payload_random_;
+  std::vector<PhaseSamplers> phases_;
+  std::uint64_t last_hold_id_;
+  std::span<OpenHold> open_holds_;  // A ring.
+  std::uint64_t open_hold_head_ = 0;
+  std::uint64_t open_hold_tail_ = 0;
+  PreparedRequest prepared_;
+  std::array<std::byte, ledger::kMaxRequestBytes> buffer_{};
+};
+
+// Returns a seed for one purpose of one thread, unrelated to those of others.
+std::uint64_t derive_seed(std::uint64_t seed, std::size_t thread_index, std::uint64_t purpose);
+
+}  // namespace flatlog::bench

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <span>
+
+#include "base/arena.h"
+#include "bench/history.h"
+#include "bench/sample.h"
+
+namespace flatlog::bench {
+
+struct alignas(kCacheLineBytes) RequestSlot {
+  Sample sample;
+  Outcome outcome;
+  std::uint64_t subject_number = 0;  // The id of a hold, or the account index of a deposit.
+  std::uint32_t hold_amount = 0;     // 0 unless the request is a hold.
+  std::atomic<bool> is_finished = false;
+};
+static_assert(sizeof(RequestSlot) == 2 * kCacheLineBytes);
+
+// The requests of one generator thread, in due order. The generator adds each before it sends it, and
+// finishes them in any order; one consumer removes them in order.
+class RequestRing {
+ public:
+  RequestRing(Arena& arena, std::size_t min_capacity)
+      : slots_(arena.allocate_array<RequestSlot>(std::bit_ceil(min_capacity))) {}
+
+  // Generator.
+  [[nodiscard]] bool is_full() {
+    const std::uint64_t tail = tail_.load(std::memory_order_relaxed);
+    if (tail - cached_head_ == slots_.size()) cached_head_ = head_.load(std::memory_order_acquire);
+    return tail - cached_head_ == slots_.size();
+  }
+
+  // Generator. Returns the new request's number. Precondition: !is_full().
+  std::uint64_t add_request(Nanoseconds due_time_ns) {
+    const std::uint64_t number = tail_.load(std::memory_order_relaxed);
+    RequestSlot& slot = get_slot(number);
+    slot.sample = {.due_time_ns = due_time_ns};
+    slot.is_finished.store(false, std::memory_order_relaxed);
+    tail_.store(number + 1, std::memory_order_release);
+    __builtin_prefetch(&get_slot(number + 1).sample, 1);
+    __builtin_prefetch(&get_slot(number + 1).is_finished, 1);
+    return number;
+  }
+
+  [[nodiscard]] RequestSlot& get_slot(std::uint64_t number) const { return slots_[number & (slots_.size() - 1)]; }
+
+  // Consumer. Passes each finished request that was due before `limit_ns` to `consume`, up to the first other
+  // one, which it returns; only its due time may be read. Returns null if the ring was emptied.
+  template <typename Function>
+  const RequestSlot* consume_requests(Nanoseconds limit_ns, const Function& consume) {
+    const std::uint64_t tail = tail_.load(std::memory_order_acquire);
+    std::uint64_t head = head_.load(std::memory_order_relaxed);
+    for (; head < tail; ++head) {
+      const RequestSlot& slot = get_slot(head);
+      if (slot.sample.due_time_ns >= limit_ns || !slot.is_finished.load(std::memory_order_acquire)) break;
+      consume(slot);
+    }
+    head_.store(head, std::memory_order_release);
+    return head < tail ? &get_slot(head) : nullptr;
+  }
+
+ private:
+  std::span<RequestSlot> slots_;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;
+  std::uint64_t cached_head_ = 0;
+};
+
+}  // namespace flatlog::bench

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "flatlog/types.h"
+
+namespace flatlog::bench {
+
+// The times and the final status of one request.
+struct Sample {
+  Nanoseconds due_time_ns = 0;
+  Nanoseconds send_time_ns = 0;
+  Nanoseconds finish_time_ns = 0;
+  // The timing fields of the final ReplyHeader; all 0 if the client library ended the request.
+  Nanoseconds read_time_ns = 0;
+  std::uint32_t append_delay_ns = 0;
+  std::uint32_t commit_delay_ns = 0;
+  std::uint32_t send_delay_ns = 0;
+  Status status = Status::kOk;
+  Reason reason = Reason::kNone;
+  bool is_declined = false;
+  std::uint8_t thread_index = 0;
+
+  [[nodiscard]] Nanoseconds get_latency_ns() const { return finish_time_ns - due_time_ns; }
+};
+
+}  // namespace flatlog::bench

@@ -1,0 +1,102 @@
+#include "bench/status_monitor.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "bench/polled_connection.h"
+#include "bench/progress.h"
+#include "io/linux_clock.h"
+
+namespace flatlog::bench {
+namespace {
+
+constexpr Nanoseconds kReplyDelayNs = 2 * kMillisecond;
+constexpr Nanoseconds kReplyTimeoutNs = 5 * kSecond;
+
+// Has at most one request outstanding.
+class NodePoller {
+ public:
+  NodePoller(Network& network, const NodeConfig& node) : connection_(network, node, kMaxReplyBytes) {}
+
+  void send_request(Nanoseconds now_ns) {
+    FrameConnection* connection = connection_.poll_connection();
+    if (connection == nullptr) return;
+    if (request_time_ns_ != 0) {
+      if (now_ns - request_time_ns_ > kReplyTimeoutNs) reset_connection();
+      return;
+    }
+    request_time_ns_ = now_ns;
+    const RequestHeader request{make_frame_header(RequestType::kGetStatus, sizeof(RequestHeader))};
+    if (!connection->append_frame(request) || !connection->write_output()) reset_connection();
+  }
+
+  std::optional<ReplicaStatus> receive_status() {
+    if (request_time_ns_ == 0) return std::nullopt;
+    FrameConnection& connection = *connection_.poll_connection();
+    if (!connection.read_input()) {
+      reset_connection();
+      return std::nullopt;
+    }
+    const FrameResult reply = connection.take_frame(sizeof(ReplyHeader), kMaxReplyBytes);
+    if (reply.status != FrameStatus::kComplete) return std::nullopt;
+    request_time_ns_ = 0;
+    if (reply.frame.size() != sizeof(ReplyHeader) + sizeof(ReplicaStatus)) return std::nullopt;
+    const auto status = load_struct<ReplicaStatus>(reply.frame.subspan(sizeof(ReplyHeader)));
+    return status.id != 0 ? std::optional(status) : std::nullopt;
+  }
+
+ private:
+  void reset_connection() {
+    connection_.close_connection();
+    request_time_ns_ = 0;
+  }
+
+  PolledConnection connection_;
+  Nanoseconds request_time_ns_ = 0;
+};
+
+}  // namespace
+
+StatusMonitor::StatusMonitor(const Config& config, Network& network, EventLog& events) : history_(events) {
+  thread_.start_thread("bench-monitor", {},
+                       [this, &config, &network](const std::stop_token& stop) { poll_nodes(config, network, stop); });
+}
+
+void StatusMonitor::poll_nodes(const Config& config, Network& network, const std::stop_token& stop) {
+  std::deque<NodePoller> pollers;
+  for (const NodeConfig& node : config.nodes) pollers.emplace_back(network, node);
+  while (!stop.stop_requested()) {
+    for (NodePoller& poller : pollers) poller.send_request(read_monotonic_ns());
+    sleep_for(kReplyDelayNs);
+    for (NodePoller& poller : pollers) {
+      const std::optional<ReplicaStatus> status = poller.receive_status();
+      const std::scoped_lock lock(mutex_);
+      if (status) history_.record_status(*status, read_monotonic_ns());
+    }
+    sleep_for(kPollIntervalNs - kReplyDelayNs);
+  }
+}
+
+std::vector<ReplicaStatus> StatusMonitor::get_statuses_since(Nanoseconds time_ns) const {
+  thread_.throw_if_failed();
+  const std::scoped_lock lock(mutex_);
+  return history_.get_statuses_since(time_ns);
+}
+
+std::vector<ReplicaStatus> StatusMonitor::get_recent_statuses() const {
+  return get_statuses_since(read_monotonic_ns() - kSecond);
+}
+
+CounterHistory StatusMonitor::get_counter_history() const {
+  const std::scoped_lock lock(mutex_);
+  return history_.get_counter_history();
+}
+
+bool is_caught_up(const ReplicaStatus& status, const ReplicaStatus& leader, Index index) {
+  if (status.applied_index < index) return false;
+  if (status.role == Role::kObserver) return true;
+  const auto is_fetching = [&](const PeerStatus& peer) { return peer.id == status.id && peer.is_catching_up != 0; };
+  return status.recovery_state == RecoveryState::kVerified && std::ranges::none_of(leader.peers, is_fetching);
+}
+
+}  // namespace flatlog::bench

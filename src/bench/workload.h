@@ -1,0 +1,88 @@
+// The contents of a workload file. docs/benchmarking.md describes the format.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "flatlog/types.h"
+
+namespace flatlog::bench {
+
+inline constexpr std::size_t kMinCommandBytes = 64;
+inline constexpr std::size_t kMaxLedgerCommandBytes = 512;
+
+enum class Arrival : std::uint8_t { kPoisson, kUniform, kBurst };
+
+// Indexes Phase::mix.
+enum class Operation : std::uint8_t { kHold, kRelease, kSettle, kRead };
+
+struct CommandSize {
+  std::size_t size_bytes = 0;
+  double weight = 0;
+};
+
+struct Phase {
+  Nanoseconds duration_ns = 0;
+  double rate = 0;
+  Arrival arrival = Arrival::kPoisson;
+  std::uint64_t burst_size = 1;
+  double account_zipf = 0;
+  double connection_zipf = 0;
+  std::array<double, 4> mix{};  // Sums to 1.
+  std::vector<CommandSize> sizes;
+  double duplicate_fraction = 0;
+  double reconnects_per_s = 0;
+
+  [[nodiscard]] double get_fraction(Operation operation) const { return mix.at(static_cast<std::size_t>(operation)); }
+  [[nodiscard]] double get_mean_command_bytes() const;
+};
+
+enum class FaultKind : std::uint8_t {
+  kPause,
+  kKill,
+  kWipe,
+  kPartition,
+  kSlowDisk,
+  kNetworkDelay,
+  kTransfer,
+  kRestart,
+  kFlood,
+  kStopReading,
+};
+
+enum class FaultTarget : std::uint8_t { kLeader, kFollower, kObserver };
+
+const char* get_name(FaultKind kind);
+const char* get_name(FaultTarget target);
+
+struct Fault {
+  Nanoseconds start_ns = 0;  // After warmup.
+  FaultKind kind = FaultKind::kPause;
+  FaultTarget target = FaultTarget::kLeader;
+  Nanoseconds duration_ns = 0;
+  Nanoseconds delay_ns = 0;
+};
+
+struct Workload {
+  std::uint64_t seed = 0;
+  std::size_t connection_count = 0;
+  std::uint64_t account_count = 0;
+  Nanoseconds warmup_ns = 0;
+  std::size_t observer_count = 0;
+  std::size_t subscriber_count = 0;
+  std::vector<Phase> phases;
+  std::vector<Fault> faults;  // Sorted by start_ns.
+
+  // Of the phases, without warmup.
+  [[nodiscard]] Nanoseconds get_duration_ns() const;
+  [[nodiscard]] double get_peak_rate() const;
+};
+
+// Both throw Error, with the file name and line, for a syntax error, an unknown key or an impossible value.
+Workload parse_workload(std::string_view text, std::string_view file_name);
+Workload load_workload(const std::filesystem::path& path);
+
+}  // namespace flatlog::bench
