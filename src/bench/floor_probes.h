@@ -10,6 +10,7 @@
 namespace flatlog::bench {
 
 inline constexpr std::size_t kProbeCommandBytes = 320;
+inline constexpr std::size_t kMaxEchoThreadCount = 16;
 
 struct ProbeOptions {
   Nanoseconds duration_ns = 0;
@@ -18,9 +19,6 @@ struct ProbeOptions {
   std::size_t connection_count = 0;
   CpuList spinning_cpus;  // One for each probe thread. Empty: the threads are unpinned and sleep when idle.
 };
-
-inline constexpr std::size_t kEchoServerThreadCount = 6;
-inline constexpr std::size_t kEchoClientThreadCount = 10;
 
 // The delay that an event at a random instant sees on the most delayed of one spinning thread per CPU in `cpus`.
 Histogram measure_preemption_floor(const CpuList& cpus, Nanoseconds duration_ns);

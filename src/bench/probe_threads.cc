@@ -1,5 +1,7 @@
 #include "bench/probe_threads.h"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -22,7 +24,10 @@ void run_probe_threads(std::string title, const ProbeSchedule& schedule, std::si
   ThreadGroup threads;
   for (std::size_t index = 0; index < thread_count; ++index) {
     threads.start_thread("probe", cpus.empty() ? CpuList{} : CpuList{cpus.at(index)},
-                         [&function, index](const std::stop_token& stop) { function(index, stop); });
+                         [&function, index](const std::stop_token& stop) {
+                           prctl(PR_SET_TIMERSLACK, 1UL);
+                           function(index, stop);
+                         });
   }
   wait_until(
       [&] {

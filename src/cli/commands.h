@@ -21,5 +21,6 @@ void add_archive_command(CLI::App& app);
 void add_read_archive_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
 
 }  // namespace flatlog
