@@ -108,7 +108,7 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
                                 (static_cast<double>(window_slot_count) * kSnapshotBytesPerWindowSlot);
   const std::uint64_t log_bytes = compute_log_bytes(workload, shape, budget, snapshot_bytes);
   const std::uint64_t segment_bytes =
-      std::clamp(std::bit_floor(log_bytes / kMinSegmentCount), kMinSegmentBytes, kMaxSegmentBytes);
+      std::clamp(std::bit_ceil(log_bytes / kMinSegmentCount), kMinSegmentBytes, kMaxSegmentBytes);
   const std::size_t node_count = shape.replica_count + workload.observer_count;
   // A reconnecting session has two connections until the server notices that the old one is closed.
   const std::uint64_t connection_count = workload.connection_count + kSpareConnectionCount;

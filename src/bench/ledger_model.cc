@@ -21,9 +21,10 @@ void LedgerModel::run_timers(Nanoseconds time_ns) {
 
 bool LedgerModel::expire_next_hold(Nanoseconds time_ns) {
   while (!deadlines_.empty() && deadlines_.front().time_ns <= time_ns) {
-    const std::uint64_t hold_id = deadlines_.front().hold_id;
+    const Timer timer = deadlines_.front();
     deadlines_.pop_front();
-    if (expire_hold(hold_id, time_ns)) return true;
+    const Hold* hold = find_hold(timer.hold_id);
+    if (hold != nullptr && hold->deadline_ns == timer.time_ns && expire_hold(timer.hold_id, time_ns)) return true;
   }
   return false;
 }

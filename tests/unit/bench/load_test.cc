@@ -1,0 +1,168 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "bench/arrival_schedule.h"
+#include "bench/cluster_sizing.h"
+#include "bench/request_factory.h"
+#include "bench/request_ring.h"
+
+namespace flatlog::bench {
+namespace {
+
+constexpr std::uint64_t kUnlimitedSlots = std::numeric_limits<std::uint64_t>::max();
+
+Workload load_example(const std::string& name) {
+  return load_workload(std::filesystem::path(FLATLOG_WORKLOAD_DIRECTORY) / (name + ".toml"));
+}
+
+// Returns the number of requests of all threads by due time, for one second without warmup.
+std::map<Nanoseconds, std::size_t> draw_due_times(Arrival arrival, std::uint64_t burst_size) {
+  Workload workload = load_example("peak");
+  workload.warmup_ns = 0;
+  workload.phases = {{.duration_ns = kSecond, .rate = 90'000, .arrival = arrival, .burst_size = burst_size}};
+  std::map<Nanoseconds, std::size_t> counts;
+  for (const ThreadPlan& plan : plan_threads(workload, 9, kUnlimitedSlots)) {
+    FastRandom random(derive_seed(1, plan.thread_index, 0));
+    ArrivalSchedule schedule(workload, plan);
+    while (const std::optional<DueRequest> request = schedule.draw_request(random)) ++counts[request->offset_ns];
+  }
+  return counts;
+}
+
+double count_requests(const std::map<Nanoseconds, std::size_t>& counts) {
+  return std::accumulate(counts.begin(), counts.end(), 0.0,
+                         [](double sum, const auto& entry) { return sum + static_cast<double>(entry.second); });
+}
+
+TEST(ZipfSamplerTest, MatchesTheExactProbabilities) {
+  constexpr int kDrawCount = 200'000;
+  for (const double exponent : {0.0, 0.5, 0.99, 1.0, 1.5, 3.0, 100.0}) {
+    const std::vector<double> probabilities = compute_zipf_probabilities(20, exponent);
+    const ZipfSampler sampler(probabilities.size(), exponent);
+    FastRandom random(1);
+    std::vector<double> frequencies(probabilities.size());
+    for (int draw = 0; draw < kDrawCount; ++draw) frequencies.at(sampler.draw_rank(random)) += 1.0 / kDrawCount;
+    EXPECT_THAT(frequencies, testing::Pointwise(testing::DoubleNear(0.004), probabilities)) << exponent;
+  }
+}
+
+TEST(ZipfSamplerTest, CoversOneRankAndFiftyMillion) {
+  FastRandom random(1);
+  EXPECT_EQ(ZipfSampler(1, 0.99).draw_rank(random), 0);
+  const ZipfSampler sampler(50'000'000, 0.99);
+  std::uint64_t max_rank = 0;
+  for (int draw = 0; draw < 10'000; ++draw) max_rank = std::max(max_rank, sampler.draw_rank(random));
+  EXPECT_THAT(max_rank, testing::AllOf(testing::Gt(45'000'000), testing::Lt(50'000'000)));
+}
+
+TEST(ArrivalScheduleTest, ThreadsTogetherOfferTheRate) {
+  EXPECT_NEAR(count_requests(draw_due_times(Arrival::kPoisson, 1)), 90'000, 1'000);
+  EXPECT_NEAR(count_requests(draw_due_times(Arrival::kUniform, 1)), 90'000, 9);
+}
+
+TEST(ArrivalScheduleTest, BurstIsDueAtOneInstantOnAllThreads) {
+  const std::map<Nanoseconds, std::size_t> counts = draw_due_times(Arrival::kBurst, 300);
+  EXPECT_EQ(counts.size(), 300);
+  for (const auto& [offset_ns, count] : counts) EXPECT_NEAR(static_cast<double>(count), 300, 9) << offset_ns;
+}
+
+TEST(LoadPlanTest, BalancesSkewedConnections) {
+  const std::vector<ThreadPlan> plans = plan_threads(load_example("peak"), 9, kUnlimitedSlots);
+  std::size_t session_count = 0;
+  for (const ThreadPlan& plan : plans) {
+    EXPECT_NEAR(plan.peak_rate, 300'000.0 / 9, 200);
+    session_count += plan.window_sizes.size();
+  }
+  EXPECT_EQ(session_count, 2000);
+}
+
+TEST(LoadPlanTest, WindowsCoverHalfASecondWithinTheLimits) {
+  Workload workload = load_example("peak");
+  const std::vector<std::uint32_t> windows = compute_window_sizes(workload, kUnlimitedSlots);
+  EXPECT_EQ(windows.front(), 2048);  // 3,400 requests per second.
+  EXPECT_EQ(compute_window_sizes(workload, 200'000).front(), 1024);
+  workload.connection_count = 1;
+  const std::vector<ThreadPlan> plans = plan_threads(workload, 9, kUnlimitedSlots);
+  ASSERT_EQ(plans.size(), 1);
+  EXPECT_THAT(plans[0].window_sizes, testing::ElementsAre(kMaxWindowSize));
+}
+
+TEST(RequestFactoryTest, FollowsTheMixAndClosesEachOpenHoldOnce) {
+  const Workload workload = load_example("peak");
+  Arena arena(kGibibyte);
+  RequestFactory factory(workload, plan_threads(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
+  std::map<std::uint64_t, ledger::Amount> open_holds;
+  std::set<std::uint64_t> command_ids;
+  std::map<ledger::Operation, double> counts;
+  for (int count = 0; count < 50'000; ++count) {
+    const PreparedRequest& prepared = factory.make_request(0, 0);
+    const ledger::Request& request = prepared.request;
+    ++counts[request.operation];
+    if (prepared.is_query()) continue;
+    ASSERT_TRUE(command_ids.insert(prepared.subject_id).second);
+    if (request.operation == ledger::Operation::kHold) {
+      open_holds[request.hold_id.low] = request.amount;
+      factory.add_open_hold({request.hold_id.low, request.amount, 0});
+    } else {
+      ASSERT_LE(request.amount, open_holds.at(request.hold_id.low));
+      open_holds.erase(request.hold_id.low);
+    }
+  }
+  EXPECT_NEAR(counts[ledger::Operation::kHold], 25'000, 500);
+  EXPECT_NEAR(counts[ledger::Operation::kSettle], 19'000, 500);
+  EXPECT_NEAR(counts[ledger::Operation::kBalance], 1'000, 150);
+}
+
+TEST(RequestFactoryTest, NeverNamesAHoldThatIsAboutToExpire) {
+  Workload workload = load_example("peak");
+  workload.phases[0].mix = {0, 0, 1, 0};
+  Arena arena(kGibibyte);
+  RequestFactory factory(workload, plan_threads(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
+  factory.add_open_hold({1000, 5, 0});
+  factory.add_open_hold({2000, 5, kSecond});
+  EXPECT_EQ(factory.make_request(0, kHoldTimeoutNs - kMillisecond).request.hold_id.low, 2000);
+}
+
+TEST(RequestRingTest, ConsumesInOrderUpToTheFirstUnfinishedRequest) {
+  Arena arena(kGibibyte);
+  RequestRing ring(arena, 4);
+  for (Nanoseconds due_ns = 0; !ring.is_full(); ++due_ns)
+    ring.get_slot(ring.add_request(due_ns)).is_finished = due_ns != 2;
+  std::vector<Nanoseconds> due_times_ns;
+  const auto consume = [&](const RequestSlot& slot) { due_times_ns.push_back(slot.sample.due_time_ns); };
+  EXPECT_EQ(ring.consume_requests(1, consume), &ring.get_slot(1));
+  EXPECT_EQ(ring.consume_requests(10, consume), &ring.get_slot(2));
+  EXPECT_FALSE(ring.is_full());
+  ring.get_slot(2).is_finished = true;
+  EXPECT_EQ(ring.consume_requests(10, consume), nullptr);
+  EXPECT_THAT(due_times_ns, testing::ElementsAre(0, 1, 2, 3));
+}
+
+std::uint64_t find_override(const std::vector<std::string>& overrides, const std::string& key) {
+  const auto match = std::ranges::find_if(overrides, [&](const auto& text) { return text.starts_with(key + "="); });
+  return match == overrides.end() ? 0 : std::stoull(match->substr(key.size() + 1));
+}
+
+TEST(ClusterSizingTest, PeakHasTwoSecondsOfRingAndALogThatWraps) {
+  const auto overrides = size_cluster(load_example("peak"), {Profile::kDisk, 5}, {128 * kGibibyte, 60 * kGibibyte});
+  EXPECT_EQ(find_override(overrides, "ring_size_mib"), 256);
+  EXPECT_EQ(find_override(overrides, "segment_size_mib"), 128);
+  EXPECT_LE(find_override(overrides, "segment_count"), 10);  // The run writes about 25 segments.
+  EXPECT_GT(find_override(overrides, "max_sessions"), 2000);
+}
+
+TEST(ClusterSizingTest, RingAndEmulatedLogShrinkToFitMemory) {
+  const auto overrides =
+      size_cluster(load_example("capacity"), {Profile::kEmulated, 5}, {24 * kGibibyte, 64 * kGibibyte});
+  const std::uint64_t log_mib =
+      find_override(overrides, "segment_size_mib") * find_override(overrides, "segment_count");
+  EXPECT_LT(5 * (log_mib + find_override(overrides, "ring_size_mib")), 12 * 1024);
+  EXPECT_EQ(find_override(overrides, "emulated_write_latency_us"), 20);
+}
+
+}  // namespace
+}  // namespace flatlog::bench
