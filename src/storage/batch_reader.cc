@@ -7,9 +7,8 @@
 namespace flatlog {
 
 BatchReader::BatchReader(const SegmentSet& segments, std::size_t transfer_size_bytes)
-    : segments_(segments), transfer_size_bytes_(round_up(transfer_size_bytes, kDiskBufferAlignment)) {
-  transfer_size_bytes_ = round_up(transfer_size_bytes_, segments.get_block_size());
-}
+    : segments_(segments),
+      transfer_size_bytes_(round_up(transfer_size_bytes, std::max(kDiskBufferAlignment, segments.get_block_size()))) {}
 
 std::optional<BatchHeader> BatchReader::read_header(LogPosition position) {
   if (position % segments_.get_block_size() != 0) return std::nullopt;

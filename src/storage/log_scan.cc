@@ -115,8 +115,10 @@ LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const
   return scan;
 }
 
-std::string find_damage_past_tail(const SegmentSet& segments, const MetadataRecord& record, const LogScan& scan,
-                                  std::size_t transfer_size_bytes) {
+std::string find_damage_without_marker(const SegmentSet& segments, const MetadataFile& metadata, const LogScan& scan,
+                                       std::size_t transfer_size_bytes) {
+  if (!scan.damage.empty()) return scan.damage;
+  if (metadata.has_corrupt_record()) return "a metadata record is corrupt";
   const LogPosition end_position = scan.last_batch.get_end_position();
   const std::uint64_t end_sequence = end_position / segments.get_segment_size();
   const AlignedBuffer buffer(round_up(transfer_size_bytes, segments.get_block_size()));
@@ -125,7 +127,7 @@ std::string find_damage_past_tail(const SegmentSet& segments, const MetadataReco
     if (!segment.file || (segment.is_header_intact && is_free_or_older)) continue;
     const std::uint64_t offset = segment.sequence == end_sequence ? end_position % segments.get_segment_size() : 0;
     const LogPosition durable_position =
-        find_durable_position(segments, segment, offset, record.write_generation, buffer);
+        find_durable_position(segments, segment, offset, metadata.get_record().write_generation, buffer);
     if (durable_position > end_position) return describe_lost_range(end_position, durable_position);
   }
   return {};

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "storage/entry_replayer.h"
+#include "storage/metadata_file.h"
 #include "storage/segment_set.h"
 
 namespace flatlog {
@@ -23,9 +24,9 @@ struct LogScan {
 LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
                  std::size_t transfer_size_bytes, const EntryCallback& on_entry);
 
-// Tells corruption from a torn tail without a marker. Returns a description if a batch header past the
-// end of `scan` shows that more of the log was durable, else an empty string.
-std::string find_damage_past_tail(const SegmentSet& segments, const MetadataRecord& record, const LogScan& scan,
-                                  std::size_t transfer_size_bytes);
+// Returns why durable data is known to be missing, or an empty string. It tells corruption from a torn
+// tail by searching for a batch header past the end of `scan` that shows that more of the log was durable.
+std::string find_damage_without_marker(const SegmentSet& segments, const MetadataFile& metadata, const LogScan& scan,
+                                       std::size_t transfer_size_bytes);
 
 }  // namespace flatlog

@@ -30,6 +30,8 @@ class SnapshotSlots final : public SnapshotStore {
   [[nodiscard]] std::string verify_slot(std::size_t slot) const;
   // Makes the newest snapshot whose content is intact the newest one.
   void select_intact_snapshot();
+  // Returns 0 if there is no snapshot.
+  [[nodiscard]] std::uint64_t get_newest_sequence() const { return newest_.load().header.sequence; }
   // Creates the missing files and makes both durable.
   void sync_files();
   // Durably discards both snapshots.

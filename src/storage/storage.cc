@@ -104,11 +104,10 @@ class DirectoryStorage final : public Storage {
 
   // The marker knows exactly what was durable. Without one, the disk is searched for evidence.
   [[nodiscard]] std::string describe_damage(const LogScan& scan, const std::optional<MarkerState>& marker) const {
-    const MetadataRecord& record = directory_->metadata.get_record();
+    const MetadataFile& metadata = directory_->metadata;
+    if (!marker) return find_damage_without_marker(directory_->segments, metadata, scan, options_.transfer_size_bytes);
     if (!scan.damage.empty()) return scan.damage;
-    if (marker) return compare_marker(*marker, record, scan.last_batch.get_end_position());
-    if (directory_->metadata.has_corrupt_record()) return "a metadata record is corrupt";
-    return find_damage_past_tail(directory_->segments, record, scan, options_.transfer_size_bytes);
+    return compare_marker(*marker, metadata.get_record(), scan.last_batch.get_end_position());
   }
 
   void start_generation(const LogScan& scan, MetadataRecord& record) const {
