@@ -75,11 +75,11 @@ Result LedgerModel::compute_result(const Request& request, bool is_full, Nanosec
 }
 
 Result LedgerModel::compute_deposit(const Request& request, bool is_full) const {
-  if (is_full && !has_account(request.account_id)) return {ResultCode::kAccountsFull};
   const Account account = get_account(request.account_id).value_or(Account{});
   if (request.amount > ledger::kMaxBalance - account.available - account.held) {
     return {ResultCode::kBalanceOverflow, account.available, account.held};
   }
+  if (is_full && !has_account(request.account_id)) return {ResultCode::kAccountsFull};
   return {ResultCode::kOk, account.available + request.amount, account.held};
 }
 
