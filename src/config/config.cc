@@ -2,16 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/check.h"
 
 namespace flatlog {
 
 const NodeConfig& Config::get_node(ReplicaId id) const {
-  std::vector<ReplicaId> ids;
-  for (const NodeConfig& node : nodes) {
-    if (node.id == id) return node;
-    ids.push_back(node.id);
-  }
+  const auto node = std::ranges::find(nodes, id, &NodeConfig::id);
+  if (node != nodes.end()) return *node;
+  const auto ids = nodes | std::views::transform(&NodeConfig::id);
   throw_error("replica {} is not in the configuration; use one of {}", id, fmt::join(ids, ", "));
 }
 
