@@ -181,6 +181,8 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
     return reject_handshake(cause);
   }
   std::string cause = check_request(request, subject);
+  // A refusal would tell the other side not to retry.
+  if (state_.listeners.is_closing()) return {DialStatus::kFailed, "the node is shutting down"};
   const Hello answer{.channel = request.channel,
                      .cluster_id = state_.options.cluster_id,
                      .sender_id = state_.options.node_id,

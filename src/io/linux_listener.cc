@@ -13,6 +13,7 @@ class ListenerRegistry::LinuxListener final : public Listener {
     for (const Channel channel : channels) registry_.listeners_[channel].push_back(this);
   }
   ~LinuxListener() override {
+    registry_.is_closing_ = true;
     const std::scoped_lock lock(registry_.mutex_);
     for (auto& [channel, listeners] : registry_.listeners_) std::erase(listeners, this);
     while (LinuxConnection* connection = queue_.pop_node()) connection->release_connection();
