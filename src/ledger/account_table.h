@@ -44,11 +44,9 @@ class AccountTable {
     return slot;
   }
 
-  // The two dependent cache misses of a lookup, in order.
-  void prefetch_bucket(AccountId id) const { index_.prefetch_bucket(hasher_.compute_hash(id)); }
-  void prefetch_record(AccountId id) const {
-    index_.prefetch_candidates(hasher_.compute_hash(id), [&](AccountSlot slot) { prefetch_slot(slot); });
-  }
+  // The two dependent cache misses of a lookup, in order. The first returns the hash for the second.
+  std::uint64_t prefetch_bucket(AccountId id) const { return index_.prefetch_bucket(hasher_.compute_hash(id)); }
+  void prefetch_record(std::uint64_t hash) const { prefetch_slot(index_.predict_value(hash)); }
   void prefetch_slot(AccountSlot slot) const {
     prefetch_line(&accounts_[slot].id);
     prefetch_line(&accounts_[slot].held);

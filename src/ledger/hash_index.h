@@ -13,13 +13,13 @@
 namespace flatlog::ledger {
 
 // Maps hashes to 32-bit values; the caller stores and compares the keys. A bucket is one cache line of
-// 12 slots, at most 2/3 full on average. It counts the entries that probed past it, so erasure leaves no
+// 12 slots, at most half full on average. It counts the entries that probed past it, so erasure leaves no
 // tombstones and nothing is ever rehashed or moved. Insertion never fails below `capacity`.
 class HashIndex {
  public:
   using Position = std::uint32_t;  // Identifies an entry until it is erased.
   static constexpr Position kNotFound = std::numeric_limits<Position>::max();
-  static constexpr std::size_t kMaxCapacity = 2'000'000'000;
+  static constexpr std::size_t kMaxCapacity = 1'000'000'000;
 
   HashIndex(std::size_t capacity, std::pmr::memory_resource& memory)
       : buckets_(allocate_zeroed_array<Bucket>(memory, capacity / kEntriesPerBucket + 1)) {}
@@ -73,22 +73,25 @@ class HashIndex {
 
   void clear_entries() { std::ranges::fill(buckets_, Bucket{}); }
 
-  void prefetch_bucket(std::uint64_t hash) const { prefetch_line(&buckets_[get_home_index(hash)]); }
+  // Returns `hash`.
+  std::uint64_t prefetch_bucket(std::uint64_t hash) const {
+    prefetch_line(&buckets_[get_home_index(hash)]);
+    return hash;
+  }
 
-  // Calls `prefetch_value` for the values in the home bucket that may belong to `hash`, and prefetches the
-  // next bucket if a lookup may reach it.
-  template <typename Function>
-  void prefetch_candidates(std::uint64_t hash, Function prefetch_value) const {
+  // For prefetching, and free of branches. Returns the first value in the home bucket that may belong to
+  // `hash`, or 0. Prefetches the next bucket if a lookup may reach it.
+  [[nodiscard]] std::uint32_t predict_value(std::uint64_t hash) const {
     const Bucket& bucket = buckets_[get_home_index(hash)];
-    for (std::uint64_t mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
-      prefetch_value(bucket.values[get_first_slot(mask)]);
-    }
-    prefetch_line(&bucket + (bucket.overflow_count != 0 ? 1 : 0));
+    prefetch_line(&bucket + std::min<std::uint32_t>(bucket.overflow_count, 1));
+    const std::uint64_t mask = bucket.match_tag(get_tag(hash));
+    constexpr std::uint64_t kSlot7Bit = std::uint64_t{1} << 56;
+    return bucket.values[get_first_slot(mask | kSlot7Bit)] * static_cast<std::uint32_t>(mask != 0);
   }
 
  private:
   static constexpr std::size_t kSlotsPerBucket = 12;
-  static constexpr std::size_t kEntriesPerBucket = 8;
+  static constexpr std::size_t kEntriesPerBucket = 6;
   static constexpr unsigned kSlotBits = 4;
   static constexpr Position kSlotMask = (1U << kSlotBits) - 1;
   static constexpr std::uint8_t kEmptyTag = 0;

@@ -65,18 +65,17 @@ class HoldTable {
     return true;
   }
 
-  // The dependent cache misses of a lookup, in order.
-  void prefetch_bucket(HoldId id) const { index_.prefetch_bucket(hasher_.compute_hash(id)); }
-  void prefetch_record(HoldId id) const {
-    index_.prefetch_candidates(hasher_.compute_hash(id), [&](Reference reference) {
-      prefetch_line(&get_id(reference));
-      if (reference < kFirstClosed) deadlines_.prefetch_slot(reference);
-    });
+  // The dependent cache misses of closing a hold, in order. Each takes the result of the one before.
+  std::uint64_t prefetch_bucket(HoldId id) const { return index_.prefetch_bucket(hasher_.compute_hash(id)); }
+  [[nodiscard]] HoldSlot prefetch_record(std::uint64_t hash) const {
+    const Reference reference = index_.predict_value(hash);
+    const HoldSlot slot = reference * static_cast<HoldSlot>(reference < kFirstClosed);
+    prefetch_line(&open_holds_[slot]);
+    deadlines_.prefetch_slot(slot);
+    return slot;
   }
-  void prefetch_account(HoldId id, const AccountTable& accounts) const {
-    index_.prefetch_candidates(hasher_.compute_hash(id), [&](Reference reference) {
-      if (reference < kFirstClosed) accounts.prefetch_slot(open_holds_[reference].account_slot);
-    });
+  void prefetch_account(HoldSlot slot, const AccountTable& accounts) const {
+    accounts.prefetch_slot(open_holds_[slot].account_slot);
   }
 
   void save_snapshot(SnapshotOutput& output) const;

@@ -45,7 +45,11 @@ Result make_closed_decline(HoldState state) {
 }
 
 std::size_t write_result(const Result& result, ResultBuffer buffer) {
-  std::memcpy(buffer.data(), &result, kResultBytes);
+  const Amount available = result.available;
+  const Amount held = result.held;
+  buffer[offsetof(Result, code)] = static_cast<std::byte>(result.code);
+  std::memcpy(&buffer[offsetof(Result, available)], &available, sizeof(available));
+  std::memcpy(&buffer[offsetof(Result, held)], &held, sizeof(held));
   return kResultBytes;
 }
 
@@ -62,9 +66,12 @@ class Ledger final : public StateMachine {
         accounts_(Settings(local_settings).max_accounts, memory),
         holds_(Settings(local_settings).hold_capacities, memory) {}
 
-  std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) override {
+  // Flattened, because passing the small structs through memory stalls store forwarding.
+  [[gnu::flatten]] std::size_t apply_command(const CommandContext& context, Bytes command,
+                                             ResultBuffer result) override {
     now_ns_ = context.timestamp_ns;
-    return write_result(apply_request(decode_request(command).value_or(Request{})), result);
+    const std::optional<Request> request = decode_request(command);
+    return write_result(request ? apply_request(*request) : make_decline(ResultCode::kMalformedRequest), result);
   }
 
   [[nodiscard]] std::size_t execute_query(Bytes query, ResultBuffer result) const override {
@@ -91,8 +98,9 @@ class Ledger final : public StateMachine {
     return holds_.get_deadlines().get_earliest_deadline();
   }
 
-  void prefetch_command(Bytes command) const override {
-    prefetcher_.announce_request(decode_request(command).value_or(Request{}), accounts_, holds_);
+  [[gnu::flatten]] void prefetch_command(Bytes command) const override {
+    if (const std::optional<Request> request = decode_request(command))
+      prefetcher_.announce_request(*request, accounts_, holds_);
   }
 
   void save_snapshot(SnapshotOutput& output) const override {

@@ -12,36 +12,28 @@ namespace flatlog::ledger {
 // A command has up to three dependent cache misses: bucket, record and the hold's account. Each
 // announcement starts the first for its own command and the later ones for earlier commands. All are
 // hidden if commands are announced at least 3 * kStageDistance ahead of their application.
+// Every stage runs for every operation, because an idle prefetch is cheaper than a mispredicted branch.
 class RequestPrefetcher {
  public:
   void announce_request(const Request& request, const AccountTable& accounts, const HoldTable& holds) {
-    Request& oldest = history_[announcement_count_ % history_.size()];
-    if (closes_hold(oldest)) holds.prefetch_account(oldest.hold_id, accounts);
-
-    const Request& middle = history_[(announcement_count_ + kStageDistance) % history_.size()];
-    if (names_account(middle)) accounts.prefetch_record(middle.account_id);
-    if (names_hold(middle)) holds.prefetch_record(middle.hold_id);
-
-    if (names_account(request)) accounts.prefetch_bucket(request.account_id);
-    if (names_hold(request)) holds.prefetch_bucket(request.hold_id);
-    oldest = request;
-    ++announcement_count_;
+    Stages& stages = pipeline_[announcement_count_++ % kStageDistance];
+    holds.prefetch_account(stages.hold_slot, accounts);
+    accounts.prefetch_record(stages.account_hash);
+    stages = {.account_hash = accounts.prefetch_bucket(request.account_id),
+              .hold_hash = holds.prefetch_bucket(request.hold_id),
+              .hold_slot = holds.prefetch_record(stages.hold_hash)};
   }
 
  private:
-  static constexpr std::size_t kStageDistance = 4;
+  static constexpr std::size_t kStageDistance = 8;
 
-  static bool closes_hold(const Request& request) {
-    return request.operation == Operation::kRelease || request.operation == Operation::kSettle;
-  }
-  static bool names_hold(const Request& request) {
-    return request.operation == Operation::kHold || closes_hold(request);
-  }
-  static bool names_account(const Request& request) {
-    return request.operation == Operation::kDeposit || request.operation == Operation::kHold;
-  }
+  struct Stages {
+    std::uint64_t account_hash = 0;  // Both of the request kStageDistance announcements ago.
+    std::uint64_t hold_hash = 0;
+    HoldSlot hold_slot = 0;  // Of the request 2 * kStageDistance announcements ago.
+  };
 
-  std::array<Request, 2 * kStageDistance> history_{};
+  std::array<Stages, kStageDistance> pipeline_{};
   std::size_t announcement_count_ = 0;
 };
 
