@@ -6,7 +6,7 @@ namespace flatlog {
 namespace {
 
 constexpr Index kMaxAppliesPerPoll = 256;
-constexpr Index kPrefetchDistance = 8;
+constexpr Index kPrefetchDistance = 24;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {

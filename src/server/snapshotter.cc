@@ -6,7 +6,7 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kPrefetchDistance = 24;
 
 struct SaveAborted {};
 
