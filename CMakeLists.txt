@@ -2,7 +2,12 @@ cmake_minimum_required(VERSION 3.25)
 project(flatlog VERSION 0.1.0 LANGUAGES CXX)
 
 option(FLATLOG_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(FLATLOG_INSTALL "Add the install and package rules" ${PROJECT_IS_TOP_LEVEL})
 option(FLATLOG_BUILD_FUZZERS "Link the libFuzzer targets; needs clang" OFF)
+
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "The build type" FORCE)
+endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
@@ -22,6 +27,18 @@ flatlog_add_module(ledger)
 flatlog_add_module(bench stream ledger)
 flatlog_add_module(backup server)
 flatlog_add_module(cli backup bench)
+
+# The public targets, which have the same names in the installed package.
+flatlog_name_target(flatlog_client client)
+flatlog_name_target(flatlog_stream subscriber)
+flatlog_name_target(flatlog_server server)
+flatlog_name_target(flatlog_backup backup)
+flatlog_name_target(flatlog_ledger ledger)
+add_executable(flatlog::flatlog ALIAS flatlog)
+
+if(FLATLOG_INSTALL)
+  include(cmake/Install.cmake)
+endif()
 
 if(FLATLOG_BUILD_TESTS)
   enable_testing()

@@ -26,3 +26,9 @@ function(flatlog_add_module name)
   target_link_libraries(flatlog_${name} PUBLIC ${ARGN})
   include(${source_directory}/module.cmake OPTIONAL)
 endfunction()
+
+# Makes the library `target` available as flatlog::<name>.
+function(flatlog_name_target target name)
+  add_library(flatlog::${name} ALIAS ${target})
+  set_target_properties(${target} PROPERTIES EXPORT_NAME ${name})
+endfunction()

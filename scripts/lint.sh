@@ -19,7 +19,7 @@ check_files() {
 }
 
 check_files '*.cc' '*.h' -- clang-format-19 --dry-run --Werror
-check_files '*.sh' .ci/run -- shellcheck --external-sources --source-path=scripts
+check_files '*.sh' .ci/run 'packaging/debian/*' -- shellcheck --external-sources --source-path=scripts
 check_files '*.py' -- /usr/bin/python3 -m flake8
 check_files '*.py' ':!tests/*' ':!*/tests/*' -- /usr/bin/python3 -m mypy --strict
 

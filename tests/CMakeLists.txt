@@ -7,7 +7,7 @@ file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_library(flatlog_test_support STATIC ${support_sources})
 flatlog_set_compile_options(flatlog_test_support)
 target_include_directories(flatlog_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(flatlog_test_support PUBLIC flatlog_io)
+target_link_libraries(flatlog_test_support PUBLIC flatlog_io flatlog_allocation_counter)
 include(support/module.cmake OPTIONAL)
 
 # unit/<module>/*.cc becomes the executable <module>_test.
@@ -22,6 +22,12 @@ foreach(unit_directory IN LISTS unit_directories)
   include(${unit_directory}/module.cmake OPTIONAL)
   gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endforeach()
+
+# Compiled here so that the linters see them. scripts/test_packages.sh builds and runs them as a user would.
+file(GLOB example_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/*/*.cc)
+add_library(flatlog_examples OBJECT ${example_sources})
+flatlog_set_compile_options(flatlog_examples)
+target_link_libraries(flatlog_examples PRIVATE flatlog::server)
 
 foreach(directory simulation cluster fuzz benchmark)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)

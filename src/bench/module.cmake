@@ -1,2 +1,1 @@
-find_package(tomlplusplus REQUIRED)
 target_link_libraries(flatlog_bench PUBLIC nlohmann_json::nlohmann_json PRIVATE tomlplusplus::tomlplusplus)

@@ -1,2 +1,1 @@
-find_package(tomlplusplus REQUIRED)
 target_link_libraries(flatlog_config PRIVATE tomlplusplus::tomlplusplus)
