@@ -35,8 +35,8 @@ start_cluster() {
   shift 2
   rm -rf cluster
   "$flatlog" init --directory cluster --replicas 3 --base-port 0 --set "state_machine=$state_machine" \
-    --set "marker_directory=$marker_directory" --set allow_volatile_storage=true --set threads.mode=compact \
-    --set segment_size_bytes=33554432 --set ring_size_bytes=33554432 > /dev/null
+    --set "marker_directory=$marker_directory" --set allow_volatile_storage=true --set thread_mode=compact \
+    --set segment_size_mib=32 --set ring_size_mib=32 > /dev/null
   for id in 1 2 3; do
     "$flatlog" format --config cluster/cluster.toml --replica $id > /dev/null
     "${@//%i/$id}" &> "cluster/$id.log" &
