@@ -23,7 +23,10 @@ constexpr double kRingSeconds = 2;
 constexpr std::uint64_t kMinRingBytes = 64 * kMebibyte;
 constexpr double kRingMemoryFraction = 0.1;
 
-constexpr double kLogSeconds = 6;
+// The log holds this part of the run, within these bounds, so that it wraps about twice.
+constexpr double kLogRunFraction = 0.5;
+constexpr double kMinLogSeconds = 3;
+constexpr double kMaxLogSeconds = 30;
 // The log also covers three snapshot transfers at this rate: a save, a download and the catch-up after it.
 constexpr double kSnapshotBytesPerSecond = 150e6;
 constexpr double kSnapshotBytesPerAccount = 16;
@@ -65,7 +68,9 @@ std::uint64_t compute_ring_bytes(const Workload& workload, std::size_t node_coun
 
 std::uint64_t compute_log_bytes(const Workload& workload, const ClusterShape& shape, const HostBudget& budget,
                                 double snapshot_bytes) {
-  const double duration_s = kLogSeconds + (3 * snapshot_bytes / kSnapshotBytesPerSecond);
+  const double run_s = static_cast<double>(workload.get_duration_ns()) / kSecond;
+  const double duration_s = std::clamp(run_s * kLogRunFraction, kMinLogSeconds, kMaxLogSeconds) +
+                            (3 * snapshot_bytes / kSnapshotBytesPerSecond);
   double limit = static_cast<double>(budget.storage_bytes) * kLogStorageFraction;
   if (shape.profile == Profile::kEmulated) {
     limit = std::min(limit, static_cast<double>(budget.memory_bytes) * kLogMemoryFraction);

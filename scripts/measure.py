@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Runs benchmark cases alternately, and prints one line for each run.
+
+A case is one argument: a workload name, a profile, and then settings or options of `flatlog bench`.
+
+    scripts/measure.py --repeats 3 "peak disk" "peak disk write_depth=2" "peak emulated --tls"
+
+Latencies are p50/p99/p99.9/p99.99/max in microseconds.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+WORKLOAD_DIRECTORY = Path(__file__).resolve().parent.parent / "workloads"
+Report = dict[str, Any]
+
+
+def format_latency(percentiles: dict[str, float]) -> str:
+    return "/".join(f"{percentiles[key]:.0f}" for key in ("p50", "p99", "p999", "p9999", "max"))
+
+
+def format_report(report: Report) -> str:
+    hot_counts = "/".join(
+        str(report[f"hot_path_{name}"]) for name in ("allocations", "page_faults", "blocking_switches")
+    )
+    text = (
+        f"client {format_latency(report['client_us'])} commit {format_latency(report['commit_us'])}"
+        f" worst-second {report['worst_second']['client_us']['p9999']:.0f}"
+        f" rate {report['achieved_rate']:.0f} miss {report['miss_count']} elect {report['election_count']}"
+        f" hot {hot_counts}{'' if report['verified'] else ' NOT VERIFIED'}"
+    )
+    if report["faults"]:
+        text += f"\n  outside faults {format_latency(report['outside_faults']['client_us'])}"
+    for fault in report["faults"]:
+        text += (
+            f"\n  {fault['kind']} {fault['target']} {format_latency(fault['client_us'])}"
+            f" gap {fault['max_commit_gap_ms']:.1f} recovery {fault['recovery_ms']}"
+        )
+    if len(report["phases"]) > 1:
+        for phase in report["phases"]:
+            text += (
+                f"\n  phase {format_latency(phase['client_us'])} rate {phase['achieved_rate']:.0f}"
+                f" miss {phase['miss_count']} busy {format_latency(phase['busy_us'])}"
+            )
+    return text
+
+
+def run_case(case: str, options: argparse.Namespace) -> subprocess.CompletedProcess[str]:
+    workload_name, profile, *extras = case.split()
+    text = (WORKLOAD_DIRECTORY / f"{workload_name}.toml").read_text(encoding="utf-8")
+    if options.duration_s is not None:
+        text = re.sub(r"(?m)^duration_s = .*", f"duration_s = {options.duration_s}", text)
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        workload_path = Path(directory) / "workload.toml"
+        workload_path.write_text(text, encoding="utf-8")
+        command = [options.executable, "bench", "--json", "--workload", workload_path, "--directory", directory]
+        command += ["--profile", profile] + [extra if extra.startswith("--") else f"--set={extra}" for extra in extras]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="+", metavar="CASE")
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--duration-s", type=int, help="replaces the duration of every phase")
+    parser.add_argument("--executable", default="build/release/flatlog")
+    parser.add_argument("--directory", default="/var/tmp", help="a directory on the disk to measure")
+    parser.add_argument("--report-directory", type=Path, help="keeps each run's JSON report")
+    options = parser.parse_args()
+    failure_count = 0
+    for repeat_index in range(options.repeats):
+        for case in options.cases:
+            result = run_case(case, options)
+            failure_count += result.returncode != 0
+            summary = format_report(json.loads(result.stdout)) if result.stdout else result.stderr[-400:]
+            print(f"{case}: {summary}", flush=True)
+            if options.report_directory is not None:
+                name = re.sub(r"\W+", "-", case)
+                (options.report_directory / f"{name}-{repeat_index}.json").write_text(result.stdout, encoding="utf-8")
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
