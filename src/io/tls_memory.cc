@@ -122,7 +122,7 @@ void* reallocate_memory(void* block, std::size_t size_bytes, const char* file, i
 // NOLINTEND(cppcoreguidelines-no-malloc)
 
 // OpenSSL accepts an allocator only before its first allocation, hence the static initializer.
-const bool kIsAllocatorInstalled = CRYPTO_set_mem_functions(allocate_memory, reallocate_memory, free_memory) == 1;
+const bool kIsAllocatorInstalled = install_tls_allocator();
 
 // Maps the pages of one loaded object, so that rarely executed code, such as an error path, does not fault.
 int populate_object_pages(dl_phdr_info* object, std::size_t /*size_bytes*/, void* /*context*/) {
@@ -137,6 +137,13 @@ int populate_object_pages(dl_phdr_info* object, std::size_t /*size_bytes*/, void
 }
 
 }  // namespace
+
+bool install_tls_allocator() {
+  CRYPTO_malloc_fn installed_function = nullptr;
+  CRYPTO_get_mem_functions(&installed_function, nullptr, nullptr);
+  return installed_function == allocate_memory ||
+         CRYPTO_set_mem_functions(allocate_memory, reallocate_memory, free_memory) == 1;
+}
 
 void prepare_tls_memory() {
   static std::once_flag once;

@@ -3,6 +3,10 @@
 
 namespace flatlog {
 
+// Makes OpenSSL allocate through the pools, which it accepts only before its first allocation. Returns whether it
+// does so now. It may be called repeatedly, and before static initializers run.
+bool install_tls_allocator();
+
 // Pre-touches the pools and the code of all loaded libraries. Thread-safe; only the first call has an effect.
 void prepare_tls_memory();
 
