@@ -119,9 +119,7 @@ Json run_load(const Workload& workload, ClusterAccess& access, const LoadOptions
               {"tls", config.tls.is_enabled},
               {"connection_count", workload.connection_count},
               {"account_count", workload.account_count},
-              {"standby_connections", options.uses_standby_connections},
-              {"generator_thread_count", options.thread_plans.size()},
-              {"generator_pinned", !options.generator_cpus.empty()}};
+              {"standby_connections", options.uses_standby_connections}};
   report.update(LoadRun(workload, access, options).run_workload());
   return report;
 }

@@ -123,7 +123,12 @@ void Generator::open_sessions(const std::stop_token& stop) {
 void Generator::send_scheduled_requests(const std::stop_token& stop) {
   warmup_start_ns_ = context_.warmup_start_ns;
   next_due_ = schedule_.draw_request(random_);
-  while ((next_due_ || unfinished_count_ > 0) && !stop.stop_requested()) receive_replies(send_due_requests());
+  while (next_due_ && next_due_->offset_ns < context_.workload.warmup_ns && !stop.stop_requested()) {
+    receive_replies(send_due_requests());
+  }
+  usage_ = measure_thread_usage([this, &stop] {
+    while ((next_due_ || unfinished_count_ > 0) && !stop.stop_requested()) receive_replies(send_due_requests());
+  });
 }
 
 void Generator::prepare_request(Nanoseconds now_ns) {

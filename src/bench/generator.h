@@ -11,6 +11,7 @@
 #include "bench/arrival_schedule.h"
 #include "bench/request_factory.h"
 #include "bench/request_ring.h"
+#include "bench/thread_usage.h"
 #include "flatlog/client.h"
 
 namespace flatlog::bench {
@@ -40,6 +41,8 @@ class Generator {
   // ---- Any thread ----
   [[nodiscard]] GeneratorStage get_stage() const { return stage_.load(); }
   [[nodiscard]] std::uint64_t get_funded_count() const { return funded_count_.get(); }
+  // From the end of warmup to the last reply. Precondition: the stage is kFinished.
+  [[nodiscard]] const ThreadUsage& get_usage() const { return usage_; }
   [[nodiscard]] RequestRing& get_requests() { return requests_; }
 
  private:
@@ -72,6 +75,7 @@ class Generator {
   std::size_t unfinished_count_ = 0;
   Index highest_index_ = 0;
   Nanoseconds next_reconnect_ns_ = 0;
+  ThreadUsage usage_;
 
   std::atomic<GeneratorStage> stage_ = GeneratorStage::kFunding;
   Counter funded_count_;

@@ -22,6 +22,19 @@ std::deque<Generator> create_generators(const GeneratorContext& context, const s
   return generators;
 }
 
+Json format_generators(const std::deque<Generator>& generators, const CpuList& cpus) {
+  Json threads = Json::array();
+  for (const Generator& generator : generators) {
+    const ThreadUsage& usage = generator.get_usage();
+    threads.push_back({{"cpu", cpus.empty() ? Json() : Json(cpus.at(threads.size()))},
+                       {"allocations", usage.allocation_count},
+                       {"page_faults", usage.page_fault_count},
+                       {"blocking_switches", usage.blocking_switch_count},
+                       {"preemptions", usage.preemption_count}});
+  }
+  return threads;
+}
+
 }  // namespace
 
 LoadRun::LoadRun(const Workload& workload, ClusterAccess& access, const LoadOptions& options)
@@ -150,6 +163,7 @@ Json LoadRun::run_workload() {
   if (faults_) faults_->throw_if_failed();
   generator_threads_.stop_threads();
   Json report = verify_run();
+  report["generator_threads"] = format_generators(generators_, generator_cpus_);
   report.update(collector_.format_report(counters));
   return report;
 }

@@ -14,6 +14,17 @@ constexpr std::size_t kPrintedStallCount = 5;
 std::string get_text(const Json& object, const char* key) { return object.at(key).get<std::string>(); }
 std::string format_field(const Json& object, const char* key) { return format_number(object.at(key)); }
 
+std::string format_generator_usage(const Json& threads) {
+  const auto format_sum = [&](const char* key) {
+    double sum = 0;
+    for (const Json& thread : threads) sum += thread.at(key).get<double>();
+    return format_number(sum);
+  };
+  return fmt::format("Generator   {} threads, {} allocations, {} page faults, {} blocking switches, {} preemptions\n",
+                     threads.size(), format_sum("allocations"), format_sum("page_faults"),
+                     format_sum("blocking_switches"), format_sum("preemptions"));
+}
+
 std::string format_summary(const Json& report) {
   const Json& is_durable = report.at("durable");
   std::string text =
@@ -34,6 +45,7 @@ std::string format_summary(const Json& report) {
   text += fmt::format("Hot path    {} allocations, {} page faults, {} blocking switches\n",
                       format_field(report, "hot_path_allocations"), format_field(report, "hot_path_page_faults"),
                       format_field(report, "hot_path_blocking_switches"));
+  text += format_generator_usage(report.at("generator_threads"));
   text += fmt::format("Verified    {}\n", report.at("verified") == true ? "yes" : "NO");
   for (const Json& error : report.at("verification").at("errors")) {
     text += fmt::format("              {}\n", error.get<std::string>());

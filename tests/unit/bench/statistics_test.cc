@@ -138,6 +138,7 @@ TEST(TextReportTest, ShowsMissesFaultsAndVerificationErrors) {
                      {"replica_count", 5},
                      {"connection_count", 2000},
                      {"tls", false},
+                     {"generator_threads", Json::array()},
                      {"verified", false},
                      {"verification", {{"errors", {"a wrong result"}}}}});
   const std::string text = format_benchmark_report(report);
