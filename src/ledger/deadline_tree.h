@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "flatlog/state_machine.h"
 #include "ledger/table_memory.h"
@@ -47,9 +48,11 @@ class DeadlineTree {
     Key key = kNoDeadline - deadline_ns;
     std::size_t index = slot;
     for (std::size_t level = 0; level < root_level_; ++level, index /= kFanOut) {
-      levels_[level][index] = key;
+      const Key parent_key = levels_[level + 1][index / kFanOut];
+      const Key old_key = std::exchange(levels_[level][index], key);
+      if (key > parent_key) continue;
+      if (old_key != parent_key) return;
       key = get_group_maximum(&levels_[level][index / kFanOut * kFanOut]);
-      if (levels_[level + 1][index / kFanOut] == key) return;
     }
     levels_[root_level_][0] = key;
   }
