@@ -11,7 +11,7 @@ constexpr Nanoseconds kResolverPollIntervalNs = kMillisecond;
 }  // namespace
 
 struct Connector::Outgoing final : EventHandler {
-  Outgoing(Connector& owner, DialAttempt& dial_attempt, Destination& target, Nanoseconds now_ns)
+  Outgoing(Connector& owner, DialRequest& dial_attempt, Destination& target, Nanoseconds now_ns)
       : connector(owner),
         attempt(dial_attempt),
         destination(target),
@@ -27,7 +27,7 @@ struct Connector::Outgoing final : EventHandler {
   }
 
   Connector& connector;
-  DialAttempt& attempt;
+  DialRequest& attempt;
   Destination& destination;
   Nanoseconds deadline_ns;
   bool is_active = false;
@@ -44,12 +44,12 @@ Connector::Connector(NetworkState& state, const Epoll& epoll, Closer& closer, co
     : state_(state), epoll_(epoll), closer_(closer), requests_(wakeup) {}
 
 Connector::~Connector() {
-  while (DialAttempt* attempt = requests_.pop_request()) enqueue_attempt(*attempt, 0);
+  while (DialRequest* attempt = requests_.pop_request()) enqueue_attempt(*attempt, 0);
   while (!pending_.empty()) finish_attempt(pending_.front(), {DialStatus::kFailed, "the network stopped"});
 }
 
 Nanoseconds Connector::run_due_work(Nanoseconds now_ns) {
-  while (DialAttempt* attempt = requests_.pop_request()) enqueue_attempt(*attempt, now_ns);
+  while (DialRequest* attempt = requests_.pop_request()) enqueue_attempt(*attempt, now_ns);
   while (!pending_.empty() && pending_.front().deadline_ns <= now_ns) {
     finish_attempt(pending_.front(),
                    {DialStatus::kFailed, fmt::format("the connection timed out after {} ms",
@@ -63,7 +63,7 @@ Nanoseconds Connector::run_due_work(Nanoseconds now_ns) {
   return pending_.empty() ? next_ns : std::min(next_ns, pending_.front().deadline_ns);
 }
 
-void Connector::enqueue_attempt(DialAttempt& attempt, Nanoseconds now_ns) {
+void Connector::enqueue_attempt(DialRequest& attempt, Nanoseconds now_ns) {
   Destination& destination =
       destinations_[{std::string(attempt.address.get_host()), attempt.address.port, attempt.channel}];
   const auto position = pending_.emplace(pending_.end(), *this, attempt, destination, now_ns);

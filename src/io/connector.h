@@ -34,7 +34,7 @@ class Connector {
     std::deque<Outgoing*> waiting;
   };
 
-  void enqueue_attempt(DialAttempt& attempt, Nanoseconds now_ns);
+  void enqueue_attempt(DialRequest& attempt, Nanoseconds now_ns);
   // Starts at most one attempt, and returns the time of the next call.
   Nanoseconds start_waiting_attempt(Destination& destination, Nanoseconds now_ns);
   void connect_next_address(Outgoing& outgoing);
@@ -45,7 +45,7 @@ class Connector {
   NetworkState& state_;
   const Epoll& epoll_;
   Closer& closer_;
-  RequestQueue<DialAttempt> requests_;
+  RequestQueue<DialRequest> requests_;
   std::map<std::tuple<std::string, std::uint16_t, Channel>, Destination> destinations_;
   std::list<Outgoing> pending_;  // Oldest first.
 };

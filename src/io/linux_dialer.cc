@@ -5,11 +5,11 @@
 namespace flatlog {
 namespace {
 
-using Phase = DialAttempt::Phase;
+using Phase = DialRequest::Phase;
 
 class LinuxDialer final : public Dialer {
  public:
-  explicit LinuxDialer(RequestQueue<DialAttempt>& requests) : requests_(requests) {}
+  explicit LinuxDialer(RequestQueue<DialRequest>& requests) : requests_(requests) {}
   ~LinuxDialer() override {
     if (attempt_->phase.exchange(Phase::kAbandoned, std::memory_order_acq_rel) != Phase::kPending) delete attempt_;
   }
@@ -33,13 +33,13 @@ class LinuxDialer final : public Dialer {
   }
 
  private:
-  RequestQueue<DialAttempt>& requests_;
-  DialAttempt* attempt_ = new DialAttempt;
+  RequestQueue<DialRequest>& requests_;
+  DialRequest* attempt_ = new DialRequest;
 };
 
 }  // namespace
 
-void DialAttempt::finish_attempt(DialStatus final_status, std::unique_ptr<LinuxConnection> new_connection,
+void DialRequest::finish_attempt(DialStatus final_status, std::unique_ptr<LinuxConnection> new_connection,
                                  std::string_view cause) {
   status = final_status;
   connection.reset(new_connection.release());
@@ -47,7 +47,7 @@ void DialAttempt::finish_attempt(DialStatus final_status, std::unique_ptr<LinuxC
   if (phase.exchange(Phase::kFinished, std::memory_order_acq_rel) == Phase::kAbandoned) delete this;
 }
 
-std::unique_ptr<Dialer> create_linux_dialer(RequestQueue<DialAttempt>& requests) {
+std::unique_ptr<Dialer> create_linux_dialer(RequestQueue<DialRequest>& requests) {
   return std::make_unique<LinuxDialer>(requests);
 }
 
