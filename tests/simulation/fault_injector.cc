@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/peer_messages.h"
+
 namespace flatlog {
 namespace {
 
@@ -38,6 +40,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       {"partition", &FaultInjector::split_network},
       {"asymmetric partition", &FaultInjector::block_random_links},
       {"degraded network", &FaultInjector::degrade_network},
+      {"loss of one message type", &FaultInjector::drop_message_type},
+      {"paused and deposed leader", &FaultInjector::depose_paused_leader},
+      {"rollback in a bare majority", &FaultInjector::roll_back_majority_member},
       {"connection reset", &FaultInjector::reset_connections},
       {"process pause", &FaultInjector::pause_node},
       {"thread pause", &FaultInjector::pause_thread},
@@ -86,15 +91,13 @@ void FaultInjector::stop_faults() {
   log_message(LogLevel::kInfo, "faults stop");
   is_stopped_ = true;
   admin_fibers_.clear();
-  cluster_.get_network().unblock_all_links();
+  while (!pending_undos_.empty()) run_undo(pending_undos_.begin()->first);
   cluster_.get_network().get_conditions() = base_conditions_;
   for (SimulatedNode& node : cluster_.get_nodes()) {
     SimulatedDisk& disk = node.get_disk();
-    disk.set_extra_latency(0);
     disk.stall_until(0);
     disk.crash_at_operation(0);
     node.pause_process(0);
-    if (node.get_start_count() > 0) node.start_process();
   }
 }
 
@@ -135,7 +138,12 @@ SimulatedNode& FaultInjector::draw_node() {
 }
 
 void FaultInjector::schedule_undo(std::function<void()> undo) {
-  cluster_.get_scheduler().schedule_after(draw_duration_ns(), std::move(undo));
+  pending_undos_[++undo_count_] = std::move(undo);
+  cluster_.get_scheduler().schedule_after(draw_duration_ns(), [this, undo_id = undo_count_] { run_undo(undo_id); });
+}
+
+void FaultInjector::run_undo(std::uint64_t undo_id) {
+  if (const auto node = pending_undos_.extract(undo_id)) node.mapped()();
 }
 
 void FaultInjector::schedule_restart(SimulatedNode& node) {
@@ -186,6 +194,47 @@ void FaultInjector::block_links(const std::vector<std::pair<HostId, HostId>>& li
     log_message(LogLevel::kInfo, "links unblocked: {}", links);
     for (const auto& [source, destination] : links) network.unblock_link(source, destination);
   });
+}
+
+void FaultInjector::partition_hosts(const ReplicaIds& ids) {
+  std::map<HostId, bool> sides;
+  for (const SimulatedNode& node : cluster_.get_nodes())
+    sides[node.get_id()] = std::ranges::count(ids, node.get_id()) > 0;
+  for (const SimulatedClient* client : clients_) {
+    if (draw_chance(0.6)) sides[client->get_host_id()] = draw_chance(0.5);
+  }
+  std::vector<std::pair<HostId, HostId>> links;
+  for (const auto& [source, source_side] : sides) {
+    for (const auto& [destination, destination_side] : sides) {
+      if (source_side != destination_side) links.emplace_back(source, destination);
+    }
+  }
+  block_links(links);
+}
+
+ReplicaIds FaultInjector::draw_voters(ReplicaId first_id, std::size_t count) {
+  ReplicaIds ids = {first_id};
+  const Membership membership = cluster_.get_node(first_id).get_status().membership;
+  for (const Member& member : membership.get_members()) {
+    if (member.is_voter != 0 && member.id != first_id) ids.push_back(member.id);
+  }
+  std::shuffle(ids.begin() + 1, ids.end(), get_random());
+  ids.resize(std::min(ids.size(), count));
+  return ids;
+}
+
+void FaultInjector::hold_partition(const ReplicaIds& ids, Nanoseconds duration_ns) {
+  log_message(LogLevel::kInfo, "nodes {} are partitioned for {} ns", ids, duration_ns);
+  cluster_.partition_nodes(ids);
+  cluster_.advance_time(duration_ns);
+  cluster_.get_network().unblock_all_links();
+}
+
+void FaultInjector::reboot_on_image(SimulatedNode& node, const DiskImage& image) {
+  if (!try_record_data_loss(node, true)) return;
+  node.lose_power();
+  node.replace_disk(image);
+  node.start_process();
 }
 
 void FaultInjector::start_admin_fiber(std::function<void(AdminClient&)> body) {
@@ -251,12 +300,7 @@ void FaultInjector::flip_disk_bits(SimulatedNode& node) {
   // A running replica may meet the corruption before a restart does.
   if (node.is_running()) node.allow_error_exit();
   schedule_undo([this, &node, start_count = node.get_start_count()] {
-    if (node.get_start_count() != start_count) return;
-    if (is_stopped_) {
-      crash_node(node);
-    } else {
-      stop_node(node);
-    }
+    if (node.get_start_count() == start_count) stop_node(node);
   });
 }
 
@@ -280,19 +324,8 @@ void FaultInjector::isolate_node(SimulatedNode& node) {
   block_links(links);
 }
 
-void FaultInjector::split_network(SimulatedNode& /*node*/) {
-  std::map<HostId, bool> sides;
-  for (const SimulatedNode& node : cluster_.get_nodes()) sides[node.get_id()] = draw_chance(0.5);
-  for (const SimulatedClient* client : clients_) {
-    if (draw_chance(0.5)) sides[client->get_host_id()] = draw_chance(0.5);
-  }
-  std::vector<std::pair<HostId, HostId>> links;
-  for (const auto& [source, source_side] : sides) {
-    for (const auto& [destination, destination_side] : sides) {
-      if (source_side != destination_side) links.emplace_back(source, destination);
-    }
-  }
-  block_links(links);
+void FaultInjector::split_network(SimulatedNode& node) {
+  partition_hosts(draw_voters(node.get_id(), draw_uniform<std::size_t>(get_random(), 1, founding_count_ / 2 + 1)));
 }
 
 void FaultInjector::block_random_links(SimulatedNode& /*node*/) {
@@ -315,6 +348,52 @@ void FaultInjector::degrade_network(SimulatedNode& /*node*/) {
   conditions.max_delay_ns = base_conditions_.max_delay_ns + (draw_chance(0.3) ? draw_duration_ns() / 16 : 0);
   // Some runs stay degraded until the faults stop.
   if (draw_chance(0.8)) schedule_undo([this, &conditions] { conditions = base_conditions_; });
+}
+
+void FaultInjector::drop_message_type(SimulatedNode& node) {
+  const auto type =
+      draw_uniform<std::uint16_t>(get_random(), 1, static_cast<std::uint16_t>(PeerMessageType::kTimeoutNow));
+  const std::uint64_t host_mask = draw_chance(0.5) ? get_random()() : ~(1ULL << node.get_id());
+  // Appends get through if they are short, so that heartbeats or parts of the log still arrive.
+  const std::size_t max_append_bytes = sizeof(AppendRequest) + draw_uniform<std::size_t>(get_random(), 0, 128);
+  SimulatedNetwork& network = cluster_.get_network();
+  network.set_frame_filter([=](HostId /*source*/, HostId destination, Bytes frame) {
+    return load_struct<FrameHeader>(frame).type != type || (host_mask >> destination & 1U) == 0 ||
+           (PeerMessageType{type} == PeerMessageType::kAppendRequest && frame.size() <= max_append_bytes);
+  });
+  schedule_undo([&network] { network.set_frame_filter(nullptr); });
+}
+
+// The leader resumes in a minority, and does not know that its successor has committed entries.
+void FaultInjector::depose_paused_leader(SimulatedNode& /*node*/) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  if (leader_id == 0 || founding_count_ == 1) return;
+  const Nanoseconds pause_ns = draw_uniform(get_random(), 2, 4) * cluster_.get_config().election_timeout_ns;
+  const ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2 + 1);
+  const DiskImage image = cluster_.get_node(ids.back()).get_disk().copy_image();
+  const ReplicaIds minority_ids(ids.begin(), ids.end() - (ids.size() > 1 ? 1 : 0));
+  cluster_.get_node(leader_id).pause_process(pause_ns);
+  hold_partition(minority_ids, pause_ns);
+  if (draw_chance(0.5)) {
+    partition_hosts(minority_ids);
+  } else {
+    partition_hosts(ids);
+    reboot_on_image(cluster_.get_node(ids.back()), image);
+  }
+}
+
+// A member of the only majority that holds some entries forgets them, and joins the other replicas.
+void FaultInjector::roll_back_majority_member(SimulatedNode& /*node*/) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  if (leader_id == 0 || founding_count_ == 1) return;
+  ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2 + 1);
+  std::ranges::shuffle(ids, get_random());
+  SimulatedNode& node = cluster_.get_node(ids.back());
+  const DiskImage image = node.get_disk().copy_image();
+  hold_partition(ids, draw_duration_ns() / 2);
+  ids.pop_back();
+  partition_hosts(ids);
+  reboot_on_image(node, image);
 }
 
 void FaultInjector::reset_connections(SimulatedNode& node) {

@@ -19,7 +19,7 @@ class FaultInjector {
 
   // Blocks for `duration_ns`.
   void inject_faults(Nanoseconds duration_ns);
-  // Ends all faults, and starts every node that was ever started.
+  // Ends all faults, and restarts every node that is down.
   void stop_faults();
   // Acts as the operator of a cluster that may need the bare-majority command: sends it if a replica
   // asks for it while another is damaged, and no undamaged replica may have an old disk.
@@ -41,12 +41,21 @@ class FaultInjector {
   bool draw_chance(double probability) { return cluster_.get_scheduler().draw_chance(probability); }
   Nanoseconds draw_duration_ns();
   SimulatedNode& draw_node();
+  // Runs `undo` after a random duration, or when the faults stop.
   void schedule_undo(std::function<void()> undo);
+  void run_undo(std::uint64_t undo_id);
   void schedule_restart(SimulatedNode& node);
   void stop_node(SimulatedNode& node);
   void forget_repaired_disks();
   bool try_record_data_loss(SimulatedNode& node, bool may_be_undetected);
   void block_links(const std::vector<std::pair<HostId, HostId>>& links);
+  // Separates `ids` from the other nodes. Each client stays with one side or with both.
+  void partition_hosts(const ReplicaIds& ids);
+  // Blocks for `duration_ns`, and then ends all partitions.
+  void hold_partition(const ReplicaIds& ids, Nanoseconds duration_ns);
+  void reboot_on_image(SimulatedNode& node, const DiskImage& image);
+  // Returns `first_id` and random other voters, `count` in all.
+  ReplicaIds draw_voters(ReplicaId first_id, std::size_t count);
   void start_admin_fiber(std::function<void(AdminClient&)> body);
 
   void crash_node(SimulatedNode& node);
@@ -64,6 +73,9 @@ class FaultInjector {
   void split_network(SimulatedNode& node);
   void block_random_links(SimulatedNode& node);
   void degrade_network(SimulatedNode& node);
+  void drop_message_type(SimulatedNode& node);
+  void depose_paused_leader(SimulatedNode& node);
+  void roll_back_majority_member(SimulatedNode& node);
   void reset_connections(SimulatedNode& node);
   void pause_node(SimulatedNode& node);
   void pause_thread(SimulatedNode& node);
@@ -90,6 +102,8 @@ class FaultInjector {
   std::map<ReplicaId, DiskImage> old_images_;
   std::set<ReplicaId> removal_targets_;
   std::set<ReplicaId> fast_clock_ids_;
+  std::map<std::uint64_t, std::function<void()>> pending_undos_;
+  std::uint64_t undo_count_ = 0;
   std::list<Fiber> admin_fibers_;
 };
 

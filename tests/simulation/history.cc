@@ -127,6 +127,7 @@ void History::record_leader(Term term, ReplicaId replica_id, std::uint64_t proce
 }
 
 void History::record_status(const ReplicaStatus& status) {
+  commit_index_ = std::max(commit_index_, status.commit_index);
   record_checksum("log", status.applied_index, status.log_checksum);
   record_checksum("result", status.applied_index, status.result_checksum);
   record_checksum("state", status.state_checksum_index, status.state_checksum);
@@ -134,7 +135,8 @@ void History::record_status(const ReplicaStatus& status) {
 
 void History::record_checksum(std::string_view kind, Index index, std::uint64_t checksum) {
   const auto [recorded, is_new] = checksums_.try_emplace({kind, index}, checksum);
-  require_property(recorded->second == checksum, "checksums differ: kind={} index={}", kind, index);
+  require_property(recorded->second == checksum || !is_within_fault_bound_, "checksums differ: kind={} index={}", kind,
+                   index);
 }
 
 }  // namespace flatlog

@@ -81,12 +81,15 @@ class History {
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
   void record_status(const ReplicaStatus& status);
   // For a scenario beyond the fault bound, in which the log is expected to change.
-  void forget_checksums() { checksums_.clear(); }
+  void exceed_fault_bound() { is_within_fault_bound_ = false; }
+  [[nodiscard]] bool is_within_fault_bound() const { return is_within_fault_bound_; }
 
   [[nodiscard]] const std::vector<AppliedCommand>& get_applied_commands() const { return applied_commands_; }
   [[nodiscard]] bool is_applied(CommandId id) const { return commands_.at(id).position.has_value(); }
   [[nodiscard]] std::optional<Status> get_outcome(CommandId id) const { return commands_.at(id).outcome; }
   [[nodiscard]] std::size_t get_leader_count() const { return leaders_.size(); }
+  // The highest commit index that a replica has reported.
+  [[nodiscard]] Index get_commit_index() const { return commit_index_; }
   [[nodiscard]] Nanoseconds get_log_time_ns() const { return log_time_ns_; }
 
  private:
@@ -109,6 +112,8 @@ class History {
   std::vector<AppliedCommand> applied_commands_;
   std::set<std::pair<SessionId, Sequence>> applied_sequences_;
   std::uint64_t observed_count_ = 0;
+  bool is_within_fault_bound_ = true;
+  Index commit_index_ = 0;
   Nanoseconds log_time_ns_ = 0;
   Nanoseconds first_log_time_ns_ = 0;
   std::map<Term, std::pair<ReplicaId, std::uint64_t>> leaders_;

@@ -1,5 +1,7 @@
 #include "simulation/random_run.h"
 
+#include <fmt/ranges.h>
+
 #include <initializer_list>
 
 #include "simulation/fault_injector.h"
@@ -22,7 +24,7 @@ Config draw_config(Random& random) {
   config.session_timeout_ns = draw_one_of(random, {300, 600, 60'000}) * kMillisecond;
   config.max_sessions = draw_one_of(random, {4, 8, 32});
   config.max_window_slots = draw_one_of(random, {512, 2048});
-  config.ring_size_bytes <<= draw_one_of(random, {0, 0, 1, 2});
+  config.ring_size_bytes = draw_one_of(random, {32, 64, 64, 128, 256}) * kKibibyte;
   config.queue_size_bytes <<= draw_one_of(random, {0, 0, 1});
   config.segment_size_bytes <<= draw_one_of(random, {0, 0, 1});
   config.segment_count = draw_one_of(random, {4, 5, 6, 8});
@@ -46,6 +48,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.node.poll_skip_probability = draw_one_of(random, {0.0, 0.0, 0.1});
   options.node.max_timer_slack_ns = draw_one_of(random, {2, 10, 10}) * kMillisecond;
   options.node.disk.max_latency_ns = draw_one_of(random, {100, 500, 3000}) * kMicrosecond;
+  options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
@@ -119,6 +122,7 @@ class RandomRun {
     if (scheduler.draw_chance(0.8)) cluster_.wait_until([this] { return cluster_.find_leader() != 0; });
     injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond);
     injector_->stop_faults();
+    if (scheduler.draw_chance(0.4)) check_recovery_without_minority();
     check_recovery();
     const History& history = cluster_.get_history();
     const StateDigest digest = history.get_applied_commands().back().result;
@@ -126,6 +130,50 @@ class RandomRun {
   }
 
  private:
+  enum class Operator : std::uint8_t { kAbsent, kPresent };
+
+  // A cluster needs no operator if a majority is verified, or more than a majority is undamaged.
+  void check_recovery_without_minority() {
+    const Membership membership = cluster_.get_config().get_founding_membership();
+    const auto has_joined = [&](const SimulatedNode& node) {
+      return node.get_start_count() > 0 && membership.find_member(node.get_id()) == nullptr &&
+             !cluster_.get_config().get_node(node.get_id()).is_observer;
+    };
+    if (membership.member_count < 3 || std::ranges::any_of(cluster_.get_nodes(), has_joined)) return;
+    Random& random = cluster_.get_scheduler().get_random();
+    ReplicaIds absent_ids;
+    while (absent_ids.size() < membership.member_count - membership.get_quorum_size()) {
+      absent_ids.push_back(draw_uniform(random, 1U, membership.member_count));
+    }
+    log_message(LogLevel::kInfo, "nodes {} are unreachable", absent_ids);
+    for (const ReplicaId id : absent_ids) cluster_.partition_nodes({id});
+    const Index commit_index = cluster_.get_history().get_commit_index();
+    require_progress(
+        "a majority serves",
+        [&] {
+          const ReplicaId leader_id = cluster_.find_leader();
+          return (leader_id != 0 && std::ranges::count(absent_ids, leader_id) == 0 &&
+                  cluster_.get_node(leader_id).get_status().commit_index >= commit_index) ||
+                 needs_operator(membership, absent_ids);
+        },
+        Operator::kAbsent);
+    cluster_.get_network().unblock_all_links();
+  }
+
+  bool needs_operator(const Membership& membership, const ReplicaIds& absent_ids) {
+    std::size_t verified_count = 0;
+    std::size_t undamaged_count = 0;
+    for (const Member& member : membership.get_members()) {
+      if (std::ranges::count(absent_ids, member.id) > 0) continue;
+      const ReplicaStatus status = cluster_.get_node(member.id).get_status();
+      if (status.id == 0) return false;
+      if (status.wait_reason == WaitReason::kFirstElection) return true;
+      if (status.recovery_state == RecoveryState::kVerified) ++verified_count;
+      if (status.recovery_state != RecoveryState::kDamaged) ++undamaged_count;
+    }
+    return verified_count < membership.get_quorum_size() && undamaged_count <= membership.get_quorum_size();
+  }
+
   void check_recovery() {
     require_progress("every member is verified", [this] { return cluster_.is_converged(0); });
     workload_.stop_traffic();
@@ -166,14 +214,17 @@ class RandomRun {
     return reply.index;
   }
 
-  void require_progress(std::string_view goal, const std::function<bool()>& condition) {
+  void require_progress(std::string_view goal, const std::function<bool()>& condition,
+                        Operator presence = Operator::kPresent) {
     const Scheduler& scheduler = cluster_.get_scheduler();
-    const Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
+    // Sessions whose registration reply was lost may fill the table until they expire.
+    const Nanoseconds deadline_ns =
+        scheduler.get_now_ns() + kRecoveryTimeoutNs + cluster_.get_config().session_timeout_ns;
     while (!cluster_.wait_until(condition, 3 * cluster_.get_config().recovery_timeout_ns)) {
       if (scheduler.get_now_ns() >= deadline_ns) {
         throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));
       }
-      injector_->allow_bare_majority_if_needed();
+      if (presence == Operator::kPresent) injector_->allow_bare_majority_if_needed();
     }
   }
 

@@ -142,6 +142,7 @@ void SimulatedNode::lose_power() {
   crash_process();
   disk_.lose_power();
   marker_.clear_page();
+  min_verified_index_ = environment_.history.get_commit_index() + 1;
   record_disk_content();
 }
 
@@ -252,7 +253,12 @@ void SimulatedNode::record_status() {
   if (process_->replica.is_leader()) history.record_leader(process_->published.term, id_, start_count_);
   if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
-  history.record_status(get_status());
+  const ReplicaStatus status = get_status();
+  history.record_status(status);
+  require_property(status.recovery_state != RecoveryState::kVerified || status.durable_index >= min_verified_index_ ||
+                       !history.is_within_fault_bound(),
+                   "verified without the log: replica {} has durable_index={}, expected at least {}", id_,
+                   status.durable_index, min_verified_index_);
 }
 
 // Finds the entries that span blocks which became durable one by one.

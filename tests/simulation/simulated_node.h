@@ -104,6 +104,7 @@ class SimulatedNode {
   Timer exit_timer_;
   std::function<void()> exit_callback_;
   std::uint64_t start_count_ = 0;
+  Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
   bool is_polling_ = false;
   bool is_error_exit_allowed_ = false;
   std::string last_error_;

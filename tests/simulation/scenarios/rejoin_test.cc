@@ -268,13 +268,14 @@ TEST_F(RejoinScenario, ThreeDamagedReplicasLeaveTheClusterUnavailable) {
 
 TEST_F(RejoinScenario, HistoryDetectsALossBeyondTheFaultBound) {
   reboot_cluster({2, 3, 4, 5}, {2, 3}, {});
-  EXPECT_THAT([&] { commit_commands(1); }, testing::ThrowsMessage<Violation>(testing::HasSubstr("differ")));
+  EXPECT_THAT([&] { commit_commands(1); },
+              testing::ThrowsMessage<Violation>(testing::ContainsRegex("differ|verified without the log")));
 }
 
 TEST_F(RejoinScenario, ReplicaThatHoldsLostEntriesStopsAndPreservesThem) {
   reboot_cluster({2, 3, 4, 5}, {2, 3}, {});
   get_client().pause_process(100 * kSecond);
-  get_history().forget_checksums();
+  get_history().exceed_fault_bound();
   wait_for_leader();
   for (int count = 0; count < 2; ++count) {
     set_partition({1});
