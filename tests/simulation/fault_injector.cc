@@ -479,6 +479,8 @@ void FaultInjector::change_membership(SimulatedNode& node) {
 }
 
 void FaultInjector::grow_capacities(SimulatedNode& node) {
+  // The first settings cannot respect a founding member that is unreachable.
+  if (cluster_.get_history().get_applied_commands().empty()) return;
   Config& config = cluster_.get_config();
   ++config.state_machine_options["capacity"];
   if (draw_chance(0.5)) config.max_sessions += 2;
