@@ -442,36 +442,30 @@ void FaultInjector::request_checkpoint(SimulatedNode& /*node*/) {
   });
 }
 
-// Replaces members one by one, so that there are never fewer voters than founding members.
+// Adds a learner, promotes it and removes a voter, so that there are never fewer voters than founding
+// members. Each request is repeated until it is acknowledged.
 void FaultInjector::change_membership(SimulatedNode& node) {
-  const ReplicaId leader_id = cluster_.find_leader();
-  if (leader_id == 0) return;
-  const Membership membership = cluster_.get_node(leader_id).get_status().membership;
-  const auto members = membership.get_members();
-  const auto is_retained = [this](const Member& member) { return !removal_targets_.contains(member.id); };
-  RequestType type = RequestType::kRemoveMember;
-  MemberRequest request;
-  if (const auto target = std::ranges::find_if_not(members, is_retained); target != members.end()) {
-    request.id = target->id;
-  } else if (const auto learner = std::ranges::find(members, 0U, &Member::is_voter); learner != members.end()) {
-    type = RequestType::kPromoteLearner;
-    request.id = learner->id;
-  } else if (members.size() > founding_count_) {
-    if (membership.find_member(node.get_id()) == nullptr) return;
-    request.id = node.get_id();
-    removal_targets_.insert(request.id);
-  } else {
-    type = RequestType::kAddLearner;
-    request.id = membership.highest_used_id + 1;
-    if (request.id > cluster_.get_nodes().size() || cluster_.get_config().get_node(request.id).is_observer) return;
-    request.address = cluster_.get_config().get_node(request.id).address;
-    cluster_.get_node(request.id).start_process();
+  constexpr std::array kStepTypes = {RequestType::kAddLearner, RequestType::kPromoteLearner,
+                                     RequestType::kRemoveMember};
+  const std::size_t replacement_index = membership_step_ / kStepTypes.size();
+  const RequestType type = kStepTypes[membership_step_ % kStepTypes.size()];
+  auto id = static_cast<ReplicaId>(founding_count_ + 1 + replacement_index);
+  if (id > cluster_.get_nodes().size() || cluster_.get_config().get_node(id).is_observer) return;
+  if (cluster_.get_node(id).get_start_count() == 0) cluster_.get_node(id).start_process();
+  if (type == RequestType::kRemoveMember) {
+    if (removal_targets_.size() == replacement_index) {
+      if (node.get_id() > id || std::ranges::count(removal_targets_, node.get_id()) > 0) return;
+      removal_targets_.push_back(node.get_id());
+    }
+    id = removal_targets_.back();
   }
-  start_admin_fiber([this, type, request](AdminClient& admin) {
+  const MemberRequest request{id, cluster_.get_config().get_node(id).address};
+  start_admin_fiber([this, type, request, step = membership_step_](AdminClient& admin) {
     const LeaderReply reply = admin.send_to_leader(type, view_bytes(request), kAdminTimeoutNs);
-    log_message(LogLevel::kInfo, "membership request {} for node {}: {} {}", static_cast<int>(type), request.id,
-                get_name(reply.status), get_name(reply.reason));
-    if (reply.status != Status::kOk || draw_chance(0.3)) return;
+    log_message(LogLevel::kInfo, "membership step {} for node {}: {} {}", step, request.id, get_name(reply.status),
+                get_name(reply.reason));
+    if (reply.status == Status::kOk) membership_step_ = std::max(membership_step_, step + 1);
+    if (draw_chance(0.3)) return;
     cluster_.get_scheduler().schedule_after(draw_duration_ns() / 4, [this] {
       if (!is_stopped_) change_membership(draw_node());
     });
@@ -489,7 +483,7 @@ void FaultInjector::grow_capacities(SimulatedNode& node) {
   // The cluster waits only for its members, so the operator restarts all other nodes first.
   for (SimulatedNode& other : cluster_.get_nodes()) {
     const ReplicaId id = other.get_id();
-    const bool is_certain_member = id <= founding_count_ && !removal_targets_.contains(id);
+    const bool is_certain_member = id <= founding_count_ && std::ranges::count(removal_targets_, id) == 0;
     if (other.is_running() && (&other == &node || !is_certain_member)) crash_node(other);
   }
 }

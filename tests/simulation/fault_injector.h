@@ -100,7 +100,8 @@ class FaultInjector {
 
   std::map<ReplicaId, DataLoss> data_losses_;
   std::map<ReplicaId, DiskImage> old_images_;
-  std::set<ReplicaId> removal_targets_;
+  std::size_t membership_step_ = 0;
+  ReplicaIds removal_targets_;
   std::set<ReplicaId> fast_clock_ids_;
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
   std::uint64_t undo_count_ = 0;

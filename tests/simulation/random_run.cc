@@ -49,6 +49,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.node.max_timer_slack_ns = draw_one_of(random, {2, 10, 10}) * kMillisecond;
   options.node.disk.max_latency_ns = draw_one_of(random, {100, 500, 3000}) * kMicrosecond;
   options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
+  if (options.node.disk.block_size_bytes > 512) options.config.segment_size_bytes *= 2;
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
