@@ -131,8 +131,8 @@ std::optional<ClusterSettings> Raft::find_new_settings(const ClusterSettings& cu
   for (const Peer* peer : peers_.get_others()) {
     const ClusterSettings& reported = peer->progress.settings;
     if (reported.state_machine_id != settings.state_machine_id) {
-      // A new cluster starts without a member that has stopped answering.
-      if (is_first && !is_answering(*peer)) continue;
+      // A new cluster does not wait for a member that has another state machine or has stopped answering.
+      if (is_first && (reported.state_machine_id != 0 || !is_answering(*peer))) continue;
       return std::nullopt;
     }
     settings.max_sessions = std::min(settings.max_sessions, reported.max_sessions);

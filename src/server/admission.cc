@@ -37,6 +37,15 @@ bool Admission::is_log_full(std::size_t unwritten_bytes) const {
   return storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
 }
 
+// No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
+// they filled its log, it could never store the no-op that commits them.
+bool Admission::is_uncommitted_tail_too_long() const {
+  const Index commit_index = log_.get_commit_index();
+  const std::size_t padding_bytes =
+      (log_.get_last_index() - commit_index) * storage_statistics_.block_size_bytes.load();
+  return replica_.ring.get_bytes_after(commit_index) + padding_bytes > storage_statistics_.capacity_bytes.load() / 2;
+}
+
 std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
   now_ns_ = now_ns;
   durable_index_ = durable_index;
@@ -216,7 +225,7 @@ bool Admission::reserve_space(const Requester& requester, std::size_t payload_si
     replies_.send_reply(requester, Status::kBusy, Reason::kRingFull);
     return false;
   }
-  if (is_log_full(replica_.ring.get_bytes_after(durable_index_))) {
+  if (is_log_full(replica_.ring.get_bytes_after(durable_index_)) || is_uncommitted_tail_too_long()) {
     replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
     return false;
   }

@@ -45,6 +45,7 @@ class Admission {
   void expire_sessions();
   void advance_log_time();
   [[nodiscard]] bool has_applied_term_start() const;
+  [[nodiscard]] bool is_uncommitted_tail_too_long() const;
 
   ReplicaView replica_;
   InjectedFaults& faults_;

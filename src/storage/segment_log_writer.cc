@@ -43,6 +43,7 @@ void SegmentLogWriter::start_writing(SegmentSet& segments, const MetadataFile& m
   marker_state_ = {record_.incarnation_id, record_.sequence, last_batch.get_end_position(), recovery_state};
   marker_.store_state(marker_state_);
   log_state_.publish_tail(last_batch);
+  log_state_.statistics.block_size_bytes = segments.get_block_size();
   log_state_.statistics.capacity_bytes = segments.get_segments().size() * segments.get_segment_size();
   raise_log_start_index(record_.log_start_index);
   raise_atomic(log_state_.statistics.first_retained_index,

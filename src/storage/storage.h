@@ -68,7 +68,8 @@ class LogWriter : public Agent {
 struct StorageStatistics {
   std::atomic<std::uint64_t> free_bytes = 0;  // Writable without a newer snapshot.
   std::atomic<std::uint64_t> capacity_bytes = 0;
-  std::atomic<Index> first_retained_index = 1;  // LogReader can read from here to the durable index.
+  std::atomic<std::uint64_t> block_size_bytes = 0;  // Each batch is padded to a multiple of this.
+  std::atomic<Index> first_retained_index = 1;      // LogReader can read from here to the durable index.
   std::atomic<Nanoseconds> last_rollover_time_ns = 0;
   Counter rollover_count;
   Counter written_bytes;  // Padding included.
