@@ -61,14 +61,13 @@ BenchCluster::BenchCluster(const Workload& workload, BenchClusterOptions options
       disk_directory_(create_disk_directory(options_)),
       config_path_(write_config(workload, options_, (disk_directory_ ? *disk_directory_ : memory_directory_).get_path(),
                                 memory_directory_.get_path())),
-      cluster_({.config_path = config_path_, .executable = std::filesystem::canonical(options_.executable)}) {
+      cluster_({.config_path = config_path_, .on_format_wait = throw_if_interrupted}) {
   if (!options_.log_directory.empty()) std::filesystem::create_directories(options_.log_directory);
   const Config& config = cluster_.get_config();
   const ProgressBar progress(fmt::format("Formatting {} replicas with {} segments of {} MiB",
                                          options_.shape.replica_count, config.segment_count,
                                          config.segment_size_bytes / kMebibyte));
   cluster_.format_replicas();
-  throw_if_interrupted();
   cluster_.start_nodes();
 }
 

@@ -19,7 +19,6 @@ struct BenchClusterOptions {
   bool uses_tls = false;
   std::vector<std::string> overrides;   // KEY=VALUE, applied after those of size_cluster.
   std::filesystem::path log_directory;  // If set, receives the configuration and the nodes' logs at the end.
-  std::filesystem::path executable = "/proc/self/exe";
 };
 
 // A cluster of `serve` processes that is sized for one workload, and leaves nothing behind. Thread-safe.

@@ -1,6 +1,7 @@
 #include "bench/generator.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <cmath>
@@ -46,6 +47,8 @@ Generator::Generator(const GeneratorContext& context, ThreadPlan plan)
 
 void Generator::run_load(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1UL);
+  // Shortens the preemptions of this thread. Without the privilege it fails, which only adds to the reported lag.
+  if (context_.is_spinning) setpriority(PRIO_PROCESS, 0, PRIO_MIN);
   arena_.commit_memory();
   const std::size_t max_requests = count_requests(plan_, kPoolSeconds) + kFundingWindowSize;
   loop_ = context_.client.create_event_loop({.max_requests = max_requests,

@@ -67,7 +67,9 @@ void LocalCluster::format_replicas() {
 void LocalCluster::format_replicas(const std::vector<ReplicaId>& ids) {
   std::map<ReplicaId, std::unique_ptr<ChildProcess>> processes;
   for (const ReplicaId id : ids) processes[id] = start_command("format", id);
-  for (const auto& [id, process] : processes) process->wait_for_exit();
+  for (const auto& [id, process] : processes) {
+    while (!process->wait_for_exit(100 * kMillisecond)) options_.on_format_wait();
+  }
   for (const auto& [id, process] : processes) {
     const int exit_status = process->wait_for_exit();
     if (exit_status == 0) continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -17,6 +18,8 @@ struct LocalClusterOptions {
   std::filesystem::path config_path;
   std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
   bool uses_log_files = true;  // False: the nodes write to this process's standard error.
+  // Called every 100 ms while replicas are formatted. An exception from it ends the formatting.
+  std::function<void()> on_format_wait = [] {};
 };
 
 // One thread at a time may call it. Whichever thread starts a node, the node gets the CPU affinity of the
