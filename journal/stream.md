@@ -1,0 +1,52 @@
+# Serving and fetching the stream
+
+## Problem
+
+Subscribers, observers and followers that fell out of the leader's ring all need committed entries from some index.
+None of them may hold ring space or delay a commit, and each must find another source when its own fails.
+
+## Decisions
+
+**One protocol and one consumer implementation** (`EntryStream`). Follower catch-up then gets the rotation, verification
+and tests of subscribers.
+
+**Polling, not wakeups.** A wakeup is a system call on the sequencer. The live task polls the commit index every
+400 µs while it moves, every 1 ms while idle with consumers, and every 5 ms without any. It uses no `Poller`: a consumer
+sends only its request, and a failed heartbeat write reveals a close.
+
+**Detecting a source that is cut off.** An idle cluster and a partitioned follower both show a constant commit index.
+A "has a leader" flag fails for observers, since two that feed each other would confirm each other forever. Each frame
+carries `staleness_ns` instead, which an observer inherits and ages, so it grows in a cycle. Configured cycles are also
+cut statically; otherwise the return to a preferred parent would re-form them every 2 s.
+
+**Keeping consumers off the leader.** A subscriber does not know the leader, and the leader changes. The request says
+`avoids_leader`, and the leader refuses it. This also sheds consumers from a newly elected leader.
+
+**Delivering `too_slow`.** The socket is full when the timeout expires, so writing an error and closing loses it. The
+node frees the slot and keeps the connection, the rest of one frame and the error. `TCP_USER_TIMEOUT` also resets a
+connection with a closed window, so it is off on the serving side of this channel.
+
+## What the first tests found
+
+- A source that had just stalled was retried before the deferred leader, which doubled a follower's wait to 600 ms.
+  It now goes last.
+- A new observer reported unbounded staleness, so at startup its whole subtree moved to the replicas. A node now starts
+  at 300 ms: tolerated by its consumers, and not yet preferred by probes.
+
+## Replay rate
+
+`subscriber_benchmark --from 1`: one replica, 1.5 million commands of 336 bytes on average, three runs each, on a
+32-core virtual machine with a load average of 10 to 32. The target is 3,000,000 commands/s.
+
+| Source | Million commands/s |
+|---|---|
+| Ring | 4.2 to 5.3 |
+| Log on tmpfs | 2.8 to 3.1 |
+| Log on the virtual disk | 1.4 to 1.5 |
+| The same with 3 million commands | 1.0 to 1.3 |
+| That with `transfer_size_kib = 1024` | 1.3 to 1.7 |
+
+The disk misses the target. `dd` with direct 128 KiB reads got 1.1 GB/s (1.7 GB/s with 1 MiB), and the log needs
+1.1 GB/s for 3 million commands/s, padding included. The history task reads synchronously: of 240 µs per read it is
+blocked for about half, and verifies, copies and sends in the rest. Reaching the target needs several reads in flight,
+which `File` does not offer. That was not tried. It would also saturate a disk that the quorum writes to.
