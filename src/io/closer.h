@@ -8,8 +8,8 @@
 namespace flatlog {
 
 // Closes connections on a background thread. Input that arrives at a closed socket resets the
-// connection and drops its unsent output. So a socket with unacknowledged output stays open until the
-// remote side closes, for a bounded time and in a bounded number.
+// connection and drops its unsent output. So a socket with unacknowledged output stays open until that is
+// acknowledged or the remote side closes, for a bounded time and in a bounded number.
 class Closer {
  public:
   Closer(const NetworkState& state, const Epoll& epoll, const EventSemaphore& wakeup);

@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -22,6 +23,12 @@ constexpr int kUserTimeoutMs = 30'000;
 
 // Every user may select reno. BBR paces small writes, which adds latency.
 constexpr std::string_view kCongestionControl = "reno";
+
+// Linux tries every even source port before any odd one, which takes milliseconds for each connect
+// beyond 14,000 to one destination. IP_LOCAL_PORT_RANGE ends that preference from Linux 6.8, and
+// the system's range still applies. Older kernels ignore or refuse the option.
+constexpr int kLocalPortRangeOption = 51;
+constexpr std::uint32_t kAllPorts = 0xFFFF'0001;
 
 void set_option(int socket, int level, int name, int value) {
   CHECK(setsockopt(socket, level, name, &value, sizeof(value)) == 0);
@@ -81,6 +88,7 @@ FileDescriptor create_socket(int family) {
   set_option(result.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
   set_option(result.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
   setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  setsockopt(result.get(), IPPROTO_IP, kLocalPortRangeOption, &kAllPorts, sizeof(kAllPorts));
   return result;
 }
 
@@ -110,7 +118,15 @@ FileDescriptor bind_socket(const Address& address) {
 
 void listen_on_socket(int socket, const Address& address) {
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // Accepted sockets inherit this, so a killed node leaves none in TIME_WAIT. A dial that meets
+  // such a socket is refused only after a retransmission, 10 ms later.
+  set_close_mode(socket, CloseMode::kReset);
   if (listen(socket, std::numeric_limits<int>::max()) != 0) throw_bind_error(address);
+}
+
+void set_close_mode(int socket, CloseMode mode) {
+  const linger setting{.l_onoff = mode == CloseMode::kReset ? 1 : 0, .l_linger = 0};
+  CHECK(setsockopt(socket, SOL_SOCKET, SO_LINGER, &setting, sizeof(setting)) == 0);
 }
 
 int get_connect_error(int socket) {
@@ -135,6 +151,11 @@ TransferResult send_to_socket(int socket, Bytes bytes) {
 bool has_unacknowledged_output(int socket) {
   int size_bytes = 0;
   return ioctl(socket, SIOCOUTQ, &size_bytes) == 0 && size_bytes > 0;
+}
+
+bool has_input_ended(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return poll(&request, 1, 0) == 1;
 }
 
 void discard_input(int socket) {

@@ -38,12 +38,17 @@ void allow_stalled_reader(int socket);
 // Returns 0 if the socket is connected, else the errno of its failed connect.
 int get_connect_error(int socket);
 
+enum class CloseMode : std::uint8_t { kGraceful, kReset };
+void set_close_mode(int socket, CloseMode mode);
+
 // One system call each.
 TransferResult receive_from_socket(int socket, MutableBytes buffer, int flags = 0);
 TransferResult send_to_socket(int socket, Bytes bytes);
 
 // Returns whether the remote host has yet to acknowledge bytes that were sent.
 bool has_unacknowledged_output(int socket);
+// Returns whether the remote side has closed or reset the connection.
+bool has_input_ended(int socket);
 // Closing a socket that has unread input resets the connection and drops its unsent output.
 void discard_input(int socket);
 

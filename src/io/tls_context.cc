@@ -81,7 +81,7 @@ void TlsContext::validate_node_certificate(SSL_CTX& context) const {
     throw_error("cannot use {}: {}", path, cause);
   }
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(&context, &intermediates);
+  SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&intermediates));
   // A node both accepts and dials, so its certificate must be valid for both purposes.
   for (const char* purpose : {"ssl_server", "ssl_client"}) {
     const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());

@@ -21,12 +21,16 @@ std::uint64_t count_allocations(Allocator allocate) {
   return counter.load();
 }
 
-TEST(AllocationCounterTest, CountsEachFunctionOfTheMallocFamilyOnce) {
+TEST(AllocationCounterTest, CountsEachUnalignedAllocationOnce) {
   EXPECT_EQ(count_allocations([] { return std::malloc(8); }), 1);
   EXPECT_EQ(count_allocations([] { return std::calloc(2, 8); }), 1);
   void* volatile block = std::malloc(8);
   EXPECT_EQ(count_allocations([&] { return std::realloc(block, 4096); }), 1);
   EXPECT_EQ(count_allocations([] { return reallocarray(nullptr, 2, 8); }), 1);
+}
+
+#ifndef __SANITIZE_THREAD__  // ThreadSanitizer calls no hook from these functions.
+TEST(AllocationCounterTest, CountsEachAlignedAllocationOnce) {
   EXPECT_EQ(count_allocations([] { return memalign(64, 64); }), 1);
   EXPECT_EQ(count_allocations([] { return std::aligned_alloc(64, 64); }), 1);
   EXPECT_EQ(count_allocations([] { return valloc(8); }), 1);
@@ -37,6 +41,7 @@ TEST(AllocationCounterTest, CountsEachFunctionOfTheMallocFamilyOnce) {
             }),
             1);
 }
+#endif
 
 TEST(AllocationCounterTest, CountsOperatorNew) {
   EXPECT_EQ(count_allocations([] {

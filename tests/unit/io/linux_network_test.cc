@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "io/linux_connection.h"
 #include "network_fixture.h"
 
 namespace flatlog {
@@ -37,6 +38,15 @@ TEST_F(LinuxNetworkTest, RestartedNodeBindsItsPortAgain) {
   EXPECT_EQ(dial_server(client).status, DialStatus::kRefused);
   start_server();
   EXPECT_EQ(dial_server(client).status, DialStatus::kConnected);
+}
+
+TEST_F(LinuxNetworkTest, KilledNodeResetsItsConnectionsInsteadOfLeavingThemInTimeWait) {
+  start_server();
+  auto [dialed, accepted] = connect_pair(add_network(make_dialer_options()));
+  delete &dynamic_cast<LinuxConnection&>(*accepted.release());  // Closes the descriptor as process exit does.
+  const int socket = dynamic_cast<LinuxConnection&>(*dialed).get_socket();
+  ASSERT_TRUE(is_readable(socket, 30'000));
+  EXPECT_EQ(get_connect_error(socket), ECONNRESET);
 }
 
 TEST_F(LinuxNetworkTest, RecognizesLoopbackHosts) {

@@ -1,0 +1,23 @@
+# Connection setup and closing
+
+Problem: 19,000 connections, 10,000 dials at once, and a refused dial within about 100 us, because
+leader-failure detection depends on it.
+
+Design: background threads take one epoll event at a time, so a dial waits for at most one handshake
+step. Each keeps at most 16 attempts active for each destination. That limit was reasoned (backlog of
+4,096, and a 1 s SYN retransmission on overflow), not compared with an unlimited version.
+
+Figures are single runs of a two-process loopback probe on a busy machine (load average about 18 on
+32 CPUs), so they show large effects only.
+
+| Change | Before | After |
+|---|---|---|
+| IP_LOCAL_PORT_RANGE on dialing sockets | 15,300 of 19,000 dials within the 5 s timeout; perf showed `__inet_hash_connect` | All 19,000 in 1.8 s |
+| SO_LINGER 0 on accepted sockets until a graceful close | Refused dial after killing a node with 19,000 connections: p50 10.5 ms | p50 126 us (p99 4.3 ms) |
+
+- Wrong guess: that the 10 ms refusals were the port search too. They stayed after the first change.
+  The killed node's sockets were in TIME_WAIT, and a SYN that meets one is retransmitted before it is refused.
+- Failed: clearing SO_REUSEADDR after bind, to keep a second node off a port that is not yet
+  listening. The bind bucket remembers the flag. Binding without it first, and with it only on failure, works.
+- Failed: lingering until the remote side closes. A remote side that only writes then saw no error
+  until the deadline. The socket now closes as soon as its output is acknowledged.
