@@ -1,2 +1,3 @@
 find_library(BOOST_CONTEXT_LIBRARY libboost_context.a REQUIRED)
 target_link_libraries(flatlog_test_support PUBLIC ${BOOST_CONTEXT_LIBRARY})
+target_link_libraries(flatlog_test_support PUBLIC flatlog_storage)
