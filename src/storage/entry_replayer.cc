@@ -26,8 +26,8 @@ bool EntryReplayer::add_batch(const Batch& batch) {
 
   const Index first_index = batch.header.first_index;
   cancel_entries(first_index);
-  if (first_index <= snapshot_id_.index) is_history_obsolete_ = true;
   bool is_chained = first_index == get_last_index() + 1 && verify_entry(*first_entry, get_entry_id(first_index - 1));
+  if (!is_chained && first_index <= snapshot_id_.index + 1) is_history_obsolete_ = true;
   Index commit_index = 0;
   for (Bytes bytes = batch.entries; const auto entry = take_entry(bytes);) {
     if (is_chained) {

@@ -70,6 +70,14 @@ TEST_F(SnapshotTest, LogThatDivergedFromTheSnapshotIsNotReplayedOrServed) {
   EXPECT_EQ(get_statistics().first_retained_index, 21);
 }
 
+TEST_F(SnapshotTest, LogThatDivergedInTheSegmentBeforeTheScanIsNotServed) {
+  commit_batches(60);
+  ASSERT_EQ(find_batch(57).offset, 0);
+  save_snapshot({56, 2, 1234});
+  start_process();
+  EXPECT_EQ(get_statistics().first_retained_index, 57);
+}
+
 TEST_F(SnapshotTest, CancelledEntriesThatChainToALaterSnapshotAreNotReplayed) {
   append_entries(30);
   drain_writer();
