@@ -40,6 +40,7 @@ bool Admission::is_log_full(std::size_t unwritten_bytes) const {
 // No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
 // they filled its log, it could never store the no-op that commits them.
 bool Admission::is_uncommitted_tail_too_long() const {
+  if (is_mutation_active("unbounded_uncommitted_tail")) return false;
   const Index commit_index = log_.get_commit_index();
   const std::size_t padding_bytes =
       (log_.get_last_index() - commit_index) * storage_statistics_.block_size_bytes.load();

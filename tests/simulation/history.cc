@@ -7,9 +7,11 @@
 namespace flatlog {
 namespace {
 
+constexpr std::string_view kCommandMagic = "!COMMAND";
+
 // Starts each payload, so that commands can be found in the bytes of a disk write.
 struct CommandPrefix {
-  std::uint64_t magic = 0x444E414D4D4F4321;
+  std::uint64_t magic = load_struct<std::uint64_t>(std::as_bytes(std::span(kCommandMagic)));
   CommandId id = 0;
 };
 static_assert(sizeof(CommandPrefix) == History::kMinCommandBytes);
@@ -75,7 +77,8 @@ void History::record_subscribed_entry(Index expected_index, const Entry& entry) 
 }
 
 void History::record_durable_write(ReplicaId replica_id, Bytes log_bytes) {
-  for (std::size_t offset = sizeof(EntryHeader); offset < log_bytes.size(); offset += sizeof(std::uint64_t)) {
+  const std::string_view text(reinterpret_cast<const char*>(log_bytes.data()), log_bytes.size());
+  for (std::size_t offset = sizeof(EntryHeader); (offset = text.find(kCommandMagic, offset)) != text.npos; ++offset) {
     if (const std::optional<CommandId> id = find_command_id(log_bytes.subspan(offset))) {
       const auto header = load_struct<EntryHeader>(log_bytes.subspan(offset - sizeof(EntryHeader)));
       commands_[*id].durable_copies.emplace(header.index, header.timestamp_ns, replica_id);

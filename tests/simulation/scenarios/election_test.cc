@@ -128,6 +128,25 @@ TEST_F(ElectionScenario, GracefulShutdownHandsOverWithinAnElectionTimeout) {
   wait_until("the process exits", [&] { return !get_node(1).is_running(); });
 }
 
+TEST_F(ElectionScenario, SimultaneousCandidatesShareNoVoter) {
+  start_cluster({.replica_count = 3});
+  const Term term = get_status(1).term + 1;
+  // Replicas 1 and 2 hear only replica 3, which neither campaigns nor receives their vote requests yet.
+  set_drop_rule([](const PeerFrame& frame) {
+    return frame.type != (frame.source == 3 ? PeerMessageType::kPreVoteResponse : PeerMessageType::kPreVoteRequest) ||
+           (frame.source != 3 && frame.destination != 3);
+  });
+  wait_until("both campaign", [&] {
+    return get_status(1).role == Role::kCandidate && get_status(2).role == Role::kCandidate &&
+           get_status(1).term >= term && get_status(1).term == get_status(2).term;
+  });
+  set_drop_rule([](const PeerFrame& frame) {
+    return frame.type == PeerMessageType::kAppendRequest || (frame.source != 3 && frame.destination != 3);
+  });
+  advance_time(30 * kMillisecond);
+  EXPECT_EQ(get_history().get_leader_count(), 2);
+}
+
 TEST_F(ElectionScenario, NoVoteIsSentBeforeItIsDurable) {
   start_cluster({.replica_count = 3});
   set_drop_rule(

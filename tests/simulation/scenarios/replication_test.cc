@@ -208,7 +208,7 @@ TEST_F(ReplicationScenario, EachReplicaDownInTurnCausesNoRefusalAndCatchesUp) {
 }
 
 TEST_F(ReplicationScenario, UncommittedEntriesDoNotFillTheLogOfAFastFollower) {
-  ClusterOptions options{.replica_count = 3};
+  ClusterOptions options{.replica_count = 3, .network = kLossyPartitions};
   options.config.ring_size_bytes = 256 * kKibibyte;
   options.config.disk_stall_timeout_ns = kForever;
   options.node.disk.block_size_bytes = 4096;
