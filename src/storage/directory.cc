@@ -14,10 +14,19 @@ namespace {
 constexpr std::size_t kMinSegmentCount = 2;
 constexpr std::size_t kMaxSegmentSizeBytes = 2 * kGibibyte;
 
+// A directory with other files is probably the result of a mistyped path.
+void refuse_foreign_files(const Disk& disk) {
+  for (const std::string& name : disk.list_files()) {
+    if (name.starts_with("segment-") || name.starts_with("snapshot-") || name.starts_with(kMetadataFileName)) continue;
+    throw_error("{} holds {}, which is not a flatlog file; use an empty data directory", disk.get_path(), name);
+  }
+}
+
 // The metadata file appears last, so an interrupted preparation leaves a directory that counts as empty.
 void prepare_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
                        const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot,
                        RecoveryState recovery_state) {
+  refuse_foreign_files(log_disk);
   const DirectoryIdentity identity{.cluster_id = options.cluster_id,
                                    .replica_id = options.replica_id,
                                    .block_size_bytes = static_cast<std::uint32_t>(log_disk.get_block_size_bytes()),
