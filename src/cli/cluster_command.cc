@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <csignal>
 #include <cstdio>
 #include <set>
 
@@ -12,6 +10,7 @@
 #include "cli/data_directory.h"
 #include "cli/init_options.h"
 #include "config/local_cluster.h"
+#include "io/stop_signals.h"
 
 namespace flatlog {
 namespace {
@@ -23,26 +22,6 @@ constexpr int kErrorExitStatus = 1;
 struct ClusterArguments {
   ClusterInitOptions options;
   bool is_json = false;
-};
-
-// Blocks SIGINT and SIGTERM in this thread and in those that it starts later.
-class StopSignals {
- public:
-  StopSignals() {
-    sigemptyset(&signals_);
-    sigaddset(&signals_, SIGINT);
-    sigaddset(&signals_, SIGTERM);
-    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
-  }
-
-  // Returns whether one arrived. Precondition: timeout_ns is below a second.
-  bool wait_for_signal(Nanoseconds timeout_ns) {
-    const timespec timeout{.tv_nsec = timeout_ns};
-    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
-  }
-
- private:
-  sigset_t signals_{};
 };
 
 bool has_joined_an_election(const NodeConfig& node) {

@@ -41,14 +41,31 @@ void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& req
 CommandPrinter::CommandPrinter(std::string_view state_machine) : is_ledger_(state_machine == get_ledger_type().name) {}
 
 void CommandPrinter::print_command(const CommittedCommand& command) {
-  const CommandContext& context = command.context;
+  start_line(command.context);
+  finish_line(command.payload, is_ledger_);
+}
+
+void CommandPrinter::print_entry(const Entry& entry) {
+  constexpr std::array kTypeNames = {"command",          "no_op",         "membership", "settings",
+                                     "register_session", "close_session", "checkpoint"};
+  const EntryHeader& header = entry.header;
+  start_line({header.index, header.timestamp_ns, header.session_id, header.sequence});
+  fmt::format_to(fmt::appender(buffer_), R"(,"term":{},"type":"{}")", header.term,
+                 kTypeNames.at(static_cast<std::size_t>(header.type) - 1));
+  finish_line(entry.payload, is_ledger_ && header.type == EntryType::kCommand);
+}
+
+void CommandPrinter::start_line(const CommandContext& context) {
   fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(R"({{"index":{},"session_id":{},"sequence":{},"timestamp_ns":{})"),
                  context.index, context.session_id, context.sequence, context.timestamp_ns);
-  const auto request = is_ledger_ ? ledger::decode_request(command.payload) : std::nullopt;
+}
+
+void CommandPrinter::finish_line(Bytes payload, bool is_ledger_command) {
+  const auto request = is_ledger_command ? ledger::decode_request(payload) : std::nullopt;
   if (request && request->operation <= Operation::kSettle) {
-    append_ledger_fields(buffer_, *request, command.payload.subspan(ledger::kRequestBytes));
+    append_ledger_fields(buffer_, *request, payload.subspan(ledger::kRequestBytes));
   } else {
-    append_hex_field(buffer_, "payload_hex", command.payload);
+    append_hex_field(buffer_, "payload_hex", payload);
   }
   buffer_.append(std::string_view("}\n"));
   if (buffer_.size() >= kFlushSizeBytes) flush_output();

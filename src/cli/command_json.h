@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "flatlog/subscriber.h"
+#include "protocol/entry.h"
 
 namespace flatlog {
 
@@ -15,11 +16,16 @@ class CommandPrinter {
   // Commands of the state machine "ledger" are decoded. Others, and malformed ones, get `payload_hex`.
   explicit CommandPrinter(std::string_view state_machine);
 
-  // Both throw Error if the output cannot be written.
+  // All throw Error if the output cannot be written.
   void print_command(const CommittedCommand& command);
+  // Also prints the entry's term and type.
+  void print_entry(const Entry& entry);
   void flush_output();
 
  private:
+  void start_line(const CommandContext& context);
+  void finish_line(Bytes payload, bool is_ledger_command);
+
   bool is_ledger_;
   fmt::memory_buffer buffer_;
 };

@@ -16,6 +16,7 @@ void add_ledger_command(CLI::App& app);
 void add_submit_command(CLI::App& app);
 void add_tail_command(CLI::App& app);
 void add_admin_command(CLI::App& app);
+void add_inspect_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_archive_command(CLI::App& app);
 void add_read_archive_command(CLI::App& app);

@@ -52,6 +52,16 @@ std::string format_address(const Address& address) {
                                                   : fmt::format("[{}]:{}", host, address.port);
 }
 
+std::string format_fields(const Json& object) {
+  std::vector<std::string> fields;
+  for (const auto& item : object.items()) {
+    const Json& value = item.value();
+    if (!value.is_null())
+      fields.push_back(fmt::format("{}={}", item.key(), value.is_string() ? value.get<std::string>() : value.dump()));
+  }
+  return fmt::to_string(fmt::join(fields, " "));
+}
+
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
   std::fflush(stdout);

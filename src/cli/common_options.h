@@ -49,6 +49,9 @@ void add_request_options(CLI::App& command, RequestArguments& arguments);
 // Returns "host:port".
 std::string format_address(const Address& address);
 
+// Returns the fields of `object` that are not null, as NAME=VALUE.
+std::string format_fields(const Json& object);
+
 // Prints one line on standard output.
 void print_json(const Json& value);
 

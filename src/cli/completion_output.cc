@@ -19,13 +19,7 @@ void report_completion(const RequestArguments& arguments, const Json& report, co
   if (arguments.is_json) {
     print_json(report);
   } else {
-    std::vector<std::string> fields;
-    for (const auto& item : report.items()) {
-      const Json& value = item.value();
-      if (!value.is_null())
-        fields.push_back(fmt::format("{}={}", item.key(), value.is_string() ? value.get<std::string>() : value.dump()));
-    }
-    fmt::print("{}\n", fmt::join(fields, " "));
+    fmt::print("{}\n", format_fields(report));
     std::fflush(stdout);
   }
   if (completion.status == Status::kOk) return;

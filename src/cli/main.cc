@@ -22,6 +22,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_submit_command(app);
   add_tail_command(app);
   add_admin_command(app);
+  add_inspect_command(app);
   add_backup_command(app);
   add_archive_command(app);
   add_read_archive_command(app);

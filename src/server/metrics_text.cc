@@ -117,7 +117,7 @@ void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   writer.add_gauge("subscribers", metrics.subscriber_count, "Open streams.");
   if (metrics.commit_latency != nullptr) {
     writer.add_histogram("commit_latency_seconds", *metrics.commit_latency,
-                         "From the leader's read of a command to its knowledge of the commit.");
+                         "From the leader's read of a request to its knowledge of the commit.");
   }
 }
 

@@ -8,6 +8,7 @@
 #include "config/config_file.h"
 #include "flatlog/server.h"
 #include "io/linux_disk.h"
+#include "io/stop_signals.h"
 #include "server/log_queue.h"
 #include "server/metrics_server.h"
 #include "server/process_memory.h"
@@ -18,26 +19,6 @@ namespace {
 
 constexpr std::size_t kSpareDescriptorCount = 700;  // Peers, pending handshakes, polling and metrics.
 constexpr Nanoseconds kLogIntervalNs = 10 * kMillisecond;
-
-class StopSignals {
- public:
-  StopSignals() {
-    sigemptyset(&signals_);
-    sigaddset(&signals_, SIGINT);
-    sigaddset(&signals_, SIGTERM);
-  }
-
-  // `how` is SIG_BLOCK or SIG_UNBLOCK. Threads inherit the mask.
-  void set_mask(int how) const { pthread_sigmask(how, &signals_, nullptr); }
-
-  [[nodiscard]] bool wait_for_signal() const {
-    const timespec timeout{.tv_nsec = kLogIntervalNs};
-    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
-  }
-
- private:
-  sigset_t signals_{};
-};
 
 void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
   log_message(LogLevel::kInfo, "replica {} uses {}:{} and {} threads; {}", node.id, node.address.get_host(),
@@ -54,7 +35,6 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
   const StopSignals signals;
-  signals.set_mask(SIG_BLOCK);
 
   const auto published = std::make_unique<PublishedState>();
   const LinuxDiskOptions disk_options{.backend = config.disk_backend,
@@ -97,7 +77,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   touch_program_memory();
   const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
   while (!replica.is_ready_to_exit()) {
-    if (signals.wait_for_signal()) replica.request_shutdown();
+    if (signals.wait_for_signal(kLogIntervalNs)) replica.request_shutdown();
     LogQueue::print_messages();
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);

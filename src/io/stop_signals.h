@@ -1,0 +1,34 @@
+#pragma once
+
+#include <csignal>
+#include <ctime>
+
+#include "base/units.h"
+
+namespace flatlog {
+
+// SIGINT and SIGTERM, received synchronously. The constructor blocks them in the calling thread, and so
+// in the threads that it starts later.
+class StopSignals {
+ public:
+  StopSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    set_mask(SIG_BLOCK);
+  }
+
+  // `how` is SIG_BLOCK or SIG_UNBLOCK.
+  void set_mask(int how) const { pthread_sigmask(how, &signals_, nullptr); }
+
+  // Returns whether one arrived within `timeout_ns`.
+  [[nodiscard]] bool wait_for_signal(Nanoseconds timeout_ns) const {
+    const timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
+    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+}  // namespace flatlog

@@ -1,0 +1,15 @@
+# Tests that run real flatlog processes. Each *_test.cc is part of cluster_test.
+add_library(flatlog_cluster_harness STATIC test_cluster.cc)
+flatlog_set_compile_options(flatlog_cluster_harness)
+target_include_directories(flatlog_cluster_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_compile_definitions(flatlog_cluster_harness PRIVATE FLATLOG_EXECUTABLE="$<TARGET_FILE:flatlog>"
+                                                           FLATLOG_TEST_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
+target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_client flatlog_ledger nlohmann_json::nlohmann_json
+                                                     GTest::gmock)
+
+file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
+add_executable(cluster_test ${sources})
+flatlog_set_compile_options(cluster_test)
+target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness GTest::gtest_main)
+add_dependencies(cluster_test flatlog)
+gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES PROPERTIES LABELS cluster TIMEOUT 300)

@@ -1,0 +1,131 @@
+#include <unistd.h>
+
+#include <fstream>
+#include <utility>
+
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+using testing::AllOf;
+
+class StartupTest : public testing::Test {
+ protected:
+  [[nodiscard]] CommandResult run_format() const { return cluster.run_command({"format", "--replica", "1"}); }
+  [[nodiscard]] Arguments get_serve_arguments() const {
+    return {"serve", "--config", cluster.get_config_path(), "--replica", "1"};
+  }
+  [[nodiscard]] CommandResult run_serve() const { return run_flatlog(get_serve_arguments()); }
+
+  TestCluster cluster{{.replica_count = 1}};
+};
+
+TEST_F(StartupTest, InitNeverOverwritesTheConfiguration) {
+  const std::string text = read_file(cluster.get_config_path());
+  EXPECT_THAT(run_flatlog({"init", "--directory", cluster.get_directory()}), FailsWith("already exists"));
+  EXPECT_EQ(read_file(cluster.get_config_path()), text);
+}
+
+TEST_F(StartupTest, FormatNeverOverwritesData) {
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 5);
+  cluster.get_nodes().stop_nodes();
+  EXPECT_THAT(run_format(), FailsWith(cluster.get_node(1).data_directory.string()));
+  cluster.get_nodes().start_nodes();
+  EXPECT_EQ(cluster.read_balance(1), 5);
+}
+
+TEST_F(StartupTest, WrongConfigurationIsReportedWithItsLine) {
+  cluster.set_key("ring_size_mib", "3");
+  EXPECT_THAT(run_serve(), AllOf(FailsWith("cluster.toml, line "), FailsWith("use 2 or 4")));
+}
+
+TEST_F(StartupTest, UnknownReplicaIdListsTheConfiguredOnes) {
+  EXPECT_THAT(cluster.run_command({"serve", "--replica", "7"}), FailsWith("use one of 1"));
+}
+
+TEST_F(StartupTest, UsedPortIsRefused) {
+  ASSERT_THAT(run_format(), Succeeds());
+  for (const std::uint16_t port : {cluster.get_node(1).address.port, cluster.get_node(1).metrics_port}) {
+    const LoopbackSocket occupant;
+    ASSERT_TRUE(occupant.listen_on_port(port));
+    EXPECT_THAT(run_serve(), AllOf(FailsWith(std::to_string(port)), FailsWith("in use")));
+  }
+}
+
+TEST_F(StartupTest, LockedDirectoryIsRefused) {
+  cluster.start_cluster();
+  const TestCluster other(
+      {.replica_count = 1, .overrides = {"replica.1.data_directory=" + cluster.get_node(1).data_directory.string()}});
+  EXPECT_THAT(other.run_command({"serve", "--replica", "1"}), FailsWith("locked"));
+  EXPECT_EQ(cluster.deposit_amount(1, 5).at("available"), 5);
+}
+
+TEST_F(StartupTest, DirectoryOfAnotherClusterIsRefused) {
+  TestCluster other({.replica_count = 1});
+  other.get_nodes().format_replicas();
+  std::filesystem::rename(other.get_node(1).data_directory, cluster.get_node(1).data_directory);
+  EXPECT_THAT(run_serve(), FailsWith(std::to_string(other.get_nodes().get_config().cluster_id)));
+}
+
+TEST_F(StartupTest, DirectoryWithOtherFilesIsRefusedAndKept) {
+  const std::filesystem::path directory = cluster.get_node(1).data_directory;
+  std::filesystem::create_directory(directory);
+  std::ofstream(directory / "notes.txt") << "text";
+  EXPECT_THAT(run_format(), FailsWith("notes.txt"));
+  EXPECT_THAT(run_serve(), FailsWith("notes.txt"));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory), {}), 1);
+}
+
+TEST_F(StartupTest, TooLittleMemoryIsReportedWithTheBudget) {
+  if (std::cmp_greater(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), 200 * kGibibyte))
+    GTEST_SKIP() << "the largest budget may fit this host";
+  cluster.set_key("ring_size_mib", "65536");
+  cluster.set_key("queue_size_kib", "1048576");
+  cluster.set_key("max_window_slots", "268435456");
+  cluster.set_key("max_holds", "500000000");
+  cluster.set_key("max_accounts", "500000000");
+  EXPECT_THAT(run_serve(), AllOf(FailsWith("memory"), FailsWith("available")));
+}
+
+TEST_F(StartupTest, TooLittleDiskIsRefusedBeforeWriting) {
+  cluster.set_key("segment_size_mib", "2048");
+  cluster.set_key("segment_count", "65536");
+  // The file size limit bounds what a broken check could write.
+  const Arguments prefix = {"/bin/sh", "-c", R"(ulimit -f 4096 && exec "$0" "$@")"};
+  EXPECT_THAT(
+      FlatlogProcess({"format", "--config", cluster.get_config_path(), "--replica", "1"}, prefix).wait_for_result(),
+      FailsWith("segment_count"));
+  EXPECT_TRUE(std::filesystem::is_empty(cluster.get_node(1).data_directory));
+}
+
+TEST_F(StartupTest, TooFewDescriptorsAreReportedWithTheLimit) {
+  ASSERT_THAT(run_format(), Succeeds());
+  const Arguments prefix = {"/bin/sh", "-c", R"(ulimit -n 99 && exec "$0" "$@")"};
+  EXPECT_THAT(FlatlogProcess(get_serve_arguments(), prefix).wait_for_result(),
+              AllOf(FailsWith("descriptors"), FailsWith("99")));
+}
+
+TEST_F(StartupTest, TmpfsNeedsAllowVolatileStorage) {
+  const TemporaryDirectory tmpfs("/dev/shm");
+  const TestCluster other(
+      {.replica_count = 1,
+       .overrides = {"allow_volatile_storage=false", "replica.1.data_directory=" + tmpfs.get_path().string()}});
+  EXPECT_THAT(other.run_command({"format", "--replica", "1"}), FailsWith("allow_volatile_storage"));
+  EXPECT_THAT(other.run_command({"serve", "--replica", "1"}), FailsWith("allow_volatile_storage"));
+}
+
+TEST_F(StartupTest, PlaintextOutsideLoopbackIsRefused) {
+  cluster.set_key("host", R"("0.0.0.0")");
+  EXPECT_THAT(run_serve(), FailsWith("insecure = true"));
+}
+
+TEST_F(StartupTest, DedicatedThreadsNeedEnoughCpus) {
+  const TestCluster other;
+  other.set_key("thread_mode", R"("dedicated")");
+  EXPECT_THAT(other.run_command({"serve", "--replica", "1"}), FailsWith("allowed CPUs"));
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
