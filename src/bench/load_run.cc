@@ -16,6 +16,13 @@ constexpr Nanoseconds kCollectionIntervalNs = 20 * kMillisecond;
 constexpr Nanoseconds kStartDelayNs = 50 * kMillisecond;
 constexpr Nanoseconds kLogReadTimeoutNs = 300 * kSecond;
 
+double estimate_request_count(const Workload& workload) {
+  double count = static_cast<double>(workload.account_count) +
+                 (workload.phases.front().rate * convert_to_seconds(workload.warmup_ns));
+  for (const Phase& phase : workload.phases) count += phase.rate * convert_to_seconds(phase.duration_ns);
+  return count;
+}
+
 std::deque<Generator> create_generators(const GeneratorContext& context, const std::vector<ThreadPlan>& plans) {
   std::deque<Generator> generators;
   for (const ThreadPlan& plan : plans) generators.emplace_back(context, plan);
@@ -41,7 +48,8 @@ LoadRun::LoadRun(const Workload& workload, ClusterAccess& access, const LoadOpti
     : workload_(workload),
       access_(access),
       generator_cpus_(options.generator_cpus),
-      pipeline_(access.config, *access.subscriber_network, options.verifier, options.identity.run_id),
+      pipeline_(access.config, *access.subscriber_network, options.verifier, options.identity.run_id,
+                estimate_request_count(workload)),
       context_{.workload = workload,
                .identity = options.identity,
                .client = access.client,

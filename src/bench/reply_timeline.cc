@@ -1,6 +1,7 @@
 #include "bench/reply_timeline.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace flatlog::bench {
 
@@ -33,12 +34,12 @@ std::vector<Interval> ReplyTimeline::find_gaps() const {
     const Nanoseconds start_ns = std::max(previous_ok_time_ns, earliest_due_time_ns);
     if (start_ns < next_ok_time_ns) gaps.push_back({start_ns, next_ok_time_ns});
   };
-  for (auto bucket = buckets_.rbegin(); bucket != buckets_.rend(); ++bucket) {
-    if (bucket->ok_count > 0) {
-      add_gap(bucket->last_ok_time_ns);
-      next_ok_time_ns = bucket->first_ok_time_ns;
+  for (const Bucket& bucket : std::views::reverse(buckets_)) {
+    if (bucket.ok_count > 0) {
+      add_gap(bucket.last_ok_time_ns);
+      next_ok_time_ns = bucket.first_ok_time_ns;
     }
-    earliest_due_time_ns = std::min(earliest_due_time_ns, bucket->earliest_due_time_ns);
+    earliest_due_time_ns = std::min(earliest_due_time_ns, bucket.earliest_due_time_ns);
   }
   add_gap(start_ns_);
   std::ranges::reverse(gaps);

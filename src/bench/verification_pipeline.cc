@@ -9,6 +9,7 @@ namespace flatlog::bench {
 namespace {
 
 constexpr std::size_t kRecordBatchSize = 16'384;
+constexpr double kMaxDeferredBytes = 6 * kGibibyte;
 constexpr Nanoseconds kIdleSleepNs = 50 * kMillisecond;
 
 template <typename T>
@@ -23,14 +24,15 @@ std::optional<T> take_front(std::mutex& mutex, std::deque<T>& queue) {
 }  // namespace
 
 VerificationPipeline::VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options,
-                                           std::uint64_t run_id)
+                                           std::uint64_t run_id, double expected_request_count)
     : verifier_(options),
       added_end_index_(options.first_index),
       follower_(config, network, {options.first_index, 0, [this, run_id](const Entry& entry, Nanoseconds /*time_ns*/) {
                                     add_record(make_log_record(entry, run_id));
                                   }}) {
-  model_thread_.start_thread("bench-model", {}, [this](const std::stop_token& stop) {
-    set_idle_priority();
+  const bool may_defer = expected_request_count * (sizeof(LogRecord) + sizeof(Outcome)) <= kMaxDeferredBytes;
+  model_thread_.start_thread("bench-model", {}, [this, may_defer](const std::stop_token& stop) {
+    if (may_defer) set_idle_priority();
     while (!stop.stop_requested()) {
       if (!verify_next_batch()) sleep_for(kIdleSleepNs);
     }

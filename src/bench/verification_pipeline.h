@@ -11,12 +11,13 @@
 namespace flatlog::bench {
 
 // Feeds a Verifier with the log and the outcomes while a run goes on. One thread reduces the log to compact
-// records before it wraps. Another, at the lowest priority, runs the model: it keeps memory bounded where CPU
-// time is spare, and otherwise leaves its work until after the run.
+// records before it wraps, and another runs the model. If the input of the whole run fits in a few GiB, the
+// model uses only spare CPU time and finishes afterwards; otherwise it competes for the CPUs, to bound memory.
 class VerificationPipeline {
  public:
   // `config` and `network` outlive the pipeline.
-  VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options, std::uint64_t run_id);
+  VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options, std::uint64_t run_id,
+                       double expected_request_count);
 
   // No `ok` outcome of a later batch has an index below `min_future_index`.
   void add_outcomes(std::vector<Outcome> outcomes, Index min_future_index);
