@@ -16,7 +16,7 @@ namespace {
 
 constexpr Nanoseconds kHoldRetentionNs = kSecond;
 constexpr std::uint64_t kSpareHoldCount = 65'536;
-constexpr std::uint64_t kSpareConnectionCount = 256;  // Funding, monitoring, admin and faults.
+constexpr std::uint64_t kSpareConnectionCount = 96;  // Funding, monitoring, admin and faults.
 constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindowSize};
 
 constexpr double kRingSeconds = 2;
@@ -118,7 +118,7 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
   // A reconnecting session has two connections until the server notices that the old one is closed.
   const std::uint64_t connection_count = workload.connection_count + kSpareConnectionCount;
   std::vector<std::string> overrides{
-      fmt::format("max_connections={}", connection_count + std::min<std::uint64_t>(workload.connection_count, 256)),
+      fmt::format("max_connections={}", connection_count + std::min<std::uint64_t>(workload.connection_count, 128)),
       fmt::format("max_sessions={}", connection_count),
       fmt::format("max_window_slots={}", window_slot_count),
       fmt::format("max_subscribers={}", workload.subscriber_count + (2 * node_count) + 16),

@@ -22,7 +22,7 @@ struct ClusterShape {
 };
 
 // Returns KEY=VALUE overrides with room for all of the workload's connections, sessions, accounts and holds, a
-// ring for 2 s of its peak, and a log of a few seconds plus the time to transfer a snapshot. The ring and the
+// ring for 2 s of its peak, and a log of part of the run plus the time to transfer a snapshot. The ring and the
 // log shrink to fit `budget`.
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget);
 

@@ -151,7 +151,7 @@ TEST(ClusterSizingTest, PeakHasTwoSecondsOfRingAndALogThatWraps) {
   const auto overrides = size_cluster(load_example("peak"), {Profile::kDisk, 5}, {128 * kGibibyte, 60 * kGibibyte});
   EXPECT_EQ(find_override(overrides, "ring_size_mib"), 256);
   EXPECT_EQ(find_override(overrides, "segment_size_mib"), 128);
-  EXPECT_LE(find_override(overrides, "segment_count"), 10);  // The run writes about 25 segments.
+  EXPECT_LT(find_override(overrides, "segment_count"), 22);  // The entries of the 30 s alone fill 22 segments.
   EXPECT_GT(find_override(overrides, "max_sessions"), 2000);
 }
 
