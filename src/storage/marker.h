@@ -37,7 +37,7 @@ class Marker {
 
  private:
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_store_count() const {
-    return std::atomic_ref(*static_cast<std::uint64_t*>(static_cast<void*>(bytes_.data())));
+    return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(bytes_.data()));
   }
   [[nodiscard]] MutableBytes get_copy(std::uint64_t store_count) const {
     return bytes_.subspan(sizeof(store_count) + (store_count % 2 * sizeof(MarkerState)));

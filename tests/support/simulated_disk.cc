@@ -208,7 +208,8 @@ void SimulatedDisk::restore_image(const DiskImage& image) {
 
 void SimulatedDisk::begin_operation() {
   if (operation_hook_) operation_hook_();
-  if (operations_until_crash_ > 0 && --operations_until_crash_ == 0) throw SimulatedCrash{};
+  if (operations_until_crash_ == 0) return;
+  if (--operations_until_crash_ == 0) throw SimulatedCrash{};
 }
 
 void SimulatedDisk::check_write_failure() const {
