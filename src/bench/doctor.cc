@@ -19,6 +19,7 @@ constexpr std::uint64_t kPeakRate = 300'000;
 constexpr std::uint64_t kRatePerSpinningCpu = kPeakRate / kMaxEchoThreadCount;
 constexpr std::uint64_t kSleepingRate = 10'000;
 constexpr std::size_t kUnpinnedCpuCount = 2;
+constexpr double kBusyHostPreemptionUs = 1000;
 constexpr std::size_t kSerialThreadCount = 4;
 constexpr std::size_t kSpareDescriptorCount = 128;
 
@@ -67,6 +68,7 @@ Json run_doctor(const DoctorOptions& options) {
               {"durable", !settings.is_volatile_storage},
               {"preemption_thread_count", cpus.size()}};
   report["preemption_us"] = measure_preemption_floor(cpus, probe.duration_ns).format_percentiles();
+  report["host_busy"] = report.at("preemption_us").at("p99") > kBusyHostPreemptionUs;
   report["disk_us"] = measure_disk_floor(probe, directory.get_path()).format_percentiles();
   report["network_us"] = measure_network_floor(probe).format_percentiles();
   report["expected_client_us"] = add_percentiles(report.at("disk_us"), report.at("network_us"));
@@ -83,6 +85,8 @@ std::string format_doctor_report(const Json& report) {
   std::string text =
       fmt::format("Probes at {} commands/s of {} bytes, with {} threads\n", format_number(report.at("rate")),
                   kProbeCommandBytes, report.at("spinning") == true ? "pinned, spinning" : "sleeping");
+  if (report.at("host_busy") == true)
+    text += "Other processes are using the CPUs, so these are not floors. Stop them and measure again.\n";
   text += format_percentile_header("Floor, µs");
   text += format_percentile_row(fmt::format("preemption, worst of {} CPUs", get_count("preemption_thread_count")),
                                 report.at("preemption_us"));

@@ -126,7 +126,8 @@ void RunStatistics::record_sample(const Sample& sample, const ClusterEvents& eve
 void RunStatistics::record_event_sample(const Sample& sample, const ClusterEvents& events) {
   bool is_during_fault = false;
   for (std::size_t index = 0; index < events.faults.size(); ++index) {
-    if (!events.faults[index].interval.contains_time(sample.due_time_ns)) continue;
+    const Interval& fault = events.faults[index].interval;
+    if (sample.finish_time_ns < fault.start_ns || sample.due_time_ns >= fault.end_ns) continue;
     faults_.at(index).record_sample(sample);
     is_during_fault = true;
   }

@@ -131,6 +131,15 @@ TEST(RunStatisticsTest, AttributesSamplesToPhasesSecondsAndEvents) {
   EXPECT_EQ(report["outside_events"]["request_count"], 1887);
 }
 
+TEST(RunStatisticsTest, RequestInFlightAtTheInjectionBelongsToTheFault) {
+  const ClusterEvents events{.faults = {{{}, 2, {kStartNs + kMillisecond, kStartNs + kSecond}}}};
+  RunStatistics statistics({.phases = {{.duration_ns = kSecond}}, .faults = {{}}}, kStartNs);
+  statistics.record_sample(make_sample(0, 50 * kMillisecond), events);
+  const Json report = statistics.format_report(events, {});
+  EXPECT_EQ(report["faults"][0]["request_count"], 1);
+  EXPECT_EQ(report["outside_faults"]["request_count"], 0);
+}
+
 TEST(TextReportTest, ShowsMissesFaultsAndVerificationErrors) {
   Json report = make_example_report();
   report.update(Json{{"profile", "emulated"},

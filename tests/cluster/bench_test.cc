@@ -1,0 +1,116 @@
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+constexpr std::string_view kPhase = R"(
+[[phase]]
+duration_s = 3
+rate = 1000
+arrival = "uniform"
+account_zipf = 1.2
+mix = { hold = 45, release = 10, settle = 30, read = 15 }
+sizes = [[64, 1], [333, 1]]
+duplicate_fraction = 0.05
+reconnects_per_s = 5
+)";
+
+constexpr std::string_view kFaults = R"(
+[[fault]]
+at_s = 0.2
+kind = "kill"
+target = "leader"
+duration_ms = 100
+
+[[fault]]
+at_s = 1.5
+kind = "slow_disk"
+target = "leader"
+duration_ms = 500
+delay_us = 5000
+
+[[fault]]
+at_s = 1.7
+kind = "wipe"
+target = "follower"
+duration_ms = 100
+)";
+
+class BenchTest : public testing::Test {
+ protected:
+  [[nodiscard]] std::string write_workload(std::string_view faults, double warmup_s = 0.2) const {
+    const std::filesystem::path path = directory_.get_path() / "workload.toml";
+    std::ofstream(path) << "seed = 1\nconnection_count = 8\naccount_count = 500\nsubscriber_count = 2\nwarmup_s = "
+                        << warmup_s << kPhase << faults;
+    return path;
+  }
+
+  [[nodiscard]] Arguments make_arguments(const std::string& workload_path) const {
+    return {"bench",         "--workload", workload_path,         "--directory",
+            data_directory_, "--set",      "thread_mode=compact", "--json"};
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path data_directory_ = directory_.get_path() / "data";
+};
+
+TEST_F(BenchTest, VerifiesARunWithOverlappingFaultsAndRemovesItsData) {
+  const CommandResult result = run_flatlog(make_arguments(write_workload(kFaults)));
+  ASSERT_THAT(result, Succeeds());
+  const Json report = result.parse_json();
+  EXPECT_EQ(report["verified"], true);
+  EXPECT_EQ(report["durable"], true);
+  EXPECT_EQ(report["request_count"], 3000);
+  EXPECT_GE(report["election_count"], 1);
+  EXPECT_GT(report["verification"]["checked_read_count"], 0);
+  EXPECT_EQ(report["verification"]["compared_node_count"], 5);
+  EXPECT_EQ(report["subscribers"]["matching_checksum_count"], 2);
+  EXPECT_EQ(report["generator_threads"][0]["allocations"], 0);
+  ASSERT_EQ(report["faults"].size(), 3);
+  for (const Json& fault : report["faults"]) EXPECT_TRUE(fault["recovery_ms"].is_number()) << fault;
+  EXPECT_TRUE(std::filesystem::is_empty(data_directory_));
+}
+
+TEST_F(BenchTest, RemovesItsDataWhenInterruptedOrKilled) {
+  for (const int signal_number : {SIGINT, SIGKILL}) {
+    FlatlogProcess process(make_arguments(write_workload("", 600)));
+    wait_until("the first data directory", [&] {
+      std::error_code error;
+      return std::ranges::any_of(std::filesystem::directory_iterator(data_directory_, error),
+                                 [](const auto& entry) { return std::filesystem::exists(entry.path() / "replica-1"); });
+    });
+    process.send_signal(signal_number);
+    EXPECT_NE(process.wait_for_result().exit_status, 0);
+    if (signal_number == SIGKILL) wait_until("the removal", [&] { return std::filesystem::is_empty(data_directory_); });
+    EXPECT_TRUE(std::filesystem::is_empty(data_directory_));
+  }
+}
+
+TEST_F(BenchTest, VerifiesConcurrentAndRepeatedRunsOnAnExistingCluster) {
+  // There is room for the accounts of two runs, so the third must reuse a range.
+  TestCluster cluster({.overrides = {"ledger.max_accounts=1100"}});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 70);
+  const Arguments arguments{"bench", "--workload", write_workload(""), "--config", cluster.get_config_path(), "--json"};
+  FlatlogProcess first(arguments);
+  FlatlogProcess second(arguments);
+  for (const CommandResult& result : {first.wait_for_result(), second.wait_for_result(), run_flatlog(arguments)}) {
+    ASSERT_THAT(result, Succeeds());
+    EXPECT_EQ(result.parse_json()["verified"], true);
+    EXPECT_EQ(result.parse_json()["account_count"], 500);
+  }
+  EXPECT_EQ(cluster.read_balance(1), 70);
+}
+
+TEST_F(BenchTest, RefusesBadArgumentsWithTheCause) {
+  EXPECT_THAT(run_flatlog({"bench", "--workload", write_workload("")}), FailsWith("--directory"));
+  EXPECT_THAT(run_flatlog(make_arguments(write_workload("speed = 1"))), FailsWith("line 15: unknown key \"speed\""));
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
