@@ -204,8 +204,7 @@ TEST(LedgerMemoryTest, CreationDoesNotTouchTheTables) {
 
 TEST(LedgerOptionsTest, ValueOutOfRangeIsRejectedByName) {
   EXPECT_THAT([] { TestLedger({{"max_holds", 0}}); }, ThrowsMessage<Error>(HasSubstr("ledger.max_holds=0")));
-  EXPECT_THAT([] { TestLedger({{"max_accounts", 500'000'001}}); },
-              ThrowsMessage<Error>(HasSubstr("1 to 500000000")));
+  EXPECT_THAT([] { TestLedger({{"max_accounts", 500'000'001}}); }, ThrowsMessage<Error>(HasSubstr("1 to 500000000")));
 }
 
 TEST(SequencerTest, ResultIsTheIndexAndSurvivesASnapshot) {
