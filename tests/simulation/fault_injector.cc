@@ -277,9 +277,16 @@ void FaultInjector::stop_many_nodes(SimulatedNode& /*node*/) {
 void FaultInjector::shut_down_node(SimulatedNode& node) { node.request_shutdown(); }
 
 void FaultInjector::wipe_disk(SimulatedNode& node) {
-  if (!try_record_data_loss(node, false)) return;
+  const bool loses_one_file = draw_chance(0.3);
+  if (!try_record_data_loss(node, loses_one_file)) return;
   stop_node(node);
-  node.replace_disk({});
+  DiskImage image = loses_one_file ? node.get_disk().copy_image() : DiskImage();
+  if (!image.empty()) {
+    const auto file = std::next(image.begin(), static_cast<int>(get_random()() % image.size()));
+    log_message(LogLevel::kInfo, "{} is deleted", file->first);
+    image.erase(file);
+  }
+  node.replace_disk(image);
 }
 
 void FaultInjector::restore_old_disk(SimulatedNode& node) {
@@ -296,7 +303,17 @@ void FaultInjector::restore_old_disk(SimulatedNode& node) {
 
 void FaultInjector::flip_disk_bits(SimulatedNode& node) {
   if (!try_record_data_loss(node, true)) return;
-  for (int count = draw_uniform(get_random(), 1, 4); count > 0; --count) node.get_disk().flip_random_bit();
+  const DiskImage image = node.get_disk().copy_image();
+  for (int count = draw_uniform(get_random(), 1, 4); count > 0 && !image.empty(); --count) {
+    const auto& [name, content] = *std::next(image.begin(), static_cast<int>(get_random()() % image.size()));
+    if (content.empty()) continue;
+    // Headers start at multiples of the block size, and are a small part of the bytes.
+    const std::size_t alignment = std::size_t{512} << (3 * draw_uniform(get_random(), 0, 2));
+    std::size_t offset = get_random()() % content.size();
+    if (draw_chance(0.6)) offset = offset / alignment * alignment + offset % 80;
+    log_message(LogLevel::kInfo, "a bit flips in {} at offset {}", name, offset);
+    node.get_disk().flip_bit(name, offset, draw_uniform(get_random(), 0U, 7U));
+  }
   // A running replica may meet the corruption before a restart does.
   if (node.is_running()) node.allow_error_exit();
   schedule_undo([this, &node, start_count = node.get_start_count()] {

@@ -29,6 +29,9 @@ Config draw_config(Random& random) {
   config.segment_size_bytes <<= draw_one_of(random, {0, 0, 1});
   config.segment_count = draw_one_of(random, {4, 5, 6, 8});
   config.max_write_bytes <<= draw_one_of(random, {0, 1});
+  config.snapshot_bytes_per_s = draw_one_of(random, {256, 32'768}) * kKibibyte;
+  config.catch_up_bytes_per_s = draw_one_of(random, {1, 256}) * kMebibyte;
+  config.min_write_interval_ns = draw_one_of(random, {0, 100}) * kMicrosecond;
   config.write_depth = draw_one_of(random, {1, 2, 4});
   config.state_machine_options = {{"capacity", 1},
                                   {"snapshot_padding_bytes", draw_one_of(random, {0, 1000, 20'000})},
