@@ -71,7 +71,12 @@ bool MetadataFile::load_identity(const Disk& disk) {
     if (identity) identity_ = *identity;
   }
   if (is_identity_intact_[0] || is_identity_intact_[1]) return true;
-  check_format_version(disk, buffer.read_file(*file_, 0));
+  // If the second copy has this version, another one in the first copy is corruption.
+  const Bytes second_slot = buffer.read_file(*file_, slot_size_bytes_);
+  if (second_slot.size() < sizeof(RecordPrefix) ||
+      load_struct<RecordPrefix>(second_slot).version != kDiskFormatVersion) {
+    check_format_version(disk, buffer.read_file(*file_, 0));
+  }
   return false;
 }
 
