@@ -141,7 +141,8 @@ InputStatus Raft::begin_install(Term term, const EntryId& last_id) {
     log_.advance_commit(last_id.index);
     return InputStatus::kRejected;
   }
-  if (!is_writer_idle()) return InputStatus::kRetry;
+  // A writer that waits for log space needs a local snapshot, which a pending install prevents.
+  if (!is_writer_idle()) return disk_.is_log_full ? InputStatus::kRejected : InputStatus::kRetry;
   role_ = Role::kFollower;
   is_installing_ = true;
   return InputStatus::kDone;

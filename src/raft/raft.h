@@ -96,7 +96,8 @@ class Raft {
   [[nodiscard]] bool is_fetch_needed() const { return options_.is_observer || is_fetch_needed_; }
   // Appends committed entries from any node whose durable term is `term`.
   InputStatus handle_committed_entries(Term term, Bytes entries);
-  // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot.
+  // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot, or
+  // that it is full and has unwritten entries.
   InputStatus begin_install(Term term, const EntryId& last_id);
   void finish_install(const EntryId& last_id, Nanoseconds timestamp_ns, const Membership& membership);
 

@@ -33,6 +33,8 @@ Stage FetchReceiver::exchange_stage(Stage stage) {
 bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
                                      const std::function<void(SnapshotOutput&)>& download) {
   if (info.last_id.index < wait_for_next_index()) return true;
+  // The unwritten entries may need log space, which only the snapshotter can free.
+  while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index()) sleep_briefly();
   SnapshotStore& store = replica_.storage.get_snapshot_store();
   std::unique_ptr<SnapshotReader> reader;
   {

@@ -473,6 +473,7 @@ void FaultInjector::change_membership(SimulatedNode& node) {
     if (removal_targets_.size() == replacement_index) {
       if (node.get_id() > id || std::ranges::count(removal_targets_, node.get_id()) > 0) return;
       removal_targets_.push_back(node.get_id());
+      node.allow_error_exit();  // The cluster may outgrow the capacities of its current process.
     }
     id = removal_targets_.back();
   }

@@ -266,6 +266,24 @@ TEST_F(ReplicationScenario, StalledSnapshotTransferDoesNotBlockCommits) {
   converge_cluster();
 }
 
+TEST_F(ReplicationScenario, FollowerWithAFullLogAndUnwrittenEntriesInstallsASnapshot) {
+  ClusterOptions options{.replica_count = 3, .network = kLossyPartitions};
+  options.config.ring_size_bytes = 256 * kKibibyte;
+
+  options.config.disk_stall_timeout_ns = kForever;
+  start_cluster(options);
+  // The follower's ring collects more than its log can hold, and then the others recycle their logs.
+  stall_disks({3}, kForever);
+  commit_commands(110, 2000);
+  set_partition({3});
+  commit_commands(300, 2000);
+  heal_network();
+  advance_time(kSecond);
+  stall_disks({3}, 0);
+  converge_cluster();
+  EXPECT_GT(get_status(3).first_retained_index, 200);
+}
+
 TEST_F(ReplicationScenario, PowerLossAtEveryStepOfASnapshotInstallLosesNothing) {
   for (std::uint64_t operation_count = 1; operation_count <= 30; ++operation_count) {
     start_cluster({.replica_count = 3});
