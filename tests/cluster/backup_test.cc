@@ -1,0 +1,100 @@
+#include <csignal>
+
+#include "cluster/deposit_load.h"
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+// The harness's small log can wrap while an archive restarts; this one cannot.
+constexpr const char* kLargeLog = "segment_size_mib=16";
+
+Json run_successfully(const TestCluster& cluster, const Arguments& arguments) {
+  const CommandResult result = cluster.run_command(arguments);
+  EXPECT_THAT(result, Succeeds());
+  return parse_json_lines(result.output).back();
+}
+
+// Restores `new_cluster` to the index of `checksums`, and expects the same state checksum.
+void expect_restored_checksum(TestCluster& new_cluster, Arguments sources, const Json& checksums) {
+  sources.insert(sources.begin(), {"restore", "--to", checksums.at("index").dump()});
+  const Json restored = run_successfully(new_cluster, sources);
+  EXPECT_EQ(restored.at("last_index"), checksums.at("index"));
+  EXPECT_EQ(restored.at("state_checksum"), checksums.at("replicas").at(0).at("state_checksum"));
+}
+
+TEST(BackupTest, FiveDestroyedReplicasAreRestoredWithTheSameState) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  const std::string archive = directory.get_path() / "archive";
+  TestCluster cluster({.replica_count = 5});
+  cluster.start_cluster();
+  std::uint64_t deposit_count = run_deposits(cluster, 2 * kLogWrapDepositCount);
+  EXPECT_GT(run_successfully(cluster, {"backup", "--directory", backup}).at("snapshot_index"), 0);
+  EXPECT_THAT(cluster.run_command({"backup", "--directory", backup}), FailsWith("needs a new directory"));
+
+  deposit_count += run_deposits(cluster, 100);
+  const Json checksums = cluster.run_request({"admin", "checksum"});
+  EXPECT_THAT(cluster.run_command({"archive", "--directory", archive}), FailsWith("--allow-gap"));
+  run_successfully(cluster, {"archive", "--directory", archive, "--allow-gap", "--to", checksums.at("index").dump()});
+  cluster.get_nodes().remove_data();
+  EXPECT_THAT(cluster.run_command({"restore", "--from", backup}), FailsWith("flatlog init"));
+
+  TestCluster restored({.replica_count = 5});
+  expect_restored_checksum(restored, {"--from", backup, "--from", archive}, checksums);
+  EXPECT_THAT(restored.run_command({"restore", "--from", backup}), FailsWith("is not empty"));
+  restored.get_nodes().start_nodes();
+  expect_consistent_state(restored, deposit_count, 5);
+  deposit_count += run_deposits(restored, kLogWrapDepositCount);
+  expect_consistent_state(restored, deposit_count, 5);
+}
+
+TEST(BackupTest, BackupUnderLoadHasEveryEarlierCommand) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.overrides = {kLargeLog}});
+  cluster.start_cluster();
+  DepositLoad load(cluster);
+  load.wait_for_acknowledgements(100);
+  cluster.deposit_amount(1, 77);
+  run_successfully(cluster, {"backup", "--directory", backup});
+  load.finish_load();
+
+  TestCluster restored({.replica_count = 1});
+  run_successfully(restored, {"restore", "--from", backup});
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(1), 77);
+}
+
+TEST(BackupTest, KilledArchiveResumesAndRestoresToAnEarlierIndex) {
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path() / "archive";
+  TestCluster cluster({.overrides = {kLargeLog}});
+  cluster.start_cluster();
+  const Arguments arguments = {"archive", "--directory", archive, "--file-size-mib", "1"};
+  Json checksums;
+  for (int round = 0; round < 3; ++round) {
+    Arguments background_arguments = arguments;
+    background_arguments.insert(background_arguments.end(), {"--config", cluster.get_config_path()});
+    FlatlogProcess process(background_arguments);
+    process.wait_for_output("Archived");
+    checksums = cluster.run_request({"admin", "checksum"});
+    run_deposits(cluster, 2000);
+    process.send_signal(SIGKILL);
+    process.wait_for_result();
+  }
+  const std::string last_index = cluster.deposit_amount(1, 1).at("index").dump();
+  run_successfully(cluster, {"archive", "--directory", archive, "--to", last_index});
+  const CommandResult archived = run_flatlog({"read-archive", "--directory", archive, "--to", last_index});
+  EXPECT_THAT(archived, Succeeds());
+  EXPECT_GT(parse_json_lines(archived.output).size(), 6000);
+  EXPECT_TRUE(archived.output == cluster.run_command({"tail", "--from", "1", "--to", last_index}).output);
+
+  TestCluster restored;
+  EXPECT_THAT(restored.run_command({"restore", "--from", archive, "--to", "999999999"}), FailsWith("the files end"));
+  EXPECT_THAT(restored.run_command({"restore", "--from", archive, "--replica", "1"}), FailsWith("--to"));
+  expect_restored_checksum(restored, {"--from", archive}, checksums);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test

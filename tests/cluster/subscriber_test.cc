@@ -1,0 +1,107 @@
+#include "flatlog/subscriber.h"
+
+#include <list>
+
+#include "base/checksum.h"
+#include "cluster/deposit_load.h"
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+// Reads from index 1 on a thread of its own, and chains a checksum over the commands.
+class ChecksumSubscriber {
+ public:
+  explicit ChecksumSubscriber(const TestCluster& cluster)
+      : subscriber_(cluster.get_config_path(), {.unavailable_timeout_ns = kTimeoutNs}),
+        thread_([this](const std::stop_token& stop_token) {
+          while (!stop_token.stop_requested()) read_commands();
+        }) {}
+
+  [[nodiscard]] std::uint64_t get_command_count() const { return command_count_; }
+  [[nodiscard]] std::uint64_t get_checksum() const { return checksum_; }
+
+ private:
+  void read_commands() {
+    for (const CommittedCommand& command : subscriber_.read_commands(20 * kMillisecond)) {
+      checksum_ = compute_checksum(command.payload, compute_checksum(view_bytes(command.context), checksum_));
+      ++command_count_;
+    }
+  }
+
+  Subscriber subscriber_;
+  std::atomic<std::uint64_t> checksum_ = 0;
+  std::atomic<std::uint64_t> command_count_ = 0;
+  std::jthread thread_;
+};
+
+TEST(SubscriberTest, AllEndWithOneChecksumWhileObserversAndTheLeaderAreKilled) {
+  TestCluster cluster({.overrides = {"segment_size_mib=16", "election_timeout_ms=300"},
+                       .init_arguments = {"--observers", "4", "--fan-out", "1"}});
+  cluster.start_cluster();
+  std::list<ChecksumSubscriber> subscribers;
+  while (subscribers.size() < 12) subscribers.emplace_back(cluster);
+
+  std::uint64_t deposit_count = 0;
+  for (const ReplicaId id : {ReplicaId{4}, cluster.wait_for_leader(), ReplicaId{5}, ReplicaId{7}}) {
+    DepositLoad load(cluster);
+    load.wait_for_acknowledgements(500);
+    cluster.get_nodes().kill_node(id);
+    load.wait_for_acknowledgements(500);
+    deposit_count += load.finish_load();
+    cluster.wait_for_convergence();
+    cluster.get_nodes().start_node(id);
+    cluster.wait_for_convergence();
+  }
+  for (const ChecksumSubscriber& subscriber : subscribers) {
+    wait_until("a subscriber", [&] { return subscriber.get_command_count() >= deposit_count; });
+    EXPECT_EQ(subscriber.get_command_count(), deposit_count);
+    EXPECT_EQ(subscriber.get_checksum(), subscribers.front().get_checksum());
+  }
+  expect_consistent_state(cluster, deposit_count, 7);
+}
+
+TEST(SubscriberTest, StartsFromSnapshotAfterTheLogWrapped) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  const std::uint64_t deposit_count = run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const StateMachineType& type = get_ledger_type();
+  Subscriber subscriber(cluster.get_config_path(),
+                        {.last_index = cluster.deposit_amount(1, 1).at("index"), .state_machine_type = &type});
+  EXPECT_THROW(subscriber.read_commands(kTimeoutNs), IndexNotRetained);
+  EXPECT_GT(subscriber.load_snapshot(), 0);
+  while (!subscriber.is_finished()) subscriber.read_commands(kTimeoutNs);
+
+  std::array<std::byte, ledger::kMaxRequestBytes> query{};
+  std::array<std::byte, kMaxResultBytes> result{};
+  ledger::encode_request({.operation = ledger::Operation::kBalance, .account_id = DepositLoad::kAccountId}, query);
+  const std::size_t size_bytes = subscriber.get_state_machine().execute_query(query, result);
+  EXPECT_EQ(ledger::decode_result(Bytes(result).first(size_bytes)).value().available, deposit_count);
+}
+
+TEST(SubscriberTest, StalledSubscriberIsToldWhyAndResumes) {
+  TestCluster cluster({.overrides = {"segment_size_mib=16", "subscriber_timeout_ms=100"}});
+  cluster.start_cluster();
+  const ReplicaId node_id = cluster.find_follower();
+  std::vector<DisconnectReason> reasons;
+  Subscriber subscriber(cluster.get_config_path(), {.node_id = node_id, .on_disconnect = [&](const Disconnect& event) {
+                                                      reasons.push_back(event.reason);
+                                                    }});
+  cluster.deposit_amount(1, 1);
+  ASSERT_EQ(subscriber.read_commands(kTimeoutNs).size(), 1);
+  DepositLoad load(cluster);
+  wait_until("the disconnect", [&] {
+    return read_file(cluster.get_nodes().get_log_path(node_id)).find("read nothing") != std::string::npos;
+  });
+  for (std::uint64_t remaining_count = load.finish_load(); remaining_count > 0;) {
+    const std::size_t count = subscriber.read_commands(kTimeoutNs).size();
+    ASSERT_TRUE(count > 0 && count <= remaining_count);
+    remaining_count -= count;
+  }
+  cluster.deposit_amount(1, 1);
+  EXPECT_EQ(subscriber.read_commands(kTimeoutNs).size(), 1);
+  EXPECT_THAT(reasons, testing::Contains(DisconnectReason::kTooSlow));
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
