@@ -9,6 +9,6 @@ test_preset release
 mapfile -t python_tests < <(find clients tests -name 'test_*.py' -not -path '*/build/*' 2> /dev/null | sort)
 if ((${#python_tests[@]} > 0)); then
   # Debian's interpreter, which sees Debian's pytest.
-  FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python:$PWD/clients/python/src \
+  FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
     /usr/bin/python3 -m pytest -q "${python_tests[@]}"
 fi

@@ -1,0 +1,31 @@
+"""Client for flatlog, a replicated command log: commands, queries and subscriptions."""
+
+from .client import Client
+from .completion import Completion, OutcomeUnknownError, RefusedError, RequestError
+from .config import Config, Node, load_config
+from .errors import ChecksumError, ConfigError, FlatlogError, HandshakeError, NotRetainedError
+from .ledger import Ledger
+from .protocol import Reason, Status
+from .stream_protocol import Command
+from .subscription import Subscription
+
+__all__ = [
+    "ChecksumError",
+    "Client",
+    "Command",
+    "Completion",
+    "Config",
+    "ConfigError",
+    "FlatlogError",
+    "HandshakeError",
+    "Ledger",
+    "Node",
+    "NotRetainedError",
+    "OutcomeUnknownError",
+    "Reason",
+    "RefusedError",
+    "RequestError",
+    "Status",
+    "Subscription",
+    "load_config",
+]

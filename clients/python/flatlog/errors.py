@@ -1,0 +1,36 @@
+"""Exceptions for configuration, connections and subscriptions."""
+
+
+class FlatlogError(Exception):
+    """Base class of this package's exceptions."""
+
+
+class ConfigError(FlatlogError):
+    """`cluster.toml` or a TLS file is missing or invalid."""
+
+
+class ProtocolError(FlatlogError):
+    """A node sent bytes that violate the protocol."""
+
+
+class HandshakeError(FlatlogError):
+    """A node or its certificate does not match the configuration. A retry gets the same answer."""
+
+
+class ChecksumError(ProtocolError):
+    """An entry is corrupt, or does not continue the entries before it."""
+
+
+class NotRetainedError(FlatlogError):
+    """No reachable node still has entry `index`. The oldest one that a node has is `first_available_index`."""
+
+    def __init__(self, index: int, first_available_index: int) -> None:
+        super().__init__(index, first_available_index)
+        self.index = index
+        self.first_available_index = first_available_index
+
+    def __str__(self) -> str:
+        return (
+            f"index={self.index} is no longer retained; subscribe from "
+            f"first_available_index={self.first_available_index}, or read the older entries from an archive"
+        )

@@ -1,0 +1,171 @@
+"""Sends a list of requests to the leader, with the retry and reporting rules of docs/protocol.md."""
+
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import cast
+
+from .completion import Completion
+from .connection import CONNECTION_ERRORS, Connection
+from .errors import HandshakeError, ProtocolError
+from .leader_link import RETRY_PAUSE_S, LeaderLink
+from .protocol import Reason, Reply, RequestType, Status, decode_replies, encode_request
+
+
+@dataclass
+class Session:
+    """A window of sequence numbers. Requests that need no session use one with `id` 0."""
+
+    id: int
+    window_size: int
+    next_sequence: int = 1
+    is_expired: bool = False
+
+
+class Pipeline:
+    """One call's requests. The request at `position` of `payloads` has the number `first_sequence + position`.
+
+    A request has at most one attempt in flight. After a reply that calls for a retry, nothing is sent until all
+    other attempts are answered. So retries keep their order, and a redirect makes no outcome unknown.
+    """
+
+    def __init__(self, link: LeaderLink, session: Session, request_type: RequestType, payloads: Sequence[bytes],
+                 timeout_s: float, start_s: float | None = None) -> None:
+        """The first timeout counts from `start_s` of time.monotonic(), by default now."""
+        self._link = link
+        self._session = session
+        self._request_type = request_type
+        self._payloads = payloads
+        self._timeout_s = timeout_s
+        self._deadline_s = (start_s or time.monotonic()) + timeout_s
+        self._first_sequence = session.next_sequence
+        # One element for each request that has a number; None while it is unfinished.
+        self._completions: list[Completion | None] = []
+        self._mark_position = 0
+        self._in_flight: set[int] = set()
+        self._to_retry: set[int] = set()
+        self._possibly_appended: set[int] = set()
+        self._redirect_id: int | None = None
+
+    def run(self) -> list[Completion]:
+        """Returns the completions in order. If the session expires, the requests never sent have none.
+
+        The timeout restarts whenever a request finishes.
+        """
+        try:
+            while self._mark_position < len(self._completions) or self._get_unsent_count():
+                if time.monotonic() >= self._deadline_s:
+                    self._abandon_requests(f"after timeout_s={self._timeout_s:g}; {self._link.last_error}")
+                elif (connection := self._link.connect(self._deadline_s)) is not None:
+                    self._use_connection(connection)
+        except HandshakeError as error:
+            self._abandon_requests(str(error))
+        except BaseException:
+            self._link.disconnect()  # Replies to an interrupted call must not reach the next one.
+            raise
+        return cast(list[Completion], self._completions)
+
+    def _get_unsent_count(self) -> int:
+        return 0 if self._session.is_expired and self._completions else len(self._payloads) - len(self._completions)
+
+    def _use_connection(self, connection: Connection) -> None:
+        """Exchanges requests and replies until none is in flight."""
+        try:
+            self._send_requests(connection, sorted(self._to_retry))
+            while self._in_flight:
+                self._receive_replies(connection)
+                if not self._to_retry:
+                    self._send_requests(connection, [])
+        except CONNECTION_ERRORS as error:
+            self._possibly_appended |= self._in_flight
+            self._to_retry |= self._in_flight
+            self._in_flight.clear()
+            self._link.report_failure(error)
+        else:
+            if self._redirect_id is not None:
+                self._link.follow_redirect(self._redirect_id, self._deadline_s)
+            elif self._to_retry:
+                time.sleep(RETRY_PAUSE_S)
+        self._redirect_id = None
+
+    def _send_requests(self, connection: Connection, positions: list[int]) -> None:
+        """Sends the retries at `positions`, then as many new requests as the window allows."""
+        start = len(self._completions)
+        new_count = min(self._get_unsent_count(), self._mark_position + self._session.window_size - start)
+        positions += range(start, start + new_count)
+        if not positions:
+            return
+        self._session.next_sequence += new_count
+        self._completions += [None] * new_count
+        self._to_retry.clear()
+        self._in_flight.update(positions)
+        request_type, session_id, first_sequence = self._request_type, self._session.id, self._first_sequence
+        mark = first_sequence + self._mark_position if request_type is RequestType.COMMAND else 0
+        payloads = self._payloads
+        connection.send(b"".join([
+            encode_request(request_type, session_id, first_sequence + position, mark, payloads[position])
+            for position in positions
+        ]))
+
+    def _receive_replies(self, connection: Connection) -> None:
+        if not connection.receive(min(self._deadline_s, time.monotonic() + self._link.get_silence_timeout_s())):
+            raise TimeoutError("no reply")
+        replies, connection.input = decode_replies(connection.input)
+        retry_count = len(self._to_retry)
+        for reply in replies:
+            self._handle_reply(reply)
+        if len(replies) > len(self._to_retry) - retry_count:
+            self._deadline_s = time.monotonic() + self._timeout_s
+            self._link.report_success()
+        self._advance_mark()
+
+    def _handle_reply(self, reply: Reply) -> None:
+        reply_type, session_id, sequence, index, leader_id, status, reason, payload = reply
+        position = sequence - self._first_sequence
+        if position not in self._in_flight or reply_type != self._request_type or session_id != self._session.id:
+            raise ProtocolError(f"no request has type={reply_type} session_id={session_id} sequence={sequence}")
+        if status == Status.OK:
+            self._completions[position] = Completion(Status.OK, index, payload)
+        else:
+            self._handle_refusal(position, status, reason, leader_id)
+        self._in_flight.remove(position)
+
+    def _handle_refusal(self, position: int, status_value: int, reason_value: int, leader_id: int) -> None:
+        try:
+            status, reason = Status(status_value), Reason(reason_value)
+        except ValueError as error:
+            raise ProtocolError(str(error)) from error
+        if status is Status.SESSION_EXPIRED:
+            self._session.is_expired = True
+        if status is Status.OUTCOME_UNKNOWN:
+            self._possibly_appended.add(position)
+
+        if status in (Status.NOT_LEADER, Status.OUTCOME_UNKNOWN):
+            self._redirect_id = leader_id
+            self._to_retry.add(position)
+        elif not self._may_be_applied(position):
+            self._completions[position] = Completion(status, reason=reason)
+        elif status is Status.BUSY:
+            self._link.last_error = f"the leader is busy, reason={reason.name.lower()}"
+            self._to_retry.add(position)
+        else:
+            detail = f"after an attempt of unknown outcome, the retry got status={status.name.lower()}"
+            self._completions[position] = Completion(Status.OUTCOME_UNKNOWN, reason=reason, detail=detail)
+
+    def _may_be_applied(self, position: int) -> bool:
+        return self._request_type is RequestType.COMMAND and position in self._possibly_appended
+
+    def _advance_mark(self) -> None:
+        completions, position = self._completions, self._mark_position
+        while position < len(completions) and completions[position] is not None:
+            position += 1
+        self._mark_position = position
+
+    def _abandon_requests(self, detail: str) -> None:
+        """Finishes every remaining request. Precondition: no attempt is in flight."""
+        refusal = Completion(Status.NOT_LEADER, detail=detail)
+        unknown = Completion(Status.OUTCOME_UNKNOWN, detail=detail)
+        for position in self._to_retry:
+            self._completions[position] = unknown if self._may_be_applied(position) else refusal
+        self._completions += [refusal] * (len(self._payloads) - len(self._completions))
+        self._advance_mark()

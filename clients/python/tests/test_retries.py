@@ -1,0 +1,139 @@
+"""The retry and reporting rules, against scripted nodes."""
+
+import itertools
+import struct
+
+import pytest
+from scripted_node import build_reply, make_config, parse_request, serve_node
+
+from flatlog import Client, OutcomeUnknownError, RefusedError, Status
+from flatlog.protocol import RequestType
+
+DISCONNECT = "disconnect"
+SILENCE = "silence"
+OK, BUSY, NOT_LEADER, UNKNOWN, EXPIRED, DISCARDED, INVALID = Status
+
+
+class ScriptedLeader:
+    """Answers successive commands and queries with `events`, repeating the last. Grants sessions 1, 2, ..."""
+
+    def __init__(self, *events):
+        self.attempts = []
+        self._events = itertools.chain(events, itertools.repeat(events[-1]))
+        self._session_ids = itertools.count(1)
+
+    def __call__(self, frame):
+        request = parse_request(frame)
+        if request.type == RequestType.REGISTER_SESSION:
+            return build_reply(request, payload=struct.pack("<QQq", next(self._session_ids), 64, 10**12))
+        if request.type == RequestType.CLOSE_SESSION:
+            return build_reply(request)
+        self.attempts.append(request)
+        event = next(self._events)
+        if event == DISCONNECT:
+            raise ConnectionError
+        return b"" if event == SILENCE else build_reply(request, event, request.payload if event is OK else b"")
+
+
+@pytest.mark.parametrize("events, expected_status", [
+    ([OK], OK),
+    ([NOT_LEADER, OK], OK),
+    ([BUSY], BUSY),
+    ([NOT_LEADER, BUSY], BUSY),
+    ([EXPIRED], EXPIRED),
+    ([DISCARDED], DISCARDED),
+    ([INVALID], INVALID),
+    ([UNKNOWN, OK], OK),
+    ([DISCONNECT, OK], OK),
+    ([UNKNOWN, BUSY, BUSY, OK], OK),
+    ([DISCONNECT, BUSY, OK], OK),
+    ([UNKNOWN, EXPIRED], UNKNOWN),
+    ([UNKNOWN, DISCARDED], UNKNOWN),
+    ([DISCONNECT, NOT_LEADER, INVALID], UNKNOWN),
+])
+def test_status_depends_on_all_attempts(events, expected_status):
+    leader = ScriptedLeader(*events)
+    with serve_node(leader) as node, Client(make_config(node)) as client:
+        assert client.execute_commands([b"a"])[0].status is expected_status
+    assert leader.attempts == [(RequestType.COMMAND, 1, 1, 1, b"a")] * len(events)
+
+
+@pytest.mark.parametrize("events", [[OK, SILENCE], [OK, UNKNOWN, NOT_LEADER], [OK, DISCONNECT, BUSY]])
+def test_timeout_after_a_possible_append_is_an_unknown_outcome(events):
+    with serve_node(ScriptedLeader(*events)) as node, Client(make_config(node)) as client:
+        client.execute_command(b"a")
+        with pytest.raises(OutcomeUnknownError, match="timeout_s=0.3"):
+            client.execute_command(b"b", timeout_s=0.3)
+
+
+def test_timeout_of_a_query_is_a_refusal():
+    with serve_node(ScriptedLeader(SILENCE)) as node, Client(make_config(node)) as client:
+        with pytest.raises(RefusedError, match="status=not_leader"):
+            client.execute_query(b"a", timeout_s=0.1)
+
+
+def test_timeout_refuses_the_commands_beyond_the_window_and_later_commands_get_new_numbers():
+    leader = ScriptedLeader(OK, OK, SILENCE, SILENCE, OK)
+    with serve_node(leader) as node, Client(make_config(node), window_size=2) as client:
+        client.execute_commands([b"a", b"b"])
+        completions = client.execute_commands([b"c", b"d", b"e"], timeout_s=0.5)
+        assert [completion.status for completion in completions] == [UNKNOWN, UNKNOWN, NOT_LEADER]
+        client.execute_command(b"f")
+    assert leader.attempts[-1][2:] == (5, 5, b"f")
+
+
+def test_silent_leader_is_replaced():
+    with serve_node(ScriptedLeader(SILENCE)) as first, serve_node(ScriptedLeader(OK), 2) as second:
+        with Client(make_config(first, second, election_timeout_s=0.05)) as client:
+            assert client.execute_command(b"a").result == b"a"
+
+
+def test_redirect_leaves_no_outcome_unknown():
+    with serve_node(ScriptedLeader(*[NOT_LEADER] * 50, BUSY)) as node, Client(make_config(node)) as client:
+        assert {completion.status for completion in client.execute_commands([b"a"] * 50)} == {BUSY}
+
+
+def test_mark_stays_at_the_lowest_unfinished_number():
+    leader = ScriptedLeader(OK, UNKNOWN, OK, UNKNOWN, OK)
+    commands = [bytes([number]) for number in range(1, 21)]
+    with serve_node(leader) as node, Client(make_config(node), window_size=4) as client:
+        assert [completion.result for completion in client.execute_commands(commands)] == commands
+    assert all(attempt.mark <= attempt.sequence < attempt.mark + 4 for attempt in leader.attempts)
+    assert all(attempt.payload[0] == attempt.sequence for attempt in leader.attempts)
+    assert [attempt.sequence for attempt in leader.attempts if attempt.sequence in (2, 4)] == [2, 4, 2, 4]
+
+
+def test_only_unsent_commands_move_to_a_new_session():
+    leader = ScriptedLeader(DISCONNECT, EXPIRED, OK)
+    with serve_node(leader) as node, Client(make_config(node), window_size=1) as client:
+        assert [completion.status for completion in client.execute_commands([b"a", b"b"])] == [UNKNOWN, OK]
+    assert [(attempt.session_id, attempt.payload) for attempt in leader.attempts] == [(1, b"a"), (1, b"a"), (2, b"b")]
+
+
+def test_leader_missing_from_the_config_is_found_in_the_membership():
+    with serve_node(ScriptedLeader(OK), 4) as leader:
+        def redirect(frame):
+            request = parse_request(frame)
+            if request.type != RequestType.WATCH_LEADER:
+                return build_reply(request, NOT_LEADER, leader_id=4)
+            notice = struct.pack("<16xIIII126sH", 1, 4, 4, 1, leader.host.encode(), leader.port)
+            return build_reply(request, payload=notice.ljust(1248, b"\0"))
+
+        with serve_node(redirect) as follower, Client(make_config(follower)) as client:
+            assert client.execute_command(b"a").result == b"a"
+
+
+@pytest.mark.parametrize("command, expected_error", [("text", TypeError), (b"a" * 4097, ValueError)],
+                         ids=["str", "size"])
+def test_invalid_command_raises_before_any_send(command, expected_error):
+    leader = ScriptedLeader(OK)
+    with serve_node(leader) as node, Client(make_config(node)) as client, pytest.raises(expected_error):
+        client.execute_commands([b"a", command])
+    assert not leader.attempts
+
+
+def test_client_refuses_calls_from_a_child_process(monkeypatch):
+    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node)) as client:
+        monkeypatch.setattr("os.getpid", lambda: -1)
+        with pytest.raises(ValueError, match="fork"):
+            client.execute_command(b"a")
