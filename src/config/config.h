@@ -83,7 +83,7 @@ struct Config {
   std::size_t transfer_size_bytes = 128 * kKibibyte;
   std::size_t write_depth = 1;
   Nanoseconds min_write_interval_ns = 0;
-  DiskBackend disk_backend = DiskBackend::kAio;
+  DiskBackend disk_backend = DiskBackend::kAuto;
   Nanoseconds emulated_write_latency_ns = 0;           // Added to each durable write; needs allow_volatile_storage.
   std::size_t snapshot_bytes_per_s = 32 * kMebibyte;   // Raised as needed to finish before the log fills.
   std::size_t catch_up_bytes_per_s = 256 * kMebibyte;  // Raised as needed to gain on the leader.

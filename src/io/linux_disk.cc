@@ -34,7 +34,10 @@ class LinuxDisk final : public Disk {
  public:
   LinuxDisk(std::filesystem::path path, LinuxDiskOptions options)
       : path_(std::move(path)), options_(std::move(options)), directory_(open_directory(path_)) {
-    if (flock(directory_.get(), (options_.is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return;
+    if (flock(directory_.get(), (options_.is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) {
+      if (!options_.is_read_only) wait_for_earlier_writes();
+      return;
+    }
     if (errno != EWOULDBLOCK) throw_system_error("cannot lock directory {}", path_.native());
     throw_error("directory {} is locked by another process; stop that process or use another directory",
                 path_.native());
@@ -61,13 +64,16 @@ class LinuxDisk final : public Disk {
 
   std::unique_ptr<File> open_file(const std::string& name) override {
     std::string path = path_ / name;
-    const int flags = O_DIRECT | O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT);
+    // tmpfs never waits, but only O_NONBLOCK tells io_uring so. Without it, each write needs a worker thread.
+    const int flags = O_DIRECT | O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT) |
+                      (is_volatile_storage(path_) ? O_NONBLOCK : 0);
     FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
     if (!descriptor.is_open()) {
       if (errno != EINVAL) throw_system_error("cannot open {}", path);
       throw_error("cannot open {}: its filesystem lacks O_DIRECT; use ext4 or XFS, or tmpfs on Linux 6.6 or later",
                   path);
     }
+    if (flock(descriptor.get(), LOCK_SH) != 0) throw_system_error("cannot lock {}", path);
     return std::make_unique<LinuxFile>(std::move(descriptor), std::move(path), options_.faults);
   }
 
@@ -85,6 +91,14 @@ class LinuxDisk final : public Disk {
   }
 
  private:
+  // An io_uring write can outlive its process and the directory's lock, but keeps its file's lock.
+  void wait_for_earlier_writes() const {
+    for (const std::string& name : list_files()) {
+      const FileDescriptor file(openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+      if (file.is_open() && flock(file.get(), LOCK_EX) != 0) throw_system_error("cannot lock {}", name);
+    }
+  }
+
   std::filesystem::path path_;
   LinuxDiskOptions options_;
   FileDescriptor directory_;  // Holds the lock.

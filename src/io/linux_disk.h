@@ -13,10 +13,15 @@
 namespace flatlog {
 
 // How a WriteQueue submits writes. All three are equally durable.
-enum class DiskBackend : std::uint8_t { kAio, kIoUring, kBlocking };
+enum class DiskBackend : std::uint8_t {
+  kAio,  // Linux takes over 60 ms to end a process that uses it, which delays the detection of a killed leader.
+  kIoUring,
+  kBlocking,  // Waits for two wake-ups per write: about 170 us more at the median (journal/disk-backend.md).
+  kAuto,      // kIoUring, or kAio where io_uring is forbidden.
+};
 
 struct LinuxDiskOptions {
-  DiskBackend backend = DiskBackend::kAio;
+  DiskBackend backend = DiskBackend::kAuto;
   // A WriteQueue reports a completion no sooner than this after its submission.
   Nanoseconds emulated_write_latency_ns = 0;
   bool allow_volatile_storage = false;

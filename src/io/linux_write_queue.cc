@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/logging.h"
 #include "base/units.h"
 #include "io/linux_clock.h"
 #include "io/linux_file.h"
@@ -40,6 +41,13 @@ class CompletionWaiter {
 std::unique_ptr<WriteBackend> create_backend(const LinuxDiskOptions& options, std::size_t depth) {
   if (options.backend == DiskBackend::kBlocking) return create_blocking_backend();
   if (options.backend == DiskBackend::kIoUring) return create_io_uring_backend(depth, options.worker_cpus);
+  if (options.backend == DiskBackend::kAuto) {
+    try {
+      return create_io_uring_backend(depth, options.worker_cpus);
+    } catch (const Error& error) {
+      log_message(LogLevel::kWarning, "the log writer uses Linux AIO, because {}", error.what());
+    }
+  }
   return create_aio_backend(depth,
                             options.uses_wait_descriptor ? CompletionSignal::kDescriptor : CompletionSignal::kNone);
 }

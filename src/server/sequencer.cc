@@ -66,9 +66,6 @@ void Sequencer::load_snapshot(SnapshotReader& reader) {
 }
 
 void Sequencer::replay_entry(const Entry& entry) {
-  const Index index = entry.header.index;
-  if (index <= log_.get_last_index()) log_.truncate_entries(std::max(index - 1, log_.get_commit_index()));
-  if (index <= log_.get_commit_index()) return;
   // Applying in groups lets the prefetches work.
   const std::size_t size_bytes = get_entry_size(entry.payload.size());
   if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
@@ -76,7 +73,7 @@ void Sequencer::replay_entry(const Entry& entry) {
   }
   if (parts_.ring.get_free_bytes() < size_bytes) {
     throw_error("the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size",
-                index, config_.ring_size_bytes);
+                entry.header.index, config_.ring_size_bytes);
   }
   log_.append_entry(entry);
   parts_.ring.publish_entries();

@@ -87,6 +87,7 @@ class SessionTable {
     const WindowSlot& slot = get_window_slot(*session, sequence);
     __builtin_prefetch(&slot, 1);
     __builtin_prefetch(&slot.result.back(), 1);
+    asm volatile("");  // Without a side effect, GCC deletes calls to this function.
   }
 
   // All table slots, free ones included.

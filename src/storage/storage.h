@@ -138,8 +138,7 @@ class RecoveryTarget {
   virtual ~RecoveryTarget() = default;
   // Called at most once, first, with a snapshot whose content was already verified.
   virtual void load_snapshot(SnapshotReader& reader) = 0;
-  // Called with verified entries above the snapshot, in disk order. An entry follows the previous one
-  // or the snapshot, or has a lower index and replaces the entries from that index on.
+  // Called with the verified entries above the snapshot, in order. Truncated entries are left out.
   virtual void replay_entry(const Entry& entry) = 0;
 };
 
