@@ -11,6 +11,9 @@ from .errors import HandshakeError, ProtocolError
 from .leader_link import RETRY_PAUSE_S, LeaderLink
 from .protocol import Reason, Reply, RequestType, Status, decode_replies, encode_request
 
+# Requests for each write. The cluster commits one batch while the client encodes the next.
+_SEND_BATCH_SIZE = 64
+
 
 @dataclass
 class Session:
@@ -93,8 +96,6 @@ class Pipeline:
         start = len(self._completions)
         new_count = min(self._get_unsent_count(), self._mark_position + self._session.window_size - start)
         positions += range(start, start + new_count)
-        if not positions:
-            return
         self._session.next_sequence += new_count
         self._completions += [None] * new_count
         self._to_retry.clear()
@@ -102,33 +103,35 @@ class Pipeline:
         request_type, session_id, first_sequence = self._request_type, self._session.id, self._first_sequence
         mark = first_sequence + self._mark_position if request_type is RequestType.COMMAND else 0
         payloads = self._payloads
-        connection.send(b"".join([
-            encode_request(request_type, session_id, first_sequence + position, mark, payloads[position])
-            for position in positions
-        ]))
+        for offset in range(0, len(positions), _SEND_BATCH_SIZE):
+            connection.send(b"".join([
+                encode_request(request_type, session_id, first_sequence + position, mark, payloads[position])
+                for position in positions[offset : offset + _SEND_BATCH_SIZE]
+            ]))
 
     def _receive_replies(self, connection: Connection) -> None:
         if not connection.receive(min(self._deadline_s, time.monotonic() + self._link.get_silence_timeout_s())):
             raise TimeoutError("no reply")
         replies, connection.input = decode_replies(connection.input)
         retry_count = len(self._to_retry)
-        for reply in replies:
-            self._handle_reply(reply)
+        self._handle_replies(replies)
         if len(replies) > len(self._to_retry) - retry_count:
             self._deadline_s = time.monotonic() + self._timeout_s
             self._link.report_success()
         self._advance_mark()
 
-    def _handle_reply(self, reply: Reply) -> None:
-        reply_type, session_id, sequence, index, leader_id, status, reason, payload = reply
-        position = sequence - self._first_sequence
-        if position not in self._in_flight or reply_type != self._request_type or session_id != self._session.id:
-            raise ProtocolError(f"no request has type={reply_type} session_id={session_id} sequence={sequence}")
-        if status == Status.OK:
-            self._completions[position] = Completion(Status.OK, index, payload)
-        else:
-            self._handle_refusal(position, status, reason, leader_id)
-        self._in_flight.remove(position)
+    def _handle_replies(self, replies: list[Reply]) -> None:
+        # Enum member lookups and Completion's constructor would be most of this loop's time.
+        ok, no_reason, create_tuple = Status.OK, Reason.NONE, tuple.__new__
+        for reply_type, session_id, sequence, index, leader_id, status, reason, payload in replies:
+            position = sequence - self._first_sequence
+            if position not in self._in_flight or reply_type != self._request_type or session_id != self._session.id:
+                raise ProtocolError(f"no request has type={reply_type} session_id={session_id} sequence={sequence}")
+            if status == ok:
+                self._completions[position] = create_tuple(Completion, (ok, index, payload, no_reason, ""))
+            else:
+                self._handle_refusal(position, status, reason, leader_id)
+            self._in_flight.remove(position)
 
     def _handle_refusal(self, position: int, status_value: int, reason_value: int, leader_id: int) -> None:
         try:

@@ -89,6 +89,7 @@ def decode_entries(data: bytes, next_index: int, previous_checksum: int | None) 
     """
     commands: list[Command] = []
     header_size, unpack_header, data_size = _ENTRY_HEADER.size, _ENTRY_HEADER.unpack_from, len(data)
+    create_tuple = tuple.__new__  # Command's constructor is an extra Python call for each entry.
     offset = 0
     while offset + header_size <= data_size:
         (checksum, index, term, timestamp_ns, session_id, sequence, payload_checksum, payload_size_bytes,
@@ -102,7 +103,7 @@ def decode_entries(data: bytes, next_index: int, previous_checksum: int | None) 
         if xxh3_64_intdigest(payload) & 0xFFFFFFFF != payload_checksum:
             raise ChecksumError(f"the payload of index={index} is corrupt")
         if entry_type == _COMMAND_ENTRY_TYPE:
-            commands.append(Command(index, term, timestamp_ns, session_id, sequence, payload, checksum))
+            commands.append(create_tuple(Command, (index, term, timestamp_ns, session_id, sequence, payload, checksum)))
         previous_checksum = checksum
         next_index += 1
         offset = start + (payload_size_bytes + 7 & ~7)
