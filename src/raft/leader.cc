@@ -148,7 +148,9 @@ void Raft::advance_commit() {
   if (quorum_index >= term_start_index_ || is_mutation_active("commit_earlier_term")) log_.advance_commit(quorum_index);
 
   const auto has_acknowledged_round = [&](const Peer& peer) {
-    return peer.header.incarnation_id == peer.recorded_incarnation_id && peer.progress.match_index >= rejoin_index_;
+    const bool is_as_recorded = peer.header.incarnation_id == peer.recorded_incarnation_id ||
+                                is_mutation_active("count_unrecorded_incarnation");
+    return is_as_recorded && peer.progress.match_index >= rejoin_index_;
   };
   if (log_.get_commit_index() < rejoin_index_ &&
       has_recovery_quorum([](const Peer& peer) { return peer.is_in_recovery_set; }, has_acknowledged_round)) {

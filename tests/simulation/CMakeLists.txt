@@ -36,8 +36,12 @@ flatlog_set_compile_options(simulation_test)
 target_link_libraries(simulation_test PRIVATE flatlog_mutations flatlog_simulation GTest::gtest GTest::gmock)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 
-set(FLATLOG_SIMULATION_SEEDS 1..500 CACHE STRING "The seeds that the test RandomRun.FixedSeeds runs")
-add_test(NAME RandomRun.FixedSeeds COMMAND flatlog_simulator --seeds ${FLATLOG_SIMULATION_SEEDS} --jobs 2)
+# A sanitizer makes each seed several times slower, and adds nothing to the mutation tests.
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  add_test(NAME RandomRun.FixedSeeds COMMAND flatlog_simulator --seeds 1..40)
+  return()
+endif()
+add_test(NAME RandomRun.FixedSeeds COMMAND flatlog_simulator --seeds 1..500 --jobs 2)
 set_tests_properties(RandomRun.FixedSeeds PROPERTIES PROCESSORS 2)
 
 # Passes if a random run with the deliberate bug `name` fails with a message that matches `pattern`.
@@ -70,6 +74,8 @@ flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
 flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit})
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
+flatlog_add_scenario_mutation_test(count_unrecorded_incarnation DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks
+                                   ${lost_commit})
 flatlog_add_scenario_mutation_test(read_without_quorum ReplacedLeaderConfirmsNoReadWithQueuedResponses "stale read")
 flatlog_add_scenario_mutation_test(unbounded_uncommitted_tail UncommittedEntriesDoNotFillTheLogOfAFastFollower "log_free=0")
 flatlog_add_scenario_mutation_test(vote_twice SimultaneousCandidatesShareNoVoter "two leaders")

@@ -138,6 +138,40 @@ TEST_F(RejoinScenario, DeposedLeaderCommitsNothingWithAnUnverifiedAcknowledgemen
   converge_cluster();
 }
 
+TEST_F(RejoinScenario, DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks) {
+  ClusterOptions options{.network = {.drops_frames_on_blocked_link = true}};
+  options.config.election_timeout_ns = kSecond;
+  options.config.recovery_timeout_ns = 2 * kSecond;
+  start_cluster(options);
+  set_partition({5});
+  advance_time(3 * kSecond);
+  const Index commit_index = get_status(1).commit_index;
+  const DiskImage second_image = get_node(2).get_disk().copy_image();
+  const DiskImage third_image = get_node(3).get_disk().copy_image();
+  // Replica 1 runs only until `id`, rebooted on `image`, has acknowledged its last entry.
+  const auto acknowledge_after_rollback = [&](ReplicaId id, const DiskImage& image) {
+    set_partition({1, id});
+    reboot_with_disk(id, image);
+    get_node(1).pause_process(0);
+    wait_until("the entry is stored", [&] { return get_status(id).durable_index > commit_index; });
+    advance_time(5 * kMillisecond);
+    get_node(1).pause_process(100 * kSecond);
+    set_partition({1});
+  };
+
+  // The round's recovery set is 1, 2, 3 and 4.
+  acknowledge_after_rollback(4, get_node(4).get_disk().copy_image());
+  elect_leader(5);
+  commit_commands(1);
+  acknowledge_after_rollback(2, second_image);
+  wait_for_state(2, RecoveryState::kVerified);
+  acknowledge_after_rollback(3, third_image);
+  get_node(1).pause_process(0);
+  advance_time(50 * kMillisecond);
+  EXPECT_EQ(get_status(1).commit_index, commit_index);
+  expect_full_recovery();
+}
+
 TEST_F(RejoinScenario, EmptyReplicaStaysDamagedAcrossARestartWithPartOfTheLog) {
   // No rejoin round can commit.
   stall_disks({2, 4, 5}, kSecond);
