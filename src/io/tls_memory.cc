@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <openssl/crypto.h>
+#include <openssl/err.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -158,6 +159,8 @@ void prepare_tls_memory() {
     dl_iterate_phdr(populate_object_pages, nullptr);
   });
 }
+
+void prepare_tls_thread() { ERR_clear_error(); }
 
 TlsPoolScope::TlsPoolScope() { is_in_pool_scope = true; }
 

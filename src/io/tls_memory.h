@@ -10,6 +10,10 @@ bool install_tls_allocator();
 // Pre-touches the pools and the code of all loaded libraries. Thread-safe; only the first call has an effect.
 void prepare_tls_memory();
 
+// Creates OpenSSL's state for the calling thread. Otherwise the thread's first TLS call does so, which takes a global
+// lock and may reallocate OpenSSL's list of threads on the heap.
+void prepare_tls_thread();
+
 // While one exists, OpenSSL allocates from lock-free pools on this thread, and from the heap only if
 // they are exhausted. Any thread may free the blocks. Precondition: prepare_tls_memory has returned.
 class TlsPoolScope {
