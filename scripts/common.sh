@@ -33,7 +33,7 @@ install_build_packages() {
 
 install_test_packages() {
   install_build_packages
-  install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest \
+  install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-xxhash \
     python3-pip python3-setuptools python3-wheel python3-xxhash
 }
 

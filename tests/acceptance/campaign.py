@@ -1,0 +1,96 @@
+"""Runs the nemesis, the recorder and the checker on one new local cluster per seed. Even seeds use TLS.
+
+The seed fixes the faults and the workload's distribution, but not the timing. A failed run keeps its directory.
+"""
+
+import argparse
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from local_cluster import create_cluster
+
+# Small enough that the ring and the log wrap within seconds, and that each buffer can fill.
+SETTINGS: dict[str, object] = {
+    "fault_injection": "true",
+    "thread_mode": "compact",
+    "ring_size_mib": 1,
+    "segment_size_mib": 1,
+    "segment_count": 4,
+    "queue_size_kib": 256,
+    "transfer_size_kib": 32,
+    "max_connections": 256,
+    "max_sessions": 1024,
+    "max_window_slots": 16384,
+    "max_accounts": 1000,
+    "max_holds": 400_000,
+    **{f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)},
+}
+
+
+def build_command(program: str, *arguments: str) -> list[str]:
+    return [sys.executable, str(Path(__file__).with_name(program)), *arguments]
+
+
+def record_run(executable: Path, directory: Path, seed: int, fault_count: int, rate_per_s: int) -> Path:
+    """Returns the path of the history. Raises RuntimeError if the cluster did not recover from a fault."""
+    options = ["--replicas=8", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
+    arguments = (f"--config={create_cluster(executable, directory, options, SETTINGS)}", f"--seed={seed}")
+    history_path = directory / "history.pickle"
+    nemesis_options = (f"--executable={executable}", f"--fault-count={fault_count}")
+    nemesis_command = build_command("nemesis.py", *arguments, *nemesis_options)
+    recorder_command = build_command("recorder.py", *arguments, f"--output={history_path}", f"--rate={rate_per_s}")
+    with (
+        subprocess.Popen(nemesis_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as nemesis,
+        subprocess.Popen(recorder_command) as recorder,
+        (directory / "nemesis.log").open("w", buffering=1) as log,
+    ):
+        try:
+            assert nemesis.stdout
+            for line in iter(nemesis.stdout.readline, "done\n"):
+                if not line:
+                    raise RuntimeError(f"the nemesis failed; see {log.name}")
+                log.write(line)
+            recorder.terminate()
+            recorder.wait()
+        finally:
+            recorder.kill()
+    if nemesis.returncode or recorder.returncode:
+        raise RuntimeError(f"exit statuses: nemesis {nemesis.returncode}, recorder {recorder.returncode}")
+    return history_path
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--executable", type=Path, default=Path("build/release/flatlog"))
+    parser.add_argument("--directory", type=Path, help="the parent of the data directories; not on tmpfs")
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--runs", type=int, default=16)
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; each uses about 3 cores")
+    parser.add_argument("--fault-count", type=int, default=40, help="per run")
+    parser.add_argument("--rate", type=int, default=5000, help="commands per second, at most")
+    arguments = parser.parse_args()
+
+    def check_seed(seed: int) -> bool:
+        directory = Path(tempfile.mkdtemp(prefix=f"flatlog-acceptance-{seed}-", dir=arguments.directory))
+        try:
+            history_path = record_run(arguments.executable, directory, seed, arguments.fault_count, arguments.rate)
+            result = subprocess.run(build_command("checker.py", str(history_path)), stdout=subprocess.PIPE, check=True)
+        except (RuntimeError, subprocess.CalledProcessError) as error:
+            print(f"seed {seed} FAILED in {directory}: {error}", flush=True)
+            return False
+        print(f"seed {seed} passed: {result.stdout.decode().strip()}", flush=True)
+        shutil.rmtree(directory)
+        return True
+
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = list(executor.map(check_seed, range(arguments.first_seed, arguments.first_seed + arguments.runs)))
+    print(f"{sum(results)} of {len(results)} runs passed")
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,242 @@
+"""Checks a recorded history against the promises of docs/guarantees.md. The exit status is 1 after a violation.
+
+The committed log is the candidate linearization: each result must equal the model's at the reply's index, and the
+order of the indexes must agree with real time.
+"""
+
+import argparse
+import bisect
+import itertools
+import json
+import struct
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import xxhash
+
+from history import Attempt, History, load_history
+from ledger_model import LedgerModel
+from wire import ENTRY_HEADER, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries
+
+Violations = Iterator[tuple[str, str]]  # The name of a rule, and a description.
+
+VALID_REASONS = {Status.BUSY: range(1, 7), Status.INVALID_REQUEST: range(16, 28)}
+VALID_STREAM_REASONS = range(8)
+REFUSALS = set(Status) - {Status.OK, Status.OUTCOME_UNKNOWN}
+
+
+def describe_attempt(attempt: Attempt) -> str:
+    return (
+        f"{RequestType(attempt.request_type).name} session_id={attempt.session_id} sequence={attempt.sequence} "
+        f"node_id={attempt.node_id} send_time_ns={attempt.send_time_ns} reply={attempt.reply}"
+    )
+
+
+def is_refused(attempt: Attempt) -> bool:
+    return attempt.reply is not None and attempt.reply.status in REFUSALS
+
+
+class Checker:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.encoded_entries: dict[int, bytes] = {}
+        self.log: list[Entry] = []  # The union of the streams, from index 1 to the first gap.
+        self.attempts_by_command: dict[tuple[int, int], list[Attempt]] = defaultdict(list)
+        self.acknowledged: list[tuple[Attempt, Reply]] = []
+        for attempt in history.attempts:
+            if attempt.request_type == RequestType.COMMAND:
+                self.attempts_by_command[attempt.session_id, attempt.sequence].append(attempt)
+            is_operation = attempt.request_type in (RequestType.COMMAND, RequestType.QUERY)
+            if is_operation and attempt.reply and attempt.reply.status == Status.OK:
+                self.acknowledged.append((attempt, attempt.reply))
+
+    def find_violations(self) -> Violations:
+        yield from self.merge_streams()
+        yield from self.check_log_chain()
+        yield from self.check_final_state()
+        yield from self.check_sessions()
+        yield from self.check_command_origins()
+        yield from self.check_results()
+        yield from self.check_real_time_order()
+        yield from self.check_send_order()
+        yield from self.check_replies()
+        yield from self.check_statuses()
+
+    def get_commands(self) -> Iterator[tuple[Entry, list[Attempt]]]:
+        for entry in self.log:
+            if entry.entry_type == EntryType.COMMAND:
+                yield entry, self.attempts_by_command.get((entry.session_id, entry.sequence), [])
+
+    def merge_streams(self) -> Violations:
+        for subscription in self.history.subscriptions + self.history.final_subscriptions:
+            source = f"node_id={subscription.node_id}"
+            if subscription.error_reason not in VALID_STREAM_REASONS:
+                yield "untyped_refusal", f"{source} ended a stream with reason={subscription.error_reason}"
+            entries = itertools.chain.from_iterable(map(split_entries, subscription.frames))
+            for expected_index, data in enumerate(entries, subscription.first_index):
+                index = int.from_bytes(data[8:16], "little")
+                if index != expected_index:
+                    yield "stream_order", f"{source} sent index={index}, expected {expected_index}"
+                    break
+                if self.encoded_entries.setdefault(index, data) != data:
+                    yield "divergence", f"{source} sent another entry at index={index}: {decode_entry(data)}"
+        while data := self.encoded_entries.get(len(self.log) + 1, b""):
+            self.log.append(decode_entry(data))
+        if len(self.log) < len(self.encoded_entries):
+            yield "log_gap", f"no node delivered index={len(self.log) + 1}"
+
+    def check_log_chain(self) -> Violations:
+        for previous, entry in itertools.pairwise([decode_entry(bytes(ENTRY_HEADER.size)), *self.log]):
+            header = self.encoded_entries[entry.log_index][8 : ENTRY_HEADER.size]
+            checksum = xxhash.xxh3_64_intdigest(header, previous.checksum)
+            payload_checksum = xxhash.xxh3_64_intdigest(entry.payload) & 0xFFFFFFFF
+            if (checksum, payload_checksum) != (entry.checksum, entry.payload_checksum):
+                yield "broken_chain", f"a checksum at index={entry.log_index} is wrong"
+            if entry.term < previous.term or entry.timestamp_ns < previous.timestamp_ns:
+                yield "log_regression", f"term or timestamp_ns decreases at index={entry.log_index}"
+
+    def check_final_state(self) -> Violations:
+        """The final entry's checksum covers the whole log, so a node that serves it has lost nothing."""
+        if not self.history.final_index:
+            yield "no_recovery", "the cluster acknowledged no command after the last fault"
+        complete_node_ids = {
+            subscription.node_id
+            for subscription in self.history.final_subscriptions
+            if subscription.frames
+            and decode_entry(list(split_entries(subscription.frames[-1]))[-1]).log_index >= self.history.final_index
+        }
+        for node_id in set(self.history.final_node_ids) - complete_node_ids:
+            yield "no_recovery", f"node_id={node_id} did not serve final_index={self.history.final_index}"
+
+    def check_sessions(self) -> Violations:
+        window_sizes: dict[int, int] = {}
+        for attempt in self.history.attempts:
+            if attempt.request_type == RequestType.REGISTER_SESSION and attempt.reply and attempt.reply.payload:
+                session_id, window_size = struct.unpack_from("<QQ", attempt.reply.payload)
+                if session_id in window_sizes:
+                    yield "session_reused", f"session_id={session_id} was granted twice"
+                window_sizes[session_id] = window_size
+        applied: set[tuple[int, int]] = set()
+        marks: dict[int, int] = defaultdict(int)
+        for entry in self.log:
+            if entry.entry_type == EntryType.CLOSE_SESSION:
+                window_sizes.pop(entry.session_id, None)
+            if entry.entry_type != EntryType.COMMAND:
+                continue
+            key = (entry.session_id, entry.sequence)
+            if key in applied:
+                yield "applied_twice", f"(session_id, sequence)={key} is repeated at index={entry.log_index}"
+            applied.add(key)
+            mark = marks[entry.session_id] = max(marks[entry.session_id], entry.sequence - entry.mark_distance)
+            if not mark <= entry.sequence < mark + window_sizes.get(entry.session_id, 0):
+                yield "outside_window", f"(session_id, sequence)={key} at index={entry.log_index}, with mark={mark}"
+
+    def check_command_origins(self) -> Violations:
+        for entry, attempts in self.get_commands():
+            matching_attempts = [attempt for attempt in attempts if attempt.payload == entry.payload]
+            if not matching_attempts:
+                yield "phantom_command", f"no client sent the command at index={entry.log_index}"
+            elif all(map(is_refused, matching_attempts)):
+                yield "refused_but_applied", f"index={entry.log_index}: {describe_attempt(matching_attempts[0])}"
+
+    def check_results(self) -> Violations:
+        replies_by_index = defaultdict(list)
+        for attempt, reply in self.acknowledged:
+            replies_by_index[reply.log_index].append((attempt, reply))
+        model = LedgerModel()
+        for entry in self.log:
+            model.advance_time(entry.timestamp_ns)
+            result = model.apply_command(entry.payload) if entry.entry_type == EntryType.COMMAND else None
+            for attempt, reply in replies_by_index.pop(entry.log_index, []):
+                command = (attempt.session_id, attempt.sequence, attempt.payload)
+                if attempt.request_type == RequestType.QUERY:
+                    if reply.payload != (expected := model.execute_query(attempt.payload)):
+                        yield "wrong_read", f"{describe_attempt(attempt)}, expected {expected!r}"
+                elif command != (entry.session_id, entry.sequence, entry.payload):
+                    yield "lost_command", f"{describe_attempt(attempt)}, but the log has {entry}"
+                elif reply.payload != result:
+                    yield "wrong_result", f"{describe_attempt(attempt)}, expected {result!r}"
+        for attempt, _ in itertools.chain.from_iterable(replies_by_index.values()):
+            yield "lost_command", f"{describe_attempt(attempt)}, but the log ends at index={len(self.log)}"
+
+    def check_real_time_order(self) -> Violations:
+        completions = sorted((attempt.reply_time_ns, reply.log_index) for attempt, reply in self.acknowledged)
+        highest_indexes = list(itertools.accumulate((index for _, index in completions), max, initial=0))
+
+        def get_highest_completed_index(attempt: Attempt) -> int:
+            return highest_indexes[bisect.bisect_left(completions, (attempt.send_time_ns, 0))]
+
+        for attempt, reply in self.acknowledged:
+            if attempt.request_type == RequestType.QUERY:
+                if reply.log_index < (index := get_highest_completed_index(attempt)):
+                    yield "stale_read", f"{describe_attempt(attempt)} was sent after a reply with index={index}"
+        for entry, attempts in self.get_commands():
+            if attempts and entry.log_index <= (index := get_highest_completed_index(attempts[0])):
+                yield "real_time_order", f"index={entry.log_index} was first sent after a reply with index={index}"
+
+    def check_send_order(self) -> Violations:
+        last_indexes: dict[int, int] = defaultdict(int)
+        for attempt, reply in self.acknowledged:
+            if len(self.attempts_by_command.get((attempt.session_id, attempt.sequence), [])) == 1:
+                if reply.log_index <= last_indexes[attempt.connection_id]:
+                    yield "send_order", f"{describe_attempt(attempt)} precedes an earlier command of its connection"
+                last_indexes[attempt.connection_id] = reply.log_index
+
+    def check_replies(self) -> Violations:
+        for attempt in self.history.attempts:
+            if attempt.reply is None:
+                if not attempt.is_disconnected:
+                    yield "unanswered_request", describe_attempt(attempt)
+            elif attempt.reply.status > Status.INVALID_REQUEST:
+                yield "untyped_refusal", describe_attempt(attempt)
+            elif attempt.reply.reason not in VALID_REASONS.get(Status(attempt.reply.status), [0]):
+                yield "untyped_refusal", describe_attempt(attempt)
+        for reply in self.history.unsolicited_replies:
+            yield "unsolicited_reply", str(reply)
+
+    def check_statuses(self) -> Violations:
+        leader_ids: dict[int, int] = {}
+        checksums: dict[int, tuple[int, int]] = {}
+        for status in self.history.statuses:
+            if status.is_leader and leader_ids.setdefault(status.term, status.node_id) != status.node_id:
+                yield "two_leaders", f"term={status.term} has leaders {leader_ids[status.term]} and {status.node_id}"
+            checksum_pair = (status.log_checksum, status.result_checksum)
+            if checksums.setdefault(status.applied_index, checksum_pair) != checksum_pair:
+                yield "state_divergence", f"{status}, expected checksums {checksums[status.applied_index]}"
+            if status.hot_path_allocations:
+                yield "hot_path_allocation", str(status)
+
+    def summarize_history(self) -> dict[str, object]:
+        """Call after find_violations."""
+        attempts = self.history.attempts
+        replies = Counter((attempt.reply.status, attempt.reply.reason) for attempt in attempts if attempt.reply)
+        delays_ns = sorted(attempt.reply_time_ns - attempt.send_time_ns for attempt in attempts if is_refused(attempt))
+        command_indexes = {reply.log_index for _, reply in self.acknowledged if reply.session_id}
+        return {
+            "attempts": len(attempts),
+            "acknowledged_commands": len(command_indexes),
+            "acknowledged_reads": sum(not reply.session_id for _, reply in self.acknowledged),
+            "entries": len(self.log),
+            "terms": len({entry.term for entry in self.log}),
+            "replies_by_status_and_reason": {f"{key[0]}/{key[1]}": count for key, count in sorted(replies.items())},
+            "median_refusal_ms": round(delays_ns[len(delays_ns) // 2] / 1e6, 2) if delays_ns else None,
+        }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path, help="a file that recorder.py wrote")
+    checker = Checker(load_history(parser.parse_args().history))
+    violation_counts: Counter[str] = Counter()
+    for rule, description in checker.find_violations():
+        violation_counts[rule] += 1
+        if violation_counts[rule] <= 3:
+            print(f"{rule}: {description}", file=sys.stderr)
+    print(json.dumps({"violations": violation_counts, **checker.summarize_history()}))
+    sys.exit(1 if violation_counts else 0)
+
+
+if __name__ == "__main__":
+    main()

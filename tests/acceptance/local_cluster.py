@@ -1,0 +1,114 @@
+"""Starts, signals and administers the `flatlog serve` processes of a cluster on this host."""
+
+import asyncio
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import TypeVar
+
+from wire import ClusterFile, NodeStatus
+
+# Bounds a wait for something that must happen. It is not a latency limit.
+LIVENESS_TIMEOUT_S = 60.0
+
+T = TypeVar("T")
+
+
+def create_cluster(executable: Path, directory: Path, options: list[str], settings: dict[str, object]) -> Path:
+    """Runs `flatlog init` on free ports, and returns the path of cluster.toml."""
+    assignments = [f"--set={key}={value}" for key, value in settings.items()]
+    command = [str(executable), "init", f"--directory={directory}", "--base-port=0", *options, *assignments]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return directory / "cluster.toml"
+
+
+class LocalCluster:
+    """A context manager that formats and starts the founding members and observers, and finally kills all nodes."""
+
+    def __init__(self, executable: Path, config_path: Path) -> None:
+        self.executable = executable
+        self.file = ClusterFile(config_path)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.voter_ids = [each for each in self.file.replica_ids if self.file.nodes[each].get("founding_member", True)]
+
+    def __enter__(self) -> "LocalCluster":
+        for node_id in self.voter_ids:
+            self.run_command("format", f"--replica={node_id}").check_returncode()
+        self.start_stopped_nodes()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop_nodes(list(self.processes))
+        for node_id in self.file.nodes:
+            self.file.get_marker_path(node_id).unlink(missing_ok=True)
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [str(self.executable), *arguments, f"--config={self.file.path}"]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def retry_admin_command(self, *arguments: str) -> None:
+        self.wait_until(lambda: self.run_command("admin", *arguments).returncode == 0, f"admin {arguments} succeeds")
+
+    def get_log_path(self, node_id: int) -> Path:
+        return self.file.path.parent / f"node-{node_id}.log"
+
+    def start_nodes(self, node_ids: Iterable[int]) -> None:
+        for node_id in node_ids:
+            with self.get_log_path(node_id).open("ab") as log:
+                command = [str(self.executable), "serve", f"--config={self.file.path}", f"--replica={node_id}"]
+                self.processes[node_id] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def start_stopped_nodes(self) -> None:
+        self.start_nodes(each for each in self.voter_ids + self.file.observer_ids if each not in self.processes)
+
+    def send_signal(self, node_ids: Iterable[int], signal_number: signal.Signals) -> None:
+        for node_id in node_ids:
+            self.processes[node_id].send_signal(signal_number)
+
+    def stop_nodes(self, node_ids: list[int], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        self.send_signal(node_ids, signal_number)
+        exit_statuses = {node_id: self.processes.pop(node_id).wait(LIVENESS_TIMEOUT_S) for node_id in node_ids}
+        if not set(exit_statuses.values()) <= {0 if signal_number == signal.SIGTERM else -signal_number}:
+            raise RuntimeError(f"unexpected exit statuses by node id after {signal_number.name}: {exit_statuses}")
+
+    def fetch_statuses(self) -> dict[int, NodeStatus]:
+        async def fetch_all() -> list[NodeStatus | None]:
+            return await asyncio.gather(*map(self.file.fetch_status, self.processes))
+
+        return {status.node_id: status for status in asyncio.run(fetch_all()) if status}
+
+    def wait_until(self, get_value: Callable[[], T | None], description: str) -> T:
+        """Returns the first true result of `get_value`. Raises if a node exits or the wait times out."""
+        deadline_s = time.monotonic() + LIVENESS_TIMEOUT_S
+        while not (value := get_value()):
+            for node_id, process in self.processes.items():
+                if process.poll() is not None:
+                    raise RuntimeError(f"node_id={node_id} exited with status {process.returncode}")
+            if time.monotonic() > deadline_s:
+                raise TimeoutError(f"timed out waiting until {description}:\n{self.run_command('status').stdout}")
+            time.sleep(0.03)
+        return value
+
+    def wait_for_leader(self, condition: Callable[[NodeStatus], bool] = lambda _: True) -> NodeStatus:
+        def find_leader() -> NodeStatus | None:
+            return next((each for each in self.fetch_statuses().values() if each.is_serving and condition(each)), None)
+
+        return self.wait_until(find_leader, "a leader serves and makes progress")
+
+    def wait_for_commits(self, entry_count: int) -> None:
+        target_index = self.wait_for_leader().commit_index + entry_count
+        self.wait_for_leader(lambda leader: leader.commit_index >= target_index)
+
+    def wait_until_recovered(self) -> None:
+        """Waits until every running replica is verified, and every running node has the current commit index."""
+        commit_index = self.wait_for_leader().commit_index
+
+        def is_recovered(status: NodeStatus) -> bool:
+            is_trusted = status.is_verified or status.node_id in self.file.observer_ids
+            return is_trusted and status.applied_index >= commit_index
+
+        self.wait_until(
+            lambda: sum(map(is_recovered, self.fetch_statuses().values())) == len(self.processes), "all nodes recover"
+        )

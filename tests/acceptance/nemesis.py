@@ -1,0 +1,239 @@
+"""Runs a new five-voter cluster on this host and injects faults, within the bound of docs/guarantees.md.
+
+It needs a load, such as recorder.py. After each fault the cluster must recover and commit again, and no node may
+exit by itself. It prints each fault, then "done", and stops the cluster at the end of its standard input.
+"""
+
+import argparse
+import random
+import shutil
+import signal
+import sys
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from local_cluster import LIVENESS_TIMEOUT_S, LocalCluster
+
+
+class Nemesis:
+    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+        self.cluster = cluster
+        self.random = random.Random(seed)
+        self.spare_ids = [each for each in cluster.file.replica_ids if each not in cluster.voter_ids]
+        self.faults: dict[str, Callable[[], None]] = {
+            "kill_minority": self.kill_minority,
+            "kill_all": self.kill_all,
+            "terminate": lambda: cluster.stop_nodes(self.choose_voters(1), signal.SIGTERM),
+            "outlast_retention": self.outlast_retention,
+            "pause": self.pause_voters,
+            "partition": partial(self.inject_fault, "--partition"),
+            "lossy_network": partial(self.inject_fault, "--network-loss-ppm=50000", "--network-delay-us=5000"),
+            "slow_disk": partial(self.inject_fault, "--disk-delay-us=700000"),
+            "disk_error": self.fail_disk,
+            "wipe": partial(self.damage_minority, self.wipe_disk),
+            "corrupt_segments": partial(self.damage_minority, partial(self.corrupt_files, "segment-*")),
+            "corrupt_snapshots": partial(self.damage_minority, partial(self.corrupt_files, "snapshot-*")),
+            "corrupt_metadata": partial(self.damage_minority, partial(self.corrupt_files, "metadata")),
+            "roll_back": partial(self.roll_back_minority, removes_marker=False),
+            "roll_back_and_reboot": partial(self.roll_back_minority, removes_marker=True),
+            "reboot": self.reboot_voters,
+            "reboot_all_with_old_and_empty_disk": self.reboot_all_with_old_and_empty_disk,
+            "forget_in_stale_majority": self.forget_in_stale_majority,
+            "transfer": lambda: cluster.retry_admin_command("transfer-leadership"),
+            "replace_member": self.replace_member,
+        }
+
+    def run_fault(self, name: str) -> None:
+        self.faults[name]()
+        self.cluster.start_stopped_nodes()
+        # A process restart is within the fault bound at any time, so it also interrupts recoveries.
+        if self.random.random() < 0.3:
+            time.sleep(self.random.uniform(0, 0.3))
+            self.cluster.stop_nodes(self.random.sample(sorted(self.cluster.processes), 2))
+            self.cluster.start_stopped_nodes()
+        self.cluster.wait_until_recovered()
+        self.cluster.wait_for_commits(100)
+
+    def choose_voters(self, count: int) -> list[int]:
+        """Returns `count` voters. The first is the leader in most cases."""
+        leader_id = self.cluster.wait_for_leader().node_id
+        node_ids = self.random.sample(self.cluster.voter_ids, len(self.cluster.voter_ids))
+        if self.random.random() < 0.6:
+            node_ids.sort(key=lambda node_id: node_id != leader_id)
+        return node_ids[:count]
+
+    def sleep_through_election(self) -> None:
+        time.sleep(self.random.uniform(0.05, 1.0))
+
+    def remove_markers(self, node_ids: list[int]) -> None:
+        for node_id in node_ids:
+            self.cluster.file.get_marker_path(node_id).unlink()
+
+    def wipe_disk(self, node_id: int) -> None:
+        shutil.rmtree(self.cluster.file.get_data_directory(node_id))
+
+    def corrupt_files(self, pattern: str, node_id: int) -> None:
+        """Deletes, truncates or changes some bytes of some of the files that match `pattern`."""
+        paths = sorted(self.cluster.file.get_data_directory(node_id).glob(pattern))
+        for path in self.random.sample(paths, self.random.randint(1, len(paths))):
+            content = bytearray(path.read_bytes())
+            method = self.random.choices(("delete", "truncate", "change"), weights=(1, 1, 8))[0]
+            if method == "delete":
+                path.unlink()
+            elif method == "truncate":
+                path.write_bytes(content[: self.random.randint(0, len(content))])
+            elif content:
+                for _ in range(self.random.choice((1, 10, 200))):
+                    content[self.random.randrange(len(content))] ^= self.random.randint(1, 255)
+                path.write_bytes(content)
+
+    def copy_disk(self, node_id: int) -> Callable[[], None]:
+        """Copies a running node's data directory. Returns a function that restores the copy."""
+        directory = self.cluster.file.get_data_directory(node_id)
+        self.cluster.send_signal([node_id], signal.SIGSTOP)
+        copy = Path(shutil.copytree(directory, directory.with_suffix(".copy")))
+        self.cluster.send_signal([node_id], signal.SIGCONT)
+
+        def restore_copy() -> None:
+            shutil.rmtree(directory)
+            copy.rename(directory)
+
+        return restore_copy
+
+    def set_faults(self, node_ids: list[int], *options: str) -> None:
+        for node_id in node_ids:
+            self.cluster.retry_admin_command("inject-fault", f"--replica={node_id}", *options)
+
+    def kill_minority(self) -> None:
+        self.cluster.stop_nodes(self.choose_voters(2))
+        self.cluster.wait_for_commits(100)
+
+    def kill_all(self) -> None:
+        """Any three voters must then serve without the other two."""
+        node_ids = self.choose_voters(5)
+        self.cluster.stop_nodes(list(self.cluster.processes))
+        self.cluster.start_nodes(node_ids[2:])
+        self.cluster.wait_for_commits(100)
+
+    def outlast_retention(self) -> None:
+        """Stops a voter and the observers until they need a snapshot."""
+        self.cluster.stop_nodes(self.choose_voters(1) + self.cluster.file.observer_ids)
+        commit_index = self.cluster.wait_for_leader().commit_index
+        self.cluster.wait_for_leader(lambda leader: leader.first_retained_index > commit_index + 200)
+
+    def pause_voters(self) -> None:
+        node_ids = self.choose_voters(self.random.randint(1, 3))
+        self.cluster.send_signal(node_ids, signal.SIGSTOP)
+        self.sleep_through_election()
+        self.cluster.send_signal(node_ids, signal.SIGCONT)
+
+    def inject_fault(self, *options: str) -> None:
+        node_ids = self.choose_voters(self.random.randint(1, 3))
+        self.set_faults(node_ids, *options)
+        self.sleep_through_election()
+        if len(node_ids) < 3:
+            self.cluster.wait_for_commits(100)
+        self.set_faults(node_ids)
+
+    def fail_disk(self) -> None:
+        (node_id,) = self.choose_voters(1)
+        # The node may exit before it replies, so the command's status says nothing.
+        options = (f"--replica={node_id}", "--disk-error=EIO", "--timeout-ms=3000")
+        self.cluster.run_command("admin", "inject-fault", *options)
+        exit_status = self.cluster.processes[node_id].wait(LIVENESS_TIMEOUT_S)
+        del self.cluster.processes[node_id]
+        if exit_status != 1:
+            raise RuntimeError(f"node_id={node_id} exited with status {exit_status} after a write error, expected 1")
+
+    def damage_minority(self, damage_disk: Callable[[int], None]) -> None:
+        node_ids = self.choose_voters(self.random.randint(1, 2))
+        self.cluster.stop_nodes(node_ids)
+        for node_id in node_ids:
+            damage_disk(node_id)
+        self.remove_markers(node_ids[: self.random.randint(0, len(node_ids))])
+
+    def roll_back_minority(self, removes_marker: bool) -> None:
+        node_ids = self.choose_voters(2)
+        restore_functions = [self.copy_disk(node_id) for node_id in node_ids]
+        self.cluster.wait_for_commits(self.random.randint(1, 1000))
+        self.cluster.stop_nodes(node_ids)
+        for restore_copy in restore_functions:
+            restore_copy()
+        if removes_marker:
+            self.remove_markers(node_ids)
+
+    def reboot_voters(self) -> None:
+        node_ids = self.choose_voters(self.random.choice((1, 3, 5)))
+        self.cluster.stop_nodes(node_ids)
+        self.remove_markers(node_ids)
+        if len(node_ids) == 5:
+            self.cluster.start_nodes(node_ids[1:])
+            self.cluster.wait_for_commits(100)
+
+    def reboot_all_with_old_and_empty_disk(self) -> None:
+        node_ids = self.choose_voters(5)
+        restore_copy = self.copy_disk(node_ids[0])
+        self.cluster.wait_for_commits(200)
+        self.cluster.stop_nodes(node_ids)
+        restore_copy()
+        self.wipe_disk(node_ids[1])
+        self.remove_markers(node_ids)
+
+    def forget_in_stale_majority(self) -> None:
+        """Commits on three voters only. One of them forgets that, and meets the other two. Plain Raft loses data."""
+        node_ids = self.choose_voters(5)
+        current_ids, forgetful_id, stale_ids = node_ids[:3], node_ids[2], node_ids[3:]
+        restore_copy = self.copy_disk(forgetful_id)
+        self.set_faults(stale_ids, "--partition")
+        self.cluster.wait_for_commits(200)
+        self.cluster.stop_nodes(current_ids)
+        restore_copy()
+        if self.random.random() < 0.3:
+            self.wipe_disk(forgetful_id)
+        if self.random.random() < 0.7:
+            self.remove_markers([forgetful_id])
+        self.cluster.start_nodes([forgetful_id])
+        self.set_faults(stale_ids)
+        time.sleep(self.cluster.file.values["recovery_timeout_ms"] / 1000 + 1)
+
+    def replace_member(self) -> None:
+        """Follows the runbook, while the configuration has an unused replica."""
+        if not self.spare_ids:
+            return
+        (old_id,), new_id = self.choose_voters(1), self.spare_ids.pop(0)
+        self.cluster.retry_admin_command("add-learner", f"--replica={new_id}")
+        self.cluster.start_nodes([new_id])
+        self.cluster.wait_until_recovered()
+        self.cluster.retry_admin_command("promote", f"--replica={new_id}")
+        self.cluster.retry_admin_command("remove", f"--replica={old_id}")
+        self.cluster.voter_ids = sorted({*self.cluster.voter_ids, new_id} - {old_id})
+        self.sleep_through_election()
+        self.cluster.stop_nodes([old_id])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--executable", type=Path, required=True, help="the flatlog executable")
+    parser.add_argument("--config", type=Path, required=True, help="a cluster.toml with fault_injection = true")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--fault-count", type=int, default=20, help="every 20 faults include each kind once")
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with LocalCluster(arguments.executable, arguments.config) as cluster:
+        nemesis = Nemesis(cluster, arguments.seed)
+        cluster.wait_for_commits(500)
+        cluster.wait_until_recovered()
+        names: list[str] = []
+        for _ in range(arguments.fault_count):
+            names = names or nemesis.random.sample(list(nemesis.faults), len(nemesis.faults))
+            print(time.strftime("%H:%M:%S", time.gmtime()), names[-1], flush=True)
+            nemesis.run_fault(names.pop())
+        cluster.retry_admin_command("checksum")
+        print("done", flush=True)
+        sys.stdin.read()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,138 @@
+"""Connections that add every request and reply to a History, and the workload that they send."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections import deque
+
+from history import Attempt, History
+from ledger_model import MAX_BALANCE, Operation, encode_operation
+from wire import CONNECTION_ERRORS, Channel, ClusterFile, Reply, Status, decode_reply, encode_request, read_frame
+
+ACCOUNT_COUNT = 100
+RETRY_TIMEOUT_S = 0.3
+RETRY_PAUSE_S = 0.02
+CONNECTION_IDS = itertools.count(1)
+REQUEST_NUMBERS = itertools.count(1)  # The `sequence` of requests other than commands.
+
+
+class Workload:
+    """Ledger requests of 64 to 512 bytes that contend for a few accounts and the most recent holds."""
+
+    def __init__(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.last_hold_id = 64
+
+    def _choose_account_id(self) -> int:
+        return int(ACCOUNT_COUNT * self.random.random() ** 4)
+
+    def _choose_hold_id(self) -> int:
+        return self.last_hold_id + self.random.randint(-64, 1)
+
+    def create_command(self) -> bytes:
+        operation = self.random.choices(list(Operation)[:5], weights=(20, 40, 15, 24, 1))[0]
+        hold_id = self._choose_hold_id()
+        if operation == Operation.HOLD and self.random.random() < 0.95:
+            hold_id = self.last_hold_id = self.last_hold_id + 1
+        amount = MAX_BALANCE + 1 if self.random.random() < 0.01 else self.random.randrange(1000)
+        timeout_ms = self.random.choice((0, 5, 50, 1000))
+        request = encode_operation(operation, self._choose_account_id(), hold_id, amount, timeout_ms)
+        return request + self.random.randbytes(self.random.randint(24, 472))
+
+    def create_query(self) -> bytes:
+        operation = self.random.choice((Operation.BALANCE, Operation.GET_HOLD))
+        return encode_operation(operation, self._choose_account_id(), self._choose_hold_id())
+
+
+class Connection:
+    """A connection to one node. It reconnects after the node closes it, and never closes it first, so a late reply
+    from a deposed leader is recorded."""
+
+    def __init__(self, cluster: ClusterFile, node_id: int, history: History) -> None:
+        self.cluster = cluster
+        self.node_id = node_id
+        self.history = history
+        self.connection_id = 0
+        self.writer: asyncio.StreamWriter | None = None
+        self.task: asyncio.Task[None] | None = None
+        self.pending: dict[tuple[int, ...], deque[tuple[Attempt, asyncio.Future[Reply | None]]]] = {}
+
+    def send_request(
+        self, request_type: int, payload: bytes, session_id: int = 0, sequence: int = 0, mark: int = 0
+    ) -> asyncio.Future[Reply | None]:
+        """The result is None if the request was not sent, or the connection closed before the reply."""
+        future: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
+        if self.task is None or self.task.done():
+            if self.task:
+                self.task.result()  # Raises any error other than a closed connection.
+            self.task = asyncio.create_task(self._receive_replies())
+        sequence = sequence or next(REQUEST_NUMBERS)
+        key = (request_type, session_id, sequence)
+        # Replies may be reordered, so two different requests with one key could not be told apart.
+        is_ambiguous = key in self.pending and self.pending[key][0][0].payload != payload
+        if self.writer is None or self.writer.is_closing() or is_ambiguous:
+            future.set_result(None)
+            return future
+        attempt = Attempt(self.node_id, self.connection_id, *key, mark, payload, time.monotonic_ns())
+        self.history.attempts.append(attempt)
+        self.pending.setdefault(key, deque()).append((attempt, future))
+        self.writer.write(encode_request(*key, mark, payload))
+        return future
+
+    async def _receive_replies(self) -> None:
+        try:
+            reader, self.writer = await self.cluster.open_channel(self.node_id, Channel.CLIENT)
+            self.connection_id = next(CONNECTION_IDS)
+            while True:
+                self._record_reply(decode_reply(await read_frame(reader)))
+        except CONNECTION_ERRORS:
+            if self.writer:
+                self.writer.transport.abort()
+            self.writer = None
+            for attempt, future in itertools.chain.from_iterable(self.pending.values()):
+                attempt.is_disconnected = True
+                future.set_result(None)
+            self.pending.clear()
+            await asyncio.sleep(0.1)
+
+    def _record_reply(self, reply: Reply) -> None:
+        key = (reply.request_type, reply.session_id, reply.sequence)
+        if key not in self.pending:
+            self.history.unsolicited_replies.append(reply)
+            return
+        attempt, future = self.pending[key].popleft()
+        if not self.pending[key]:
+            del self.pending[key]
+        attempt.reply, attempt.reply_time_ns = reply, time.monotonic_ns()
+        future.set_result(reply)
+
+
+class Gateway:
+    """One connection to each replica, and a guess at the leader."""
+
+    def __init__(self, cluster: ClusterFile, history: History) -> None:
+        self.connections = {node_id: Connection(cluster, node_id, history) for node_id in cluster.replica_ids}
+        self.node_ids = itertools.cycle(cluster.replica_ids)
+        self.leader_id = next(self.node_ids)
+
+    async def call_leader(
+        self, request_type: int, payload: bytes, session_id: int = 0, sequence: int = 0, mark: int = 0
+    ) -> Reply | None:
+        """Makes one attempt. Returns None, with a new guess at the leader, if the caller should retry."""
+        node_id = self.leader_id
+        future = self.connections[node_id].send_request(request_type, payload, session_id, sequence, mark)
+        await asyncio.wait([future], timeout=RETRY_TIMEOUT_S)
+        reply = future.result() if future.done() else None
+        if reply and reply.status not in (Status.NOT_LEADER, Status.OUTCOME_UNKNOWN):
+            return reply
+        await asyncio.sleep(RETRY_PAUSE_S)
+        if self.leader_id == node_id:
+            self.leader_id = reply.leader_id if reply and reply.leader_id else next(self.node_ids)
+        return None
+
+    async def retry_until_ok(self, request_type: int, payload: bytes) -> Reply:
+        """Sends a request that needs no session."""
+        while not (reply := await self.call_leader(request_type, payload)) or reply.status != Status.OK:
+            await asyncio.sleep(RETRY_PAUSE_S)
+        return reply

@@ -1,0 +1,203 @@
+"""A short fault campaign on real processes, and proof that the checker detects each kind of violation."""
+
+import os
+import struct
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+import xxhash
+
+from campaign import record_run
+from checker import Checker
+from history import Attempt, History, Subscription, load_history
+from wire import ENTRY_HEADER, Entry, EntryType, RequestType, Status
+
+EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
+RATE_PER_S = 1000
+
+
+def find_rules(history: History) -> set[str]:
+    return {rule for rule, _ in Checker(history).find_violations()}
+
+
+@pytest.mark.parametrize("seed", [1, 2], ids=["plaintext", "tls"])
+def test_promises_hold_under_faults(tmp_path: Path, seed: int) -> None:
+    checker = Checker(load_history(record_run(EXECUTABLE, tmp_path, seed, fault_count=10, rate_per_s=RATE_PER_S)))
+    assert list(checker.find_violations()) == []
+    assert len(checker.acknowledged) > 500
+    assert checker.log[-1].term > checker.log[0].term
+
+
+@pytest.fixture(scope="module")
+def history_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return record_run(EXECUTABLE, tmp_path_factory.mktemp("history"), seed=1, fault_count=0, rate_per_s=RATE_PER_S)
+
+
+class HistoryMutator:
+    """Each public method plants one violation in a valid history."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.checker = Checker(history)
+        assert list(self.checker.find_violations()) == []
+        self.log = self.checker.log
+        self.entry, (self.command,) = list(self._find_commands())[-2]
+        self.query = next(each for each, _ in reversed(self.checker.acknowledged) if not each.session_id)
+
+    def _find_commands(self) -> Iterator[tuple[Entry, list[Attempt]]]:
+        """Yields the commands that were acknowledged at their only attempt."""
+        for entry, attempts in self.checker.get_commands():
+            if len(attempts) == 1 and attempts[0].reply and attempts[0].reply.status == Status.OK:
+                yield entry, attempts
+
+    def _change_reply(self, attempt: Attempt, **fields: object) -> None:
+        assert attempt.reply
+        attempt.reply = attempt.reply._replace(**fields)  # type: ignore[arg-type]
+
+    def _encode_log(self, log: list[Entry]) -> list[bytes]:
+        frames, checksum = [], 0
+        for index, entry in enumerate(log, 1):
+            header = ENTRY_HEADER.pack(0, index, *entry[2:-1])[8:]
+            checksum = xxhash.xxh3_64_intdigest(header, checksum)
+            frames.append(struct.pack("<Q", checksum) + header + entry.payload + bytes(-len(entry.payload) % 8))
+        return frames
+
+    def _replace_log(self, log: list[Entry]) -> list[bytes]:
+        """Makes all nodes agree on `log`, with valid checksums. Returns its frames."""
+        frames = self._encode_log(log)
+        self.history.subscriptions = []
+        self.history.final_subscriptions = [Subscription(each, 1, frames) for each in self.history.final_node_ids]
+        return frames
+
+    def _change_entry(self, **fields: object) -> list[Entry]:
+        changed = self.entry._replace(**fields)  # type: ignore[arg-type]
+        return [changed if entry is self.entry else entry for entry in self.log]
+
+    def replace_acknowledged_entry(self) -> None:
+        self._replace_log(self._change_entry(entry_type=EntryType.NO_OP, session_id=0))
+
+    def truncate_log(self) -> None:
+        self._replace_log(self.log[: self.entry.log_index - 1])
+
+    def fork_one_replica(self) -> None:
+        self.history.subscriptions.append(Subscription(1, 1, self._encode_log(self._change_entry(sequence=0))))
+
+    def skip_entry(self) -> None:
+        del self._replace_log(self.log)[10]
+
+    def repeat_frame(self) -> None:
+        frames = self._replace_log(self.log)
+        frames.insert(10, frames[10])
+
+    def omit_first_entry(self) -> None:
+        frames = self._replace_log(self.log)
+        self.history.final_subscriptions = [Subscription(1, 2, frames[1:])]
+
+    def corrupt_payload(self) -> None:
+        self._replace_log(self._change_entry(payload=self.entry.payload[:-1] + bytes([self.entry.payload[-1] ^ 1])))
+
+    def reverse_time(self) -> None:
+        self._replace_log(self._change_entry(timestamp_ns=1))
+
+    def leave_node_behind(self) -> None:
+        self.history.final_subscriptions = [each for each in self.history.final_subscriptions if each.node_id != 2]
+
+    def apply_twice(self) -> None:
+        self._replace_log([*self.log, self.entry._replace(timestamp_ns=self.log[-1].timestamp_ns)])
+
+    def exceed_window(self) -> None:
+        self._replace_log(self._change_entry(sequence=self.entry.sequence + 1000, mark_distance=64))
+
+    def grant_session_twice(self) -> None:
+        registrations = [each for each in self.history.attempts if each.request_type == RequestType.REGISTER_SESSION]
+        self.history.attempts += registrations
+
+    def remove_request(self) -> None:
+        self.history.attempts.remove(self.command)
+
+    def refuse_applied_command(self) -> None:
+        self._change_reply(self.command, status=Status.BUSY, reason=1)
+
+    def change_result(self) -> None:
+        self._change_reply(self.command, payload=b"\x01" * 17)
+
+    def answer_duplicate_at_other_index(self) -> None:
+        self.history.attempts.append(replace(self.command))
+        self._change_reply(self.history.attempts[-1], log_index=self.entry.log_index - 1)
+
+    def change_read_result(self) -> None:
+        self._change_reply(self.query, payload=b"\x01" * 17)
+
+    def delay_old_read(self) -> None:
+        """The result is right for its index, but the query was sent after later commands were answered."""
+        old_query = next(each for each, _ in self.checker.acknowledged if not each.session_id)
+        old_query.send_time_ns = old_query.reply_time_ns = self.query.reply_time_ns
+
+    def delay_command(self) -> None:
+        self.command.send_time_ns = self.command.reply_time_ns = self.history.attempts[-1].send_time_ns + 10**12
+
+    def reverse_send_order(self) -> None:
+        self.history.attempts.reverse()
+
+    def drop_reply(self) -> None:
+        self.command.reply = None
+
+    def repeat_reply(self) -> None:
+        self.history.unsolicited_replies.append(self.checker.acknowledged[0][1])
+
+    def omit_busy_reason(self) -> None:
+        self._change_reply(self.query, status=Status.BUSY)
+
+    def omit_stream_reason(self) -> None:
+        self.history.subscriptions[0].error_reason = 99
+
+    def elect_two_leaders(self) -> None:
+        self.history.statuses += [self.history.statuses[-1]._replace(node_id=each, is_leader=True) for each in (1, 2)]
+
+    def change_state(self) -> None:
+        self.history.statuses.append(self.history.statuses[-1]._replace(result_checksum=1))
+
+    def count_allocation(self) -> None:
+        self.history.statuses.append(self.history.statuses[-1]._replace(hot_path_allocations=1))
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "expected_rule"),
+    [
+        (HistoryMutator.replace_acknowledged_entry, "lost_command"),
+        (HistoryMutator.truncate_log, "lost_command"),
+        (HistoryMutator.fork_one_replica, "divergence"),
+        (HistoryMutator.skip_entry, "stream_order"),
+        (HistoryMutator.repeat_frame, "stream_order"),
+        (HistoryMutator.omit_first_entry, "log_gap"),
+        (HistoryMutator.corrupt_payload, "broken_chain"),
+        (HistoryMutator.reverse_time, "log_regression"),
+        (HistoryMutator.leave_node_behind, "no_recovery"),
+        (HistoryMutator.apply_twice, "applied_twice"),
+        (HistoryMutator.exceed_window, "outside_window"),
+        (HistoryMutator.grant_session_twice, "session_reused"),
+        (HistoryMutator.remove_request, "phantom_command"),
+        (HistoryMutator.refuse_applied_command, "refused_but_applied"),
+        (HistoryMutator.change_result, "wrong_result"),
+        (HistoryMutator.answer_duplicate_at_other_index, "lost_command"),
+        (HistoryMutator.change_read_result, "wrong_read"),
+        (HistoryMutator.delay_old_read, "stale_read"),
+        (HistoryMutator.delay_command, "real_time_order"),
+        (HistoryMutator.reverse_send_order, "send_order"),
+        (HistoryMutator.drop_reply, "unanswered_request"),
+        (HistoryMutator.repeat_reply, "unsolicited_reply"),
+        (HistoryMutator.omit_busy_reason, "untyped_refusal"),
+        (HistoryMutator.omit_stream_reason, "untyped_refusal"),
+        (HistoryMutator.elect_two_leaders, "two_leaders"),
+        (HistoryMutator.change_state, "state_divergence"),
+        (HistoryMutator.count_allocation, "hot_path_allocation"),
+    ],
+)
+def test_checker_rejects_mutated_history(
+    history_path: Path, plant_violation: Callable[[HistoryMutator], None], expected_rule: str
+) -> None:
+    mutator = HistoryMutator(load_history(history_path))
+    plant_violation(mutator)
+    assert expected_rule in find_rules(mutator.history)
