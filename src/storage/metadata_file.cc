@@ -7,9 +7,14 @@ namespace {
 
 constexpr const char* kTemporaryFileName = "metadata.new";
 
-void check_format_version(const Disk& disk, Bytes first_slot) {
+void check_format_version(const Disk& disk, Bytes first_slot, Bytes second_slot) {
   if (first_slot.size() < sizeof(RecordPrefix)) return;
   const auto prefix = load_struct<RecordPrefix>(first_slot);
+  if (second_slot.size() >= sizeof(RecordPrefix)) {
+    // Copies that disagree on the version are corrupt.
+    const auto copy = load_struct<RecordPrefix>(second_slot);
+    if (copy.version == kDiskFormatVersion || (copy.magic == kIdentityMagic && copy.version != prefix.version)) return;
+  }
   if (prefix.magic == kIdentityMagic && prefix.version != kDiskFormatVersion) {
     throw_error("{} has disk format version {}, but this build supports only version {}; use the release that wrote it",
                 disk.get_path(), prefix.version, kDiskFormatVersion);
@@ -71,12 +76,8 @@ bool MetadataFile::load_identity(const Disk& disk) {
     if (identity) identity_ = *identity;
   }
   if (is_identity_intact_[0] || is_identity_intact_[1]) return true;
-  // If the second copy has this version, another one in the first copy is corruption.
-  const Bytes second_slot = buffer.read_file(*file_, slot_size_bytes_);
-  if (second_slot.size() < sizeof(RecordPrefix) ||
-      load_struct<RecordPrefix>(second_slot).version != kDiskFormatVersion) {
-    check_format_version(disk, buffer.read_file(*file_, 0));
-  }
+  const AlignedBuffer second_buffer(slot_size_bytes_);
+  check_format_version(disk, buffer.read_file(*file_, 0), second_buffer.read_file(*file_, slot_size_bytes_));
   return false;
 }
 
