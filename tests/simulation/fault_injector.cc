@@ -108,10 +108,11 @@ void FaultInjector::allow_bare_majority_if_needed() {
   bool is_any_damaged = false;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
     const ReplicaStatus status = node.get_status();
-    if (status.id == 0 || status.role == Role::kObserver) continue;
+
     const bool is_damaged = status.recovery_state == RecoveryState::kDamaged;
-    const auto loss = data_losses_.find(status.id);
+    const auto loss = data_losses_.find(node.get_id());
     if (!is_damaged && loss != data_losses_.end() && loss->second.may_be_undetected) return;
+    if (status.id == 0 || status.role == Role::kObserver) continue;
     is_requested |= status.wait_reason == WaitReason::kBareMajority;
     is_any_damaged |= is_damaged;
     ids.push_back(status.id);
