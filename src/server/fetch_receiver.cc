@@ -19,7 +19,7 @@ std::size_t FetchReceiver::get_max_submit_bytes() const {
 }
 
 bool FetchReceiver::submit_entries(Term term, Bytes entries) {
-  while (!channel_.entries.push_record(term, entries)) sleep_briefly();
+  while (!entries.empty() && !channel_.entries.push_record(term, entries)) sleep_briefly();
   channel_.entries.publish_records();
   return !channel_.has_rejected_entries;
 }

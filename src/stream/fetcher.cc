@@ -74,7 +74,7 @@ void Fetcher::open_stream() {
 void Fetcher::fetch_entries() {
   const EntryBatch batch = stream_->read_entries(is_observer_ ? 5 * kPollIntervalNs : kPollIntervalNs);
   if (is_partitioned()) throw FetchInterrupted();
-  if (!batch.entries.empty() && !target_.submit_entries(batch.term, batch.entries)) {
+  if (!target_.submit_entries(batch.term, batch.entries)) {
     const ReplicaId source_id = stream_->get_source_id();
     stream_->seek_to_index(target_.wait_for_next_index());
     stream_->skip_source(source_id);

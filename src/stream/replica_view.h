@@ -52,7 +52,8 @@ class FetchTarget {
   // Queues whole committed entries, at most get_max_submit_bytes, that continue the previous ones.
   // `term` is the source's PublishedState::term for them. Blocks while the queue is full. Returns
   // false if the replica found an earlier submission corrupt or out of order: start again from
-  // wait_for_next_index, at another source.
+  // wait_for_next_index, at another source. `entries` may be empty, so that the rejection of the last
+  // submission is reported too.
   [[nodiscard]] virtual bool submit_entries(Term term, Bytes entries) = 0;
   [[nodiscard]] virtual std::size_t get_max_submit_bytes() const = 0;
 

@@ -52,6 +52,12 @@ TEST_F(FetcherTest, RejectedSubmissionRestartsAtAnotherSource) {
   EXPECT_EQ(get_consumer_count(1), 1);
 }
 
+TEST_F(FetcherTest, RejectionOfTheLastSubmissionIsNoticed) {
+  nodes[3]->rejects_next_submission = true;
+  leave_follower_behind(1);
+  EXPECT_TRUE(wait_for_catch_up(3, 200 * kMillisecond));
+}
+
 TEST_F(FetcherTest, CatchUpIsLimitedToByteRate) {
   config.catch_up_bytes_per_s = kMebibyte;
   leave_follower_behind(4000, kSecond);  // About 1 MiB.

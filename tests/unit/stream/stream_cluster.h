@@ -135,8 +135,12 @@ struct StreamNode final : FetchTarget {
   [[nodiscard]] std::size_t get_max_submit_bytes() const override { return kMaxEntryBytes; }
 
   bool submit_entries(Term term, Bytes entries) override {
+    if (std::exchange(has_unreported_rejection, false)) return false;
+    if (entries.empty()) return true;
     CHECK(term == 1 && entries.size() <= get_max_submit_bytes());
-    if (std::exchange(rejects_next_submission, false)) return false;
+    // Like a replica, this finds the problem only after the call has returned.
+    has_unreported_rejection = std::exchange(rejects_next_submission, false);
+    if (has_unreported_rejection) return true;
     for (Bytes start = entries; const std::optional<Entry> entry = take_entry(entries); start = entries) {
       CHECK(verify_entry(*entry, ring.get_last_id()));
       append_entry(start.first(start.size() - entries.size()));
@@ -165,6 +169,7 @@ struct StreamNode final : FetchTarget {
   Fetcher fetcher;
   bool needs_fetch;
   bool rejects_next_submission = false;
+  bool has_unreported_rejection = false;
   bool follows_leader = true;  // StreamCluster::commit_entries appends to it.
   std::vector<std::unique_ptr<Fiber>> fibers;
 };
