@@ -69,7 +69,7 @@ class Pipeline:
         return cast(list[Completion], self._completions)
 
     def _get_unsent_count(self) -> int:
-        return 0 if self._session.is_expired and self._completions else len(self._payloads) - len(self._completions)
+        return 0 if self._session.is_expired else len(self._payloads) - len(self._completions)
 
     def _use_connection(self, connection: Connection) -> None:
         """Exchanges requests and replies until none is in flight."""
