@@ -29,8 +29,10 @@ void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& req
   if (operation == Operation::kDeposit || operation == Operation::kHold) {
     fmt::format_to(appender, FMT_COMPILE(",\"account\":{}"), request.account_id);
   }
-  if (operation != Operation::kDeposit)
-    fmt::format_to(appender, FMT_COMPILE(",\"hold_id\":{}"), convert_to_integer(request.hold_id));
+  if (operation != Operation::kDeposit) {
+    output.append(std::string_view(",\"hold_id\":"));
+    append_hold_id(output, request.hold_id);
+  }
   if (operation != Operation::kRelease) fmt::format_to(appender, FMT_COMPILE(",\"amount\":{}"), request.amount);
   if (operation == Operation::kHold) fmt::format_to(appender, FMT_COMPILE(",\"timeout_ms\":{}"), request.timeout_ms);
   if (!user_data.empty()) append_hex_field(output, "user_data_hex", user_data);

@@ -1,9 +1,31 @@
 #include "cli/text_encoding.h"
 
+#include <fmt/compile.h>
+
 #include <charconv>
 #include <cstring>
 
+#include "base/bytes.h"
+
 namespace flatlog {
+namespace {
+
+using ByteVector [[gnu::vector_size(16)]] = std::uint8_t;
+
+ByteVector convert_to_digits(ByteVector nibbles) { return nibbles > 9 ? nibbles + ('a' - 10) : nibbles + '0'; }
+
+// fmt would do a 128-bit division for every two digits.
+void append_decimal(fmt::memory_buffer& output, Unsigned128 value) {
+  constexpr std::uint64_t kTenToThe19 = 10'000'000'000'000'000'000U;
+  if (value < kTenToThe19) {
+    fmt::format_to(fmt::appender(output), FMT_COMPILE("{}"), static_cast<std::uint64_t>(value));
+    return;
+  }
+  append_decimal(output, value / kTenToThe19);
+  fmt::format_to(fmt::appender(output), FMT_COMPILE("{:019}"), static_cast<std::uint64_t>(value % kTenToThe19));
+}
+
+}  // namespace
 
 std::optional<ledger::HoldId> parse_hold_id(std::string_view text) {
   if (text.empty()) return std::nullopt;
@@ -17,21 +39,29 @@ std::optional<ledger::HoldId> parse_hold_id(std::string_view text) {
   return ledger::HoldId{static_cast<std::uint64_t>(value), static_cast<std::uint64_t>(value >> 64)};
 }
 
+void append_hold_id(fmt::memory_buffer& output, const ledger::HoldId& id) {
+  append_decimal(output, (Unsigned128{id.high} << 64) | id.low);
+}
+
 void append_hex(fmt::memory_buffer& output, Bytes bytes) {
-  static constexpr auto kDigitPairs = [] {
-    constexpr std::string_view kDigits = "0123456789abcdef";
-    std::array<std::array<char, 2>, 256> pairs{};
-    for (std::size_t value = 0; value < pairs.size(); ++value)
-      pairs[value] = {kDigits[value / 16], kDigits[value % 16]};
-    return pairs;
-  }();
-  const std::size_t offset = output.size();
-  output.resize(offset + (2 * bytes.size()));
-  char* position = output.data() + offset;
-  for (const std::byte byte : bytes) {
-    std::memcpy(position, kDigitPairs[std::to_integer<std::size_t>(byte)].data(), 2);
-    position += 2;
+  const std::size_t start = output.size();
+  output.resize(start + (2 * round_up(bytes.size(), sizeof(ByteVector))));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(ByteVector)) {
+    ByteVector input{};
+    if (bytes.size() - offset >= sizeof(input)) {
+      std::memcpy(&input, &bytes[offset], sizeof(input));
+    } else {
+      std::memcpy(&input, &bytes[offset], bytes.size() - offset);
+    }
+    const ByteVector high = convert_to_digits(input >> 4);
+    const ByteVector low = convert_to_digits(input & 15);
+    const ByteVector first = __builtin_shufflevector(high, low, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+    const ByteVector second =
+        __builtin_shufflevector(high, low, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
+    std::memcpy(&output[start + (2 * offset)], &first, sizeof(first));
+    std::memcpy(&output[start + (2 * offset) + sizeof(first)], &second, sizeof(second));
   }
+  output.resize(start + (2 * bytes.size()));
 }
 
 std::optional<std::string> parse_hex(std::string_view text) {

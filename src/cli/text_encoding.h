@@ -12,10 +12,10 @@ namespace flatlog {
 
 using Unsigned128 = __uint128_t;
 
-inline Unsigned128 convert_to_integer(const ledger::HoldId& id) { return (Unsigned128{id.high} << 64) | id.low; }
-
 // Returns nullopt unless `text` is a decimal integer below 2^128.
 std::optional<ledger::HoldId> parse_hold_id(std::string_view text);
+
+void append_hold_id(fmt::memory_buffer& output, const ledger::HoldId& id);
 
 // Appends two lowercase digits for each byte.
 void append_hex(fmt::memory_buffer& output, Bytes bytes);

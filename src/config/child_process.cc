@@ -53,10 +53,10 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
   volatile int error_number = 0;
   // fork would write-protect the parent's memory and make its threads page-fault, and posix_spawn cannot
   // set the parent-death signal.
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions)
   const pid_t process_id = vfork();
   if (process_id == 0) execute_child(options, arguments.data(), parent_id, error_number);
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions)
   if (process_id < 0) error_number = errno;
   process_id_ = process_id;
   if (error_number == 0) return;

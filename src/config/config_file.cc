@@ -27,8 +27,9 @@ class ConfigParser {
     read_keys(root_, [&](std::string_view name, const toml::node& value) {
       if (name == "replica" || name == "observer" || name == config_.state_machine) return;
       if (value.is_table()) {
-        throw_error("unknown table [{}]; the tables are [[replica]], [[observer]] and [{}]", name,
-                    config_.state_machine);
+        throw_error(
+            R"(unknown table [{0}]; with state_machine = "{1}", the tables are [{1}], [[replica]] and [[observer]])",
+            name, config_.state_machine);
       }
       set_cluster_key(config_, name, value);
     });

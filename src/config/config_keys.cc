@@ -12,6 +12,7 @@
 #include "base/check.h"
 
 // Returns an accessor that works on a const and a mutable target.
+// NOLINTNEXTLINE(bugprone-macro-parentheses): a member name cannot be parenthesized.
 #define FIELD(member) [](auto& target) -> auto& { return target.member; }
 
 namespace flatlog {
@@ -79,7 +80,7 @@ struct GenericCodec {
   Format format_value;
 
   template <typename Target>
-  operator KeyCodec<Target>() const {  // NOLINT(google-explicit-constructor)
+  operator KeyCodec<Target>() const {
     return {read_value, format_value};
   }
 };

@@ -28,7 +28,6 @@ std::string describe_readiness(const ReplicaStatus& status) {
 }
 
 void configure_server(httplib::Server& server) {
-  // NOLINTNEXTLINE(cppcoreguidelines-owning-memory): the server owns the pool.
   server.new_task_queue = [] { return new httplib::ThreadPool(kWorkerCount); };
   // The library's default is SO_REUSEPORT, with which a second process would share the port silently.
   server.set_socket_options([](socket_t descriptor) {

@@ -74,8 +74,10 @@ struct CommandResult {
 
 std::ostream& operator<<(std::ostream& stream, const CommandResult& result);
 
+// NOLINTBEGIN(readability-identifier-naming): matchers follow the convention of GoogleMock.
 MATCHER(Succeeds, "") { return arg.exit_status == 0; }
 MATCHER_P(FailsWith, text, "") { return arg.exit_status != 0 && arg.error.find(text) != std::string::npos; }
+// NOLINTEND(readability-identifier-naming)
 
 // `flatlog ARGUMENTS` in the background. `prefix` is a program that runs it, with that program's arguments.
 class FlatlogProcess {
@@ -129,15 +131,15 @@ class TestCluster {
   // Runs `flatlog ARGUMENTS --config FILE --json`.
   [[nodiscard]] CommandResult run_command(Arguments arguments) const;
   // The same with kTimeoutNs as --timeout-ms. Throws Error unless it succeeds.
-  Json run_request(Arguments arguments) const;  // NOLINT(modernize-use-nodiscard): it has effects.
-  Json deposit_amount(std::uint64_t account_id, std::uint64_t amount) const;  // NOLINT(modernize-use-nodiscard)
+  Json run_request(Arguments arguments) const;
+  Json deposit_amount(std::uint64_t account_id, std::uint64_t amount) const;
   [[nodiscard]] std::uint64_t read_balance(std::uint64_t account_id) const;
 
   // The output of `flatlog status`, and its element for one node.
   [[nodiscard]] Json get_status() const;
   [[nodiscard]] Json get_node_status(ReplicaId id) const;
 
-  ReplicaId wait_for_leader() const;  // NOLINT(modernize-use-nodiscard): it has effects.
+  ReplicaId wait_for_leader() const;
   // Waits until each running node has applied what the leader had committed, and each replica is verified.
   void wait_for_convergence();
   // Returns a running replica other than the leader.
