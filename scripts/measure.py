@@ -32,7 +32,7 @@ def format_report(report: Report) -> str:
         f"client {format_latency(report['client_us'])} commit {format_latency(report['commit_us'])}"
         f" worst-second {report['worst_second']['client_us']['p9999']:.0f}"
         f" rate {report['achieved_rate']:.0f} miss {report['miss_count']} elect {report['election_count']}"
-        f" hot {hot_counts}{'' if report['verified'] else ' NOT VERIFIED'}"
+        f" steal {report.get('host_steal_ms')} hot {hot_counts}{'' if report['verified'] else ' NOT VERIFIED'}"
     )
     if report["faults"]:
         text += f"\n  outside faults {format_latency(report['outside_faults']['client_us'])}"

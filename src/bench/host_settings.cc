@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -107,6 +108,16 @@ std::vector<SettingCheck> check_host_settings(const HostSettings& settings) {
                  settings.max_locked_bytes >= kMinLockedBytes,
                  "Unlocked memory can be reclaimed. Raise `ulimit -Hl`, or set LimitMEMLOCK=infinity under systemd."),
   };
+}
+
+std::uint64_t read_steal_time_ms() {
+  constexpr int kStealColumn = 8;
+  std::ifstream file("/proc/stat");
+  std::string name;
+  std::uint64_t tick_count = 0;
+  file >> name;
+  for (int column = 0; column < kStealColumn; ++column) file >> tick_count;
+  return tick_count * 1000 / static_cast<std::uint64_t>(sysconf(_SC_CLK_TCK));
 }
 
 }  // namespace flatlog::bench

@@ -35,4 +35,7 @@ struct SettingCheck {
 
 std::vector<SettingCheck> check_host_settings(const HostSettings& settings);
 
+// Returns the time, summed over all CPUs since boot, for which a hypervisor ran something else.
+std::uint64_t read_steal_time_ms();
+
 }  // namespace flatlog::bench

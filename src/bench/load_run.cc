@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/host_settings.h"
 #include "bench/progress.h"
 #include "bench/text_report.h"
 
@@ -162,7 +163,9 @@ Json LoadRun::verify_run() {
 
 Json LoadRun::run_workload() {
   prepare_cluster();
+  const std::uint64_t start_steal_ms = read_steal_time_ms();
   run_phases();
+  const std::uint64_t steal_ms = read_steal_time_ms() - start_steal_ms;
   const CounterHistory counters = access_.monitor.get_counter_history();
   if (faults_ && !faults_->is_finished()) {
     const ProgressBar progress("Waiting for the faulted nodes to catch up");
@@ -171,6 +174,7 @@ Json LoadRun::run_workload() {
   if (faults_) faults_->throw_if_failed();
   generator_threads_.stop_threads();
   Json report = verify_run();
+  report["host_steal_ms"] = steal_ms;
   report["generator_threads"] = format_generators(generators_, generator_cpus_);
   report.update(collector_.format_report(counters));
   return report;

@@ -179,6 +179,8 @@ std::vector<Key<Config>> make_cluster_keys() {
 
     {"max_connections", make_integer_codec(FIELD(max_connections), 8, 1 << 20),
      "Client and admin connections of each node, standby connections included."},
+    {"max_in_flight_kib", make_integer_codec(FIELD(max_in_flight_bytes), 8, 1 << 20, kKibibyte),
+     "A connection is not read while this much of its requests is unanswered, so it cannot crowd out others."},
     {"max_subscribers", make_integer_codec(FIELD(max_subscribers), 1, 1 << 16),
      "Streams that each node serves to subscribers, observers and followers that catch up."},
     {"max_sessions", make_integer_codec(FIELD(max_sessions), 1, 1 << 20),
@@ -226,6 +228,8 @@ std::vector<Key<Config>> make_cluster_keys() {
 
     {"thread_mode", make_enum_codec(FIELD(threads.mode), {"auto", "dedicated", "compact"}),
      R"("dedicated": pinned, spinning threads. "compact": threads that sleep when idle. "auto": dedicated if it fits.)"},
+    {"realtime_priority", make_boolean_codec(FIELD(threads.uses_realtime_priority)),
+     "Runs the spinning threads under SCHED_FIFO. Only for CPUs that nothing else uses."},
     {"leader_cpus", make_cpu_codec(FIELD(threads.leader_cpus)),
      "The current leader's client and peer I/O threads spin on these. Replicas on one host share them."},
     {"background_cpus", make_cpu_codec(FIELD(threads.background_cpus)),

@@ -73,6 +73,12 @@ bool is_subset(const CpuList& cpus, const CpuList& allowed) {
   return std::ranges::all_of(cpus, [&](int cpu) { return std::ranges::binary_search(allowed, cpu); });
 }
 
+CpuList find_disk_cpus(const HostCpus& host, const CpuList& background_cpus) {
+  CpuList cpus = host.disk_interrupt;
+  std::erase_if(cpus, [&](int cpu) { return std::ranges::count(background_cpus, cpu) == 0; });
+  return cpus;
+}
+
 bool is_alone_on_host(const Config& config, const NodeConfig& node) {
   return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host) == 1;
 }
@@ -141,13 +147,15 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
 
   if (!node.cpus.empty() && is_subset(node.cpus, host.allowed) && is_subset(threads.leader_cpus, host.allowed) &&
       is_subset(threads.background_cpus, host.allowed)) {
-    return {true, node.cpus, threads.leader_cpus, threads.background_cpus};
+    return {true, node.cpus, threads.leader_cpus, threads.background_cpus,
+            find_disk_cpus(host, threads.background_cpus)};
   }
   if (is_alone_on_host(config, node) && host.allowed.size() >= kMinDedicatedHostCpuCount) {
     CpuPool pool(host);
     CpuMap map{.is_dedicated = true, .own_cpus = pool.take_cpus(kOwnCpuCount)};
     map.leader_cpus = pool.take_cpus(get_max_leader_cpu_count(config.get_founding_membership().member_count));
     map.background_cpus = pool.get_background_cpus();
+    map.disk_cpus = find_disk_cpus(host, map.background_cpus);
     return map;
   }
   if (threads.mode == ThreadMode::kAuto) return {};

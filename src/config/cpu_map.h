@@ -33,6 +33,7 @@ struct CpuMap {
   CpuList own_cpus;         // Sequencer, then log writer.
   CpuList leader_cpus;      // At least two: up to one for each follower's peer I/O, the rest for client I/O.
   CpuList background_cpus;  // At least one.
+  CpuList disk_cpus;        // Those of background_cpus that take the disk's interrupts.
 };
 
 // Uses the configured lists if the process may run on all their CPUs. If not, derives a

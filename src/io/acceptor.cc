@@ -98,6 +98,7 @@ void Acceptor::start_handshake(FileDescriptor socket, const SocketAddress& remot
 void Acceptor::finish_handshake(Incoming& incoming, const HandshakeResult& result) {
   epoll_.remove_descriptor(incoming.connection->get_socket());
   if (result.status == DialStatus::kConnected) {
+    incoming.connection->prioritize_if_peer();
     state_.listeners.deliver_connection(std::move(incoming.connection));
   } else if (result.status == DialStatus::kRejected) {
     state_.log.log_warning(

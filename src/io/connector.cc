@@ -126,6 +126,7 @@ void Connector::advance_attempt(Outgoing& outgoing) {
 void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result) {
   std::unique_ptr<LinuxConnection> connection = detach_connection(outgoing);
   if (result.status == DialStatus::kConnected) {
+    connection->prioritize_if_peer();
     outgoing.attempt.finish_attempt(result.status, std::move(connection), {});
   } else {
     outgoing.attempt.finish_attempt(result.status, nullptr, result.error);

@@ -1,13 +1,20 @@
 #include "io/file_descriptor.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <system_error>
 
 #include "base/units.h"
 
 namespace flatlog {
+namespace {
+
+std::atomic<int> top_descriptor = 0;
+
+}  // namespace
 
 std::string describe_errno(int error_number) { return std::generic_category().message(error_number); }
 
@@ -18,6 +25,13 @@ FileDescriptor::~FileDescriptor() {
 FileDescriptor adopt_descriptor(int result, const char* call_name) {
   if (result < 0) throw_system_error("{} failed", call_name);
   return FileDescriptor(result);
+}
+
+void set_top_descriptor(int descriptor) { top_descriptor = descriptor; }
+
+void move_to_top(FileDescriptor& descriptor) {
+  FileDescriptor duplicate(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, top_descriptor.load()));
+  if (duplicate.is_open()) descriptor = std::move(duplicate);
 }
 
 EventSemaphore::EventSemaphore()

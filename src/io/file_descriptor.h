@@ -42,6 +42,13 @@ class FileDescriptor {
 // Takes ownership of the result of the system call `call_name`. Throws Error if the call failed.
 FileDescriptor adopt_descriptor(int result, const char* call_name);
 
+// Sets the descriptor number from which move_to_top allocates.
+void set_top_descriptor(int descriptor);
+
+// Renumbers `descriptor` above the ordinary ones, if there is room. Linux closes a dying process's descriptors
+// from the highest down, so the other side then learns of the exit before thousands of client sockets are closed.
+void move_to_top(FileDescriptor& descriptor);
+
 // A counter whose descriptor is readable while it is positive. Thread-safe and non-blocking.
 class EventSemaphore {
  public:

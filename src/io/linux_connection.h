@@ -48,6 +48,10 @@ class LinuxConnection final : public Connection {
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
   void set_info(const ConnectionInfo& info) { info_ = info; }
+  // Call after the handshake, while the socket is in no epoll set.
+  void prioritize_if_peer() {
+    if (info_.channel == Channel::kPeer) move_to_top(socket_);
+  }
 
   LinuxConnection* next_in_queue = nullptr;
 

@@ -146,6 +146,8 @@ void reserve_descriptors(std::size_t descriptor_count) {
   const EventSemaphore source;
   const int highest_descriptor = static_cast<int>(std::max<std::size_t>(descriptor_count, 1) - 1);
   const FileDescriptor duplicate(fcntl(source.get_descriptor(), F_DUPFD_CLOEXEC, highest_descriptor));
+  constexpr int kTopDescriptorCount = 64;  // The listener and the peer connections.
+  set_top_descriptor(std::max(highest_descriptor - kTopDescriptorCount, 0));
 }
 
 }  // namespace flatlog

@@ -31,6 +31,7 @@ NetworkState::NetworkState(LinuxNetworkOptions network_options)
     throw_error("cannot listen on {}:{}: {}", address.get_host(), address.port, cause);
   }
   listen_socket = bind_socket(address);
+  move_to_top(listen_socket);
 }
 
 std::string NetworkState::check_transport(std::string_view host) const {

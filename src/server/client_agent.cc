@@ -136,7 +136,7 @@ std::size_t ClientAgent::read_requests() {
   std::array<std::uint64_t, kMaxReadsPerPoll> tokens;
   const std::size_t ready_count = poller_->wait_readable(tokens, 0);
   for (const std::uint64_t token : std::span(tokens).first(ready_count)) {
-    if (Slot* slot = find_slot(token)) read_connection(*slot);
+    if (Slot* slot = find_slot(token); slot != nullptr && !slot->is_paused) read_connection(*slot);
     channel_.requests.publish_records();
   }
   return ready_count;
@@ -145,7 +145,10 @@ std::size_t ClientAgent::read_requests() {
 void ClientAgent::read_connection(Slot& slot) {
   const MutableBytes partial_frame = partial_frames_[get_index(slot)];
   copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
-  const TransferResult result = slot.connection->read_bytes(input_buffer_.subspan(slot.partial_size_bytes));
+  const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
+  const std::size_t allowed_bytes = replica_.config.max_in_flight_bytes - slot.in_flight_bytes + kMaxRequestBytes;
+  const TransferResult result =
+      slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes)));
   if (result.is_closed) return close_connection(slot);
   read_time_ns_ = replica_.clock.get_monotonic_ns();
   Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
@@ -157,6 +160,8 @@ void ClientAgent::read_connection(Slot& slot) {
     } else if (next.status == FrameStatus::kIncomplete) {
       copy_bytes(partial_frame, input);
       slot.partial_size_bytes = input.size();
+      slot.is_paused = slot.in_flight_bytes >= replica_.config.max_in_flight_bytes;
+      if (slot.is_paused) poller_->remove_connection(*slot.connection);
       return;
     } else {
       // The next frame cannot be found, so the connection ends after the reply.
@@ -197,6 +202,8 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
   const RequestRecord record{get_token(slot), slot.identity, read_time_ns_, compute_payload_checksum(payload), request};
   if (outstanding_count_ < channel_.get_max_outstanding() && channel_.requests.push_record(record, payload)) {
     ++outstanding_count_;
+    ++slot.in_flight_count;
+    slot.in_flight_bytes += sizeof(RequestRecord) + payload.size();
   } else {
     answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
@@ -224,13 +231,23 @@ std::size_t ClientAgent::collect_replies() {
     if (count == 0) now_ns = replica_.clock.get_monotonic_ns();
     auto record = load_struct<ReplyRecord>(bytes);
     record.header.send_delay_ns = get_delay_ns(record.header.read_time_ns, now_ns);
-    if (Slot* slot = find_slot(record.connection_token))
+    if (Slot* slot = find_slot(record.connection_token)) {
+      release_in_flight(*slot);
       queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
+    }
     channel_.replies.pop_record();
   }
   channel_.replies.release_records();
   outstanding_count_ -= count;
   return count;
+}
+
+// Replies do not carry their request's size, so each one releases the mean size.
+void ClientAgent::release_in_flight(Slot& slot) {
+  slot.in_flight_bytes -= slot.in_flight_bytes / slot.in_flight_count--;
+  if (!slot.is_paused || slot.in_flight_bytes > replica_.config.max_in_flight_bytes / 4 * 3) return;
+  slot.is_paused = false;
+  poller_->add_connection(*slot.connection, get_token(slot));
 }
 
 void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload) {

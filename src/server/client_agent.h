@@ -38,6 +38,9 @@ class ClientAgent final : public Agent {
     OutputPool::Buffer output;
     std::uint32_t generation = 0;  // Increases at each close, so that a late reply reaches nobody.
     std::uint32_t partial_size_bytes = 0;
+    std::uint32_t in_flight_count = 0;
+    std::uint32_t in_flight_bytes = 0;
+    bool is_paused = false;  // Not in the poller, because of max_in_flight_bytes.
     bool is_admin = false;
     bool is_queued = false;  // In ready_slots_ or blocked_slots_.
     bool is_watching = false;
@@ -61,6 +64,7 @@ class ClientAgent final : public Agent {
   void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});
 
   std::size_t collect_replies();
+  void release_in_flight(Slot& slot);
   void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.

@@ -31,24 +31,26 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   Config config = load_config(config_path, std::span(&type, 1));
   config.state_machine_options = get_state_machine_options(config, type);
   const NodeConfig& node = config.get_node(id);
-  const CpuMap cpu_map = resolve_cpu_map(config, id);
+  CpuMap cpu_map = resolve_cpu_map(config, id);
   reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
   const StopSignals signals;
 
   const auto published = std::make_unique<PublishedState>();
-  const LinuxDiskOptions disk_options{.backend = config.disk_backend,
-                                      .emulated_write_latency_ns = config.emulated_write_latency_ns,
-                                      .allow_volatile_storage = config.allow_volatile_storage,
-                                      .uses_wait_descriptor = !cpu_map.is_dedicated,
-                                      .faults = &published->faults,
-                                      .worker_cpus = cpu_map.background_cpus};
+  const LinuxDiskOptions disk_options{
+      .backend = config.disk_backend,
+      .emulated_write_latency_ns = config.emulated_write_latency_ns,
+      .allow_volatile_storage = config.allow_volatile_storage,
+      .uses_wait_descriptor = !cpu_map.is_dedicated,
+      .faults = &published->faults,
+      .worker_cpus = cpu_map.disk_cpus.empty() ? cpu_map.background_cpus : cpu_map.disk_cpus};
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
   const std::unique_ptr<Disk> snapshot_disk =
       node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
   const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(config, id));
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
   log_environment(node, cpu_map);
+  if (is_volatile_storage(node.data_directory)) cpu_map.disk_cpus.clear();
 
   LinuxClock clock;
   Arena arena;

@@ -45,9 +45,10 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
       while (!is_stop_requested_) task->run_step();
     });
   }
+  for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
   // The sequencer's thread is last, so that the others are ready when it starts.
   for (auto poller = pollers_.rbegin(); poller != pollers_.rend(); ++poller) {
-    start_thread(poller->get_plan().name, poller->get_plan().cpus, [&thread = *poller] { thread.run_loop(); });
+    start_thread(poller->get_plan().name, poller->get_plan().cpus, [this, &thread = *poller] { run_poller(thread); });
   }
 }
 
@@ -112,6 +113,23 @@ void ThreadRuntime::plan_compact() {
       {.name = "disk-log", .agents = share_agents({agents.log_writer}), .idle_timeout_ns = 2 * heartbeat_ns});
   main.wake_after_work(writer);
   writer.wake_after_work(main);
+}
+
+// Each write completes through the CPU of the disk's interrupt, and a halted CPU is slow to wake, above
+// all in a virtual machine. Anything else that becomes runnable there preempts this thread at once.
+void ThreadRuntime::keep_cpu_awake() const {
+  const sched_param parameters{};
+  if (sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
+  while (!is_stop_requested_) sched_yield();
+}
+
+void ThreadRuntime::run_poller(PollingThread& poller) const {
+  const sched_param parameters{.sched_priority = 1};
+  if (config_.threads.uses_realtime_priority && poller.get_plan().idle_timeout_ns == 0 &&
+      sched_setscheduler(0, SCHED_FIFO, &parameters) != 0) {
+    throw_system_error("realtime_priority = true needs CAP_SYS_NICE or RLIMIT_RTPRIO of at least 1");
+  }
+  poller.run_loop();
 }
 
 void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body) {
