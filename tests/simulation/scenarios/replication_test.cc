@@ -300,6 +300,21 @@ TEST_F(ReplicationScenario, PowerLossAtEveryStepOfASnapshotInstallLosesNothing) 
   }
 }
 
+TEST_F(ReplicationScenario, SlowSnapshotDelaysNoCommit) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.state_machine_options["snapshot_padding_bytes"] = 400'000;
+  options.config.snapshot_bytes_per_s = 200 * kKibibyte;
+  start_cluster(options);
+  ASSERT_TRUE(send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{.saves_snapshot = 1})).is_ok());
+  wait_until("the leader saves a snapshot", [&] { return get_status(1).is_saving_snapshot != 0; });
+  for (int count = 0; count < 10; ++count, advance_time(50 * kMillisecond)) {
+    const Nanoseconds start_ns = get_now_ns();
+    commit_commands(1);
+    EXPECT_LE(get_now_ns() - start_ns, 2 * kMillisecond);
+  }
+  EXPECT_EQ(get_status(1).is_saving_snapshot, 1);
+}
+
 TEST_F(ReplicationScenario, SnapshotsOfOneIndexAreIdenticalAfterAnInstall) {
   start_cluster({.replica_count = 3, .observer_count = 1});
   crash_nodes({3, 4});

@@ -30,13 +30,13 @@ TEST(FiberTest, DestructionUnwindsAFiberThatBlocksInACatchClause) {
   Scheduler scheduler;
   auto token = std::make_shared<int>();
   std::optional<Fiber> fiber(std::in_place, scheduler, [&] {
-    const std::shared_ptr<int> copy = token;
+    const std::vector<std::shared_ptr<int>> copies = {token};
     try {
       throw Error("first");
     } catch (const Error&) {
       scheduler.sleep_for(kSecond);
     }
-    *copy = 1;
+    *copies.front() = 1;
   });
   scheduler.sleep_for(kMillisecond);
   EXPECT_EQ(token.use_count(), 2);

@@ -54,6 +54,13 @@ TEST_F(DirectoryTest, RefusesAnUnknownFormatVersion) {
   expect_refused_start("disk format version 3");
 }
 
+TEST_F(DirectoryTest, IdentityCopiesThatDisagreeOnTheVersionAreCorrupt) {
+  format_directory();
+  disk.flip_bit(kMetadataFileName, 12, 1);
+  disk.flip_bit(kMetadataFileName, 4096 + 12, 2);
+  EXPECT_EQ(start_process(), RecoveryState::kDamaged);
+}
+
 TEST_F(DirectoryTest, RefusesChangedOrImpossibleGeometry) {
   format_directory();
   options.segment_count = 3;
