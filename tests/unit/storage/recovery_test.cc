@@ -268,7 +268,6 @@ TEST_F(RecoveryTest, CorruptMetadataNeverSilentlyYieldsAnOlderVote) {
 TEST_F(RecoveryTest, WipedFoundingMemberIsDamagedUntilItSavesAnotherState) {
   reboot_host(0);
   disk.wipe_files();
-  disk.open_file("lost+found");
   EXPECT_EQ(start_process(), kDamaged);
   EXPECT_EQ(recovered.founding_membership.member_count, 0);
   commit_batches(5);
