@@ -2,11 +2,40 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "base/variants.h"
 #include "io/socket.h"
+#include "io/uring_sockets.h"
 
 namespace flatlog {
 
+void LinuxConnection::open_datagram_socket(Channel channel) {
+  if ((active_variants.udp & (channel == Channel::kPeer ? 1 : channel == Channel::kClient ? 2 : 0)) == 0) return;
+  SocketAddress local;
+  SocketAddress remote;
+  CHECK(getsockname(socket_.get(), local.get_pointer(), &local.size_bytes) == 0);
+  if (getpeername(socket_.get(), remote.get_pointer(), &remote.size_bytes) != 0) return;
+  datagram_socket_ = adopt_descriptor(socket(local.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK, 0), "socket");
+  const int buffer_bytes = 64 << 20;
+  CHECK(setsockopt(datagram_socket_.get(), SOL_SOCKET, SO_REUSEADDR, &buffer_bytes, sizeof(int)) == 0);
+  setsockopt(datagram_socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof(int));
+  CHECK(bind(datagram_socket_.get(), local.get_pointer(), local.size_bytes) == 0);
+  CHECK(connect(datagram_socket_.get(), remote.get_pointer(), remote.size_bytes) == 0);
+}
+
 TransferResult LinuxConnection::read_bytes(MutableBytes buffer) {
+  if (is_multishot_) {
+    const Bytes input = std::exchange(received_input, {});
+    copy_bytes(buffer, input);
+    if (!input.empty()) recycle_uring_buffer(input);
+    return {.size_bytes = input.size(), .is_closed = input.empty() && has_input_ended};
+  }
+  if (active_variants.client_uring == 2 && has_thread_uring() && info_.channel == Channel::kClient) {
+    is_multishot_ = true;
+    poller_->remove_connection(*this);
+    start_multishot_receive(*this);
+    return {};
+  }
   if (tls_ == nullptr) return receive_from_socket(socket_.get(), buffer);
   const TransferResult result = tls_->read_bytes(buffer);
   if (poller_ != nullptr) poller_->set_buffered_input(*this, tls_->has_buffered_input());
@@ -14,6 +43,12 @@ TransferResult LinuxConnection::read_bytes(MutableBytes buffer) {
 }
 
 TransferResult LinuxConnection::write_bytes(Bytes bytes) {
+  if (is_datagram_)
+    bytes = bytes.first(std::min<std::size_t>(bytes.size(), info_.channel == Channel::kPeer ? 60000 : 8192));
+  if (has_thread_uring()) {
+    queue_uring_send(socket_.get(), bytes);
+    return {.size_bytes = bytes.size()};
+  }
   return tls_ == nullptr ? send_to_socket(socket_.get(), bytes) : tls_->write_bytes(bytes);
 }
 
@@ -27,6 +62,12 @@ LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descript
 void LinuxPoller::add_connection(Connection& connection, std::uint64_t token) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == nullptr);
+  if (linux_connection.datagram_socket_.is_open()) {
+    set_close_mode(linux_connection.get_socket(), CloseMode::kGraceful);
+    std::swap(linux_connection.socket_, linux_connection.datagram_socket_);
+    linux_connection.datagram_socket_ = {};
+    linux_connection.is_datagram_ = true;
+  }
   epoll_.add_descriptor(linux_connection.get_socket(), EPOLLIN, &linux_connection);
   linux_connection.poller_ = this;
   linux_connection.token_ = token;
@@ -43,6 +84,10 @@ void LinuxPoller::remove_connection(Connection& connection) {
 
 std::size_t LinuxPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
   if (tokens.empty()) return 0;
+  if (has_thread_uring() && (active_variants.client_uring == 1 || ++poll_count_ % 64 != 0)) {
+    const std::size_t count = reap_uring_input(tokens);
+    if (active_variants.client_uring == 2) return count;
+  }
   const std::span<epoll_event> events = std::span(events_).first(std::min(tokens.size(), events_.size()));
   std::size_t count = 0;
   for (const epoll_event& event : events.first(epoll_.wait_events(events, timeout_ns))) {

@@ -53,13 +53,22 @@ class LinuxConnection final : public Connection {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);
   }
 
+  [[nodiscard]] std::uint64_t get_token() const { return token_; }
+  // Opens a UDP socket with the TCP socket's addresses, which replaces it in add_connection.
+  void open_datagram_socket(Channel channel);
+
   LinuxConnection* next_in_queue = nullptr;
+  Bytes received_input;
+  bool has_input_ended = false;
 
  private:
   friend class LinuxPoller;
   using List = std::list<LinuxConnection*>;
 
   FileDescriptor socket_;
+  FileDescriptor datagram_socket_;
+  bool is_datagram_ = false;
+  bool is_multishot_ = false;
   std::unique_ptr<TlsStream> tls_;
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
@@ -88,6 +97,7 @@ class LinuxPoller final : public Poller {
   std::size_t report_buffered_connections(std::span<std::uint64_t> tokens);
 
   Epoll epoll_;
+  std::uint64_t poll_count_ = 0;
   LinuxConnection::List buffered_connections_;
   EventSemaphore buffered_signal_;  // In epoll_. Positive while buffered_connections_ is not empty.
   std::array<epoll_event, kMaxEventCount> events_{};
