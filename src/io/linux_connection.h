@@ -4,6 +4,7 @@
 #include <array>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "io/file_descriptor.h"
 #include "io/intrusive_queue.h"
@@ -47,7 +48,10 @@ class LinuxConnection final : public Connection {
   // Null in plaintext.
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
-  void set_info(const ConnectionInfo& info) { info_ = info; }
+  void set_info(const ConnectionInfo& info) {
+    info_ = info;
+    is_established_ = true;
+  }
   // Call after the handshake, while the socket is in no epoll set.
   void prioritize_if_peer() {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);
@@ -65,8 +69,13 @@ class LinuxConnection final : public Connection {
   friend class LinuxPoller;
   using List = std::list<LinuxConnection*>;
 
+  void switch_to_datagrams();
+  TransferResult read_datagrams(MutableBytes buffer);
+
+  std::vector<std::byte> staging_;
   FileDescriptor socket_;
   FileDescriptor datagram_socket_;
+  bool is_established_ = false;
   bool is_datagram_ = false;
   bool is_multishot_ = false;
   std::unique_ptr<TlsStream> tls_;
