@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/units.h"
-#include "base/variants.h"
 #include "flatlog/state_machine.h"
 #include "io/linux_disk.h"
 #include "protocol/membership.h"
@@ -67,7 +66,6 @@ struct Config {
   std::string metrics_host = "127.0.0.1";
   TlsConfig tls;
   ThreadConfig threads;
-  Variants variants;
 
   std::size_t max_connections = 4096;
   std::size_t max_in_flight_bytes = 64 * kKibibyte;  // Unanswered requests of one connection.

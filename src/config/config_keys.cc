@@ -226,14 +226,6 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"catch_up_mib_per_s", make_integer_codec(FIELD(catch_up_bytes_per_s), 1, 1 << 20, kMebibyte),
      "The rate at which a replica that is behind fetches. It is raised as needed to gain on the leader."},
 
-    {"peer_poll", make_integer_codec(FIELD(variants.peer_poll), 0, 16), "An experiment."},
-    {"raw_syscalls", make_integer_codec(FIELD(variants.raw_syscalls), 0, 16), "An experiment."},
-    {"combining", make_integer_codec(FIELD(variants.combining), 0, 16), "An experiment."},
-    {"inline_writer", make_integer_codec(FIELD(variants.inline_writer), 0, 16), "An experiment."},
-    {"client_uring", make_integer_codec(FIELD(variants.client_uring), 0, 16), "An experiment."},
-    {"udp", make_integer_codec(FIELD(variants.udp), 0, 16), "An experiment."},
-    {"peer_threads", make_integer_codec(FIELD(variants.peer_threads), 0, 16), "An experiment."},
-    {"client_threads", make_integer_codec(FIELD(variants.client_threads), 0, 16), "An experiment."},
     {"thread_mode", make_enum_codec(FIELD(threads.mode), {"auto", "dedicated", "compact"}),
      R"("dedicated": pinned, spinning threads. "compact": threads that sleep when idle. "auto": dedicated if it fits.)"},
     {"realtime_priority", make_boolean_codec(FIELD(threads.uses_realtime_priority)),
@@ -325,7 +317,6 @@ const Key<Config>* find_cluster_key(std::string_view name) { return find_key(get
 
 void set_cluster_key(Config& config, std::string_view name, const toml::node& value) {
   set_key(get_cluster_keys(), config, name, value);
-  active_variants = config.variants;
 }
 
 void set_node_key(NodeConfig& node, std::string_view name, const toml::node& value) {

@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <system_error>
 
 #include "base/units.h"
-#include "base/variants.h"
 
 namespace flatlog {
 namespace {
@@ -62,9 +60,6 @@ void Epoll::remove_descriptor(int descriptor) const {
 std::size_t Epoll::wait_events(std::span<epoll_event> events, Nanoseconds timeout_ns) const {
   const timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
   const int capacity = static_cast<int>(events.size());
-  if (timeout_ns <= 0 && active_variants.raw_syscalls != 0) {
-    return std::max(syscall(SYS_epoll_pwait, descriptor_.get(), events.data(), capacity, 0, nullptr, 0), 0L);
-  }
   const int count = timeout_ns <= 0 ? epoll_wait(descriptor_.get(), events.data(), capacity, 0)
                                     : epoll_pwait2(descriptor_.get(), events.data(), capacity, &timeout, nullptr);
   if (count >= 0) return static_cast<std::size_t>(count);

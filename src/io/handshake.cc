@@ -144,7 +144,6 @@ HandshakeResult DialingHandshake::read_answer(LinuxConnection& connection) {
   }
   if (cause.empty() && subject) cause = subject->check_node(request_.cluster_id, answer.sender_id);
   if (!cause.empty()) return reject_handshake(std::move(cause));
-  connection.open_datagram_socket(request_.channel);
   connection.set_info({request_.channel, answer.sender_id, subject ? subject->compute_identity() : 0});
   return {DialStatus::kConnected};
 }
@@ -188,7 +187,6 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
                      .cluster_id = state_.options.cluster_id,
                      .sender_id = state_.options.node_id,
                      .recipient_id = request.sender_id};
-  connection.open_datagram_socket(request.channel);
   const bool is_sent = send_hello(connection, answer, cause);
   if (!cause.empty()) return reject_handshake(std::move(cause));
   if (!is_sent) return describe_closure(connection);

@@ -36,8 +36,7 @@ class IoUringBackend final : public WriteBackend {
   IoUringBackend& operator=(const IoUringBackend&) = delete;
 
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
-    static thread_local bool are_workers_configured = false;
-    if (in_flight_count_ == 0 && !std::exchange(are_workers_configured, true)) configure_workers();
+    if (!std::exchange(are_workers_configured_, true)) configure_workers();
     io_uring_sqe* entry = acquire_entry();
     io_uring_prep_write(entry, request.descriptor, request.bytes.data(), static_cast<unsigned>(request.bytes.size()),
                         request.offset);
@@ -92,6 +91,7 @@ class IoUringBackend final : public WriteBackend {
   cpu_set_t worker_cpus_;
   io_uring ring_{};
   std::size_t in_flight_count_ = 0;
+  bool are_workers_configured_ = false;
 };
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <array>
 #include <list>
 #include <memory>
-#include <vector>
 
 #include "io/file_descriptor.h"
 #include "io/intrusive_queue.h"
@@ -48,36 +47,19 @@ class LinuxConnection final : public Connection {
   // Null in plaintext.
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
-  void set_info(const ConnectionInfo& info) {
-    info_ = info;
-    is_established_ = true;
-  }
+  void set_info(const ConnectionInfo& info) { info_ = info; }
   // Call after the handshake, while the socket is in no epoll set.
   void prioritize_if_peer() {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);
   }
 
-  [[nodiscard]] std::uint64_t get_token() const { return token_; }
-  // Opens a UDP socket with the TCP socket's addresses, which replaces it in add_connection.
-  void open_datagram_socket(Channel channel);
-
   LinuxConnection* next_in_queue = nullptr;
-  Bytes received_input;
-  bool has_input_ended = false;
 
  private:
   friend class LinuxPoller;
   using List = std::list<LinuxConnection*>;
 
-  void switch_to_datagrams();
-  TransferResult read_datagrams(MutableBytes buffer);
-
-  std::vector<std::byte> staging_;
   FileDescriptor socket_;
-  FileDescriptor datagram_socket_;
-  bool is_established_ = false;
-  bool is_datagram_ = false;
-  bool is_multishot_ = false;
   std::unique_ptr<TlsStream> tls_;
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
@@ -106,7 +88,6 @@ class LinuxPoller final : public Poller {
   std::size_t report_buffered_connections(std::span<std::uint64_t> tokens);
 
   Epoll epoll_;
-  std::uint64_t poll_count_ = 0;
   LinuxConnection::List buffered_connections_;
   EventSemaphore buffered_signal_;  // In epoll_. Positive while buffered_connections_ is not empty.
   std::array<epoll_event, kMaxEventCount> events_{};

@@ -6,15 +6,12 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <limits>
 
-#include "base/variants.h"
 #include "io/linux_network.h"
 
 namespace flatlog {
@@ -140,17 +137,13 @@ int get_connect_error(int socket) {
 }
 
 TransferResult receive_from_socket(int socket, MutableBytes buffer, int flags) {
-  const ssize_t result = active_variants.raw_syscalls != 0
-                             ? syscall(SYS_recvfrom, socket, buffer.data(), buffer.size(), flags, nullptr, nullptr)
-                             : recv(socket, buffer.data(), buffer.size(), flags);
+  const ssize_t result = recv(socket, buffer.data(), buffer.size(), flags);
   if (result < 0) return convert_failure();
   return {.size_bytes = static_cast<std::size_t>(result), .is_closed = result == 0 && !buffer.empty()};
 }
 
 TransferResult send_to_socket(int socket, Bytes bytes) {
-  const ssize_t result = active_variants.raw_syscalls != 0
-                             ? syscall(SYS_sendto, socket, bytes.data(), bytes.size(), MSG_NOSIGNAL, nullptr, 0)
-                             : send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t result = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0) return convert_failure();
   return {.size_bytes = static_cast<std::size_t>(result)};
 }

@@ -146,9 +146,7 @@ void ClientAgent::read_connection(Slot& slot) {
   const MutableBytes partial_frame = partial_frames_[get_index(slot)];
   copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
   const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
-  const std::size_t allowed_bytes = active_variants.client_uring == 2 || (active_variants.udp & 2) != 0
-                                        ? free_space.size()
-                                        : replica_.config.max_in_flight_bytes - slot.in_flight_bytes + kMaxRequestBytes;
+  const std::size_t allowed_bytes = replica_.config.max_in_flight_bytes - slot.in_flight_bytes + kMaxRequestBytes;
   const TransferResult result =
       slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes)));
   if (result.is_closed) return close_connection(slot);
@@ -162,8 +160,7 @@ void ClientAgent::read_connection(Slot& slot) {
     } else if (next.status == FrameStatus::kIncomplete) {
       copy_bytes(partial_frame, input);
       slot.partial_size_bytes = input.size();
-      slot.is_paused = active_variants.client_uring != 2 && (active_variants.udp & 2) == 0 &&
-                       slot.in_flight_bytes >= replica_.config.max_in_flight_bytes;
+      slot.is_paused = slot.in_flight_bytes >= replica_.config.max_in_flight_bytes;
       if (slot.is_paused) poller_->remove_connection(*slot.connection);
       return;
     } else {

@@ -46,26 +46,13 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     faults_ = faults.load();
   }
   std::size_t work_count = 0;
-  const int peer_poll = active_variants.peer_poll;
-  constexpr Nanoseconds kIdleAfterNs = 20 * kMillisecond;
-  const bool is_idle_poll_due = now_ns >= next_idle_poll_ns_;
-  if (is_idle_poll_due) next_idle_poll_ns_ = now_ns + 200 * kMicrosecond;
   for (Link& link : links_) {
     work_count += maintain_link(link);
     if (link.target.id == 0) continue;
     for (Stream* stream : {&link.dialed, &link.accepted}) {
       work_count += send_frames(link, *stream);
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
-      if (peer_poll == 1 && stream->connection != nullptr && !stream->has_undelivered_input &&
-          (is_idle_poll_due || now_ns - stream->last_input_ns < kIdleAfterNs)) {
-        receive_frames(link, *stream);
-        if (stream->last_input_ns == now_ns) ++work_count;
-      }
     }
-  }
-  if (peer_poll == 1 || (peer_poll == 2 && !is_idle_poll_due && now_ns - last_input_ns_ > kIdleAfterNs)) {
-    inbound_.publish_records();
-    return work_count;
   }
   std::array<std::uint64_t, 8> tokens;
   for (const std::uint64_t token : std::span(tokens).first(poller_->wait_readable(tokens, 0))) {
@@ -137,7 +124,6 @@ void PeerAgent::attach_connection(Link& link, Stream& stream, ConnectionPointer 
   close_stream(link, stream);
   stream.connection = std::move(connection);
   poller_->add_connection(*stream.connection, 2 * (&link - links_.data()) + (&stream == &link.dialed ? 0 : 1));
-  if (active_variants.peer_poll == 1) poller_->remove_connection(*stream.connection);
 }
 
 void PeerAgent::close_stream(Link& link, Stream& stream) const {
@@ -193,8 +179,6 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
 void PeerAgent::receive_frames(Link& link, Stream& stream) {
   const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
   if (result.is_closed) return close_stream(link, stream);
-  if (result.size_bytes == 0) return;
-  stream.last_input_ns = last_input_ns_ = now_ns_;
   stream.input_size_bytes += result.size_bytes;
   stream.first_unanswered_ns = 0;
   deliver_frames(link, stream);

@@ -38,7 +38,6 @@ class PeerAgent final : public Agent {
     std::size_t input_size_bytes = 0;
     Bytes unsent;
     bool has_undelivered_input = false;
-    Nanoseconds last_input_ns = 0;
     Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
   };
 
@@ -73,8 +72,6 @@ class PeerAgent final : public Agent {
   FaultSettings faults_;
   std::uint64_t faults_version_ = 0;
   Nanoseconds now_ns_ = 0;
-  Nanoseconds last_input_ns_ = 0;
-  Nanoseconds next_idle_poll_ns_ = 0;
 };
 
 }  // namespace flatlog

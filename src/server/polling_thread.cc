@@ -5,7 +5,6 @@
 #include "base/allocation_counter.h"
 #include "io/linux_clock.h"
 #include "io/tls_memory.h"
-#include "io/uring_sockets.h"
 
 namespace flatlog {
 namespace {
@@ -41,7 +40,6 @@ bool PollingThread::is_active() const {
 
 void PollingThread::run_loop() {
   touch_stack();
-  if (active_variants.client_uring != 0 && plan_.name.starts_with("hot-client")) enable_thread_uring();
   prepare_tls_thread();
   now_ns_ = read_monotonic_ns();
   if (plan_.is_hot_path) count_thread_allocations(&statistics_.hot_path_allocations);
@@ -86,15 +84,12 @@ void PollingThread::run_active_period() {
 std::size_t PollingThread::poll_agents() {
   const bool needs_locks = plan_.activation != ThreadPlan::Activation::kWhileLeader;
   std::size_t work_count = 0;
-  const bool is_combining = plan_.combined != nullptr && replica_.is_leader();
   for (SharedAgent* shared : plan_.agents) {
-    if (is_combining && shared == plan_.combined) continue;
     if (needs_locks && !shared->try_lock()) continue;
     now_ns_ = read_monotonic_ns();
     work_count += shared->agent->poll(now_ns_);
     if (needs_locks) shared->unlock();
   }
-  if (is_combining) poll_combined(work_count);
   if (work_count > 0) {
     for (PollingThread* consumer : work_consumers_) consumer->wake_up();
   }
@@ -103,25 +98,6 @@ std::size_t PollingThread::poll_agents() {
     for (PollingThread* consumer : role_consumers_) consumer->wake_up();
   }
   return work_count;
-}
-
-// The sequencer's own thread runs it for timers, and for the threads that do not combine.
-void PollingThread::poll_combined(std::size_t work_count) {
-  SharedAgent& combined = *plan_.combined;
-  if (plan_.name == "hot-sequencer") {
-    now_ns_ = read_monotonic_ns();
-    if (now_ns_ < next_combined_poll_ns_) return;
-    next_combined_poll_ns_ = now_ns_ + (active_variants.combining == 3 ? 50 : 2) * kMicrosecond;
-  } else if (work_count == 0) {
-    return;
-  }
-  combined.is_poll_requested = true;
-  while (combined.is_poll_requested && combined.try_lock()) {
-    combined.is_poll_requested = false;
-    combined.agent->poll(read_monotonic_ns());
-    combined.unlock();
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-  }
 }
 
 void PollingThread::sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns) {

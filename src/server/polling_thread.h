@@ -25,7 +25,6 @@ struct alignas(kCacheLineBytes) SharedAgent {
   void unlock() { is_locked.store(false, std::memory_order_release); }
 
   Agent* agent;
-  std::atomic<bool> is_poll_requested = false;
   std::atomic<bool> is_locked = false;
 };
 
@@ -41,7 +40,6 @@ struct ThreadPlan {
   Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
   bool is_hot_path = true;          // Its allocations and page faults are counted.
   bool may_block = false;           // In disk submissions, so its context switches are not counted.
-  SharedAgent* combined = nullptr;  // On a leader, polled after this thread did work.
 };
 
 // Runs one ThreadPlan.
@@ -68,7 +66,6 @@ class PollingThread {
   [[nodiscard]] bool is_active() const;
   void run_active_period();
   std::size_t poll_agents();
-  void poll_combined(std::size_t work_count);
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
   void wake_up();
   static Usage read_usage();
@@ -83,7 +80,6 @@ class PollingThread {
   std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
   Usage usage_;
   Nanoseconds now_ns_ = 0;
-  Nanoseconds next_combined_poll_ns_ = 0;
   bool was_leader_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;

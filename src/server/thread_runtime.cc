@@ -23,8 +23,7 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.get_founding_membership().member_count - 1;
   const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, (cpu_count * 2 + 2) / 5), 1);
-  const std::size_t peer_count = config.variants.peer_threads > 0 ? config.variants.peer_threads : peer_agent_count;
-  return {config.variants.client_threads > 0 ? config.variants.client_threads : cpu_count - peer_count, peer_count};
+  return {cpu_count - peer_agent_count, peer_agent_count};
 }
 
 void set_thread_affinity(const CpuList& cpus) {
@@ -79,35 +78,20 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   const std::vector<SharedAgent*> clients = share_agents(agents.client_agents);
   std::vector<SharedAgent*> sequencer_agents;
   SharedAgent* sequencer = share_agents({agents.sequencer}).front();
-  const Variants& variants = config_.variants;
-  SharedAgent* writer = share_agents({agents.log_writer}).front();
-  for (SharedAgent* peer : peers) {
-    append_agents(sequencer_agents, {peer, sequencer});
-    if (variants.inline_writer != 0) sequencer_agents.push_back(writer);
-  }
-  PollingThread& main = add_poller({.name = "hot-sequencer",
-                                    .cpus = {cpu_map.own_cpus[0]},
-                                    .agents = sequencer_agents,
-                                    .may_block = variants.inline_writer != 0,
-                                    .combined = variants.combining != 0 ? sequencer : nullptr});
-  if (variants.inline_writer != 2) {
-    main.wake_after_role_change(
-        add_poller({.name = "disk-log",
-                    .cpus = {cpu_map.own_cpus[1]},
-                    .agents = {writer},
-                    .activation = variants.inline_writer == 1 ? Activation::kWhileLeader : Activation::kAlways,
-                    .may_block = true,
-                    .combined = variants.combining != 0 ? sequencer : nullptr}));
-  }
+  for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
+  PollingThread& main =
+      add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents});
+  add_poller({.name = "disk-log",
+              .cpus = {cpu_map.own_cpus[1]},
+              .agents = share_agents({agents.log_writer}),
+              .may_block = true});
   auto cpu = cpu_map.leader_cpus.begin();
   for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
     for (std::size_t index = 0; index < group->size(); ++index) {
-      main.wake_after_role_change(
-          add_poller({.name = fmt::format("hot-{}-{}", kind, index),
-                      .cpus = {*cpu++},
-                      .agents = {(*group)[index]},
-                      .activation = Activation::kWhileLeader,
-                      .combined = (variants.combining & (group == &peers ? 1 : 2)) != 0 ? sequencer : nullptr}));
+      main.wake_after_role_change(add_poller({.name = fmt::format("hot-{}-{}", kind, index),
+                                              .cpus = {*cpu++},
+                                              .agents = {(*group)[index]},
+                                              .activation = Activation::kWhileLeader}));
     }
   }
   main.wake_after_role_change(add_poller({.name = "standby-client",
