@@ -83,27 +83,38 @@ Overrides parse_overrides(const ClusterInitOptions& options) {
   return overrides;
 }
 
-// Observers form a tree under the replicas: each node feeds up to observer_fan_out of them. If the
-// parent fails, an observer tries the parent's neighbor and then its ancestors, which form no cycle.
+struct TreeEdge {
+  std::size_t parent_index = 0;
+  std::size_t sibling_index = 0;  // The child's position among the parent's children.
+};
+
+// Observers form a tree under the replicas, in which each node feeds up to observer_fan_out of them.
+TreeEdge get_tree_edge(const ClusterInitOptions& options, std::size_t observer_index) {
+  const std::size_t index = observer_index - options.replica_count;
+  const std::size_t first_level_count = options.replica_count * options.observer_fan_out;
+  if (index < first_level_count) return {index % options.replica_count, index / options.replica_count};
+  return {options.replica_count + ((index - first_level_count) / options.observer_fan_out),
+          (index - first_level_count) % options.observer_fan_out};
+}
+
+// Returns each ancestor of the observer, followed by an alternative to it. Siblings get different
+// alternatives, so that the children of a failed node, or of the leader, do not all move to one node.
+// All parents have lower ids than the observer, which excludes a cycle.
 std::vector<ReplicaId> select_parents(const ClusterInitOptions& options, std::size_t observer_index) {
-  const auto get_parent_index = [&](std::size_t node_index) {
-    const std::size_t index = node_index - options.replica_count;
-    const std::size_t first_level_count = options.replica_count * options.observer_fan_out;
-    if (index < first_level_count) return index % options.replica_count;
-    return options.replica_count + ((index - first_level_count) / options.observer_fan_out);
-  };
   std::vector<ReplicaId> parents;
   const auto add_parent = [&](std::size_t node_index) {
     const auto id = static_cast<ReplicaId>(node_index + 1);
     if (node_index < observer_index && std::ranges::count(parents, id) == 0) parents.push_back(id);
   };
-  std::size_t ancestor_index = get_parent_index(observer_index);
-  for (; ancestor_index >= options.replica_count; ancestor_index = get_parent_index(ancestor_index)) {
-    add_parent(ancestor_index);
-    add_parent(ancestor_index + 1);
+  TreeEdge edge = get_tree_edge(options, observer_index);
+  for (; edge.parent_index >= options.replica_count; edge = get_tree_edge(options, edge.parent_index)) {
+    add_parent(edge.parent_index);
+    add_parent(edge.parent_index + 1 + edge.sibling_index);
   }
-  for (std::size_t offset = 0; offset < options.replica_count; ++offset) {
-    add_parent((ancestor_index + offset) % options.replica_count);
+  add_parent(edge.parent_index);
+  const std::size_t alternative_count = options.replica_count - 1;
+  for (std::size_t offset = 0; offset < alternative_count; ++offset) {
+    add_parent((edge.parent_index + 1 + ((edge.sibling_index + offset) % alternative_count)) % options.replica_count);
   }
   return parents;
 }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <map>
+#include <set>
 
 #include "config/config_file.h"
 
@@ -125,6 +126,16 @@ TEST_F(ClusterInitTest, ObserversFormATreeWithinThePortRange) {
     EXPECT_LE(++child_counts[node.parents.front()], options.observer_fan_out);
   }
   EXPECT_EQ(config.nodes.size(), 1000);
+}
+
+TEST_F(ClusterInitTest, ChildrenOfOneNodeFailOverToDifferentNodes) {
+  options.observer_count = 45;
+  std::set<std::pair<ReplicaId, ReplicaId>> parent_pairs;
+  const Config config = create_config();
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.is_observer) continue;
+    EXPECT_TRUE(parent_pairs.emplace(node.parents.at(0), node.parents.at(1)).second) << "observer " << node.id;
+  }
 }
 
 }  // namespace
