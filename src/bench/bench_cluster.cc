@@ -49,6 +49,7 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
                        .base_port = 0,
                        .overrides = overrides,
                        .observer_count = workload.observer_count,
+                       .observer_fan_out = 1,  // The deepest tree, so that observers have observers as children.
                        .use_tls = options.uses_tls,
                        .state_machine_types = {get_ledger_type()}});
 }

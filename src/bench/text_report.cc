@@ -46,6 +46,12 @@ std::string format_summary(const Json& report) {
                       format_field(report, "hot_path_allocations"), format_field(report, "hot_path_page_faults"),
                       format_field(report, "hot_path_blocking_switches"));
   text += format_generator_usage(report.at("generator_threads"));
+  if (report.contains("subscribers")) {
+    const Json& subscribers = report.at("subscribers");
+    text += fmt::format("Subscribers {} of {} have the log's checksum, {} disconnections\n",
+                        format_field(subscribers, "matching_checksum_count"), format_field(subscribers, "count"),
+                        format_field(subscribers, "disconnect_count"));
+  }
   text += fmt::format("Verified    {}\n", report.at("verified") == true ? "yes" : "NO");
   for (const Json& error : report.at("verification").at("errors")) {
     text += fmt::format("              {}\n", error.get<std::string>());
