@@ -59,13 +59,16 @@ struct GeneratorPlacement {
 
 // Also moves the calling thread, and so every thread that it starts later, to the background CPUs.
 GeneratorPlacement place_threads(const Workload& workload, const Config& config) {
-  const CpuList allowed = detect_host_cpus().allowed;
+  const HostCpus host = detect_host_cpus();
+  const CpuList& allowed = host.allowed;
   const auto is_allowed = [&](int cpu) { return std::ranges::binary_search(allowed, cpu); };
   const ThreadConfig& threads = config.threads;
   if (threads.mode != ThreadMode::kCompact && !threads.generator_cpus.empty() &&
       std::ranges::all_of(threads.generator_cpus, is_allowed) &&
       std::ranges::all_of(threads.background_cpus, is_allowed)) {
-    set_thread_affinity(threads.background_cpus);
+    CpuList background_cpus = threads.background_cpus;
+    take_disk_cpus(config, host, background_cpus);
+    set_thread_affinity(background_cpus);
     return {threads.generator_cpus, std::min(threads.generator_cpus.size(), kMaxGeneratorThreadCount)};
   }
   const auto thread_count = static_cast<std::size_t>(std::ceil(workload.get_peak_rate() / kRatePerSleepingThread));

@@ -12,7 +12,6 @@ LinuxNetworkOptions make_node_network_options(const Config& config, ReplicaId id
   LinuxNetworkOptions options = make_client_network_options(config, get_node_certificate_name(id));
   options.node_id = id;
   options.listen_address = config.get_node(id).address;
-  options.background_cpus = config.threads.background_cpus;
   return options;
 }
 

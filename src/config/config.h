@@ -37,10 +37,6 @@ enum class ThreadMode : std::uint8_t {
 
 struct ThreadConfig {
   ThreadMode mode = ThreadMode::kAuto;
-  // Keeps kernel threads from preempting the spinning threads for 5 to 10 ms (journal/host-jitter.md). It is off
-  // because it needs privileges and starves whatever else is pinned to these CPUs. Turn it on for CPUs that nothing
-  // else uses.
-  bool uses_realtime_priority = false;
   CpuList leader_cpus;      // The current leader's client and peer I/O threads spin on these.
   CpuList background_cpus;  // Snapshots, streams, handshakes and metrics.
   CpuList generator_cpus;   // Left free for `flatlog bench`.

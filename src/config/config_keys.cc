@@ -228,8 +228,6 @@ std::vector<Key<Config>> make_cluster_keys() {
 
     {"thread_mode", make_enum_codec(FIELD(threads.mode), {"auto", "dedicated", "compact"}),
      R"("dedicated": pinned, spinning threads. "compact": threads that sleep when idle. "auto": dedicated if it fits.)"},
-    {"realtime_priority", make_boolean_codec(FIELD(threads.uses_realtime_priority)),
-     "Runs the spinning threads under SCHED_FIFO. Only for CPUs that nothing else uses."},
     {"leader_cpus", make_cpu_codec(FIELD(threads.leader_cpus)),
      "The current leader's client and peer I/O threads spin on these. Replicas on one host share them."},
     {"background_cpus", make_cpu_codec(FIELD(threads.background_cpus)),

@@ -17,6 +17,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kOwnCpuCount = 2;
+constexpr std::size_t kMinSharedCpuCount = 2;  // Background CPUs that remain after take_disk_cpus.
 constexpr std::size_t kMinLeaderCpuCount = 2;
 constexpr std::size_t kMaxClientCpuCount = 6;
 constexpr std::size_t kMinGeneratorCpuCount = 2;
@@ -71,12 +72,6 @@ bool is_disk_interrupt(std::string_view line) {
 
 bool is_subset(const CpuList& cpus, const CpuList& allowed) {
   return std::ranges::all_of(cpus, [&](int cpu) { return std::ranges::binary_search(allowed, cpu); });
-}
-
-CpuList find_disk_cpus(const HostCpus& host, const CpuList& background_cpus) {
-  CpuList cpus = host.disk_interrupt;
-  std::erase_if(cpus, [&](int cpu) { return std::ranges::count(background_cpus, cpu) == 0; });
-  return cpus;
 }
 
 bool is_alone_on_host(const Config& config, const NodeConfig& node) {
@@ -140,6 +135,15 @@ std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t re
   return plan;
 }
 
+CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& background_cpus) {
+  CpuList disk_cpus;
+  if (config.allow_volatile_storage) return disk_cpus;
+  for (const int cpu : host.disk_interrupt) {
+    if (background_cpus.size() > kMinSharedCpuCount && std::erase(background_cpus, cpu) > 0) disk_cpus.push_back(cpu);
+  }
+  return disk_cpus;
+}
+
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host) {
   const NodeConfig& node = config.get_node(id);
   const ThreadConfig& threads = config.threads;
@@ -147,15 +151,16 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
 
   if (!node.cpus.empty() && is_subset(node.cpus, host.allowed) && is_subset(threads.leader_cpus, host.allowed) &&
       is_subset(threads.background_cpus, host.allowed)) {
-    return {true, node.cpus, threads.leader_cpus, threads.background_cpus,
-            find_disk_cpus(host, threads.background_cpus)};
+    CpuMap map{true, node.cpus, threads.leader_cpus, threads.background_cpus};
+    map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
+    return map;
   }
   if (is_alone_on_host(config, node) && host.allowed.size() >= kMinDedicatedHostCpuCount) {
     CpuPool pool(host);
     CpuMap map{.is_dedicated = true, .own_cpus = pool.take_cpus(kOwnCpuCount)};
     map.leader_cpus = pool.take_cpus(get_max_leader_cpu_count(config.get_founding_membership().member_count));
     map.background_cpus = pool.get_background_cpus();
-    map.disk_cpus = find_disk_cpus(host, map.background_cpus);
+    map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
     return map;
   }
   if (threads.mode == ThreadMode::kAuto) return {};

@@ -33,8 +33,12 @@ struct CpuMap {
   CpuList own_cpus;         // Sequencer, then log writer.
   CpuList leader_cpus;      // At least two: up to one for each follower's peer I/O, the rest for client I/O.
   CpuList background_cpus;  // At least one.
-  CpuList disk_cpus;        // Those of background_cpus that take the disk's interrupts.
+  CpuList disk_cpus;        // They take the disk's interrupts, and run nothing else.
 };
+
+// Removes the CPUs of the disk's interrupts from `background_cpus`, if enough others remain, and returns
+// them. Every write completes through them, so background work there delays commits.
+CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& background_cpus);
 
 // Uses the configured lists if the process may run on all their CPUs. If not, derives a
 // map for a replica that is alone on a host with at least 8 CPUs. Otherwise returns compact mode, or

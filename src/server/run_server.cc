@@ -31,7 +31,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   Config config = load_config(config_path, std::span(&type, 1));
   config.state_machine_options = get_state_machine_options(config, type);
   const NodeConfig& node = config.get_node(id);
-  CpuMap cpu_map = resolve_cpu_map(config, id);
+  const CpuMap cpu_map = resolve_cpu_map(config, id);
   reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
   const StopSignals signals;
@@ -50,7 +50,6 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(config, id));
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
   log_environment(node, cpu_map);
-  if (is_volatile_storage(node.data_directory)) cpu_map.disk_cpus.clear();
 
   LinuxClock clock;
   Arena arena;

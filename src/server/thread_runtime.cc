@@ -48,7 +48,7 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
   // The sequencer's thread is last, so that the others are ready when it starts.
   for (auto poller = pollers_.rbegin(); poller != pollers_.rend(); ++poller) {
-    start_thread(poller->get_plan().name, poller->get_plan().cpus, [this, &thread = *poller] { run_poller(thread); });
+    start_thread(poller->get_plan().name, poller->get_plan().cpus, [&thread = *poller] { thread.run_loop(); });
   }
 }
 
@@ -121,15 +121,6 @@ void ThreadRuntime::keep_cpu_awake() const {
   const sched_param parameters{};
   if (sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
   while (!is_stop_requested_) sched_yield();
-}
-
-void ThreadRuntime::run_poller(PollingThread& poller) const {
-  const sched_param parameters{.sched_priority = 1};
-  if (config_.threads.uses_realtime_priority && poller.get_plan().idle_timeout_ns == 0 &&
-      sched_setscheduler(0, SCHED_FIFO, &parameters) != 0) {
-    throw_system_error("realtime_priority = true needs CAP_SYS_NICE or RLIMIT_RTPRIO of at least 1");
-  }
-  poller.run_loop();
 }
 
 void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body) {

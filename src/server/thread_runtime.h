@@ -39,7 +39,6 @@ class ThreadRuntime {
   void plan_dedicated(const CpuMap& cpu_map);
   void plan_compact();
   void keep_cpu_awake() const;
-  void run_poller(PollingThread& poller) const;
   void start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body);
 
   const Config& config_;
