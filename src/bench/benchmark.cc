@@ -23,6 +23,7 @@ constexpr std::size_t kDescriptorsPerSubscriber = 4;
 constexpr double kRatePerSleepingThread = 40'000;
 constexpr std::size_t kMaxGeneratorThreadCount = 24;
 constexpr Nanoseconds kLeaseMarginNs = 1800 * kSecond;
+constexpr std::size_t kMinGuardedCpuCount = 6;  // With fewer, the generator cannot spare one.
 constexpr std::uint64_t kAccountsLeftFree = 1000;
 
 // Returning memory to the kernel interrupts every CPU that runs a thread of this process, the generators' too.
@@ -55,6 +56,7 @@ std::uint64_t draw_run_id() {
 struct GeneratorPlacement {
   CpuList cpus;  // Empty: the threads are unpinned.
   std::size_t max_thread_count = 0;
+  std::optional<int> guard_cpu;
 };
 
 // Also moves the calling thread, and so every thread that it starts later, to the background CPUs.
@@ -69,7 +71,13 @@ GeneratorPlacement place_threads(const Workload& workload, const Config& config)
     CpuList background_cpus = threads.background_cpus;
     take_disk_cpus(config, host, background_cpus);
     set_thread_affinity(background_cpus);
-    return {threads.generator_cpus, std::min(threads.generator_cpus.size(), kMaxGeneratorThreadCount)};
+    GeneratorPlacement placement{threads.generator_cpus};
+    if (threads.uses_preemption_guard && placement.cpus.size() >= kMinGuardedCpuCount) {
+      placement.guard_cpu = placement.cpus.back();
+      placement.cpus.pop_back();
+    }
+    placement.max_thread_count = std::min(placement.cpus.size(), kMaxGeneratorThreadCount);
+    return placement;
   }
   const auto thread_count = static_cast<std::size_t>(std::ceil(workload.get_peak_rate() / kRatePerSleepingThread));
   return {{}, std::min(thread_count, std::clamp<std::size_t>(allowed.size() / 2, 1, kMaxGeneratorThreadCount))};
@@ -90,6 +98,7 @@ LoadOptions make_load_options(const Workload& workload, const RunIdentity& ident
                                      static_cast<Nanoseconds>(settings.parameters[0]) * kMillisecond},
                        .first_index = leader.commit_index + 1},
           .thread_plans = plan_threads(workload, placement.max_thread_count, free_slot_count),
+          .guard_cpu = placement.guard_cpu,
           .generator_cpus = placement.cpus};
 }
 

@@ -14,6 +14,7 @@ namespace {
 // Requests are aggregated this long after they were due, when the monitor has seen the events around them.
 constexpr Nanoseconds kCollectionDelayNs = 5 * StatusMonitor::kPollIntervalNs;
 constexpr Nanoseconds kCollectionIntervalNs = 20 * kMillisecond;
+constexpr int kGuardChecksPerLoop = 100'000;  // Between reads of the generators' cache lines.
 constexpr Nanoseconds kStartDelayNs = 50 * kMillisecond;
 constexpr Nanoseconds kLogReadTimeoutNs = 300 * kSecond;
 
@@ -49,6 +50,7 @@ LoadRun::LoadRun(const Workload& workload, ClusterAccess& access, const LoadOpti
     : workload_(workload),
       access_(access),
       generator_cpus_(options.generator_cpus),
+      guard_cpu_(options.guard_cpu),
       pipeline_(access.config, *access.subscriber_network, options.verifier, options.identity.run_id,
                 estimate_request_count(workload)),
       context_{.workload = workload,
@@ -77,12 +79,28 @@ void LoadRun::collect_until(const std::function<bool()>& condition, Nanoseconds 
       kEndOfTime);
 }
 
-void LoadRun::prepare_cluster() {
+void LoadRun::start_generators() {
+  if (guard_cpu_) {
+    PreemptionGuard& guard = guard_.emplace(*guard_cpu_, std::span(generator_cpus_).first(generators_.size()));
+    generator_threads_.start_thread("generator-guard", {*guard_cpu_}, [this, &guard](const std::stop_token& stop) {
+      while (context_.warmup_start_ns == 0 && !stop.stop_requested()) sleep_for(kMillisecond);
+      while (!have_generators_reached(GeneratorStage::kFinished) && !stop.stop_requested()) {
+        for (int count = 0; count < kGuardChecksPerLoop; ++count) guard.check_next_thread(read_monotonic_ns());
+      }
+    });
+  }
   for (std::size_t index = 0; index < generators_.size(); ++index) {
     generator_threads_.start_thread(fmt::format("generator-{}", index),
                                     generator_cpus_.empty() ? CpuList{} : CpuList{generator_cpus_.at(index)},
-                                    [this, index](const std::stop_token& stop) { generators_[index].run_load(stop); });
+                                    [this, index](const std::stop_token& stop) {
+                                      if (guard_) guard_->register_thread(index);
+                                      generators_[index].run_load(stop);
+                                    });
   }
+}
+
+void LoadRun::prepare_cluster() {
+  start_generators();
   {
     const auto account_count = static_cast<double>(workload_.account_count);
     ProgressBar progress(fmt::format("Funding {} accounts", format_number(account_count)));

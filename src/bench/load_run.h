@@ -8,6 +8,7 @@
 #include "bench/fault_runner.h"
 #include "bench/generator.h"
 #include "bench/verification_pipeline.h"
+#include "io/preemption_guard.h"
 
 namespace flatlog::bench {
 
@@ -15,7 +16,8 @@ struct LoadOptions {
   RunIdentity identity;
   VerifierOptions verifier;
   std::vector<ThreadPlan> thread_plans;
-  CpuList generator_cpus;  // One for each thread. Empty: unpinned threads that sleep when idle.
+  std::optional<int> guard_cpu;  // For the PreemptionGuard of the generator threads.
+  CpuList generator_cpus;        // One for each thread. Empty: unpinned threads that sleep when idle.
   bool uses_standby_connections = true;
 };
 
@@ -31,6 +33,7 @@ class LoadRun {
  private:
   [[nodiscard]] bool have_generators_reached(GeneratorStage stage) const;
   void collect_until(const std::function<bool()>& condition, Nanoseconds delay_ns);
+  void start_generators();
   void prepare_cluster();
   void run_phases();
   Json verify_run();
@@ -38,6 +41,8 @@ class LoadRun {
   const Workload& workload_;
   ClusterAccess& access_;
   CpuList generator_cpus_;
+  std::optional<int> guard_cpu_;
+  std::optional<PreemptionGuard> guard_;
   VerificationPipeline pipeline_;
   GeneratorContext context_;
   std::deque<Generator> generators_;

@@ -228,6 +228,8 @@ std::vector<Key<Config>> make_cluster_keys() {
 
     {"thread_mode", make_enum_codec(FIELD(threads.mode), {"auto", "dedicated", "compact"}),
      R"("dedicated": pinned, spinning threads. "compact": threads that sleep when idle. "auto": dedicated if it fits.)"},
+    {"preemption_guard", make_boolean_codec(FIELD(threads.uses_preemption_guard)),
+     "Moves a leader's spinning thread to another CPU when something preempts it. Isolated CPUs do not need it."},
     {"leader_cpus", make_cpu_codec(FIELD(threads.leader_cpus)),
      "The current leader's client and peer I/O threads spin on these. Replicas on one host share them."},
     {"background_cpus", make_cpu_codec(FIELD(threads.background_cpus)),

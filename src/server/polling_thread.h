@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct ThreadPlan {
   // Polled in this order. A kWhileLeader thread locks its agents for as long as it is active. Any
   // other thread locks an agent for one poll, and skips it while another thread has it.
   std::vector<SharedAgent*> agents;
+  std::optional<std::size_t> guard_index;  // In the PreemptionGuard that protects it.
   Activation activation = Activation::kAlways;
   Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
   bool is_hot_path = true;          // Its allocations and page faults are counted.

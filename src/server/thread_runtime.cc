@@ -16,6 +16,28 @@ void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAg
   agents.insert(agents.end(), more.begin(), more.end());
 }
 
+// Only a leader's threads are protected, because the quorum hides a preempted follower.
+class GuardAgent final : public Agent {
+ public:
+  GuardAgent(PreemptionGuard& guard, const Replica& replica) : guard_(guard), replica_(replica) {}
+
+  std::size_t poll(Nanoseconds now_ns) override {
+    // A new leader's threads are still waking up, and its own log writes are on the critical path.
+    if (!replica_.is_leader()) {
+      guard_.restore_cpus();
+      start_ns_ = now_ns + 10 * kMillisecond;
+    } else if (now_ns >= start_ns_) {
+      guard_.check_next_thread(now_ns);
+    }
+    return 0;
+  }
+
+ private:
+  PreemptionGuard& guard_;
+  const Replica& replica_;
+  Nanoseconds start_ns_ = 0;
+};
+
 }  // namespace
 
 AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
@@ -48,7 +70,10 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
   // The sequencer's thread is last, so that the others are ready when it starts.
   for (auto poller = pollers_.rbegin(); poller != pollers_.rend(); ++poller) {
-    start_thread(poller->get_plan().name, poller->get_plan().cpus, [&thread = *poller] { thread.run_loop(); });
+    start_thread(poller->get_plan().name, poller->get_plan().cpus, [this, &thread = *poller] {
+      if (const std::optional<std::size_t> index = thread.get_plan().guard_index) guard_->register_thread(*index);
+      thread.run_loop();
+    });
   }
 }
 
@@ -79,18 +104,23 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   std::vector<SharedAgent*> sequencer_agents;
   SharedAgent* sequencer = share_agents({agents.sequencer}).front();
   for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
-  PollingThread& main =
-      add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents});
-  add_poller({.name = "disk-log",
-              .cpus = {cpu_map.own_cpus[1]},
-              .agents = share_agents({agents.log_writer}),
-              .may_block = true});
-  auto cpu = cpu_map.leader_cpus.begin();
+  PollingThread& main = add_poller(
+      {.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents, .guard_index = 0});
+  CpuList guarded_cpus = {cpu_map.own_cpus[0]};
+  guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
+  guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
+  std::vector<Agent*> writer_agents = {agents.log_writer};
+  if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
+  add_poller(
+      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});
+  std::size_t guard_index = 0;
   for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
     for (std::size_t index = 0; index < group->size(); ++index) {
+      ++guard_index;
       main.wake_after_role_change(add_poller({.name = fmt::format("hot-{}-{}", kind, index),
-                                              .cpus = {*cpu++},
+                                              .cpus = {guarded_cpus[guard_index]},
                                               .agents = {(*group)[index]},
+                                              .guard_index = guard_index,
                                               .activation = Activation::kWhileLeader}));
     }
   }

@@ -3,11 +3,14 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "config/cpu_map.h"
 #include "io/linux_clock.h"
+#include "io/preemption_guard.h"
 #include "server/polling_thread.h"
 
 namespace flatlog {
@@ -45,6 +48,8 @@ class ThreadRuntime {
   const Replica& replica_;
   LinuxClock& clock_;
   ProcessStatistics& statistics_;
+  std::optional<PreemptionGuard> guard_;
+  std::unique_ptr<Agent> guard_agent_;
   std::deque<SharedAgent> shared_agents_;
   std::deque<PollingThread> pollers_;
   std::atomic<bool> is_stop_requested_ = false;
