@@ -42,6 +42,8 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
   }
   const HostBudget budget{read_available_memory_bytes(), std::filesystem::space(directory).available};
   std::vector<std::string> overrides = size_cluster(workload, options.shape, budget);
+  std::ranges::move(plan_cpus(workload, options.shape.replica_count, detect_host_cpus()),
+                    std::back_inserter(overrides));
   overrides.push_back("marker_directory=" + marker_directory.string());
   overrides.insert(overrides.end(), options.overrides.begin(), options.overrides.end());
   return init_cluster({.directory = directory,

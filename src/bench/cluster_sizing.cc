@@ -1,6 +1,6 @@
 #include "bench/cluster_sizing.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
@@ -18,6 +18,10 @@ constexpr Nanoseconds kHoldRetentionNs = kSecond;
 constexpr std::uint64_t kSpareHoldCount = 65'536;
 constexpr std::uint64_t kSpareConnectionCount = 96;  // Funding, monitoring, admin and faults.
 constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindowSize};
+
+constexpr std::size_t kMaxPipelinedConnectionCount = 256;
+constexpr std::size_t kMinSocketCpuCount = 7;
+constexpr double kRatePerBackgroundCpu = 150'000;
 
 constexpr double kRingSeconds = 2;
 constexpr std::uint64_t kMinRingBytes = 64 * kMebibyte;
@@ -101,6 +105,24 @@ double compute_peak_hold_rate(const Workload& workload) {
   double rate = 0;
   for (const Phase& phase : workload.phases) rate = std::max(rate, phase.rate * phase.get_fraction(Operation::kHold));
   return rate;
+}
+
+std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host) {
+  std::optional<HostCpuPlan> plan = plan_shared_host(host, replica_count);
+  if (!plan || workload.connection_count > kMaxPipelinedConnectionCount) return {};
+  ThreadConfig& threads = plan->threads;
+  const auto move_cpus = [&](CpuList& cpus) {
+    const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu;
+    for (; cpus.size() > kMinSocketCpuCount && static_cast<double>(threads.background_cpus.size()) < needed_count;
+         cpus.pop_back()) {
+      threads.background_cpus.push_back(cpus.back());
+    }
+  };
+  move_cpus(threads.generator_cpus);
+  move_cpus(threads.leader_cpus);
+  return {fmt::format("leader_cpus=[{}]", fmt::join(threads.leader_cpus, ",")),
+          fmt::format("generator_cpus=[{}]", fmt::join(threads.generator_cpus, ",")),
+          fmt::format("background_cpus=[{}]", fmt::join(threads.background_cpus, ","))};
 }
 
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {

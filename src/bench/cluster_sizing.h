@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/workload.h"
+#include "config/cpu_map.h"
 
 namespace flatlog::bench {
 
@@ -28,5 +29,9 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
 
 // Returns an upper estimate of the holds that the workload creates per second in its busiest phase.
 double compute_peak_hold_rate(const Workload& workload);
+
+// Returns overrides of the CPU map, if the workload needs other than `init`'s. Few pipelined connections
+// need few socket threads, and a high rate needs more CPUs for the snapshotters and the verifier.
+std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host);
 
 }  // namespace flatlog::bench

@@ -44,7 +44,7 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   if (!cpu_map.is_dedicated) return {};
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.get_founding_membership().member_count - 1;
-  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, (cpu_count * 2 + 2) / 5), 1);
+  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, (cpu_count + 1) / 2), 1);
   return {cpu_count - peer_agent_count, peer_agent_count};
 }
 
