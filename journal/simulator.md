@@ -64,3 +64,7 @@ Each was the simulator leaving the fault bound or expecting too much.
 | Seeds | Result | CPU per seed |
 |---|---|---|
 | 100001..1100000 | 5 failed: bug 5 three times, bug 6, and the false alarm 193870 | 36 ms |
+| 1..600, 40001..48000 and 50001..56000, after those fixes | None failed | 33 to 38 ms |
+| 1..1000 under ASan and UBSan, after those fixes | None failed | Not measured |
+
+The sweep of 1,000,000 seeds has not been repeated since the fixes. Bug 6 appeared once in it, so the smaller sweeps say little about bugs of that rarity.
