@@ -20,7 +20,7 @@ HandshakeResult describe_closure(const LinuxConnection& connection) {
 
 HandshakeResult advance_tls(NetworkState& state, LinuxConnection& connection, TlsStream::Side side) {
   if (connection.get_tls() == nullptr) {
-    connection.set_tls(std::make_unique<TlsStream>(state.tls->create_ssl(), connection.get_socket(), side,
+    connection.set_tls(std::make_unique<TlsStream>(state.tls->create_ssl(), connection.get_descriptor(), side,
                                                    state.options.key_update_interval_bytes));
   }
   if (connection.get_tls()->advance_handshake()) return {DialStatus::kConnected};

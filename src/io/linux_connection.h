@@ -43,7 +43,9 @@ class LinuxConnection final : public Connection {
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
   void release_connection() override;
 
+  // Do not store the number: prioritize_if_peer changes it.
   [[nodiscard]] int get_socket() const { return socket_.get(); }
+  [[nodiscard]] const FileDescriptor& get_descriptor() const { return socket_; }
   // Null in plaintext.
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }

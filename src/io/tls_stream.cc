@@ -15,7 +15,7 @@ constexpr std::size_t kKeyUsagePerRecordBytes = 32;  // The tag's AES block, and
 
 }  // namespace
 
-TlsStream::TlsStream(SslPointer ssl, int socket, Side side, std::size_t key_update_interval_bytes)
+TlsStream::TlsStream(SslPointer ssl, const FileDescriptor& socket, Side side, std::size_t key_update_interval_bytes)
     : ssl_(std::move(ssl)), socket_(socket), key_update_interval_bytes_(key_update_interval_bytes) {
   BIO* bio = BIO_new(get_socket_method());
   check_openssl(bio != nullptr, "create a TLS connection");
@@ -145,14 +145,15 @@ const BIO_METHOD* TlsStream::get_socket_method() {
 int TlsStream::read_socket(BIO* bio, char* data, std::size_t capacity_bytes, std::size_t* size_bytes) {
   auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
   const MutableBytes buffer = std::as_writable_bytes(std::span(data, capacity_bytes));
-  const TransferResult result = stream.may_receive_ ? receive_from_socket(stream.socket_, buffer) : TransferResult{};
+  const TransferResult result =
+      stream.may_receive_ ? receive_from_socket(stream.socket_.get(), buffer) : TransferResult{};
   stream.may_receive_ = result.size_bytes == capacity_bytes;
   return stream.report_transfer(bio, result, BIO_FLAGS_READ, *size_bytes);
 }
 
 int TlsStream::write_socket(BIO* bio, const char* data, std::size_t offered_bytes, std::size_t* size_bytes) {
   auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
-  const TransferResult result = send_to_socket(stream.socket_, std::as_bytes(std::span(data, offered_bytes)));
+  const TransferResult result = send_to_socket(stream.socket_.get(), std::as_bytes(std::span(data, offered_bytes)));
   return stream.report_transfer(bio, result, BIO_FLAGS_WRITE, *size_bytes);
 }
 

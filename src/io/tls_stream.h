@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "io/file_descriptor.h"
 #include "io/network.h"
 #include "io/openssl.h"
 
@@ -12,7 +13,8 @@ class TlsStream {
  public:
   enum class Side : std::uint8_t { kDialing, kAccepting };
 
-  TlsStream(SslPointer ssl, int socket, Side side, std::size_t key_update_interval_bytes);
+  // `socket` must outlive the stream. It may be renumbered between calls.
+  TlsStream(SslPointer ssl, const FileDescriptor& socket, Side side, std::size_t key_update_interval_bytes);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
   ~TlsStream() = default;
@@ -49,7 +51,7 @@ class TlsStream {
   void update_key_if_due(std::size_t written_bytes);
 
   SslPointer ssl_;
-  int socket_;
+  const FileDescriptor& socket_;
   bool may_receive_ = true;  // False once a short recv has shown that the socket is empty.
   bool has_socket_failed_ = false;
   bool has_buffered_input_ = false;

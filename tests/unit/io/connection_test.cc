@@ -61,6 +61,16 @@ TEST_P(ConnectionTest, BothEndsLearnTheChannelAndTheRemoteNode) {
   EXPECT_EQ(accepted->get_info().identity != 0, GetParam());
 }
 
+TEST_P(ConnectionTest, PeerConnectionCarriesBytesAfterItsSocketIsRenumbered) {
+  const auto [dialed, accepted] =
+      connect_pair(add_network(make_dialer_options(CertificateRole::kPeer)), Channel::kPeer);
+  const std::vector<std::byte> expected = make_random_bytes(100);
+  std::vector<std::byte> received(expected.size());
+  ASSERT_EQ(fill_connection(*dialed, expected), expected.size());
+  EXPECT_EQ(read_fully(*accepted, received), expected.size());
+  EXPECT_EQ(received, expected);
+}
+
 TEST_P(ConnectionTest, StreamSurvivesPartialWritesFromMovingBuffersAndShortReads) {
   const auto [sender, receiver] = connect_pair(*client_);
   poller_->add_connection(*receiver, 5);

@@ -89,7 +89,7 @@ TEST_F(TlsTest, PeerCertificateIsBoundToItsNodeId) {
 
   const FileDescriptor socket = connect_raw_socket();
   TlsContext context(issue_files({kClusterId, Role::kPeer, "node-2"}), kClusterId, 2);
-  TlsStream stream(context.create_ssl(), socket.get(), TlsStream::Side::kDialing, kGibibyte);
+  TlsStream stream(context.create_ssl(), socket, TlsStream::Side::kDialing, kGibibyte);
   ASSERT_TRUE(wait_until([&] { return stream.advance_handshake(); }));
   stream.write_bytes(view_bytes(Hello{.channel = Channel::kPeer, .cluster_id = kClusterId, .sender_id = 4}));
   EXPECT_TRUE(wait_until([] { return count_log_lines("node 4 needs a certificate with CN=node-4") > 0; }));
