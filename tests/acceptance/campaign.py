@@ -70,7 +70,7 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--runs", type=int, default=16)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; each uses about 3 cores")
-    parser.add_argument("--fault-count", type=int, default=40, help="per run")
+    parser.add_argument("--fault-count", type=int, default=42, help="per run")
     parser.add_argument("--rate", type=int, default=5000, help="commands per second, at most")
     arguments = parser.parse_args()
 

@@ -29,6 +29,7 @@ class Nemesis:
             "outlast_retention": self.outlast_retention,
             "pause": self.pause_voters,
             "partition": partial(self.inject_fault, "--partition"),
+            "isolate_paused_leader": self.isolate_paused_leader,
             "lossy_network": partial(self.inject_fault, "--network-loss-ppm=50000", "--network-delay-us=5000"),
             "slow_disk": partial(self.inject_fault, "--disk-delay-us=700000"),
             "disk_error": self.fail_disk,
@@ -129,6 +130,16 @@ class Nemesis:
         self.sleep_through_election()
         self.cluster.send_signal(node_ids, signal.SIGCONT)
 
+    def isolate_paused_leader(self) -> None:
+        """The leader resumes with queued queries, and cannot learn that it was replaced."""
+        node_ids = [self.cluster.wait_for_leader().node_id]
+        self.set_faults(node_ids, "--partition")
+        self.cluster.send_signal(node_ids, signal.SIGSTOP)
+        self.cluster.wait_for_commits(100)
+        self.cluster.send_signal(node_ids, signal.SIGCONT)
+        self.sleep_through_election()
+        self.set_faults(node_ids)
+
     def inject_fault(self, *options: str) -> None:
         node_ids = self.choose_voters(self.random.randint(1, 3))
         self.set_faults(node_ids, *options)
@@ -218,7 +229,7 @@ def main() -> None:
     parser.add_argument("--executable", type=Path, required=True, help="the flatlog executable")
     parser.add_argument("--config", type=Path, required=True, help="a cluster.toml with fault_injection = true")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--fault-count", type=int, default=20, help="every 20 faults include each kind once")
+    parser.add_argument("--fault-count", type=int, default=21, help="every 21 faults include each kind once")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with LocalCluster(arguments.executable, arguments.config) as cluster:
