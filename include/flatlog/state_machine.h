@@ -15,6 +15,7 @@
 
 namespace flatlog {
 
+inline constexpr std::size_t kMaxPrefetchCommands = 64;
 inline constexpr Nanoseconds kNoDeadline = std::numeric_limits<Nanoseconds>::max();
 
 // Values that affect results. They take effect through the log, never from a replica's own file.
@@ -70,8 +71,9 @@ class StateMachine {
   // Returns the log time at which advance_time has work. An idle leader appends entries to reach it.
   [[nodiscard]] virtual Nanoseconds get_next_deadline() const { return kNoDeadline; }
 
-  // Announces a command that will be applied soon, for cache prefetching. Must not change state.
-  virtual void prefetch_command(Bytes /*command*/) const {}
+  // Announces up to kMaxPrefetchCommands commands that will probably be applied soon, for cache prefetching.
+  // Must not change state.
+  virtual void prefetch_commands(std::span<const Bytes> /*commands*/) const {}
 
   virtual void save_snapshot(SnapshotOutput& output) const = 0;
 

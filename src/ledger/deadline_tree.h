@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <utility>
@@ -34,10 +35,40 @@ class DeadlineTree {
     const Key key = levels_[root_level_][0];
     std::size_t index = 0;
     for (std::size_t level = root_level_; level-- > 0;) {
-      index *= kFanOut;
-      while (levels_[level][index] != key) ++index;
+      const Key* keys = &levels_[level][index * kFanOut];
+      unsigned match_mask = 0;
+#pragma GCC unroll 8
+      for (unsigned offset = 0; offset < kFanOut; ++offset) {
+        match_mask |= static_cast<unsigned>(keys[offset] == key) << offset;
+      }
+      index = index * kFanOut + static_cast<std::size_t>(std::countr_zero(match_mask));
     }
     return index;
+  }
+
+  // Writes the slots whose deadline is at most `limit_ns` to `output`, but no more than fit, and returns
+  // their count. It descends level by level, so the cache misses of one level overlap.
+  template <std::size_t kMaxCount>
+  std::size_t find_slots_until(Nanoseconds limit_ns, std::array<std::uint32_t, kMaxCount>& output) const {
+    const Key limit_key = std::max<Key>(kNoDeadline - limit_ns, 1);
+    output[0] = 0;
+    std::size_t count = levels_[root_level_][0] >= limit_key ? 1 : 0;
+    std::array<std::uint32_t, kMaxCount + kFanOut> children{};
+    for (std::size_t level = root_level_; level-- > 0;) {
+      for (const std::uint32_t parent : std::span(output).first(count))
+        prefetch_line(&levels_[level][parent * kFanOut]);
+      std::size_t child_count = 0;
+      for (std::size_t position = 0; position < count && child_count < kMaxCount; ++position) {
+        for (std::size_t offset = 0; offset < kFanOut; ++offset) {
+          const std::size_t child = output[position] * kFanOut + offset;
+          children[child_count] = static_cast<std::uint32_t>(child);
+          child_count += static_cast<std::size_t>(levels_[level][child] >= limit_key);
+        }
+      }
+      count = std::min(child_count, kMaxCount);
+      std::copy_n(children.begin(), count, output.begin());
+    }
+    return count;
   }
 
   // Precondition: slot < capacity and deadline_ns >= 0.

@@ -73,6 +73,8 @@ class HashIndex {
 
   void clear_entries() { std::ranges::fill(buckets_, Bucket{}); }
 
+  void prefetch_entry(Position position) const { prefetch_line(&buckets_[position >> kSlotBits]); }
+
   // Returns `hash`.
   std::uint64_t prefetch_bucket(std::uint64_t hash) const {
     prefetch_line(&buckets_[get_home_index(hash)]);

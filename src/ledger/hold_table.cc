@@ -45,9 +45,17 @@ HoldTable::Reference HoldTable::append_closed_hold(HoldId id, HoldState state, s
   return static_cast<Reference>(kFirstClosed + position);
 }
 
+// Prefetches the buckets of the next group to erase, and the records of the group after it.
+void HoldTable::prefetch_oldest_holds() const {
+  if (closed_count_ < 3 * kScanPrefetchDistance) return;
+  for (std::size_t offset = kScanPrefetchDistance; offset < 2 * kScanPrefetchDistance; ++offset) {
+    prefetch_bucket(closed_holds_[get_ring_position(offset)].id);
+    prefetch_line(&closed_holds_[get_ring_position(offset + kScanPrefetchDistance)]);
+  }
+}
+
 void HoldTable::erase_oldest_hold() {
-  if (closed_count_ > kScanPrefetchDistance)
-    prefetch_bucket(closed_holds_[get_ring_position(kScanPrefetchDistance)].id);
+  if (closed_head_ % kScanPrefetchDistance == 0) prefetch_oldest_holds();
   const ClosedHold& hold = closed_holds_[closed_head_];
   const std::uint64_t hash = hasher_.compute_hash(hold.id);
   const auto expected = static_cast<Reference>(kFirstClosed + closed_head_);

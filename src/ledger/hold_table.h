@@ -70,10 +70,12 @@ class HoldTable {
   [[nodiscard]] HoldSlot prefetch_record(std::uint64_t hash) const {
     const Reference reference = index_.predict_value(hash);
     const HoldSlot slot = reference * static_cast<HoldSlot>(reference < kFirstClosed);
-    prefetch_line(&open_holds_[slot]);
+    prefetch_slot(slot);
     deadlines_.prefetch_slot(slot);
     return slot;
   }
+  void prefetch_slot(HoldSlot slot) const { prefetch_line(&open_holds_[slot]); }
+  void prefetch_index_entry(HoldSlot slot) const { index_.prefetch_entry(open_holds_[slot].index_position); }
   void prefetch_account(HoldSlot slot, const AccountTable& accounts) const {
     accounts.prefetch_slot(open_holds_[slot].account_slot);
   }
@@ -105,6 +107,7 @@ class HoldTable {
   }
 
   Reference append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms);
+  void prefetch_oldest_holds() const;
   void erase_oldest_hold();
   void clear_holds();
   void load_open_holds(SnapshotInput& input, std::size_t row_count, std::size_t account_count);

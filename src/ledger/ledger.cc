@@ -6,6 +6,7 @@
 #include <string>
 
 #include "ledger/account_table.h"
+#include "ledger/expiry_prefetcher.h"
 #include "ledger/hold_table.h"
 #include "ledger/request_prefetcher.h"
 #include "ledger/snapshot_columns.h"
@@ -85,6 +86,7 @@ class Ledger final : public StateMachine {
   void advance_time(Nanoseconds timestamp_ns) override {
     now_ns_ = timestamp_ns;
     for (std::size_t count = 0; count < kMaxTimersPerEntry && has_overdue_hold(); ++count) {
+      expiry_prefetcher_.prefetch_holds(accounts_, holds_);
       close_hold(static_cast<HoldSlot>(holds_.get_deadlines().find_earliest_slot()), HoldState::kExpired, 0);
     }
     const std::uint64_t cutoff_ms = get_now_ms() - std::min(get_now_ms(), settings_.closed_hold_retention_ms);
@@ -98,9 +100,8 @@ class Ledger final : public StateMachine {
     return holds_.get_deadlines().get_earliest_deadline();
   }
 
-  [[gnu::flatten]] void prefetch_command(Bytes command) const override {
-    if (const std::optional<Request> request = decode_request(command))
-      prefetcher_.announce_request(*request, accounts_, holds_);
+  [[gnu::flatten]] void prefetch_commands(std::span<const Bytes> commands) const override {
+    prefetcher_.prefetch_requests(commands, accounts_, holds_);
   }
 
   void save_snapshot(SnapshotOutput& output) const override {
@@ -264,6 +265,7 @@ class Ledger final : public StateMachine {
   HoldTable holds_;
   Nanoseconds now_ns_ = 0;
   Nanoseconds last_hold_start_ns_ = 0;
+  ExpiryPrefetcher expiry_prefetcher_;
   mutable RequestPrefetcher prefetcher_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 
 #include "flatlog/ledger.h"
 #include "ledger/account_table.h"
@@ -9,32 +10,43 @@
 
 namespace flatlog::ledger {
 
-// A command has up to three dependent cache misses: bucket, record and the hold's account. Each
-// announcement starts the first for its own command and the later ones for earlier commands. All are
-// hidden if commands are announced at least 3 * kStageDistance ahead of their application.
-// Every stage runs for every operation, because an idle prefetch is cheaper than a mispredicted branch.
+// A command has up to three dependent cache misses: bucket, record and the hold's account. Each is one
+// short loop over the commands that need it, because a prefetch retires only after its page walk, and
+// walks overlap only within the reorder buffer. No branch depends on the operation.
 class RequestPrefetcher {
  public:
-  void announce_request(const Request& request, const AccountTable& accounts, const HoldTable& holds) {
-    Stages& stages = pipeline_[announcement_count_++ % kStageDistance];
-    holds.prefetch_account(stages.hold_slot, accounts);
-    accounts.prefetch_record(stages.account_hash);
-    stages = {.account_hash = accounts.prefetch_bucket(request.account_id),
-              .hold_hash = holds.prefetch_bucket(request.hold_id),
-              .hold_slot = holds.prefetch_record(stages.hold_hash)};
+  // Precondition: commands.size() <= kMaxPrefetchCommands.
+  void prefetch_requests(std::span<const Bytes> commands, const AccountTable& accounts, const HoldTable& holds) {
+    std::size_t account_count = 0;
+    std::size_t closing_count = 0;
+    for (const Bytes command : commands) {
+      if (command.size() < kRequestBytes) continue;
+      const bool is_closing = load_field<Operation>(command, offsetof(Request, operation)) >= Operation::kRelease;
+      account_hashes_[account_count] = load_field<AccountId>(command, offsetof(Request, account_id));
+      hold_hashes_[closing_count] = holds.prefetch_bucket(load_field<HoldId>(command, offsetof(Request, hold_id)));
+      account_count += static_cast<std::size_t>(!is_closing);
+      closing_count += static_cast<std::size_t>(is_closing);
+    }
+    const std::span<std::uint64_t> account_hashes = std::span(account_hashes_).first(account_count);
+    for (std::uint64_t& id_then_hash : account_hashes) id_then_hash = accounts.prefetch_bucket(id_then_hash);
+    for (std::size_t index = 0; index < closing_count; ++index) {
+      hold_slots_[index] = holds.prefetch_record(hold_hashes_[index]);
+    }
+    for (const std::uint64_t hash : account_hashes) accounts.prefetch_record(hash);
+    for (const HoldSlot slot : std::span(hold_slots_).first(closing_count)) holds.prefetch_account(slot, accounts);
   }
 
  private:
-  static constexpr std::size_t kStageDistance = 8;
+  template <typename T>
+  static T load_field(Bytes command, std::size_t offset) {
+    T value{};
+    std::memcpy(&value, &command[offset], sizeof(value));
+    return value;
+  }
 
-  struct Stages {
-    std::uint64_t account_hash = 0;  // Both of the request kStageDistance announcements ago.
-    std::uint64_t hold_hash = 0;
-    HoldSlot hold_slot = 0;  // Of the request 2 * kStageDistance announcements ago.
-  };
-
-  std::array<Stages, kStageDistance> pipeline_{};
-  std::size_t announcement_count_ = 0;
+  std::array<std::uint64_t, kMaxPrefetchCommands> account_hashes_{};
+  std::array<std::uint64_t, kMaxPrefetchCommands> hold_hashes_{};
+  std::array<HoldSlot, kMaxPrefetchCommands> hold_slots_{};
 };
 
 }  // namespace flatlog::ledger

@@ -146,14 +146,10 @@ void Admission::admit_command(Requester& requester, Session& session, Sequence m
   WindowSlot& slot = sessions.get_window_slot(session, sequence);
   if (!is_mutation_active("skip_deduplication")) {
     if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester);
-    const bool is_in_flight = slot.admitted_sequence == sequence && slot.admitted_term == session.admission_term &&
-                              slot.admitted_index > state_.get_applied_id().index;
-    if (is_in_flight) return replies_.defer_reply(requester, log_.get_last_index());
+    if (is_in_flight(requester, slot.admitted_index)) return replies_.defer_reply(requester, log_.get_last_index());
   }
   if (!reserve_space(requester, payload.size())) return;
   session.admitted_mark = mark;
-  slot.admitted_term = session.admission_term;
-  slot.admitted_sequence = sequence;
   slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
                                             .sequence = sequence,
                                             .payload_checksum = requester.payload_checksum,
@@ -161,8 +157,13 @@ void Admission::admit_command(Requester& requester, Session& session, Sequence m
                                             .type = EntryType::kCommand},
                                            payload);
   defer_appended(requester, slot.admitted_index);
-  // The state machine's cache misses overlap with replication.
-  state_.get_state_machine().prefetch_command(payload);
+}
+
+// Returns whether the entry at `index` is the requester's command, and not yet applied.
+bool Admission::is_in_flight(const Requester& requester, Index index) const {
+  if (index <= state_.get_applied_id().index || index > log_.get_last_index()) return false;
+  const EntryHeader header = replica_.ring.get_entry(index).header;
+  return header.session_id == requester.session_id && header.sequence == requester.sequence;
 }
 
 void Admission::admit_registration(Requester& requester, std::uint64_t identity, const RegisterRequest& request) {

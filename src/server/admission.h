@@ -32,6 +32,7 @@ class Admission {
   void admit_request(Requester requester, const RequestRecord& record, Bytes payload);
   void admit_session_request(Requester& requester, const RequestRecord& record, Bytes payload);
   void admit_command(Requester& requester, Session& session, Sequence mark, Bytes payload);
+  [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
   void admit_registration(Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
   void admit_local_request(const Requester& requester, Bytes payload);

@@ -6,7 +6,6 @@ namespace flatlog {
 namespace {
 
 constexpr Index kMaxAppliesPerPoll = 256;
-constexpr Index kPrefetchDistance = 24;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
@@ -100,6 +99,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   }
   replies_.publish_replies();
   work_count += publish_notice();
+  // The cache misses of uncommitted entries overlap with their replication.
+  if (!is_installing_) prefetch_entries();
   return work_count + synchronize_hard_state();
 }
 
@@ -180,15 +181,24 @@ std::size_t Sequencer::apply_entries() {
   const std::size_t entry_count = last_index - applied_index_;
   const Nanoseconds commit_time_ns = leader_term_ == 0 ? 0 : parts_.replica.clock.get_monotonic_ns();
   ReplicatedState& state = parts_.state;
-  prefetched_index_ = std::max(prefetched_index_, applied_index_ + 1);
   while (applied_index_ < last_index) {
-    const Index prefetch_limit = std::min(applied_index_ + kPrefetchDistance, log_.get_last_index());
-    while (prefetched_index_ < prefetch_limit) state.prefetch_entry(parts_.ring.get_entry(++prefetched_index_));
+    if (prefetched_index_ <= applied_index_) prefetch_entries();
     const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, commit_time_ns);
   }
   if (leader_term_ != 0 && state.get_settings().state_machine_id == 0) admission_.update_settings();
   return entry_count;
+}
+
+// Prefetches one group, unless kMaxAppliesPerPoll prefetched entries already wait.
+void Sequencer::prefetch_entries() {
+  const Index last_index = log_.get_last_index();
+  prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
+  if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxAppliesPerPoll) return;
+  parts_.state.prefetch_entries([&]() -> std::optional<Entry> {
+    if (prefetched_index_ == last_index) return std::nullopt;
+    return parts_.ring.get_entry(++prefetched_index_);
+  });
 }
 
 void Sequencer::publish_log() {

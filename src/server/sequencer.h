@@ -56,6 +56,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   std::size_t apply_entries();
+  void prefetch_entries();
   void publish_log();
   std::size_t publish_notice();
   void run_timers(Nanoseconds now_ns);

@@ -6,8 +6,6 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 24;
-
 struct SaveAborted {};
 
 // Spreads a snapshot's writes at the configured rate, or faster if the log would otherwise fill first.
@@ -116,13 +114,10 @@ bool Snapshotter::apply_entries(Index last_index) {
     if (result.status != ReadStatus::kOk) return false;
     entries = result.entries;
   }
-  Bytes upcoming = entries;
-  const auto prefetch_next = [&] {
-    if (const std::optional<Entry> entry = take_entry(upcoming)) state_.prefetch_entry(*entry);
-  };
-  for (std::size_t count = 0; count < kPrefetchDistance; ++count) prefetch_next();
-  while (const std::optional<Entry> entry = take_entry(entries)) {
-    prefetch_next();
+  for (Bytes upcoming = entries; !entries.empty();) {
+    if (upcoming.size() == entries.size()) state_.prefetch_entries([&] { return take_entry(upcoming); });
+    const std::optional<Entry> entry = take_entry(entries);
+    CHECK(entry.has_value());
     state_.apply_entry(*entry);
     applied_bytes_ += get_entry_size(entry->payload.size());
     if (entry->header.type != EntryType::kCheckpoint) continue;

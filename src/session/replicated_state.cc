@@ -90,12 +90,6 @@ void ReplicatedState::apply_command(const Entry& entry) {
   progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
 }
 
-void ReplicatedState::prefetch_entry(const Entry& entry) const {
-  if (entry.header.type != EntryType::kCommand || progress_.settings.state_machine_id == 0) return;
-  sessions_.prefetch_window_slot(entry.header.session_id, entry.header.sequence);
-  state_machine_->prefetch_command(entry.payload);
-}
-
 void ReplicatedState::apply_settings(const ClusterSettings& settings) {
   if (settings.state_machine_id != local_settings_.state_machine_id) {
     throw_error("the log belongs to a state machine other than \"{}\"; run the one that the cluster was created with",

@@ -25,7 +25,21 @@ class ReplicatedState {
   // Applies the next committed entry. Returns the new session's id for a registration, and 0 otherwise.
   // Throws Error if the entry sets a capacity above this instance's, or names another state machine.
   SessionId apply_entry(const Entry& entry);
-  void prefetch_entry(const Entry& entry) const;
+
+  // Prefetches for the entries that `take_next` returns, until nullopt or kMaxPrefetchCommands of them.
+  template <typename Function>
+  void prefetch_entries(Function take_next) const {
+    std::size_t command_count = 0;
+    for (std::size_t count = 0; count < kMaxPrefetchCommands; ++count) {
+      const std::optional<Entry> entry = take_next();
+      if (!entry) break;
+      if (entry->header.type != EntryType::kCommand) continue;
+      sessions_.prefetch_window_slot(entry->header.session_id, entry->header.sequence);
+      prefetch_group_[command_count++] = entry->payload;
+    }
+    if (progress_.settings.state_machine_id == 0) return;
+    state_machine_->prefetch_commands(std::span(prefetch_group_).first(command_count));
+  }
 
   void save_snapshot(SnapshotOutput& output) const;
   void load_snapshot(SnapshotInput& input);
@@ -64,6 +78,7 @@ class ReplicatedState {
   ClusterSettings local_settings_;
   Progress progress_;
   Membership membership_;
+  mutable std::array<Bytes, kMaxPrefetchCommands> prefetch_group_;  // Scratch space of prefetch_entries.
 };
 
 }  // namespace flatlog

@@ -10,12 +10,10 @@
 
 namespace flatlog {
 
-// One sequence number of a session's window.
+// One sequence number of a session's window. With a result of up to 32 bytes it uses one cache line.
 struct alignas(kCacheLineBytes) WindowSlot {
-  // The leader's record of a command that it appended. Not part of the replicated state.
-  Term admitted_term = 0;
+  // Where this replica last appended a command of this slot as the leader. Not part of the replicated state.
   Index admitted_index = 0;
-  Sequence admitted_sequence = 0;
 
   struct Outcome {
     Sequence sequence = 0;
@@ -84,9 +82,7 @@ class SessionTable {
   void prefetch_window_slot(SessionId id, Sequence sequence) const {
     const Session* session = find_session(id);
     if (session == nullptr) return;
-    const WindowSlot& slot = get_window_slot(*session, sequence);
-    __builtin_prefetch(&slot, 1);
-    __builtin_prefetch(&slot.result.back(), 1);
+    __builtin_prefetch(&get_window_slot(*session, sequence), 1);
     asm volatile("");  // Without a side effect, GCC deletes calls to this function.
   }
 

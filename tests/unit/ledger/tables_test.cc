@@ -55,6 +55,13 @@ TEST(DeadlineTreeTest, FindsTheLowestSlotWithTheEarliestDeadline) {
       const auto earliest_slot = static_cast<std::size_t>(std::ranges::min_element(expected) - expected.begin());
       RC_ASSERT(tree.find_earliest_slot() == earliest_slot);
       RC_ASSERT(tree.get_earliest_deadline() == expected[earliest_slot]);
+      std::array<std::uint32_t, 4> found_slots{};
+      std::vector<std::uint32_t> due_slots;
+      for (std::uint32_t index = 0; index < capacity && due_slots.size() < found_slots.size(); ++index) {
+        if (expected[index] <= deadline) due_slots.push_back(index);
+      }
+      RC_ASSERT(
+          std::ranges::equal(std::span(found_slots).first(tree.find_slots_until(deadline, found_slots)), due_slots));
       const bool removes_earliest = deadline % 3 == 0;
       const std::size_t changed_slot = removes_earliest ? earliest_slot : slot % capacity;
       expected[changed_slot] = removes_earliest ? kNoDeadline : deadline;

@@ -62,7 +62,7 @@ class TestLedger {
   void apply_no_op() { machine_->advance_time(time_ns_); }
 
   Result apply_bytes(Bytes command) {
-    machine_->prefetch_command(command);
+    machine_->prefetch_commands({&command, 1});
     machine_->advance_time(time_ns_);
     return decode_result(Bytes(buffer_).first(machine_->apply_command({.timestamp_ns = time_ns_}, command, buffer_)))
         .value();
