@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -62,6 +63,12 @@ class RecordQueue {
       cached_tail_ = tail_.load(std::memory_order_acquire);
       if (read_position_ == cached_tail_) return {};
     }
+    // Each record's position depends on the previous one's size, so the cache misses would not overlap.
+    const std::uint64_t prefetch_end = std::min(read_position_ + kPrefetchBytes, cached_tail_);
+    for (prefetched_position_ = std::max(prefetched_position_, read_position_); prefetched_position_ < prefetch_end;
+         prefetched_position_ += kCacheLineBytes) {
+      __builtin_prefetch(&buffer_[get_offset(prefetched_position_)]);
+    }
     if (load_size() == kWrapMarker) read_position_ += buffer_.size() - get_offset(read_position_);
     return buffer_.subspan(get_offset(read_position_) + kPrefixBytes, load_size());
   }
@@ -83,6 +90,7 @@ class RecordQueue {
 
  private:
   static constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
+  static constexpr std::size_t kPrefetchBytes = 2048;
   static constexpr std::uint64_t kWrapMarker = ~std::uint64_t{0};
 
   static std::size_t get_stride(std::size_t size_bytes) { return kPrefixBytes + round_up(size_bytes, 8); }
@@ -101,6 +109,7 @@ class RecordQueue {
   alignas(kCacheLineBytes) std::uint64_t read_position_ = 0;
   std::uint64_t released_position_ = 0;
   std::uint64_t cached_tail_ = 0;
+  std::uint64_t prefetched_position_ = 0;
 };
 
 }  // namespace flatlog

@@ -146,7 +146,10 @@ void ClientAgent::read_connection(Slot& slot) {
   const MutableBytes partial_frame = partial_frames_[get_index(slot)];
   copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
   const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
-  const std::size_t allowed_bytes = replica_.config.max_in_flight_bytes - slot.in_flight_bytes + kMaxRequestBytes;
+  const std::size_t limit_bytes = replica_.config.max_in_flight_bytes;
+  const std::size_t allowed_bytes =
+      is_overloaded() ? free_space.size()
+                      : limit_bytes - std::min<std::size_t>(slot.in_flight_bytes, limit_bytes) + kMaxRequestBytes;
   const TransferResult result =
       slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes)));
   if (result.is_closed) return close_connection(slot);
@@ -160,7 +163,7 @@ void ClientAgent::read_connection(Slot& slot) {
     } else if (next.status == FrameStatus::kIncomplete) {
       copy_bytes(partial_frame, input);
       slot.partial_size_bytes = input.size();
-      slot.is_paused = slot.in_flight_bytes >= replica_.config.max_in_flight_bytes;
+      slot.is_paused = is_at_limit(slot) && !is_overloaded();
       if (slot.is_paused) poller_->remove_connection(*slot.connection);
       return;
     } else {
@@ -199,12 +202,14 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
 }
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
+  if (is_overloaded() && is_at_limit(slot)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   const RequestRecord record{get_token(slot), slot.identity, read_time_ns_, compute_payload_checksum(payload), request};
   if (outstanding_count_ < channel_.get_max_outstanding() && channel_.requests.push_record(record, payload)) {
     ++outstanding_count_;
     ++slot.in_flight_count;
     slot.in_flight_bytes += sizeof(RequestRecord) + payload.size();
   } else {
+    overload_end_ns_ = read_time_ns_ + replica_.config.election_timeout_ns;
     answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
 }
@@ -231,6 +236,9 @@ std::size_t ClientAgent::collect_replies() {
     if (count == 0) now_ns = replica_.clock.get_monotonic_ns();
     auto record = load_struct<ReplyRecord>(bytes);
     record.header.send_delay_ns = get_delay_ns(record.header.read_time_ns, now_ns);
+    if (record.header.reason == Reason::kRingFull || record.header.reason == Reason::kLogFull) {
+      overload_end_ns_ = now_ns + replica_.config.election_timeout_ns;
+    }
     if (Slot* slot = find_slot(record.connection_token)) {
       release_in_flight(*slot);
       queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
@@ -245,7 +253,8 @@ std::size_t ClientAgent::collect_replies() {
 // Replies do not carry their request's size, so each one releases the mean size.
 void ClientAgent::release_in_flight(Slot& slot) {
   slot.in_flight_bytes -= slot.in_flight_bytes / slot.in_flight_count--;
-  if (!slot.is_paused || slot.in_flight_bytes > replica_.config.max_in_flight_bytes / 4 * 3) return;
+  if (!slot.is_paused || (slot.in_flight_bytes > replica_.config.max_in_flight_bytes / 4 * 3 && !is_overloaded()))
+    return;
   slot.is_paused = false;
   poller_->add_connection(*slot.connection, get_token(slot));
 }

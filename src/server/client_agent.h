@@ -65,6 +65,10 @@ class ClientAgent final : public Agent {
 
   std::size_t collect_replies();
   void release_in_flight(Slot& slot);
+  [[nodiscard]] bool is_overloaded() const { return read_time_ns_ < overload_end_ns_; }
+  [[nodiscard]] bool is_at_limit(const Slot& slot) const {
+    return slot.in_flight_bytes >= replica_.config.max_in_flight_bytes;
+  }
   void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.
@@ -88,6 +92,8 @@ class ClientAgent final : public Agent {
   std::uint64_t notice_version_ = 0;
   std::size_t outstanding_count_ = 0;
   Nanoseconds read_time_ns_ = 0;
+  // Until this time the replica is overloaded, and refuses a connection's excess instead of leaving it unread.
+  Nanoseconds overload_end_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;
   std::atomic<std::size_t> connection_count_ = 0;
