@@ -55,7 +55,7 @@ struct Replica::Parts {
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
-    agents.tasks = {{"snapshotter", &snapshotter}, {"fetcher", &fetcher}};
+    agents.tasks = {{"snapshotter", &snapshotter, true}, {"fetcher", &fetcher}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
   }
 

@@ -51,6 +51,7 @@ struct ReplicaMetrics {
 struct NamedTask {
   std::string name;
   Task* task = nullptr;
+  bool is_batch = false;  // Nothing waits for it in the short term, so other threads go first.
 };
 
 struct ReplicaAgents {

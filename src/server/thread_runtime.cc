@@ -1,6 +1,7 @@
 #include "server/thread_runtime.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "base/logging.h"
@@ -11,6 +12,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxThreadNameBytes = 15;
+constexpr int kBatchNiceValue = 5;
 
 void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAgent*>& more) {
   agents.insert(agents.end(), more.begin(), more.end());
@@ -63,8 +65,9 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
     plan_compact();
   }
   for (const NamedTask& named : replica.get_agents().tasks) {
-    start_thread(named.name, {}, [this, task = named.task] {
-      while (!is_stop_requested_) task->run_step();
+    start_thread(named.name, {}, [this, named] {
+      if (named.is_batch) setpriority(PRIO_PROCESS, 0, kBatchNiceValue);
+      while (!is_stop_requested_) named.task->run_step();
     });
   }
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
