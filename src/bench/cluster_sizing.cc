@@ -109,10 +109,12 @@ double compute_peak_hold_rate(const Workload& workload) {
 
 std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host) {
   std::optional<HostCpuPlan> plan = plan_shared_host(host, replica_count);
-  if (!plan || workload.connection_count > kMaxPipelinedConnectionCount) return {};
+  const bool has_consumers = workload.observer_count + workload.subscriber_count > 0;
+  if (!plan || (workload.connection_count > kMaxPipelinedConnectionCount && !has_consumers)) return {};
   ThreadConfig& threads = plan->threads;
   const auto move_cpus = [&](CpuList& cpus) {
-    const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu;
+    const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu *
+                                static_cast<double>(1 + workload.observer_count + workload.subscriber_count / 4);
     for (; cpus.size() > kMinSocketCpuCount && static_cast<double>(threads.background_cpus.size()) < needed_count;
          cpus.pop_back()) {
       threads.background_cpus.push_back(cpus.back());

@@ -179,8 +179,8 @@ std::vector<Key<Config>> make_cluster_keys() {
 
     {"max_connections", make_integer_codec(FIELD(max_connections), 8, 1 << 20),
      "Client and admin connections of each node, standby connections included."},
-    {"max_in_flight_kib", make_integer_codec(FIELD(max_in_flight_bytes), 8, 1 << 20, kKibibyte),
-     "A connection is not read while this much of its requests is unanswered, so it cannot crowd out others."},
+    {"max_in_flight_kib", make_integer_codec(FIELD(max_in_flight_bytes), 8, 1 << 16, kKibibyte),
+     "A connection is not read while this much of its requests is unanswered, or more if few compete."},
     {"max_subscribers", make_integer_codec(FIELD(max_subscribers), 1, 1 << 16),
      "Streams that each node serves to subscribers, observers and followers that catch up."},
     {"max_sessions", make_integer_codec(FIELD(max_sessions), 1, 1 << 20),

@@ -147,7 +147,14 @@ CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& back
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host) {
   const NodeConfig& node = config.get_node(id);
   const ThreadConfig& threads = config.threads;
-  if (threads.mode == ThreadMode::kCompact || (node.is_observer && node.cpus.empty())) return {};
+  if (threads.mode == ThreadMode::kCompact) return {};
+  if (node.is_observer && node.cpus.empty()) {
+    // On a host that it shares with replicas, it must stay off their CPUs.
+    CpuMap map{.background_cpus =
+                   is_subset(threads.background_cpus, host.allowed) ? threads.background_cpus : CpuList{}};
+    take_disk_cpus(config, host, map.background_cpus);
+    return map;
+  }
 
   if (!node.cpus.empty() && is_subset(node.cpus, host.allowed) && is_subset(threads.leader_cpus, host.allowed) &&
       is_subset(threads.background_cpus, host.allowed)) {

@@ -27,7 +27,7 @@ struct HostCpuPlan {
 // Divides a host among `replica_count` replicas and a load generator. Returns nullopt if it is too small.
 std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count);
 
-// The CPUs of one node. In compact mode all lists are empty.
+// The CPUs of one node. In compact mode all lists are empty, except an observer's background_cpus.
 struct CpuMap {
   bool is_dedicated = false;
   CpuList own_cpus;         // Sequencer, then log writer.

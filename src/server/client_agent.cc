@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxReadsPerPoll = 8;
 constexpr std::size_t kMaxSendsPerPoll = 8;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
+// Fewer active connections than this divide this multiple of max_in_flight_bytes among them.
+constexpr std::size_t kInFlightShareCount = 12;
 constexpr std::size_t kAdminSlotCount = 8;  // Beyond max_connections.
 constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
 constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
@@ -111,6 +113,7 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
 }
 
 void ClientAgent::close_connection(Slot& slot) {
+  if (slot.in_flight_count > 0) --active_connection_count_;
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
   slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
@@ -146,7 +149,7 @@ void ClientAgent::read_connection(Slot& slot) {
   const MutableBytes partial_frame = partial_frames_[get_index(slot)];
   copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
   const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
-  const std::size_t limit_bytes = replica_.config.max_in_flight_bytes;
+  const std::size_t limit_bytes = get_in_flight_limit();
   const std::size_t allowed_bytes =
       is_overloaded() ? free_space.size()
                       : limit_bytes - std::min<std::size_t>(slot.in_flight_bytes, limit_bytes) + kMaxRequestBytes;
@@ -206,7 +209,7 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
   const RequestRecord record{get_token(slot), slot.identity, read_time_ns_, compute_payload_checksum(payload), request};
   if (outstanding_count_ < channel_.get_max_outstanding() && channel_.requests.push_record(record, payload)) {
     ++outstanding_count_;
-    ++slot.in_flight_count;
+    if (slot.in_flight_count++ == 0) ++active_connection_count_;
     slot.in_flight_bytes += sizeof(RequestRecord) + payload.size();
   } else {
     overload_end_ns_ = read_time_ns_ + replica_.config.election_timeout_ns;
@@ -250,11 +253,16 @@ std::size_t ClientAgent::collect_replies() {
   return count;
 }
 
+std::size_t ClientAgent::get_in_flight_limit() const {
+  const std::size_t sharing_count = std::clamp<std::size_t>(active_connection_count_, 1, kInFlightShareCount);
+  return replica_.config.max_in_flight_bytes * kInFlightShareCount / sharing_count;
+}
+
 // Replies do not carry their request's size, so each one releases the mean size.
 void ClientAgent::release_in_flight(Slot& slot) {
-  slot.in_flight_bytes -= slot.in_flight_bytes / slot.in_flight_count--;
-  if (!slot.is_paused || (slot.in_flight_bytes > replica_.config.max_in_flight_bytes / 4 * 3 && !is_overloaded()))
-    return;
+  slot.in_flight_bytes -= slot.in_flight_bytes / slot.in_flight_count;
+  if (--slot.in_flight_count == 0) --active_connection_count_;
+  if (!slot.is_paused || (slot.in_flight_bytes > get_in_flight_limit() / 4 * 3 && !is_overloaded())) return;
   slot.is_paused = false;
   poller_->add_connection(*slot.connection, get_token(slot));
 }

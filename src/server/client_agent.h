@@ -66,9 +66,9 @@ class ClientAgent final : public Agent {
   std::size_t collect_replies();
   void release_in_flight(Slot& slot);
   [[nodiscard]] bool is_overloaded() const { return read_time_ns_ < overload_end_ns_; }
-  [[nodiscard]] bool is_at_limit(const Slot& slot) const {
-    return slot.in_flight_bytes >= replica_.config.max_in_flight_bytes;
-  }
+  // The bytes that one connection may have in flight, which is more while few others have any.
+  [[nodiscard]] std::size_t get_in_flight_limit() const;
+  [[nodiscard]] bool is_at_limit(const Slot& slot) const { return slot.in_flight_bytes >= get_in_flight_limit(); }
   void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.
@@ -91,6 +91,7 @@ class ClientAgent final : public Agent {
   LeaderNotice notice_;
   std::uint64_t notice_version_ = 0;
   std::size_t outstanding_count_ = 0;
+  std::size_t active_connection_count_ = 0;  // With requests in flight.
   Nanoseconds read_time_ns_ = 0;
   // Until this time the replica is overloaded, and refuses a connection's excess instead of leaving it unread.
   Nanoseconds overload_end_ns_ = 0;
