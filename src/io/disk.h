@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,12 +16,14 @@ namespace flatlog {
 // of Disk::get_block_size_bytes.
 inline constexpr std::size_t kDiskBufferAlignment = 4096;
 
-// A file opened for direct I/O. All methods block, and several threads may call them.
+// A file opened for direct I/O. All methods may block, and several threads may call them.
 class File {
  public:
   virtual ~File() = default;
   // Returns the number of bytes read, which is short only at the end of the file.
   virtual std::size_t read_at(std::uint64_t offset, MutableBytes buffer) = 0;
+  // Starts a read_at, and does not wait for it. The file and `buffer` stay valid until the future is ready.
+  virtual std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) = 0;
   // Writes all of `bytes`, extending the file if needed. They are durable only after sync_data.
   virtual void write_at(std::uint64_t offset, Bytes bytes) = 0;
   virtual void sync_data() = 0;

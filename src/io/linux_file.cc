@@ -3,7 +3,50 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
 namespace flatlog {
+namespace {
+
+// Runs reads in order. One thread serves the process, which limits what read-ahead takes from the log
+// writer's disk. It inherits the CPUs and the priority of the first caller.
+class ReadThread {
+ public:
+  using Read = std::packaged_task<std::size_t()>;
+
+  std::future<std::size_t> queue_read(Read read) {
+    const std::scoped_lock lock(mutex_);
+    has_reads_.notify_one();
+    return reads_.emplace_back(std::move(read)).get_future();
+  }
+
+ private:
+  void run_reads(const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "read-ahead");
+    for (std::unique_lock lock(mutex_); has_reads_.wait(lock, stop_token, [&] { return !reads_.empty(); });) {
+      Read read = std::move(reads_.front());
+      reads_.pop_front();
+      lock.unlock();
+      read();
+      lock.lock();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any has_reads_;
+  std::deque<Read> reads_;
+  std::jthread thread_{[this](const std::stop_token& stop_token) { run_reads(stop_token); }};
+};
+
+}  // namespace
+
+std::future<std::size_t> LinuxFile::start_read(std::uint64_t offset, MutableBytes buffer) {
+  static ReadThread thread;
+  return thread.queue_read(ReadThread::Read([this, offset, buffer] { return read_at(offset, buffer); }));
+}
 
 std::size_t LinuxFile::read_at(std::uint64_t offset, MutableBytes buffer) {
   std::size_t total_bytes = 0;

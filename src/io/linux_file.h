@@ -15,6 +15,7 @@ class LinuxFile final : public File {
       : descriptor_(std::move(descriptor)), path_(std::move(path)), faults_(faults) {}
 
   std::size_t read_at(std::uint64_t offset, MutableBytes buffer) override;
+  std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) override;
   void write_at(std::uint64_t offset, Bytes bytes) override;
   void sync_data() override;
   [[nodiscard]] std::uint64_t get_size_bytes() const override;

@@ -105,7 +105,7 @@ bool Snapshotter::apply_entries(Index last_index) {
   const Index first_index = state_.get_applied_id().index + 1;
   Bytes entries = std::span(buffer_).first(replica_.ring.copy_entries(first_index, last_index, buffer_).size_bytes);
   if (entries.empty()) {
-    if (log_reader_ == nullptr) log_reader_ = replica_.storage.create_log_reader();
+    if (log_reader_ == nullptr) log_reader_ = replica_.storage.create_log_reader(ReadMode::kSynchronous);
     const LogReader::Result result = log_reader_->read_entries(first_index, last_index);
     if (result.status == ReadStatus::kCorrupt) {
       throw_error("the log is corrupt at index {}; start the replica again, and it repairs itself from its peers",

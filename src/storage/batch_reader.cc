@@ -5,10 +5,16 @@
 #include <utility>
 
 namespace flatlog {
+namespace {
 
-BatchReader::BatchReader(const SegmentSet& segments, std::size_t transfer_size_bytes)
+constexpr std::size_t kReadAheadTransferCount = 8;  // Per chunk.
+
+}  // namespace
+
+BatchReader::BatchReader(const SegmentSet& segments, std::size_t transfer_size_bytes, ReadMode mode)
     : segments_(segments),
-      transfer_size_bytes_(round_up(transfer_size_bytes, std::max(kDiskBufferAlignment, segments.get_block_size()))) {}
+      transfer_size_bytes_(round_up(transfer_size_bytes, std::max(kDiskBufferAlignment, segments.get_block_size()))),
+      read_ahead_(segments, mode == ReadMode::kReadAhead ? kReadAheadTransferCount * transfer_size_bytes_ : 0) {}
 
 std::optional<BatchHeader> BatchReader::read_header(LogPosition position) {
   if (position % segments_.get_block_size() != 0) return std::nullopt;
@@ -38,13 +44,11 @@ Bytes BatchReader::read_range(LogPosition position, std::size_t size_bytes) {
   const bool is_cached = position >= window_position_ && position - window_position_ < window_.size();
   window_ = is_cached ? window_.subspan(position - window_position_) : Bytes{};
   window_position_ = position;
-  if (window_.size() < size_bytes && position < end_position_) {
-    if (const Segment* segment = segments_.find_segment(position)) extend_window(*segment, size_bytes);
-  }
+  if (window_.size() < size_bytes && position < end_position_) extend_window(size_bytes);
   return window_.first(std::min(size_bytes, window_.size()));
 }
 
-void BatchReader::extend_window(const Segment& segment, std::size_t size_bytes) {
+void BatchReader::extend_window(std::size_t size_bytes) {
   const std::uint64_t offset = window_position_ % segments_.get_segment_size();
   const std::size_t cached_bytes = window_.size();
   const std::size_t end_bytes = std::min({cached_bytes + round_up(size_bytes - cached_bytes, transfer_size_bytes_),
@@ -61,8 +65,9 @@ void BatchReader::extend_window(const Segment& segment, std::size_t size_bytes) 
   while (window_.size() < end_bytes) {
     const MutableBytes part =
         target.subspan(window_.size(), std::min(transfer_size_bytes_, end_bytes - window_.size()));
-    if (segment.file->read_at(offset + window_.size(), part) < part.size()) return;
-    window_ = target.first(window_.size() + part.size());
+    const std::size_t read_bytes = read_ahead_.read_bytes(window_position_ + window_.size(), part, end_position_);
+    if (read_bytes == 0) return;
+    window_ = target.first(window_.size() + read_bytes);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "storage/aligned_buffer.h"
+#include "storage/read_ahead.h"
 #include "storage/segment_set.h"
 
 namespace flatlog {
@@ -13,10 +14,10 @@ struct Batch {
   Bytes entries;  // Valid until the next call to the BatchReader.
 };
 
-// Blocking reads of batches by position, with read-ahead. A segment may be recycled during a read.
+// Blocking reads of batches by position. A segment may be recycled during a read.
 class BatchReader {
  public:
-  BatchReader(const SegmentSet& segments, std::size_t transfer_size_bytes);
+  BatchReader(const SegmentSet& segments, std::size_t transfer_size_bytes, ReadMode mode = ReadMode::kSynchronous);
 
   // Nothing at or above `position` is read or cached, because the writer may still change it.
   void set_end_position(LogPosition position) { end_position_ = position; }
@@ -31,10 +32,11 @@ class BatchReader {
  private:
   // Returns fewer bytes if the segment is absent or the range passes the end position.
   Bytes read_range(LogPosition position, std::size_t size_bytes);
-  void extend_window(const Segment& segment, std::size_t size_bytes);
+  void extend_window(std::size_t size_bytes);
 
   const SegmentSet& segments_;
   std::size_t transfer_size_bytes_;
+  ReadAhead read_ahead_;
   LogPosition end_position_ = std::numeric_limits<LogPosition>::max();
   AlignedBuffer buffer_;
   Bytes window_;  // The cached part of buffer_.

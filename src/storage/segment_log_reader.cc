@@ -7,11 +7,11 @@
 namespace flatlog {
 
 SegmentLogReader::SegmentLogReader(const SegmentSet& segments, LogState& log_state, const SnapshotStore& snapshots,
-                                   std::size_t transfer_size_bytes)
+                                   std::size_t transfer_size_bytes, ReadMode mode)
     : segments_(segments),
       log_state_(log_state),
       snapshots_(snapshots),
-      batch_reader_(segments, transfer_size_bytes),
+      batch_reader_(segments, transfer_size_bytes, mode),
       max_output_bytes_(std::max(transfer_size_bytes, kMaxEntryBytes)) {}
 
 LogReader::Result SegmentLogReader::read_entries(Index first_index, Index last_index) {
@@ -78,13 +78,12 @@ bool SegmentLogReader::load_batch(LogPosition position) {
 
 void SegmentLogReader::copy_entries(Index last_index) {
   while (next_index_ <= last_index && (!unread_entries_.empty() || load_batch(next_position_))) {
-    Bytes rest = unread_entries_;
-    if (!take_entry(rest)) return;
-    const Bytes entry = unread_entries_.first(unread_entries_.size() - rest.size());
-    if (output_.size() + entry.size() > max_output_bytes_) return;
-    output_.insert(output_.end(), entry.begin(), entry.end());
-    unread_entries_ = rest;
-    ++next_index_;
+    const Bytes fitting = unread_entries_.first(std::min(unread_entries_.size(), max_output_bytes_ - output_.size()));
+    Bytes rest = fitting;
+    while (next_index_ <= last_index && take_entry(rest)) ++next_index_;
+    output_.insert(output_.end(), fitting.data(), rest.data());
+    unread_entries_ = unread_entries_.subspan(fitting.size() - rest.size());
+    if (!unread_entries_.empty()) return;
   }
 }
 

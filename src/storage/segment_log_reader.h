@@ -11,7 +11,7 @@ namespace flatlog {
 class SegmentLogReader final : public LogReader {
  public:
   SegmentLogReader(const SegmentSet& segments, LogState& log_state, const SnapshotStore& snapshots,
-                   std::size_t transfer_size_bytes);
+                   std::size_t transfer_size_bytes, ReadMode mode = ReadMode::kSynchronous);
 
   Result read_entries(Index first_index, Index last_index) override;
 

@@ -72,9 +72,9 @@ class DirectoryStorage final : public Storage {
   SnapshotStore& get_snapshot_store() override { return snapshots_; }
   [[nodiscard]] const StorageStatistics& get_statistics() const override { return log_state_.statistics; }
 
-  std::unique_ptr<LogReader> create_log_reader() override {
+  std::unique_ptr<LogReader> create_log_reader(ReadMode mode) override {
     return std::make_unique<SegmentLogReader>(directory_->segments, log_state_, snapshots_,
-                                              options_.transfer_size_bytes);
+                                              options_.transfer_size_bytes, mode);
   }
 
  private:

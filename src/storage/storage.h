@@ -78,6 +78,11 @@ struct StorageStatistics {
 
 enum class ReadStatus : std::uint8_t { kOk, kNotRetained, kCorrupt };
 
+enum class ReadMode : std::uint8_t {
+  kSynchronous,  // One read of transfer_size_bytes at a time.
+  kReadAhead,    // Larger reads, which overlap with the caller's work and can saturate the disk.
+};
+
 // Blocking reads of committed entries, for one Task. It holds no segment: it validates what it read.
 class LogReader {
  public:
@@ -160,7 +165,7 @@ class Storage {
 
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;
-  virtual std::unique_ptr<LogReader> create_log_reader() = 0;
+  virtual std::unique_ptr<LogReader> create_log_reader(ReadMode mode) = 0;
   [[nodiscard]] virtual const StorageStatistics& get_statistics() const = 0;
 };
 

@@ -92,7 +92,7 @@ void Consumer::flush_output(const StreamRound& round) {
 }
 
 std::size_t Consumer::write_bytes(const StreamRound& round, Bytes bytes) {
-  if (round.is_partitioned && connection_->get_info().remote_id != 0) return 0;
+  if (round.is_partitioned && is_node()) return 0;
   const TransferResult result = connection_->write_bytes(bytes);
   if (result.is_closed) close_connection();
   if (result.size_bytes > 0) progress_time_ns_ = round.now_ns;

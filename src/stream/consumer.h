@@ -61,6 +61,8 @@ class Consumer {
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
   // True if output is pending and the connection accepted bytes recently.
   [[nodiscard]] bool is_draining(Nanoseconds now_ns) const;
+  // True for a replica or an observer, and false for a subscriber.
+  [[nodiscard]] bool is_node() const { return connection_->get_info().remote_id != 0; }
   [[nodiscard]] bool is_snapshot_download() const;
   [[nodiscard]] const StreamRequest& get_request() const { return request_; }
   [[nodiscard]] ConsumerCursor& get_cursor() { return cursor_; }

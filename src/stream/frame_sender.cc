@@ -68,7 +68,8 @@ bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
       std::min({round.commit_index, storage.get_log_writer().get_durable_index(), consumer.get_request().last_index});
   LogReader::Result result{.status = ReadStatus::kNotRetained};
   if (cursor.next_index <= last_index) {
-    if (!cursor.log_reader) cursor.log_reader = storage.create_log_reader();
+    const ReadMode mode = consumer.is_node() ? ReadMode::kSynchronous : ReadMode::kReadAhead;
+    if (!cursor.log_reader) cursor.log_reader = storage.create_log_reader(mode);
     result = cursor.log_reader->read_entries(cursor.next_index, last_index);
   }
   if (result.status == ReadStatus::kCorrupt) {

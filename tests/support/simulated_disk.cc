@@ -23,6 +23,12 @@ class SimulatedDisk::SimulatedFile final : public File {
     return size_bytes;
   }
 
+  std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) override {
+    std::promise<std::size_t> promise;
+    promise.set_value(read_at(offset, buffer));
+    return promise.get_future();
+  }
+
   void write_at(std::uint64_t offset, Bytes bytes) override {
     disk_.begin_operation();
     disk_.check_write_failure();

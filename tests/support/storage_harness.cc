@@ -123,7 +123,7 @@ void StorageHarness::install_snapshot(const EntryId& last_id) {
 }
 
 std::vector<EntryId> StorageHarness::read_ids(Index first_index, Index last_index) const {
-  const std::unique_ptr<LogReader> reader = storage->create_log_reader();
+  const std::unique_ptr<LogReader> reader = storage->create_log_reader(ReadMode::kReadAhead);
   std::vector<EntryId> ids;
   while (first_index <= last_index) {
     LogReader::Result result = reader->read_entries(first_index, last_index);

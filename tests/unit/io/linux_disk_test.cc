@@ -56,6 +56,10 @@ TEST_F(LinuxDiskTest, WritesRenamesAndReadsToTheEndOfTheFile) {
   std::array<Block, 3> blocks;
   EXPECT_EQ(file->read_at(0, std::as_writable_bytes(std::span(blocks))), 2 * kBlockBytes);
   EXPECT_EQ(blocks[1].bytes, written.bytes);
+  auto first_read = file->start_read(kBlockBytes, blocks[2].bytes);
+  EXPECT_EQ(file->start_read(2 * kBlockBytes, blocks[0].bytes).get(), 0);
+  EXPECT_EQ(first_read.get(), kBlockBytes);
+  EXPECT_EQ(blocks[2].bytes, written.bytes);
   fs::resize_file(path_ / "new", kBlockBytes + 100);
   EXPECT_EQ(file->read_at(0, std::as_writable_bytes(std::span(blocks))), kBlockBytes + 100);
   EXPECT_EQ(file->get_size_bytes(), kBlockBytes + 100);

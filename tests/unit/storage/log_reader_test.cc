@@ -10,7 +10,9 @@ class LogReaderTest : public testing::Test, public StorageHarness {
   LogReaderTest() { start_verified(); }
 
   void corrupt_batch(Index index) { disk.flip_bit(find_batch(index).file_name, find_batch(index).offset + 200); }
-  ReadStatus read_status(Index index) { return storage->create_log_reader()->read_entries(index, index).status; }
+  ReadStatus read_status(Index index) {
+    return storage->create_log_reader(ReadMode::kSynchronous)->read_entries(index, index).status;
+  }
 };
 
 TEST_F(LogReaderTest, SkipsCancelledEntriesFromEveryStartIndex) {
@@ -27,7 +29,7 @@ TEST_F(LogReaderTest, SkipsCancelledEntriesFromEveryStartIndex) {
 TEST_F(LogReaderTest, SequentialReaderNoticesALaterTruncation) {
   append_entries(10);
   drain_writer();
-  const auto reader = storage->create_log_reader();
+  const auto reader = storage->create_log_reader(ReadMode::kSynchronous);
   ASSERT_EQ(reader->read_entries(1, 4).last_index, 4);
   truncate_log(4);
   commit_batches(1);
@@ -36,13 +38,37 @@ TEST_F(LogReaderTest, SequentialReaderNoticesALaterTruncation) {
 }
 
 TEST_F(LogReaderTest, ReaderAtTheTailReadsEachBlockOnce) {
-  const auto reader = storage->create_log_reader();
+  const auto reader = storage->create_log_reader(ReadMode::kReadAhead);
   const std::uint64_t read_bytes = disk.get_read_bytes();
   for (Index index = 1; index <= 90; ++index) {
     commit_batches(1, 700);
     ASSERT_EQ(reader->read_entries(index, index).last_index, index);
   }
   EXPECT_LE(disk.get_read_bytes() - read_bytes, get_statistics().written_bytes.get() + options.transfer_size_bytes);
+}
+
+TEST_F(LogReaderTest, OnlyReadAheadModeReadsBeyondOneTransfer) {
+  commit_batches(200);
+  const auto count_read_bytes = [&](ReadMode mode) {
+    const auto reader = storage->create_log_reader(mode);
+    const std::uint64_t read_bytes = disk.get_read_bytes();
+    for (Index index = 1; index <= 100; ++index) {
+      Bytes entries = reader->read_entries(index, index).entries;
+      EXPECT_EQ(take_entry(entries).value().get_id(), appended_ids[index]);
+    }
+    return disk.get_read_bytes() - read_bytes;
+  };
+  EXPECT_GT(count_read_bytes(ReadMode::kReadAhead), count_read_bytes(ReadMode::kSynchronous));
+}
+
+TEST_F(LogReaderTest, ReadAheadNeverCachesBytesAboveTheDurableTail) {
+  commit_batches(100);
+  const auto reader = storage->create_log_reader(ReadMode::kReadAhead);
+  for (Index index = 1; index <= 200; ++index) {
+    if (index > 100) commit_batches(1);
+    Bytes entries = reader->read_entries(index, index).entries;
+    ASSERT_EQ(take_entry(entries).value().get_id(), appended_ids[index]);
+  }
 }
 
 TEST(LogReaderSeekTest, ReadsASmallPartOfTheLog) {
@@ -58,7 +84,7 @@ TEST(LogReaderSeekTest, ReadsASmallPartOfTheLog) {
 
 TEST_F(LogReaderTest, SegmentRecycledDuringAStreamIsNotRetained) {
   commit_batches(200);
-  const auto reader = storage->create_log_reader();
+  const auto reader = storage->create_log_reader(ReadMode::kSynchronous);
   ASSERT_EQ(reader->read_entries(1, 3).last_index, 3);
   save_snapshot(appended_ids[200]);
   commit_batches(40);

@@ -53,7 +53,9 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
-  std::unique_ptr<LogReader> create_log_reader() override { return std::make_unique<MemoryLogReader>(*this); }
+  std::unique_ptr<LogReader> create_log_reader(ReadMode /*mode*/) override {
+    return std::make_unique<MemoryLogReader>(*this);
+  }
   [[nodiscard]] const StorageStatistics& get_statistics() const override { return statistics; }
 
   std::size_t poll(Nanoseconds /*now_ns*/) override { return 0; }
