@@ -50,3 +50,23 @@ The disk misses the target. `dd` with direct 128 KiB reads got 1.1 GB/s (1.7 GB/
 1.1 GB/s for 3 million commands/s, padding included. The history task reads synchronously: of 240 µs per read it is
 blocked for about half, and verifies, copies and sends in the rest. Reaching the target needs several reads in flight,
 which `File` does not offer. That was not tried. It would also saturate a disk that the quorum writes to.
+
+## Read-ahead for subscribers
+
+After half a chunk of sequential reads, a subscriber's reader keeps two chunks of 8 × `transfer_size_kib` queued on one
+read thread per process. Replicas and observers keep the synchronous reads. The reader also copies a batch's entries
+with one call instead of one per entry; the two changes were measured only together.
+
+One replica, a 16 MiB ring, 839,238 commands (290 MB) on the virtual disk, million commands/s, connecting included:
+
+| Virtual machine | Before | After |
+|---|---|---|
+| Load average 50 | 0.79, 0.82, 0.91 | 1.59, 1.83, 1.90 |
+| Idle | 0.93, 1.08, 1.11, 1.13 | 1.98, 2.01, 2.42, 2.54 |
+
+The target of 3 million is still missed. In the idle run `dd` with direct 1 MiB reads got 1.0 to 1.1 GB/s, not the
+earlier 1.7 GB/s, and the replay delivered 0.68 to 0.88 GB/s without counting padding. The history task's largest cost
+is now three copies: chunk to window, window to result, result to frame.
+
+Rejected unbuilt: a thread per read, whose exit flushes the TLBs of the hot threads; Linux AIO, whose teardown blocks
+the history task; and several read threads, which would take more of the disk that the quorum writes to.
