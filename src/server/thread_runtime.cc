@@ -1,6 +1,7 @@
 #include "server/thread_runtime.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "base/logging.h"
@@ -11,10 +12,33 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxThreadNameBytes = 15;
+constexpr int kBatchNiceValue = 5;
 
 void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAgent*>& more) {
   agents.insert(agents.end(), more.begin(), more.end());
 }
+
+// Only a leader's threads are protected, because the quorum hides a preempted follower.
+class GuardAgent final : public Agent {
+ public:
+  GuardAgent(PreemptionGuard& guard, const Replica& replica) : guard_(guard), replica_(replica) {}
+
+  std::size_t poll(Nanoseconds now_ns) override {
+    // A new leader's threads are still waking up, and its own log writes are on the critical path.
+    if (!replica_.is_leader()) {
+      guard_.restore_cpus();
+      start_ns_ = now_ns + 10 * kMillisecond;
+    } else if (now_ns >= start_ns_) {
+      guard_.check_next_thread(now_ns);
+    }
+    return 0;
+  }
+
+ private:
+  PreemptionGuard& guard_;
+  const Replica& replica_;
+  Nanoseconds start_ns_ = 0;
+};
 
 }  // namespace
 
@@ -22,7 +46,7 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   if (!cpu_map.is_dedicated) return {};
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.get_founding_membership().member_count - 1;
-  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, (cpu_count * 2 + 2) / 5), 1);
+  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, (cpu_count + 1) / 2), 1);
   return {cpu_count - peer_agent_count, peer_agent_count};
 }
 
@@ -41,14 +65,18 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
     plan_compact();
   }
   for (const NamedTask& named : replica.get_agents().tasks) {
-    start_thread(named.name, {}, [this, task = named.task] {
-      while (!is_stop_requested_) task->run_step();
+    start_thread(named.name, {}, [this, named] {
+      if (named.is_batch) setpriority(PRIO_PROCESS, 0, kBatchNiceValue);
+      while (!is_stop_requested_) named.task->run_step();
     });
   }
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
   // The sequencer's thread is last, so that the others are ready when it starts.
   for (auto poller = pollers_.rbegin(); poller != pollers_.rend(); ++poller) {
-    start_thread(poller->get_plan().name, poller->get_plan().cpus, [this, &thread = *poller] { run_poller(thread); });
+    start_thread(poller->get_plan().name, poller->get_plan().cpus, [this, &thread = *poller] {
+      if (const std::optional<std::size_t> index = thread.get_plan().guard_index) guard_->register_thread(*index);
+      thread.run_loop();
+    });
   }
 }
 
@@ -79,18 +107,23 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   std::vector<SharedAgent*> sequencer_agents;
   SharedAgent* sequencer = share_agents({agents.sequencer}).front();
   for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
-  PollingThread& main =
-      add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents});
-  add_poller({.name = "disk-log",
-              .cpus = {cpu_map.own_cpus[1]},
-              .agents = share_agents({agents.log_writer}),
-              .may_block = true});
-  auto cpu = cpu_map.leader_cpus.begin();
+  PollingThread& main = add_poller(
+      {.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents, .guard_index = 0});
+  CpuList guarded_cpus = {cpu_map.own_cpus[0]};
+  guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
+  guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
+  std::vector<Agent*> writer_agents = {agents.log_writer};
+  if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
+  add_poller(
+      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});
+  std::size_t guard_index = 0;
   for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
     for (std::size_t index = 0; index < group->size(); ++index) {
+      ++guard_index;
       main.wake_after_role_change(add_poller({.name = fmt::format("hot-{}-{}", kind, index),
-                                              .cpus = {*cpu++},
+                                              .cpus = {guarded_cpus[guard_index]},
                                               .agents = {(*group)[index]},
+                                              .guard_index = guard_index,
                                               .activation = Activation::kWhileLeader}));
     }
   }
@@ -121,15 +154,6 @@ void ThreadRuntime::keep_cpu_awake() const {
   const sched_param parameters{};
   if (sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
   while (!is_stop_requested_) sched_yield();
-}
-
-void ThreadRuntime::run_poller(PollingThread& poller) const {
-  const sched_param parameters{.sched_priority = 1};
-  if (config_.threads.uses_realtime_priority && poller.get_plan().idle_timeout_ns == 0 &&
-      sched_setscheduler(0, SCHED_FIFO, &parameters) != 0) {
-    throw_system_error("realtime_priority = true needs CAP_SYS_NICE or RLIMIT_RTPRIO of at least 1");
-  }
-  poller.run_loop();
 }
 
 void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body) {
