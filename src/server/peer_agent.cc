@@ -12,14 +12,18 @@ constexpr std::size_t kBufferBytes = 2 * kMaxPeerFrameBytes;
 // The interval between failed dials doubles within these multiples of the heartbeat interval.
 constexpr int kMinDialIntervalDivisor = 16;
 constexpr int kMaxDialIntervalFactor = 10;
+// Without a Poller, a stream is read in every poll until it has had no input for this many heartbeat
+// intervals, and from then on once per kIdleReadIntervalNs.
+constexpr int kActiveHeartbeatCount = 4;
+constexpr Nanoseconds kIdleReadIntervalNs = 100 * kMicrosecond;
 
 }  // namespace
 
-PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, std::uint64_t random_seed,
-                     Arena& arena)
+PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
+                     std::uint64_t random_seed, Arena& arena)
     : replica_(replica),
       inbound_(arena, std::max(replica.config.queue_size_bytes / 4, 4 * kMaxPeerFrameBytes)),
-      poller_(replica.network.create_poller()),
+      poller_(is_spinning ? nullptr : replica.network.create_poller()),
       random_(random_seed) {
   const auto make_stream = [&](RecordQueue& queue) {
     return Stream{.queue = &queue,
@@ -54,6 +58,13 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
     }
   }
+  work_count += poller_ == nullptr ? read_due_streams() : read_ready_streams();
+  inbound_.publish_records();
+  return work_count;
+}
+
+std::size_t PeerAgent::read_ready_streams() {
+  std::size_t work_count = 0;
   std::array<std::uint64_t, 8> tokens;
   for (const std::uint64_t token : std::span(tokens).first(poller_->wait_readable(tokens, 0))) {
     Link& link = links_[token / 2];
@@ -62,7 +73,22 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     receive_frames(link, stream);
     ++work_count;
   }
-  inbound_.publish_records();
+  return work_count;
+}
+
+std::size_t PeerAgent::read_due_streams() {
+  std::size_t work_count = 0;
+  for (Link& link : links_) {
+    for (Stream* stream : {&link.dialed, &link.accepted}) {
+      if (stream->connection == nullptr || stream->has_undelivered_input || now_ns_ < stream->next_read_ns) continue;
+      if (receive_frames(link, *stream) > 0) {
+        stream->active_until_ns = now_ns_ + kActiveHeartbeatCount * replica_.config.heartbeat_interval_ns;
+        ++work_count;
+      } else if (now_ns_ >= stream->active_until_ns) {
+        stream->next_read_ns = now_ns_ + kIdleReadIntervalNs;
+      }
+    }
+  }
   return work_count;
 }
 
@@ -123,6 +149,7 @@ std::size_t PeerAgent::finish_dial(Link& link) {
 void PeerAgent::attach_connection(Link& link, Stream& stream, ConnectionPointer connection) {
   close_stream(link, stream);
   stream.connection = std::move(connection);
+  if (poller_ == nullptr) return;
   poller_->add_connection(*stream.connection, 2 * (&link - links_.data()) + (&stream == &link.dialed ? 0 : 1));
 }
 
@@ -176,12 +203,17 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
   return size_bytes;
 }
 
-void PeerAgent::receive_frames(Link& link, Stream& stream) {
+std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
   const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
-  if (result.is_closed) return close_stream(link, stream);
+  if (result.is_closed) {
+    close_stream(link, stream);
+    return 1;
+  }
+  if (result.size_bytes == 0) return 0;
   stream.input_size_bytes += result.size_bytes;
   stream.first_unanswered_ns = 0;
   deliver_frames(link, stream);
+  return 1;
 }
 
 std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {

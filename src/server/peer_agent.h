@@ -16,14 +16,17 @@ namespace flatlog {
 // entries out of the ring, and drops whatever cannot be delivered.
 class PeerAgent final : public Agent {
  public:
-  PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, std::uint64_t random_seed,
-            Arena& arena);
+  // With `is_spinning`, it reads its sockets directly, which is faster than a Poller, and has no wait descriptor.
+  PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
+            std::uint64_t random_seed, Arena& arena);
   ~PeerAgent() override;
   PeerAgent(const PeerAgent&) = delete;
   PeerAgent& operator=(const PeerAgent&) = delete;
 
   std::size_t poll(Nanoseconds now_ns) override;
-  [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }
+  [[nodiscard]] int get_wait_descriptor() const override {
+    return poller_ == nullptr ? -1 : poller_->get_wait_descriptor();
+  }
 
   // InboundRecords for the sequencer.
   [[nodiscard]] RecordQueue& get_inbound_queue() { return inbound_; }
@@ -39,6 +42,8 @@ class PeerAgent final : public Agent {
     Bytes unsent;
     bool has_undelivered_input = false;
     Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
+    Nanoseconds next_read_ns = 0;         // Without a Poller.
+    Nanoseconds active_until_ns = 0;
   };
 
   struct Link {
@@ -61,12 +66,14 @@ class PeerAgent final : public Agent {
   std::size_t send_frames(Link& link, Stream& stream);
   // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.
   std::size_t encode_record(Bytes record, MutableBytes output);
-  void receive_frames(Link& link, Stream& stream);
+  std::size_t read_ready_streams();
+  std::size_t read_due_streams();
+  std::size_t receive_frames(Link& link, Stream& stream);
   std::size_t deliver_frames(Link& link, Stream& stream);
 
   ReplicaView replica_;
   RecordQueue inbound_;
-  std::unique_ptr<Poller> poller_;
+  std::unique_ptr<Poller> poller_;  // Null if the agent spins.
   std::vector<Link> links_;
   Random random_;
   FaultSettings faults_;

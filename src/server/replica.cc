@@ -77,7 +77,8 @@ struct Replica::Parts {
       for (std::size_t slot = index; slot < all_channels.size(); slot += environment.peer_agent_count) {
         channels.push_back(all_channels[slot].get());
       }
-      peer_agents.push_back(std::make_unique<PeerAgent>(view, channels, random(), environment.arena));
+      peer_agents.push_back(
+          std::make_unique<PeerAgent>(view, channels, environment.is_spinning, random(), environment.arena));
       peer_router.add_inbound_queue(peer_agents.back()->get_inbound_queue());
       agents.peer_agents.push_back(peer_agents.back().get());
     }

@@ -36,6 +36,7 @@ struct ReplicaEnvironment {
   std::uint64_t random_seed = 0;
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
+  bool is_spinning = false;  // The threads that poll the peer agents never sleep.
 };
 
 // Totals over all agents since the process started.

@@ -65,7 +65,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .process = statistics,
                    .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
                    .client_agent_count = counts.client_agent_count,
-                   .peer_agent_count = counts.peer_agent_count});
+                   .peer_agent_count = counts.peer_agent_count,
+                   .is_spinning = cpu_map.is_dedicated});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   // Until the replica runs, a signal ends the process at once, which is as safe as any crash.

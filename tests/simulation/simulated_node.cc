@@ -37,7 +37,9 @@ struct SimulatedNode::Process {
                  .process = statistics,
                  .random_seed = node.scheduler_.get_random()(),
                  .client_agent_count = node.environment_.options.client_agent_count,
-                 .peer_agent_count = node.environment_.options.peer_agent_count}) {}
+                 .peer_agent_count = node.environment_.options.peer_agent_count,
+                 // Only dedicated mode has several peer agents.
+                 .is_spinning = node.environment_.options.peer_agent_count > 1}) {}
 
   PublishedState published;
   Config config;
