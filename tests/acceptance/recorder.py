@@ -154,14 +154,15 @@ class Recorder:
                 first_index = max(subscription.first_index, first_index - 500)
                 await asyncio.sleep(0.05)
 
-    async def read_retained_log(self, node_id: int) -> None:
+    async def read_retained_log(self, node_id: int) -> bool:
+        """Returns False if the node's log starts after the final index."""
         first_index = 1
         while True:
-            subscription = Subscription(node_id, min(first_index, self.history.final_index))
+            subscription = Subscription(node_id, first_index)
             self.history.final_subscriptions.append(subscription)
             first_index = await self.read_stream(subscription, self.history.final_index)
-            if subscription.frames and first_index > self.history.final_index:
-                return
+            if first_index > self.history.final_index:
+                return not subscription.error_reason
             await asyncio.sleep(0.05)
 
     async def record_final_state(self) -> None:
@@ -186,10 +187,8 @@ class Recorder:
             reply = await session.execute_command(self.workload.create_command())
             if reply and reply.status == Status.OK:
                 self.history.final_index = reply.log_index
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(10):
-                        await asyncio.gather(*map(self.read_retained_log, self.history.final_node_ids))
-                        return
+                if all(await asyncio.gather(*map(self.read_retained_log, self.history.final_node_ids))):
+                    return
 
     async def record_history(self, session_count: int, rate_per_s: float) -> None:
         stop_event = asyncio.Event()
