@@ -32,6 +32,14 @@ The kept changes gain 11%, 13% and 23%. **The goal of 80 ns is missed.** The sec
 The leader also used to run the whole prefetch twice, at admission and before applying. Now every replica runs it once,
 for uncommitted entries, after it has sent its frames. The loop does not measure that.
 
+## Admission, replies and follower accept
+
+The ring's next lines are cold, and a queue's were last used by another core. A second scratch loop takes records from
+another thread's queue, appends them to a 128 MiB ring and queues replies. Prefetching 4 KiB ahead of the ring's and the
+queue's write positions, and 4 KiB instead of 2 ahead of the read position (changed together), in seven alternating
+pairs of runs: 82, 89, 88, 43, 42, 87 and 106 ns per record before; 63, 38, 35, 60, 60, 44 and 60 ns after. Both versions
+have two modes, probably by the distance between the two physical cores. The median went from 87 to 60 ns.
+
 ## Wrong guesses
 
 - Half of the prefetcher's samples were on two prefetch instructions, so page walks looked like the whole cost.

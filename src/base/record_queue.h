@@ -1,12 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
 
 #include "base/arena.h"
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace flatlog {
 
@@ -38,6 +38,7 @@ class RecordQueue {
     if (reserved_position_ != write_position_) store_struct(buffer_.subspan(get_offset(write_position_)), kWrapMarker);
     store_struct(buffer_.subspan(get_offset(reserved_position_)), std::uint64_t{size_bytes});
     write_position_ = reserved_position_ + get_stride(size_bytes);
+    write_prefetcher_.prefetch_range(buffer_, write_position_, cached_head_ + buffer_.size());
   }
 
   // Producer. Reserves and commits `header` followed by `payload`. Returns false if the queue is full.
@@ -63,12 +64,7 @@ class RecordQueue {
       cached_tail_ = tail_.load(std::memory_order_acquire);
       if (read_position_ == cached_tail_) return {};
     }
-    // Each record's position depends on the previous one's size, so the cache misses would not overlap.
-    const std::uint64_t prefetch_end = std::min(read_position_ + kPrefetchBytes, cached_tail_);
-    for (prefetched_position_ = std::max(prefetched_position_, read_position_); prefetched_position_ < prefetch_end;
-         prefetched_position_ += kCacheLineBytes) {
-      __builtin_prefetch(&buffer_[get_offset(prefetched_position_)]);
-    }
+    read_prefetcher_.prefetch_range(buffer_, read_position_, cached_tail_);
     if (load_size() == kWrapMarker) read_position_ += buffer_.size() - get_offset(read_position_);
     return buffer_.subspan(get_offset(read_position_) + kPrefixBytes, load_size());
   }
@@ -90,7 +86,6 @@ class RecordQueue {
 
  private:
   static constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
-  static constexpr std::size_t kPrefetchBytes = 2048;
   static constexpr std::uint64_t kWrapMarker = ~std::uint64_t{0};
 
   static std::size_t get_stride(std::size_t size_bytes) { return kPrefixBytes + round_up(size_bytes, 8); }
@@ -106,10 +101,11 @@ class RecordQueue {
   std::uint64_t reserved_position_ = 0;
   std::uint64_t published_position_ = 0;
   std::uint64_t cached_head_ = 0;
+  SequentialPrefetcher write_prefetcher_;
   alignas(kCacheLineBytes) std::uint64_t read_position_ = 0;
   std::uint64_t released_position_ = 0;
   std::uint64_t cached_tail_ = 0;
-  std::uint64_t prefetched_position_ = 0;
+  SequentialPrefetcher read_prefetcher_;
 };
 
 }  // namespace flatlog

@@ -9,6 +9,7 @@ namespace {
 
 // Entries are evicted in steps of this fraction of the ring, so that most appends skip the search.
 constexpr std::size_t kEvictionStepCount = 256;
+constexpr Index kPositionPrefetchDistance = 32;
 
 }  // namespace
 
@@ -72,6 +73,8 @@ void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
   end_position_ += size_bytes;
   last_id_ = {header.index, header.term, header.checksum};
   get_position_slot(header.index + 1).store(end_position_, std::memory_order_relaxed);
+  prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
+  __builtin_prefetch(&get_position_slot(header.index + kPositionPrefetchDistance));
 }
 
 void EntryRing::evict_entries(std::size_t needed_bytes) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/arena.h"
+#include "base/prefetch.h"
 #include "protocol/entry.h"
 
 namespace flatlog {
@@ -98,6 +99,7 @@ class EntryRing {
   Index released_index_ = 0;
   std::uint64_t first_position_ = 0;
   std::uint64_t end_position_ = 0;
+  SequentialPrefetcher prefetcher_;
 };
 
 }  // namespace flatlog

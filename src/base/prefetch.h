@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/units.h"
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+// Prefetches a circular buffer ahead of a cursor, each cache line once. Lines that another core used last
+// are slow to obtain, and a chain of variable-size records would otherwise miss on them one at a time.
+class SequentialPrefetcher {
+ public:
+  static constexpr std::size_t kDistanceBytes = 4 * kKibibyte;
+
+  // Prefetches up to kDistanceBytes from `position`, but nothing at or above `end_position`. Positions are
+  // taken modulo buffer.size(), which is a power of two.
+  void prefetch_range(Bytes buffer, std::uint64_t position, std::uint64_t end_position) {
+    end_position = std::min(end_position, position + kDistanceBytes);
+    position = std::max(next_position_, position - position % kCacheLineBytes);
+    for (; position < end_position; position += kCacheLineBytes) {
+      __builtin_prefetch(&buffer[position & (buffer.size() - 1)]);
+    }
+    next_position_ = position;
+  }
+
+ private:
+  std::uint64_t next_position_ = 0;
+};
+
+}  // namespace flatlog
