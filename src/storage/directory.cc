@@ -35,7 +35,7 @@ void prepare_directory(const StorageOptions& options, Disk& log_disk, Disk& snap
                                    .founding_membership = founding_membership};
   SnapshotSlots snapshots(options, snapshot_disk);
   snapshots.load_headers();
-  SegmentSet(log_disk, identity, options.segment_count).free_other_segments(0, 0, options.transfer_size_bytes);
+  SegmentSet(log_disk, identity, options.segment_count).free_other_segments(0, 0, options);
   snapshots.clear_slots();
   if (snapshot) {
     const std::unique_ptr<SnapshotWriter> writer = snapshots.create_writer({});

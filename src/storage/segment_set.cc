@@ -39,12 +39,12 @@ void SegmentSet::load_headers() {
 }
 
 void SegmentSet::free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence,
-                                     std::size_t transfer_size_bytes) {
+                                     const StorageOptions& options) {
   check_free_space();
   for (Segment& segment : segments_) {
     if (segment.sequence >= first_sequence && segment.sequence < end_sequence) continue;
     if (segment.is_header_intact && segment.sequence == kNoSequence) continue;
-    if (!segment.is_header_intact) write_whole_file(segment, transfer_size_bytes);
+    if (!segment.is_header_intact) write_whole_file(segment, options);
     write_record(*segment.file, 0, block_size_bytes_, BatchHeader{}, salt_);
     segment.is_header_intact = true;
     segment.set_contents(kNoSequence, kNoIndex);
@@ -107,14 +107,17 @@ void SegmentSet::check_free_space() {
   }
 }
 
-void SegmentSet::write_whole_file(Segment& segment, std::size_t transfer_size_bytes) {
+void SegmentSet::write_whole_file(Segment& segment, const StorageOptions& options) {
   segment.file = disk_.open_file(segment.name);
-  const std::size_t step_bytes =
-      std::min(segment_size_bytes_, round_up(kTransfersPerSync * transfer_size_bytes, block_size_bytes_));
+  const std::size_t transfer_bytes = round_up(options.transfer_size_bytes, block_size_bytes_);
+  const std::size_t sync_bytes = kTransfersPerSync * transfer_bytes;
+  const std::size_t step_bytes = std::min(segment_size_bytes_, options.pace_preparation ? transfer_bytes : sync_bytes);
   const AlignedBuffer buffer(step_bytes, kUnusedFill);
   for (std::uint64_t offset = 0; offset < segment_size_bytes_; offset += step_bytes) {
     segment.file->write_at(offset, buffer.get_bytes().first(std::min(step_bytes, segment_size_bytes_ - offset)));
-    segment.file->sync_data();
+    const std::uint64_t end_offset = offset + step_bytes;
+    if (end_offset % sync_bytes == 0 || end_offset >= segment_size_bytes_) segment.file->sync_data();
+    if (options.pace_preparation) options.pace_preparation(step_bytes);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "storage/disk_format.h"
+#include "storage/storage.h"
 
 namespace flatlog {
 
@@ -42,7 +43,7 @@ class SegmentSet {
   void load_headers();
   // Durably frees all segments outside [first_sequence, end_sequence). Creates and fully writes every
   // file that has no intact header. Throws Error if the disk has too little space for that.
-  void free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence, std::size_t transfer_size_bytes);
+  void free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence, const StorageOptions& options);
   void sync_files();
 
   [[nodiscard]] std::size_t get_block_size() const { return block_size_bytes_; }
@@ -62,7 +63,7 @@ class SegmentSet {
 
  private:
   void check_free_space();
-  void write_whole_file(Segment& segment, std::size_t transfer_size_bytes);
+  void write_whole_file(Segment& segment, const StorageOptions& options);
 
   Disk& disk_;
   std::size_t block_size_bytes_;

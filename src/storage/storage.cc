@@ -58,7 +58,7 @@ class DirectoryStorage final : public Storage {
       metadata.save_record(record);
     }
     metadata.repair_identity();
-    directory_->segments.free_other_segments(scan.first_sequence, scan.end_sequence, options_.transfer_size_bytes);
+    directory_->segments.free_other_segments(scan.first_sequence, scan.end_sequence, options_);
     start_generation(scan, record);
     if (!keeps_incarnation) record.incarnation_id = derive_random_id(options_, record.write_generation);
     metadata.save_record(record);
