@@ -2,10 +2,15 @@
 
 #include <fcntl.h>
 #include <liburing.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <set>
 
 #include "base/units.h"
@@ -77,6 +82,15 @@ TEST_F(LinuxDiskTest, WriterExcludesEveryoneAndReadersExcludeWriters) {
   EXPECT_THAT([&] { open_linux_disk(path_, options_); }, match_error("locked by another process"));
 }
 
+// A write in flight keeps its file open, as `file` does here, after the directory's lock is gone.
+TEST_F(LinuxDiskTest, OpeningWaitsForTheFileOfAnEarlierWrite) {
+  auto file = open_linux_disk(path_, options_)->open_file("segment");
+  auto disk = std::async(std::launch::async, [&] { return open_linux_disk(path_, options_); });
+  EXPECT_EQ(disk.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  file.reset();
+  EXPECT_THAT(disk.get()->list_files(), testing::ElementsAre("segment"));
+}
+
 TEST_F(LinuxDiskTest, RefusesVolatileStorageByDefault) {
   const TestDirectory directory(kVolatileParent);
   EXPECT_THAT([&] { open_linux_disk(directory.get_path()); }, match_error("allow_volatile_storage = true"));
@@ -93,6 +107,32 @@ TEST_F(LinuxDiskTest, IoUringSetupFailureNamesTheAlternative) {
   const auto disk = open_linux_disk(path_, options_);
   constexpr std::size_t kDepthAboveKernelLimit = 100'000;
   EXPECT_THAT([&] { disk->create_write_queue(kDepthAboveKernelLimit); }, match_error("disk_backend = \"aio\""));
+}
+
+// Makes io_uring_setup fail in this process, as the default profile of a container does.
+void forbid_io_uring() {
+  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0);
+}
+
+TEST_F(LinuxDiskTest, AutomaticBackendWritesThroughAioWhereIoUringIsForbidden) {
+  const auto disk = open_linux_disk(path_, options_);
+  const auto file = disk->open_file("segment");
+  const Block written(7);
+  const auto write_block = [&] {
+    forbid_io_uring();
+    const auto queue = disk->create_write_queue(1);
+    queue->submit_write(*file, 0, written.bytes, 5);
+    _exit(wait_until([&] { return queue->poll_completion() == 5; }) ? 0 : 1);
+  };
+  EXPECT_EXIT(write_block(), testing::ExitedWithCode(0), "uses Linux AIO.*forbids io_uring");
+  Block block;
+  ASSERT_EQ(file->read_at(0, block.bytes), kBlockBytes);
+  EXPECT_EQ(block.bytes, written.bytes);
 }
 
 class WriteQueueTest : public LinuxDiskTest, public testing::WithParamInterface<DiskBackend> {
