@@ -46,3 +46,6 @@ The goal of 1 GB/s was missed on the disk. Each stream has one 128 KiB request i
 - The same test first demanded that a damaged replica's log be a prefix of its last log. That cannot hold: if the batch that
   cancels a suffix is corrupt, nothing on disk says that the suffix was cancelled. The test now demands it only of a replica
   that is not damaged, and a deterministic test covers the corrupt replacement.
+- An independent review found that relaxation necessary, but its replacement too weak: it only required that each replayed
+  entry had once been appended, which a log with a gap or a mix of two logs satisfies. The test now requires every recovered
+  log, damaged or not, to be one chain from the loaded snapshot, and a rebooted replica never to start verified. Both held.

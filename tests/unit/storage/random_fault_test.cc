@@ -1,7 +1,7 @@
 // Random appends, truncations, snapshots, installs, crashes and bit flips, checked against a model.
 #include <gtest/gtest.h>
 
-#include <set>
+#include <map>
 
 #include "base/logging.h"
 #include "support/storage_harness.h"
@@ -75,8 +75,9 @@ class RandomRun {
 
   void append_and_poll() {
     if (get_last_index() < harness_.commit_index + kMaxUncommittedCount) {
+      const EntryId previous_id = harness_.ring->get_last_id();
       harness_.append_entries(1, draw_uniform<std::size_t>(random_, 0, kMaxCommandBytes));
-      known_checksums_.insert(harness_.ring->get_last_id().checksum);
+      previous_ids_[harness_.ring->get_last_id().checksum] = previous_id;
     }
     harness_.clock.sleep_for(draw_uniform<Nanoseconds>(random_, 0, 150 * kMicrosecond));
     harness_.poll_writer();
@@ -139,13 +140,20 @@ class RandomRun {
 
   // Corruption can return the log to an earlier state, which includes a suffix whose replacement was lost.
   void verify_recovery(bool has_rebooted) {
-    for (const EntryId& id : harness_.replayed_ids) ASSERT_TRUE(known_checksums_.contains(id.checksum));
+    // Even a damaged log continues its snapshot without a gap, and is never a mix of two logs.
+    EntryId previous_id = harness_.loaded_snapshot_id;
+    for (const EntryId& id : harness_.replayed_ids) {
+      ASSERT_TRUE(previous_ids_.contains(id.checksum));
+      ASSERT_EQ(previous_ids_[id.checksum], std::exchange(previous_id, id));
+    }
+    ASSERT_EQ(harness_.ring->get_last_id(), previous_id);
     ASSERT_EQ(harness_.get_writer().get_durable_index(), get_last_index());
     if (harness_.hard_state.recovery_state == RecoveryState::kDamaged) {
       ASSERT_TRUE(has_flipped_bit_);
       return;
     }
     // Without a marker, corruption of the last writes is indistinguishable from a torn tail.
+    ASSERT_TRUE(!has_rebooted || harness_.hard_state.recovery_state == RecoveryState::kUnverified);
     if (has_flipped_bit_ && has_rebooted) return;
     ASSERT_GE(get_last_index(), durable_index_);
     for (const EntryId& id : harness_.replayed_ids) {
@@ -168,7 +176,7 @@ class RandomRun {
   bool flips_bits_;
   bool has_flipped_bit_ = false;
   Index durable_index_ = 0;
-  std::set<std::uint64_t> known_checksums_;
+  std::map<std::uint64_t, EntryId> previous_ids_;  // By the checksum of each entry ever appended.
 };
 
 void run_seeds(bool flips_bits) {
