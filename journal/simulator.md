@@ -59,6 +59,20 @@ Each was the simulator leaving the fault bound or expecting too much.
 | 810 | A removed replica exited when the cluster outgrew its capacities. |
 | 193870 | The simulated operator sent the bare-majority command while a replica with an old disk was still recovering. Commands were lost, as documented, and the replica that held them stopped. |
 
+### Independent review
+
+The author of neither the simulator nor these changes compared each with [the promises](../docs/guarantees.md).
+
+| Seed | Verdict |
+|---|---|
+| 13 | Too loose. Safety is promised with any wrong clocks, but the change removed the fault. A majority of clocks jumps forward again, and only the bound on log time is then suspended. |
+| 3456 | Too loose. The session timeout, up to 60 s, was added to the 30 s deadline of every recovery step, elections and catch-up included. Each step has 30 s again. Only the new command waits first, for at most one session timeout, and only while the leader's session table is full. |
+| 19736 | Sound. Two voters of which one rebooted are promised no service. Random runs no longer start a membership step before the last is acknowledged, so only retries of one step overlap there. |
+| 810 | Too loose. The removed replica was allowed any error, including the one that reports a lost committed entry. It is now allowed only the capacity error. |
+| 193870 | Sound. The bare-majority command with an old disk is outside the documented bound, and withholding it makes the recovery check stricter. |
+
+Bug 2 now has a scenario, `FirstSettingsWaitForEveryAnsweringMember`, which fails with the mutation `settings_before_all_reports`.
+
 ## Large sweeps
 
 | Seeds | Result | CPU per seed |

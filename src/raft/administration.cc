@@ -1,5 +1,6 @@
 // Leadership transfer, membership changes and cluster settings.
 #include "base/logging.h"
+#include "base/mutation.h"
 #include "raft/raft.h"
 
 namespace flatlog {
@@ -133,6 +134,7 @@ std::optional<ClusterSettings> Raft::find_new_settings(const ClusterSettings& cu
     if (reported.state_machine_id != settings.state_machine_id) {
       // A new cluster does not wait for a member that has another state machine or has stopped answering.
       if (is_first && (reported.state_machine_id != 0 || !is_answering(*peer))) continue;
+      if (is_first && is_mutation_active("settings_before_all_reports")) continue;
       return std::nullopt;
     }
     settings.max_sessions = std::min(settings.max_sessions, reported.max_sessions);

@@ -9,6 +9,7 @@ namespace flatlog {
 namespace {
 
 constexpr int kMaxBackoffExponent = 4;
+constexpr Nanoseconds kMaxWallTimeNs = 9'000'000'000 * kSecond;  // Keeps log time from overflowing.
 
 }  // namespace
 
@@ -128,7 +129,7 @@ void Raft::handle_vote_response(Peer& peer, const VoteResponse& response) {
     peer.vote.is_granted = true;
     peer.vote.is_granted_verified |= peer.is_verified() || is_mutation_active("count_unverified_votes");
     peer.vote.is_granted_as_recorded |= response.header.incarnation_id == peer.recorded_incarnation_id;
-    peer.vote.wall_offset_ns = response.wall_time_ns - monotonic_ns_;
+    peer.vote.wall_offset_ns = std::clamp<Nanoseconds>(response.wall_time_ns, 0, kMaxWallTimeNs) - monotonic_ns_;
   }
   count_votes();
 }

@@ -77,5 +77,7 @@ flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNot
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks
                                    ${lost_commit})
 flatlog_add_scenario_mutation_test(read_without_quorum ReplacedLeaderConfirmsNoReadWithQueuedResponses "stale read")
+flatlog_add_scenario_mutation_test(settings_before_all_reports FirstSettingsWaitForEveryAnsweringMember
+                                   "unexpected exit: the cluster uses")
 flatlog_add_scenario_mutation_test(unbounded_uncommitted_tail UncommittedEntriesDoNotFillTheLogOfAFastFollower "log_free=0")
 flatlog_add_scenario_mutation_test(vote_twice SimultaneousCandidatesShareNoVoter "two leaders")

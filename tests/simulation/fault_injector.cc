@@ -431,8 +431,9 @@ void FaultInjector::jump_clock(SimulatedNode& node) {
   // The first entry takes its time from the wall clock, which nothing can check.
   if (cluster_.get_history().get_log_time_ns() == 0) return;
   const Nanoseconds limit_ns = draw_chance(0.5) ? 100'000 * kSecond : kSecond;
-  // A majority of clocks that are ahead cannot be told from an outage.
-  if (fast_clock_ids_.size() < founding_count_ / 2) fast_clock_ids_.insert(node.get_id());
+  if (fast_clock_ids_.size() < founding_count_ / 2 || draw_chance(0.2)) fast_clock_ids_.insert(node.get_id());
+  // A majority of clocks that are ahead cannot be told from an outage. All other properties still hold.
+  if (fast_clock_ids_.size() > founding_count_ / 2) cluster_.get_history().allow_log_time_jumps();
   node.get_clock().jump_wall_clock(
       draw_uniform(get_random(), -limit_ns, fast_clock_ids_.contains(node.get_id()) ? limit_ns : 0));
 }
@@ -474,7 +475,8 @@ void FaultInjector::change_membership(SimulatedNode& node) {
     if (removal_targets_.size() == replacement_index) {
       if (node.get_id() > id || std::ranges::count(removal_targets_, node.get_id()) > 0) return;
       removal_targets_.push_back(node.get_id());
-      node.allow_error_exit();  // The cluster may outgrow the capacities of its current process.
+      // The cluster may outgrow the capacities of its current process.
+      node.allow_error_exit("but this replica has");
     }
     id = removal_targets_.back();
   }

@@ -119,7 +119,7 @@ void History::record_log_time(Nanoseconds timestamp_ns) {
   if (log_time_ns_ == 0) first_log_time_ns_ = timestamp_ns;
   log_time_ns_ = std::max(log_time_ns_, timestamp_ns);
   // Slewing at most doubles the rate of log time. Injected jumps are far longer than a run.
-  require_property(log_time_ns_ - first_log_time_ns_ <= 2 * scheduler_.get_now_ns(),
+  require_property(are_log_time_jumps_allowed_ || log_time_ns_ - first_log_time_ns_ <= 2 * scheduler_.get_now_ns(),
                    "log time jumped: {} ns since the first entry", log_time_ns_ - first_log_time_ns_);
 }
 

@@ -77,6 +77,7 @@ class History {
   void lower_quorum_size(std::size_t quorum_size) { quorum_size_ = std::min(quorum_size_, quorum_size); }
   void record_apply(const CommandContext& context, Bytes payload, const StateDigest& result);
   void record_log_time(Nanoseconds timestamp_ns);
+  void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }
   // `process_number` counts the replica's starts.
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
   void record_status(const ReplicaStatus& status);
@@ -113,6 +114,7 @@ class History {
   std::set<std::pair<SessionId, Sequence>> applied_sequences_;
   std::uint64_t observed_count_ = 0;
   bool is_within_fault_bound_ = true;
+  bool are_log_time_jumps_allowed_ = false;
   Index commit_index_ = 0;
   Nanoseconds log_time_ns_ = 0;
   Nanoseconds first_log_time_ns_ = 0;

@@ -10,6 +10,7 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kRecoveryTimeoutNs = 30 * kSecond;
+constexpr std::uint32_t kLargestWindowSize = 128;
 
 template <typename T>
 T draw_one_of(Random& random, std::initializer_list<T> values) {
@@ -76,7 +77,7 @@ class Workload {
     for (int count = draw_uniform(random, 1, 3); count > 0; --count) {
       clients_.push_back(
           &cluster.add_client({.session_count = draw_one_of(random, {1U, 2U}),
-                               .window_size = draw_one_of(random, {4U, 64U, 128U}),
+                               .window_size = draw_one_of(random, {4U, 64U, kLargestWindowSize}),
                                .uses_standby_connections = draw_one_of(random, {false, true}),
                                .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond}));
     }
@@ -199,13 +200,26 @@ class RandomRun {
   void commit_new_command() {
     const History& history = cluster_.get_history();
     std::vector<CommandId> ids;
-    require_progress("a new command commits", [&] {
+    const auto submit_until_committed = [&] {
       if (std::ranges::any_of(ids, [&](CommandId id) { return history.get_outcome(id) == Status::kOk; })) return true;
       for (SimulatedClient* client : workload_.get_clients()) {
         if (client->get_unfinished_count() == 0) ids.push_back(client->submit_command());
       }
       return false;
-    });
+    };
+    // Sessions whose registration reply was lost may fill the table until they expire.
+    cluster_.wait_until([&] { return submit_until_committed() || !is_session_table_full(); },
+                        cluster_.get_config().session_timeout_ns);
+    require_progress("a new command commits", submit_until_committed);
+  }
+
+  // Returns whether the serving leader has no room for a session with the largest window.
+  bool is_session_table_full() {
+    const ReplicaId leader_id = cluster_.find_leader();
+    if (leader_id == 0) return false;
+    const ReplicaStatus status = cluster_.get_node(leader_id).get_status();
+    return status.session_count >= status.settings.max_sessions ||
+           status.window_slot_count + kLargestWindowSize > status.settings.max_window_slots;
   }
 
   Index commit_checkpoint() {
@@ -221,9 +235,7 @@ class RandomRun {
   void require_progress(std::string_view goal, const std::function<bool()>& condition,
                         Operator presence = Operator::kPresent) {
     const Scheduler& scheduler = cluster_.get_scheduler();
-    // Sessions whose registration reply was lost may fill the table until they expire.
-    const Nanoseconds deadline_ns =
-        scheduler.get_now_ns() + kRecoveryTimeoutNs + cluster_.get_config().session_timeout_ns;
+    const Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
     while (!cluster_.wait_until(condition, 3 * cluster_.get_config().recovery_timeout_ns)) {
       if (scheduler.get_now_ns() >= deadline_ns) {
         throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));

@@ -59,7 +59,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       config_(create_cluster_config(options)),
       scheduler_(options.seed),
       history_(scheduler_, options.replica_count / 2 + 1),
-      type_(create_recording_type(history_)),
+      type_(options.state_machine_type.value_or(create_recording_type(history_))),
       network_(scheduler_, options.network),
       admin_clock_(scheduler_),
       admin_endpoint_(network_, {.host_id = kAdminHostId}) {

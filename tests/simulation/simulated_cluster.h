@@ -25,6 +25,7 @@ struct ClusterOptions {
   std::size_t spare_count = 0;  // Not started; they join as learners.
   std::size_t observer_count = 0;
   Config config = get_small_config();
+  std::optional<StateMachineType> state_machine_type;  // By default, the one that reports to the History.
   NodeOptions node;
   NetworkConditions network;
   bool prints_log = false;  // Also if the environment variable FLATLOG_SIMULATION_LOG is set.

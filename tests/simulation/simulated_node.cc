@@ -80,7 +80,11 @@ bool SimulatedNode::run_guarded(const Work& work) {
     work();
     return true;
   } catch (const Error& error) {
-    require_property(is_error_exit_allowed_, "unexpected exit: {} (replica {})", error.what(), id_);
+    const auto is_in_message = [&](const std::string& text) {
+      return std::string_view(error.what()).find(text) != std::string_view::npos;
+    };
+    require_property(std::ranges::any_of(allowed_error_texts_, is_in_message), "unexpected exit: {} (replica {})",
+                     error.what(), id_);
     log_message(LogLevel::kError, "exit: {}", error.what());
     last_error_ = error.what();
   } catch (const SimulatedCrash&) {
@@ -131,7 +135,7 @@ void SimulatedNode::crash_process() {
   process_.reset();
   poll_timer_.cancel();
   exit_timer_.cancel();
-  is_error_exit_allowed_ = false;
+  allowed_error_texts_.clear();
   disk_.crash_process();
   disk_.crash_at_operation(0);
   disk_.set_write_failure(false);

@@ -60,8 +60,9 @@ class SimulatedNode {
   void fail_disk_writes();
   // Crashes the process, and replaces all files.
   void replace_disk(const DiskImage& image);
-  // Lets the current process, or else the next one, exit with an Error. Any other Error is a Violation.
-  void allow_error_exit() { is_error_exit_allowed_ = true; }
+  // Lets the current process, or else the next one, exit with an Error whose message contains `text`.
+  // Any other Error is a Violation.
+  void allow_error_exit(std::string text = {}) { allowed_error_texts_.push_back(std::move(text)); }
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 
   // ---- Observation ----
@@ -106,7 +107,7 @@ class SimulatedNode {
   std::uint64_t start_count_ = 0;
   Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
   bool is_polling_ = false;
-  bool is_error_exit_allowed_ = false;
+  std::vector<std::string> allowed_error_texts_;
   std::string last_error_;
   std::unique_ptr<Process> process_;
 };

@@ -99,5 +99,27 @@ TEST_F(MembershipScenario, CapacityGrowsOnlyAfterEveryMemberHasRestarted) {
   wait_until("the capacity grows", [&] { return get_status(1).settings.state_machine.capacities[0] == 2; });
 }
 
+TEST(NewClusterScenario, FirstSettingsWaitForEveryAnsweringMember) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.state_machine_options["capacity"] = 2;
+  SimulatedCluster cluster(options);
+  cluster.get_node(3).crash_process();
+  cluster.get_config().state_machine_options["capacity"] = 1;
+  cluster.get_node(3).start_process();
+  // Replica 3 votes and acknowledges entries, but neither campaigns nor reports its smaller capacity.
+  cluster.get_network().set_frame_filter([](HostId source, HostId /*destination*/, Bytes frame) {
+    const PeerMessageType type{load_struct<FrameHeader>(frame).type};
+    return source != 3 || (type != PeerMessageType::kSettingsReport && type != PeerMessageType::kPreVoteRequest);
+  });
+  cluster.advance_time(2 * kSecond);
+  EXPECT_GT(cluster.get_node(3).get_status().commit_index, 0);
+  EXPECT_EQ(cluster.find_leader(), 0);
+
+  cluster.get_network().set_frame_filter(nullptr);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged(0); }));
+  const ReplicaId leader_id = cluster.find_leader();
+  EXPECT_EQ(cluster.get_node(leader_id).get_status().settings.state_machine.capacities[0], 1);
+}
+
 }  // namespace
 }  // namespace flatlog

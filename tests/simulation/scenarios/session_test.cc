@@ -1,5 +1,5 @@
 // Sessions, replies and reads.
-#include "simulation/scenarios/raw_client.h"
+#include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {

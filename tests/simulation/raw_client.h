@@ -19,6 +19,8 @@ class RawClient {
   RawClient(SimulatedCluster& cluster, ReplicaId replica_id);
 
   void send_request(RequestType type, RequestHeader header, Bytes payload = {});
+  // Sends bytes that need not be a frame, or drops them if the output buffer is full.
+  void send_bytes(Bytes bytes);
   void send_command(SessionId session_id, Sequence sequence, CommandId id, Sequence mark = 1);
   // Returns nullopt on timeout, and if the connection is closed.
   std::optional<Reply> try_receive_reply(Nanoseconds timeout_ns);

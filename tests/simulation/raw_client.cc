@@ -1,4 +1,4 @@
-#include "simulation/scenarios/raw_client.h"
+#include "simulation/raw_client.h"
 
 namespace flatlog {
 
@@ -14,6 +14,12 @@ RawClient::RawClient(SimulatedCluster& cluster, ReplicaId replica_id)
 void RawClient::send_request(RequestType type, RequestHeader header, Bytes payload) {
   header.frame = make_frame_header(type, sizeof(header) + payload.size());
   CHECK(connection_.append_frame(header, payload));
+  std::ignore = connection_.write_output();
+}
+
+void RawClient::send_bytes(Bytes bytes) {
+  const MutableBytes output = connection_.append_output(bytes.size());
+  copy_bytes(output, bytes.first(output.size()));
   std::ignore = connection_.write_output();
 }
 
