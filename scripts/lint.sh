@@ -23,11 +23,14 @@ check_files '*.sh' .ci/run 'packaging/debian/*' -- shellcheck --external-sources
 check_files '*.py' -- /usr/bin/python3 -m flake8
 check_files '*.py' ':!tests/*' ':!*/tests/*' -- /usr/bin/python3 -m mypy --strict
 
-if [[ -d packaging/prometheus ]]; then
-  install_packages prometheus
-  check_files 'packaging/prometheus/*rules.y*ml' 'packaging/prometheus/*alerts.y*ml' -- promtool check rules
-  check_files 'packaging/prometheus/*test.y*ml' -- promtool test rules
+# Installing the package that has promtool would start a Prometheus server, so it is only unpacked.
+promtool=build/prometheus/usr/bin/promtool
+if [[ ! -x $promtool ]]; then
+  mkdir -p build/prometheus
+  (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb .)
 fi
+$promtool check rules packaging/prometheus/alerts.yml
+$promtool test rules packaging/prometheus/alerts_test.yml
 
 cmake --preset release --log-level=WARNING > /dev/null
 check_files '*.cc' -- --max-procs="$(get_job_count)" --max-args=1 \

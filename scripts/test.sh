@@ -6,9 +6,9 @@ source "$(dirname "$0")/common.sh"
 install_test_packages
 test_preset release
 
-mapfile -t python_tests < <(find clients tests -name 'test_*.py' -not -path '*/build/*' 2> /dev/null | sort)
-if ((${#python_tests[@]} > 0)); then
+# One process per suite, because both have a module named local_cluster.
+for suite in clients/python/tests tests/acceptance; do
   # Debian's interpreter, which sees Debian's pytest.
   FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
-    /usr/bin/python3 -m pytest -q "${python_tests[@]}"
-fi
+    /usr/bin/python3 -m pytest -q "$suite"
+done

@@ -113,8 +113,8 @@ std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica
   if (!plan || (workload.connection_count > kMaxPipelinedConnectionCount && !has_consumers)) return {};
   ThreadConfig& threads = plan->threads;
   const auto move_cpus = [&](CpuList& cpus) {
-    const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu *
-                                static_cast<double>(1 + workload.observer_count + workload.subscriber_count / 4);
+    const std::size_t load_factor = 1 + workload.observer_count + workload.subscriber_count / 4;
+    const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * static_cast<double>(load_factor);
     for (; cpus.size() > kMinSocketCpuCount && static_cast<double>(threads.background_cpus.size()) < needed_count;
          cpus.pop_back()) {
       threads.background_cpus.push_back(cpus.back());

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "base/logging.h"
 #include "io/cpu_set.h"
 #include "server/log_queue.h"
@@ -72,8 +74,8 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
   }
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
   // The sequencer's thread is last, so that the others are ready when it starts.
-  for (auto poller = pollers_.rbegin(); poller != pollers_.rend(); ++poller) {
-    start_thread(poller->get_plan().name, poller->get_plan().cpus, [this, &thread = *poller] {
+  for (PollingThread& thread : std::views::reverse(pollers_)) {
+    start_thread(thread.get_plan().name, thread.get_plan().cpus, [this, &thread] {
       if (const std::optional<std::size_t> index = thread.get_plan().guard_index) guard_->register_thread(*index);
       thread.run_loop();
     });
