@@ -89,6 +89,17 @@ void Raft::send_vote_requests() {
   vote_request_ns_ = now_ns_ + options_.heartbeat_interval_ns;
 }
 
+// If the round trip exceeds the time between two replicas' pre-votes, both would succeed and split the vote.
+// Of two pre-candidates, the one with the later log continues, or else the one with the lower id. A replica
+// defers only once per term, so that a pre-candidate that cannot win delays the others by one timeout at most.
+void Raft::defer_to_pre_candidate(ReplicaId id, const EntryId& last_id) {
+  const bool has_precedence = role_ == Role::kPreCandidate && last_id == log_.get_last_id() && options_.id < id;
+  if (has_precedence || role_ == Role::kCandidate || deferred_term_ == state_.term) return;
+  deferred_term_ = state_.term;
+  role_ = Role::kFollower;
+  reset_election_deadline();
+}
+
 InputStatus Raft::handle_vote_request(Peer& peer, const VoteRequest& request) {
   const bool is_pre_vote = PeerMessageType{request.header.frame.type} == PeerMessageType::kPreVoteRequest;
   const std::uint64_t candidate = request.header.incarnation_id;
@@ -100,6 +111,7 @@ InputStatus Raft::handle_vote_request(Peer& peer, const VoteRequest& request) {
   bool is_granted = is_log_current && !is_sticky && !peers_.get_local().is_damaged();
   if (is_pre_vote) {
     is_granted = is_granted && request.proposed_term > state_.term;
+    if (is_granted) defer_to_pre_candidate(peer.id, request.last_id);
   } else if (!is_sticky) {
     observe_term(request.proposed_term);
     is_granted = is_granted && request.proposed_term == state_.term &&

@@ -166,6 +166,7 @@ class Raft {
   void start_candidacy(bool is_transfer);
   void send_vote_requests();
   void count_votes();
+  void defer_to_pre_candidate(ReplicaId id, const EntryId& last_id);
   InputStatus handle_vote_request(Peer& peer, const VoteRequest& request);
   void handle_vote_response(Peer& peer, const VoteResponse& response);
 
@@ -218,6 +219,7 @@ class Raft {
   Nanoseconds vote_request_ns_ = 0;  // When to send the requests again.
   Nanoseconds leader_contact_ns_ = 0;
   int failed_candidacy_count_ = 0;
+  Term deferred_term_ = 0;  // The last term in which this replica deferred to a pre-candidate.
   bool is_transfer_candidacy_ = false;
   std::uint64_t election_count_ = 0;
 

@@ -68,6 +68,26 @@ TEST_F(ElectionScenario, PausesCauseNoElection) {
   EXPECT_EQ(get_history().get_leader_count(), 1);
 }
 
+TEST_F(ElectionScenario, LeaderCrashOnASlowNetworkSplitsNoVote) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    start_cluster({.seed = seed});
+    get_network().get_conditions().min_delay_ns = 10 * kMillisecond;
+    get_network().get_conditions().max_delay_ns = 14 * kMillisecond;
+    const Term term = get_status(1).term;
+    get_client().submit_command();
+    advance_time(static_cast<Nanoseconds>(seed) * kMillisecond);
+    crash_nodes({1});
+    EXPECT_EQ(get_status(wait_for_leader(1)).term, term + 1) << "seed " << seed;
+  }
+}
+
+TEST_F(ElectionScenario, PreCandidateThatReceivesNoResponseDoesNotSuppressTheOthers) {
+  start_cluster();
+  set_drop_rule([](const PeerFrame& frame) { return frame.destination == 2; });
+  crash_nodes({1});
+  EXPECT_GT(wait_for_leader(1), 2);
+}
+
 TEST_F(ElectionScenario, SlowWriteOnTheLeaderDelaysNoCommitAndCausesNoElection) {
   start_cluster();
   const Nanoseconds start_ns = get_now_ns();
