@@ -130,6 +130,8 @@ bool Snapshotter::apply_entries(Index last_index) {
 
 bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
   const StorageStatistics& statistics = replica_.storage.get_statistics();
+  // free_bytes stays low until the log writer has noticed the previous snapshot.
+  if (statistics.covered_index < replica_.storage.get_snapshot_store().get_newest_info().last_id.index) return false;
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
   // Replicas that share a disk start at different times.
   const std::uint64_t threshold_bytes = capacity_bytes / 100 * (30 + 3 * (replica_.id % 5));

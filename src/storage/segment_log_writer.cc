@@ -270,6 +270,7 @@ void SegmentLogWriter::count_free_segments() {
     return segment.sequence == kNoSequence || segment.sequence < first_needed_sequence;
   });
   publish_free_bytes();
+  log_state_.statistics.covered_index.store(snapshot_index_, std::memory_order_release);
 }
 
 void SegmentLogWriter::publish_free_bytes() {

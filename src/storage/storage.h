@@ -69,6 +69,7 @@ class LogWriter : public Agent {
 // Any thread.
 struct StorageStatistics {
   std::atomic<std::uint64_t> free_bytes = 0;  // Writable without a newer snapshot.
+  std::atomic<Index> covered_index = 0;       // Of the newest snapshot that free_bytes accounts for.
   std::atomic<std::uint64_t> capacity_bytes = 0;
   std::atomic<std::uint64_t> block_size_bytes = 0;  // Each batch is padded to a multiple of this.
   std::atomic<Index> first_retained_index = 1;      // LogReader can read from here to the durable index.

@@ -300,6 +300,20 @@ TEST_F(ReplicationScenario, PowerLossAtEveryStepOfASnapshotInstallLosesNothing) 
   }
 }
 
+TEST_F(ReplicationScenario, SnapshotIsNotRepeatedBeforeTheLogWriterFreesItsSegments) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_size_bytes = kMebibyte;
+  start_cluster(options);
+  const Fiber load(get_cluster().get_scheduler(), [&] {
+    for (;; advance_time(200 * kMicrosecond)) get_client().submit_command(1000);
+  });
+  for (std::uint64_t count = 1; count <= 5; ++count) {
+    wait_until("the next snapshot", [&] { return get_status(1).snapshot_count >= count; });
+    advance_time(20 * kMillisecond);
+    ASSERT_EQ(get_status(1).snapshot_count, count);
+  }
+}
+
 TEST_F(ReplicationScenario, SlowSnapshotDelaysNoCommit) {
   ClusterOptions options{.replica_count = 3};
   options.config.state_machine_options["snapshot_padding_bytes"] = 400'000;
