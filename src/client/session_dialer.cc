@@ -9,6 +9,8 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxDialsPerReplica = 16;
+// The rest stays free for the time when the replica becomes the leader, since a dial can hang until its timeout.
+constexpr std::size_t kMaxStandbyDialsPerReplica = kMaxDialsPerReplica / 2;
 constexpr Nanoseconds kRetryIntervalNs = 20 * kMillisecond;
 
 }  // namespace
@@ -73,7 +75,7 @@ void SessionDialer::start_dials(std::size_t slot_index, Nanoseconds now_ns) {
   Slot& slot = slots_[slot_index];
   const auto& leader = tracker_.get_leader();
   const bool is_leader = leader && leader->slot_index == slot_index;
-  if (!is_leader && (slot.pending_count > 0 || !is_standby_needed(slot_index))) return;
+  if (!is_leader && (slot.pending_count >= kMaxStandbyDialsPerReplica || !is_standby_needed(slot_index))) return;
   const Nanoseconds start_time_ns = std::max(slot.retry_time_ns, is_leader ? 0 : slot.standby_dial_time_ns);
   if (now_ns < start_time_ns) {
     next_deadline_ns_ = std::min(next_deadline_ns_, start_time_ns);

@@ -147,6 +147,15 @@ TEST_F(ClientFailoverTest, StandbyConnectionsReturnAtTheConfiguredPace) {
   EXPECT_EQ(get_replica(2).get_accepted_count(), 101);
 }
 
+TEST_F(ClientFailoverTest, StandbyDialsOverlapOnASlowNetwork) {
+  network_.get_conditions().min_delay_ns = 10 * kMillisecond;
+  network_.get_conditions().max_delay_ns = 10 * kMillisecond;
+  create_loop();
+  for (int count = 0; count < 200; ++count) loop_->open_session();
+  EXPECT_TRUE(loop_->wait_until_ready(2 * kSecond));
+  EXPECT_EQ(get_replica(2).get_accepted_count(), 201);
+}
+
 TEST_F(ClientFailoverTest, LeaderThatClosesNewConnectionsIsNotFlooded) {
   open_ready_session();
   get_replica(1).set_closes_new_connections(true);
