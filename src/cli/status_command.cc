@@ -99,8 +99,8 @@ void print_node_table(const NodeStatuses& nodes) {
     const ReplicaStatus& status = node.status;
     if (has_answered(node)) {
       fmt::print(kRowFormat, node.id, format_address(node.address), get_name(status.role),
-                 get_name(status.recovery_state), status.term, status.commit_index, status.applied_index,
-                 status.snapshot_index, status.hot_path_allocations);
+                 status.role == Role::kObserver ? "-" : get_name(status.recovery_state), status.term,
+                 status.commit_index, status.applied_index, status.snapshot_index, status.hot_path_allocations);
     } else {
       fmt::print("{:>4}  {:<21}  unreachable: {}\n", node.id, format_address(node.address), node.error);
     }
