@@ -20,6 +20,7 @@ constexpr std::uint64_t kSpareConnectionCount = 96;  // Funding, monitoring, adm
 constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindowSize};
 
 constexpr std::size_t kMaxPipelinedConnectionCount = 256;
+constexpr std::size_t kMaxBackgroundSubscriberCount = 64;
 constexpr std::size_t kMinSocketCpuCount = 7;
 constexpr double kRatePerBackgroundCpu = 150'000;
 
@@ -108,6 +109,7 @@ double compute_peak_hold_rate(const Workload& workload) {
 }
 
 std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host) {
+  if (workload.subscriber_count > kMaxBackgroundSubscriberCount) return {"thread_mode=compact"};
   std::optional<HostCpuPlan> plan = plan_shared_host(host, replica_count);
   const bool has_consumers = workload.observer_count + workload.subscriber_count > 0;
   if (!plan || (workload.connection_count > kMaxPipelinedConnectionCount && !has_consumers)) return {};
