@@ -21,12 +21,12 @@ class ManualClock final : public Clock {
   Nanoseconds now_ns_ = kSecond;
 };
 
-inline constexpr StorageOptions kSmallStorageOptions{.cluster_id = 7,
-                                                     .replica_id = 2,
-                                                     .segment_size_bytes = 32 * kKibibyte,
-                                                     .segment_count = 4,
-                                                     .max_write_bytes = 8 * kKibibyte,
-                                                     .transfer_size_bytes = 8 * kKibibyte};
+inline const StorageOptions kSmallStorageOptions{.cluster_id = 7,
+                                                 .replica_id = 2,
+                                                 .segment_size_bytes = 32 * kKibibyte,
+                                                 .segment_count = 4,
+                                                 .max_write_bytes = 8 * kKibibyte,
+                                                 .transfer_size_bytes = 8 * kKibibyte};
 
 // Returns a header that follows `previous` and says that `commit_index` is committed.
 EntryHeader make_command_header(const EntryId& previous, Term term, Index commit_index, Bytes payload);
