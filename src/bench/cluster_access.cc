@@ -86,6 +86,28 @@ std::vector<ReplicaId> ClusterAccess::wait_for_catch_up() const {
   return ids;
 }
 
+Index ClusterAccess::commit_checkpoint(const CheckpointRequest& request) const {
+  LinuxClock clock;
+  const LeaderReply reply =
+      AdminClient(config, *admin_network, clock)
+          .send_to_leader(RequestType::kCheckpoint, view_bytes(request), kSharedClusterTimeoutNs * 6);
+  if (reply.status != Status::kOk) {
+    throw_error("a checkpoint ended with {} ({}):{}", get_name(reply.status), get_name(reply.reason), describe_nodes());
+  }
+  return reply.index;
+}
+
+void ClusterAccess::save_snapshots() const {
+  const Index index = commit_checkpoint({.saves_snapshot = 1});
+  const auto are_saved = [&] {
+    const auto is_saved = [&](const ReplicaStatus& status) { return status.snapshot_index >= index; };
+    return std::cmp_equal(std::ranges::count_if(monitor.get_recent_statuses(), is_saved), config.nodes.size());
+  };
+  if (!wait_for_cluster(are_saved, kCheckpointTimeoutNs)) {
+    throw_error("not all nodes saved a snapshot at index {}:{}", index, describe_nodes());
+  }
+}
+
 // A state checksum covers the log and result checksums at its index, so it suffices where other clients keep
 // the applied indexes apart.
 Checkpoint ClusterAccess::compare_nodes(Verification& verification) const {
@@ -93,29 +115,22 @@ Checkpoint ClusterAccess::compare_nodes(Verification& verification) const {
   if (own_cluster != nullptr && ids.size() < config.nodes.size()) {
     verification.add_error("not all nodes caught up:" + describe_nodes());
   }
-  LinuxClock clock;
-  const LeaderReply reply =
-      AdminClient(config, *admin_network, clock)
-          .send_to_leader(RequestType::kCheckpoint, view_bytes(CheckpointRequest{}), kSharedClusterTimeoutNs * 6);
-  if (reply.status != Status::kOk) {
-    throw_error("the final checkpoint ended with {} ({}):{}", get_name(reply.status), get_name(reply.reason),
-                describe_nodes());
-  }
+  const Index index = commit_checkpoint({});
   std::vector<ReplicaStatus> statuses;
   const auto are_comparable = [&] {
     statuses = monitor.get_recent_statuses();
     std::erase_if(statuses, [&](const ReplicaStatus& status) { return std::ranges::count(ids, status.id) == 0; });
-    return !statuses.empty() && statuses.front().state_checksum_index >= reply.index &&
+    return !statuses.empty() && statuses.front().state_checksum_index >= index &&
            are_all_equal(statuses, &ReplicaStatus::state_checksum_index) &&
            (own_cluster == nullptr ||
             (statuses.size() == ids.size() && are_all_equal(statuses, &ReplicaStatus::applied_index)));
   };
   if (!wait_for_cluster(are_comparable, kCheckpointTimeoutNs)) {
     verification.add_error(
-        fmt::format("not all nodes computed a state checksum at index {}:{}", reply.index, describe_nodes()));
+        fmt::format("not all nodes computed a state checksum at index {}:{}", index, describe_nodes()));
   }
   compare_checksums(statuses, verification);
-  return {reply.index, statuses.size()};
+  return {index, statuses.size()};
 }
 
 }  // namespace flatlog::bench

@@ -30,8 +30,12 @@ struct ClusterAccess {
   [[nodiscard]] ReplicaStatus wait_for_leader() const;
   // Waits until the nodes have applied what is committed now. Returns the ids of those that have.
   [[nodiscard]] std::vector<ReplicaId> wait_for_catch_up() const;
+  // Makes every node save a snapshot, and waits for them.
+  void save_snapshots() const;
   // Commits a checkpoint entry, and adds an error for each node whose checksums differ or never arrive.
   Checkpoint compare_nodes(Verification& verification) const;
+  // Returns the index of the checkpoint entry that it commits.
+  [[nodiscard]] Index commit_checkpoint(const CheckpointRequest& request) const;
   // One line for each node, for error messages.
   [[nodiscard]] std::string describe_nodes() const;
 

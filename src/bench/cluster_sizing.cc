@@ -21,10 +21,13 @@ constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindo
 
 constexpr std::size_t kMaxPipelinedConnectionCount = 256;
 constexpr std::size_t kMaxBackgroundSubscriberCount = 64;
-constexpr std::size_t kMinSocketCpuCount = 7;
+constexpr std::size_t kMinPipelinedCpuCount = 7;
+constexpr std::size_t kMinLeaderCpuCount = 8;
+constexpr std::size_t kAccountsPerLoadFactor = 10'000'000;
 constexpr double kRatePerBackgroundCpu = 150'000;
 
 constexpr double kRingSeconds = 2;
+constexpr double kSavedAccountsPerSecond = 3e6;
 constexpr std::uint64_t kMinRingBytes = 64 * kMebibyte;
 constexpr double kRingMemoryFraction = 0.1;
 
@@ -64,8 +67,11 @@ double compute_mean_log_bytes_per_s(const Workload& workload, Profile profile) {
 }
 
 std::uint64_t compute_ring_bytes(const Workload& workload, std::size_t node_count, const HostBudget& budget) {
+  // A snapshotter that falls off the ring during a save has to read the log back from the disk.
+  const double duration_s =
+      std::max(kRingSeconds, static_cast<double>(workload.account_count) / kSavedAccountsPerSecond);
   double bytes = 0;
-  for (const Phase& phase : workload.phases) bytes = std::max(bytes, compute_entry_bytes_per_s(phase) * kRingSeconds);
+  for (const Phase& phase : workload.phases) bytes = std::max(bytes, compute_entry_bytes_per_s(phase) * duration_s);
   const double limit = static_cast<double>(budget.memory_bytes) * kRingMemoryFraction / static_cast<double>(node_count);
   return std::max(kMinRingBytes, std::min(std::bit_ceil(static_cast<std::uint64_t>(bytes)),
                                           std::bit_floor(static_cast<std::uint64_t>(limit))));
@@ -111,19 +117,20 @@ double compute_peak_hold_rate(const Workload& workload) {
 std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host) {
   if (workload.subscriber_count > kMaxBackgroundSubscriberCount) return {"thread_mode=compact"};
   std::optional<HostCpuPlan> plan = plan_shared_host(host, replica_count);
-  const bool has_consumers = workload.observer_count + workload.subscriber_count > 0;
-  if (!plan || (workload.connection_count > kMaxPipelinedConnectionCount && !has_consumers)) return {};
+  if (!plan) return {};
   ThreadConfig& threads = plan->threads;
-  const auto move_cpus = [&](CpuList& cpus) {
-    const std::size_t load_factor = 1 + workload.observer_count + workload.subscriber_count / 4;
-    const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * static_cast<double>(load_factor);
-    for (; cpus.size() > kMinSocketCpuCount && static_cast<double>(threads.background_cpus.size()) < needed_count;
+  const std::size_t consumer_load = workload.observer_count + (workload.subscriber_count / 4);
+  const std::size_t load_factor = 1 + consumer_load + (workload.account_count / kAccountsPerLoadFactor);
+  const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * static_cast<double>(load_factor);
+  const auto move_cpus = [&](CpuList& cpus, std::size_t min_count) {
+    for (; cpus.size() > min_count && static_cast<double>(threads.background_cpus.size()) < needed_count;
          cpus.pop_back()) {
       threads.background_cpus.push_back(cpus.back());
     }
   };
-  move_cpus(threads.generator_cpus);
-  move_cpus(threads.leader_cpus);
+  const bool is_pipelined = workload.connection_count <= kMaxPipelinedConnectionCount;
+  if (is_pipelined) move_cpus(threads.generator_cpus, kMinPipelinedCpuCount);
+  move_cpus(threads.leader_cpus, is_pipelined ? kMinPipelinedCpuCount : kMinLeaderCpuCount);
   return {fmt::format("leader_cpus=[{}]", fmt::join(threads.leader_cpus, ",")),
           fmt::format("generator_cpus=[{}]", fmt::join(threads.generator_cpus, ",")),
           fmt::format("background_cpus=[{}]", fmt::join(threads.background_cpus, ","))};

@@ -120,6 +120,8 @@ void LoadRun::prepare_cluster() {
   if (access_.wait_for_catch_up().size() < access_.config.nodes.size() && access_.own_cluster != nullptr) {
     throw_error("not all nodes caught up before warmup:{}", access_.describe_nodes());
   }
+  // Funding is faster than any phase, and leaves the snapshotters a backlog that is no part of the workload.
+  if (access_.own_cluster != nullptr) access_.save_snapshots();
   subscribers_.emplace(access_.config, *access_.subscriber_network, workload_.subscriber_count,
                        access_.wait_for_leader().commit_index + 1);
 }

@@ -33,6 +33,7 @@ void Raft::become_leader() {
   next_timer_ns_ = now_ns_ + options_.heartbeat_interval_ns;
   confirmed_read_round_ = read_round_;
   rejoin_index_ = 0;
+  has_quorum_log_space_ = true;
 
   // Log time catches up with an outage, but only as far as the clocks of a majority agree.
   const Nanoseconds wall_offset_ns = peers_.get_quorum_value([](const Peer& peer) {
@@ -178,6 +179,9 @@ void Raft::run_leader_timers() {
     return;
   }
   if (log_.get_commit_index() < rejoin_index_ && has_recovery_set_changed()) is_rejoin_round_needed_ = true;
+  has_quorum_log_space_ = peers_.count_voters([&](const Peer& peer) {
+    return peer.id == options_.id || (peer.header.is_log_full == 0 && is_answering(peer));
+  }) >= peers_.get_quorum_size();
   transfer_if_unfit();
 }
 

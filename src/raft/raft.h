@@ -109,6 +109,8 @@ class Raft {
   [[nodiscard]] Nanoseconds get_log_time_ns() const;
   // Returns whether an entry of this size leaves the space that consensus itself needs.
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes) const;
+  // Returns whether a majority of voters last reported enough free log space.
+  [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
   // Completes `header`, whose type, session fields and payload_checksum are set, and appends it.
   Index append_entry(EntryHeader header, Bytes payload);
   Index append_entry(EntryType type, Bytes payload = {});
@@ -243,6 +245,7 @@ class Raft {
   Index term_start_index_ = 0;
   Index rejoin_index_ = 0;
   bool is_rejoin_round_needed_ = false;
+  bool has_quorum_log_space_ = true;
   bool has_new_responses_ = false;
   Nanoseconds next_rejoin_round_ns_ = 0;
   Nanoseconds next_timer_ns_ = 0;
