@@ -31,7 +31,7 @@ Options for the split vote:
 
 - Subscriber lag between machines: their clocks differed by more than the lag, so most samples were 0.
 - Summing `bytes_sent` of all sockets counted the tunnel twice. The leader's figures are the interface's.
-- The cost of a child at 300,000/s. The tunnel carried only about 225,000/s, so the figure is extrapolated from
+- The cost of a child at 300,000/s. Between machines only about 225,000/s were accepted, so the figure is extrapolated from
   98,000/s. With everything on one machine, a later build with compact threads accepted only 26,000/s of
   300,000/s and refused the rest with `queue_full`.
 - The first rerun used a build in which TLS peer connections were broken, and elected no leader.
