@@ -3,29 +3,18 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <fstream>
-#include <limits>
 
 #include "base/check.h"
 #include "bench/progress.h"
 #include "config/cluster_init.h"
 #include "flatlog/ledger.h"
+#include "io/host_resources.h"
 #include "io/linux_disk.h"
 
 namespace flatlog::bench {
 namespace {
 
 constexpr Nanoseconds kExitTimeoutNs = 60 * kSecond;
-
-std::uint64_t read_available_memory_bytes() {
-  std::ifstream file("/proc/meminfo");
-  std::string name;
-  std::uint64_t size_kib = 0;
-  while (file >> name >> size_kib && name != "MemAvailable:") file.ignore(std::numeric_limits<int>::max(), '\n');
-  std::uint64_t limit_bytes = 0;
-  if (!(std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes)) return size_kib * kKibibyte;
-  return std::min(size_kib * kKibibyte, limit_bytes);
-}
 
 std::optional<TemporaryDirectory> create_disk_directory(const BenchClusterOptions& options) {
   if (options.shape.profile != Profile::kDisk) return std::nullopt;

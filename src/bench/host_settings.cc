@@ -2,13 +2,12 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "base/check.h"
+#include "io/host_resources.h"
 #include "io/linux_disk.h"
 
 namespace flatlog::bench {
@@ -17,21 +16,6 @@ namespace {
 constexpr std::size_t kMinDedicatedCpuCount = 8;
 constexpr std::uint64_t kMinDescriptorCount = 20'000;
 constexpr std::uint64_t kMinLockedBytes = 4 * kGibibyte;
-
-std::string read_first_line(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  std::string line;
-  std::getline(file, line);
-  return line;
-}
-
-// A partition has no queue directory of its own; its disk is the parent directory.
-std::filesystem::path find_queue_directory(const std::filesystem::path& directory) {
-  struct stat status{};
-  CHECK(stat(directory.c_str(), &status) == 0);
-  const std::filesystem::path device = fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev));
-  return device / (std::filesystem::exists(device / "partition") ? "../queue" : "queue");
-}
 
 std::uint64_t get_hard_limit(decltype(RLIMIT_NOFILE) resource) {
   rlimit limit{};
@@ -59,7 +43,7 @@ SettingCheck check_storage(const HostSettings& settings) {
 
 HostSettings read_host_settings(const std::filesystem::path& directory) {
   const std::filesystem::path cpu_directory = "/sys/devices/system/cpu";
-  const std::filesystem::path queue_directory = find_queue_directory(directory);
+  const std::filesystem::path device = find_block_device(directory);
   const std::string tickless_cpus = read_first_line(cpu_directory / "nohz_full");
   return {.cpus = detect_host_cpus(),
           .transparent_huge_pages = read_first_line("/sys/kernel/mm/transparent_hugepage/enabled"),
@@ -67,8 +51,8 @@ HostSettings read_host_settings(const std::filesystem::path& directory) {
           .tickless_cpus = tickless_cpus.find("(null)") == std::string::npos ? tickless_cpus : "",
           .cpu_governor = read_first_line(cpu_directory / "cpu0/cpufreq/scaling_governor"),
           .numa_balancing = read_first_line("/proc/sys/kernel/numa_balancing"),
-          .write_cache = read_first_line(queue_directory / "write_cache"),
-          .forced_unit_access = read_first_line(queue_directory / "fua"),
+          .write_cache = device.empty() ? "" : read_first_line(device / "queue/write_cache"),
+          .forced_unit_access = device.empty() ? "" : read_first_line(device / "queue/fua"),
           .is_volatile_storage = is_volatile_storage(directory),
           .max_descriptors = get_hard_limit(RLIMIT_NOFILE),
           .max_locked_bytes = get_hard_limit(RLIMIT_MEMLOCK)};
@@ -83,6 +67,8 @@ std::vector<SettingCheck> check_host_settings(const HostSettings& settings) {
           "CPUs", fmt::to_string(settings.cpus.allowed.size()), settings.cpus.allowed.size() >= kMinDedicatedCpuCount,
           fmt::format("With fewer than {} CPUs a replica's threads sleep when idle, and each wakeup adds latency.",
                       kMinDedicatedCpuCount)),
+      make_check("CPU quota", settings.cpus.is_throttled ? "below the allowed CPUs" : "", !settings.cpus.is_throttled,
+                 "It pauses all threads once used up, so they sleep when idle. Limit the CPUs with a cpuset instead."),
       make_check("isolated CPUs", settings.isolated_cpus, !settings.isolated_cpus.empty(),
                  "Other threads preempt the hot ones. List `cpus` and `leader_cpus` in the kernel parameter isolcpus."),
       make_check("tickless CPUs", settings.tickless_cpus, !settings.tickless_cpus.empty(),

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "config/config_file.h"
+#include "io/host_resources.h"
 
 namespace flatlog {
 namespace {
@@ -92,6 +93,8 @@ HostCpus detect_host_cpus() {
   std::ostringstream interrupts;
   interrupts << std::ifstream("/proc/interrupts").rdbuf();
   host.disk_interrupt = find_disk_interrupt_cpus(interrupts.str());
+  const std::optional<double> quota_cpu_count = read_cpu_quota();
+  host.is_throttled = quota_cpu_count && *quota_cpu_count < static_cast<double>(host.allowed.size());
   return host;
 }
 
@@ -123,7 +126,8 @@ CpuList find_disk_interrupt_cpus(std::string_view interrupts) {
 
 std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count) {
   CpuPool pool(host);
-  if (pool.get_free_count() < (replica_count * kOwnCpuCount) + kMinLeaderCpuCount + kMinGeneratorCpuCount) {
+  if (host.is_throttled ||
+      pool.get_free_count() < (replica_count * kOwnCpuCount) + kMinLeaderCpuCount + kMinGeneratorCpuCount) {
     return std::nullopt;
   }
   HostCpuPlan plan;
@@ -147,7 +151,7 @@ CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& back
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host) {
   const NodeConfig& node = config.get_node(id);
   const ThreadConfig& threads = config.threads;
-  if (threads.mode == ThreadMode::kCompact) return {};
+  if (threads.mode == ThreadMode::kCompact || (threads.mode == ThreadMode::kAuto && host.is_throttled)) return {};
   if (node.is_observer && node.cpus.empty()) {
     // On a host that it shares with replicas, it must stay off their CPUs.
     CpuMap map{.background_cpus =
@@ -173,8 +177,7 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
   if (threads.mode == ThreadMode::kAuto) return {};
   throw_error(
       "thread_mode = \"dedicated\" needs cpus = [{}], leader_cpus = [{}] and background_cpus = [{}] of replica {} to "
-      "be "
-      "non-empty and among the allowed CPUs [{}], or a host of its own with {} CPUs; correct the lists, or set "
+      "be non-empty and among the allowed CPUs [{}], or a host of its own with {} CPUs; correct the lists, or set "
       "thread_mode = \"auto\"",
       fmt::join(node.cpus, ", "), fmt::join(threads.leader_cpus, ", "), fmt::join(threads.background_cpus, ", "), id,
       fmt::join(host.allowed, ", "), kMinDedicatedHostCpuCount);

@@ -10,8 +10,9 @@
 namespace flatlog {
 
 struct HostCpus {
-  CpuList allowed;         // The calling thread's affinity mask, ascending.
-  CpuList disk_interrupt;  // CPUs that take most of the disks' interrupts, busiest first.
+  CpuList allowed;            // The calling thread's affinity mask, ascending.
+  CpuList disk_interrupt;     // CPUs that take most of the disks' interrupts, busiest first.
+  bool is_throttled = false;  // A CPU quota is below `allowed`, so spinning threads would use it up and be paused.
 };
 
 HostCpus detect_host_cpus();
@@ -24,7 +25,8 @@ struct HostCpuPlan {
   ThreadConfig threads;
 };
 
-// Divides a host among `replica_count` replicas and a load generator. Returns nullopt if it is too small.
+// Divides a host among `replica_count` replicas and a load generator. Returns nullopt if it is too small
+// or throttled.
 std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count);
 
 // The CPUs of one node. In compact mode all lists are empty, except an observer's background_cpus.
@@ -42,7 +44,8 @@ CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& back
 
 // Uses the configured lists if the process may run on all their CPUs. If not, derives a
 // map for a replica that is alone on a host with at least 8 CPUs. Otherwise returns compact mode, or
-// throws Error with ThreadMode::kDedicated. An observer without configured CPUs is always compact.
+// throws Error with ThreadMode::kDedicated. An observer without configured CPUs is always compact,
+// and so is a throttled host with ThreadMode::kAuto.
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host = detect_host_cpus());
 
 }  // namespace flatlog

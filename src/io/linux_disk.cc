@@ -4,12 +4,11 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <fstream>
 
+#include "io/host_resources.h"
 #include "io/linux_file.h"
 #include "io/linux_write_queue.h"
 #include "io/private_directory.h"
@@ -21,13 +20,6 @@ struct statfs get_filesystem_status(const std::filesystem::path& path) {
   struct statfs status{};
   if (statfs(path.c_str(), &status) != 0) throw_system_error("cannot inspect the filesystem of {}", path.native());
   return status;
-}
-
-std::string read_first_line(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  std::string line;
-  std::getline(file, line);
-  return line;
 }
 
 class LinuxDisk final : public Disk {
@@ -126,13 +118,8 @@ bool is_volatile_storage(const std::filesystem::path& path) {
 
 std::string describe_disk(const std::filesystem::path& path) {
   if (is_volatile_storage(path)) return "volatile memory, not durable";
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) throw_system_error("cannot inspect {}", path.native());
-  std::error_code error;
-  std::filesystem::path device = std::filesystem::canonical(
-      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), error);
-  if (error) return "unknown device, unknown write cache, unknown FUA support";
-  if (std::filesystem::exists(device / "partition")) device = device.parent_path();
+  const std::filesystem::path device = find_block_device(path);
+  if (device.empty()) return "unknown device, unknown write cache, unknown FUA support";
   const std::string cache_mode = read_first_line(device / "queue/write_cache");
   const bool has_fua = read_first_line(device / "queue/fua") == "1";
   return fmt::format("device {}, write cache \"{}\", FUA {}{}", device.filename().native(), cache_mode,

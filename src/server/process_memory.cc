@@ -2,50 +2,23 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <bit>
-#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <string>
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "io/host_resources.h"
 
 namespace flatlog {
-namespace {
-
-// Returns MemAvailable, or the lowest limit of the process's control group and its ancestors if that is less.
-std::uint64_t read_available_memory() {
-  std::uint64_t available_kib = 0;
-  std::ifstream memory_info("/proc/meminfo");
-  for (std::string word; memory_info >> word && word != "MemAvailable:";) {
-  }
-  memory_info >> available_kib;
-  std::uint64_t available_bytes = available_kib * kKibibyte;
-
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (std::filesystem::path group = line.substr(std::string_view("0::/").size());; group = group.parent_path()) {
-      std::uint64_t limit_bytes = 0;
-      if (std::ifstream("/sys/fs/cgroup" / group / "memory.max") >> limit_bytes) {
-        available_bytes = std::min(available_bytes, limit_bytes);
-      }
-      if (group.empty()) break;
-    }
-  }
-  return available_bytes;
-}
-
-}  // namespace
 
 void commit_arena(Arena& arena) {
   std::string budget = fmt::format("{} MiB", arena.get_used_bytes() / kMebibyte);
   for (const auto& [category, size_bytes] : arena.get_budget()) {
     budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
   }
-  const std::uint64_t available_bytes = read_available_memory();
+  const std::uint64_t available_bytes = read_available_memory_bytes();
   if (arena.get_used_bytes() > available_bytes) {
     throw_error(
         "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots or the "

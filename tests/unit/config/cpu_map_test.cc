@@ -84,6 +84,16 @@ TEST(CpuMapTest, ReplicaAloneOnItsHostDerivesAMapFromEightCpus) {
   EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(8)).is_dedicated);
 }
 
+TEST(CpuMapTest, ThreadsSpinUnderACpuQuotaOnlyOnRequest) {
+  HostCpus host = make_host(32);
+  host.is_throttled = true;
+  EXPECT_FALSE(plan_shared_host(host, 5).has_value());
+  Config config = make_config({"a.example", "b.example", "c.example"});
+  EXPECT_FALSE(resolve_cpu_map(config, 1, host).is_dedicated);
+  config.threads.mode = ThreadMode::kDedicated;
+  EXPECT_TRUE(resolve_cpu_map(config, 1, host).is_dedicated);
+}
+
 TEST(DiskInterruptTest, FindsTheCpuByItsColumnAndIgnoresOtherDevices) {
   EXPECT_THAT(find_disk_interrupt_cpus("     CPU0 CPU2 CPU5\n"
                                        " 36:    3    0  900  PCI-MSIX 1-edge virtio1-req.0\n"
