@@ -104,12 +104,12 @@ class Supervisor {
   std::set<ReplicaId> running_ids_;
 };
 
-void run_cluster(const CLI::App& command, const ClusterArguments& arguments) {
+void run_cluster(const ClusterArguments& arguments) {
   const std::filesystem::path config_path = arguments.options.directory / kConfigFileName;
   if (std::filesystem::exists(config_path)) {
     fmt::print(stderr, "Using the existing {}. The options of init have no effect on it.\n", config_path.string());
   } else {
-    run_init(command, arguments.options);
+    run_init(arguments.options);
   }
   // Reports a wrong configuration once, rather than from every node.
   get_built_in_type(load_checked_config(config_path));
@@ -123,7 +123,7 @@ void add_cluster_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("cluster", "Run all nodes on this host, after init and format if needed");
   add_init_options(*command, arguments->options);
   add_json_flag(*command, arguments->is_json);
-  command->callback([command, arguments] { run_cluster(*command, *arguments); });
+  command->callback([arguments] { run_cluster(*arguments); });
 }
 
 }  // namespace flatlog

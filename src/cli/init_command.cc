@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 
+#include <map>
+
 #include "cli/built_in_types.h"
 #include "cli/commands.h"
 #include "cli/init_options.h"
+#include "config/config_file.h"
 
 namespace flatlog {
 namespace {
@@ -14,9 +17,21 @@ struct InitArguments {
   bool is_json = false;
 };
 
+void warn_of_shared_hosts(const Config& config) {
+  std::map<std::string_view, std::size_t> voter_counts;
+  for (const NodeConfig& node : config.nodes) voter_counts[get_canonical_host(node)] += node.is_observer ? 0 : 1;
+  const std::size_t voter_count = config.get_founding_membership().member_count;
+  for (const auto& [host, count] : voter_counts) {
+    if (count < 2 || 2 * count < voter_count) continue;
+    fmt::print(stderr, "warning: host {} has {} of the {} voters, so its loss stops the cluster; add --hosts\n", host,
+               count, voter_count);
+  }
+}
+
 void print_result(const std::filesystem::path& path, const InitArguments& arguments) {
   const Config config = load_config(path);
   const std::size_t replica_count = config.get_founding_membership().member_count;
+  if (arguments.options.hosts.size() > 1) warn_of_shared_hosts(config);
   if (arguments.is_json) {
     print_json({{"config", path},
                 {"cluster_id", config.cluster_id},
@@ -42,8 +57,7 @@ void add_init_options(CLI::App& command, ClusterInitOptions& options) {
   command.add_option("--directory", options.directory, "Holds cluster.toml and the data")
       ->required()
       ->type_name("DIRECTORY");
-  add_decimal_option(command, "--replicas", options.replica_count,
-                     "Voters; the default is 5, or one for each of several --hosts", 1, kMaxMembers);
+  add_decimal_option(command, "--replicas", options.replica_count, "Voters", 1, kMaxMembers)->capture_default_str();
   add_decimal_option(command, "--base-port", options.base_port, "The first of 100 ports; 0 selects free ones")
       ->capture_default_str();
   command.add_option("--hosts", options.hosts, "The nodes' hosts, in order; implies --tls unless insecure=true is set")
@@ -58,10 +72,7 @@ void add_init_options(CLI::App& command, ClusterInitOptions& options) {
   add_set_option(command, options.overrides);
 }
 
-std::filesystem::path run_init(const CLI::App& command, ClusterInitOptions options) {
-  if (command.count("--replicas") == 0 && options.hosts.size() > 1 && options.observer_count == 0) {
-    options.replica_count = options.hosts.size();
-  }
+std::filesystem::path run_init(ClusterInitOptions options) {
   options.state_machine_types = get_built_in_types();
   return init_cluster(options);
 }
@@ -71,7 +82,7 @@ void add_init_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("init", "Write the cluster.toml of a new cluster");
   add_init_options(*command, arguments->options);
   add_json_flag(*command, arguments->is_json);
-  command->callback([command, arguments] { print_result(run_init(*command, arguments->options), *arguments); });
+  command->callback([arguments] { print_result(run_init(arguments->options), *arguments); });
 }
 
 }  // namespace flatlog

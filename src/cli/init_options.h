@@ -8,7 +8,7 @@ namespace flatlog {
 
 void add_init_options(CLI::App& command, ClusterInitOptions& options);
 
-// Completes the parsed `options` of `command`, and calls init_cluster.
-std::filesystem::path run_init(const CLI::App& command, ClusterInitOptions options);
+// Calls init_cluster with the built-in state machines.
+std::filesystem::path run_init(ClusterInitOptions options);
 
 }  // namespace flatlog

@@ -33,6 +33,19 @@ TEST(CliTest, EveryCommandHasHelpAndJson) {
   }
 }
 
+TEST(CliTest, HostsDoNotChangeTheReplicaCount) {
+  const TemporaryDirectory directory;
+  const auto run_init = [&](const char* name, const char* hosts) {
+    CommandResult result =
+        run_flatlog({"init", "--directory", directory.get_path() / name, "--hosts", hosts, "--json"});
+    EXPECT_EQ(result.parse_json().at("replica_count"), 5);
+    EXPECT_THAT(read_file(directory.get_path() / name / "cluster.toml"), HasSubstr("allow_bare_majority = false"));
+    return result;
+  };
+  EXPECT_THAT(run_init("two", "a.example,b.example").error, HasSubstr("host a.example has 3 of the 5 voters"));
+  EXPECT_EQ(run_init("three", "a.example,b.example,c.example").error, "");
+}
+
 TEST(CliTest, NumbersMustBeDecimalAndInRange) {
   const TestCluster cluster;
   for (const char* amount : {"-1", "1.5", "1e3", "0x10", "1,000", " 1", "18446744073709551616"}) {
