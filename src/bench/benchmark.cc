@@ -147,7 +147,8 @@ std::uint64_t fit_to_ledger(const Workload& workload, const ReplicaStatus& leade
   const double hold_count = compute_peak_hold_rate(workload) * convert_to_seconds(hold_lifetime_ns);
   if (hold_count > static_cast<double>(get_free_count(1))) {
     fmt::print(stderr,
-               "warning: the run needs up to {:.0f} holds and ledger.max_holds has room for {}; expect declines\n",
+               "warning: the run needs up to {:.0f} holds and ledger.max_holds has room for {}, so all clients get "
+               "holds_full until closed holds are forgotten; raise it, or lower ledger.closed_hold_retention_ms\n",
                hold_count, get_free_count(1));
   }
   const std::uint64_t existing_count = lease.count_existing_accounts(workload.account_count);
