@@ -24,6 +24,7 @@
 #include "config/cpu_map.h"
 #include "io/certificates.h"
 #include "io/linux_network.h"
+#include "io/private_directory.h"
 
 namespace flatlog {
 namespace {
@@ -233,6 +234,7 @@ std::filesystem::path init_cluster(const ClusterInitOptions& options) {
   // A tls_directory of the user's choice holds the user's own certificates.
   if (resolved.tls.is_enabled && !overrides.contains("tls_directory")) create_certificates(resolved);
   write_new_file(path, format_config(config));
+  sync_directory_entries(options.directory);
   return path;
 }
 

@@ -86,8 +86,12 @@ std::uint64_t LinuxFile::get_size_bytes() const {
 }
 
 void LinuxFile::throw_write_error(std::uint64_t offset, std::size_t size_bytes, std::int64_t result) const {
-  throw_error("cannot write {} bytes at offset {} of {}: {}", size_bytes, offset, path_,
-              result < 0 ? describe_errno(static_cast<int>(-result)) : fmt::format("short write of {} bytes", result));
+  std::string cause =
+      result < 0 ? describe_errno(static_cast<int>(-result)) : fmt::format("short write of {} bytes", result);
+  if (result == -EINVAL) {
+    cause += fmt::format("; direct I/O needs a device with logical blocks of at most {} bytes", kDiskBufferAlignment);
+  }
+  throw_error("cannot write {} bytes at offset {} of {}: {}", size_bytes, offset, path_, cause);
 }
 
 }  // namespace flatlog

@@ -237,6 +237,12 @@ TEST_P(WriteQueueTest, InjectedErrorFailsWrites) {
   EXPECT_THAT([&] { file_->write_at(0, block_.bytes); }, match_error("segment: No space left"));
 }
 
+TEST_P(WriteQueueTest, AlignmentErrorNamesTheBlockSize) {
+  open_queue();
+  faults_.store({.disk_error_number = EINVAL});
+  EXPECT_THAT([&] { file_->write_at(0, block_.bytes); }, match_error("logical blocks of at most 4096 bytes"));
+}
+
 TEST_P(WriteQueueTest, KernelErrorFailsTheWrite) {
   open_queue();
   LinuxFile read_only_file(FileDescriptor(open((path_ / "segment").c_str(), O_RDONLY | O_CLOEXEC)), "segment", nullptr);

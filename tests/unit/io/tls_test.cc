@@ -96,6 +96,23 @@ TEST_F(TlsTest, PeerCertificateIsBoundToItsNodeId) {
   EXPECT_EQ(listener_->accept_connection(), nullptr);
 }
 
+TEST_F(TlsTest, OtherRolesCannotClaimANodeId) {
+  start_server();
+  for (const Role role : {Role::kClient, Role::kSubscriber, Role::kAdmin}) {
+    TlsContext context(issue_files({kClusterId, role, "node-2"}), kClusterId, 0);
+    for (const Channel channel : {Channel::kPeer, Channel::kClient, Channel::kStream, Channel::kAdmin}) {
+      const FileDescriptor socket = connect_raw_socket();
+      TlsStream stream(context.create_ssl(), socket, TlsStream::Side::kDialing, kGibibyte);
+      ASSERT_TRUE(wait_until([&] { return stream.advance_handshake(); }));
+      stream.write_bytes(view_bytes(Hello{.channel = channel, .cluster_id = kClusterId, .sender_id = 2}));
+      std::array<std::byte, sizeof(Hello)> answer{};
+      ASSERT_TRUE(wait_until([&] { return stream.read_bytes(answer).size_bytes == answer.size(); }));
+      EXPECT_GT(load_struct<Hello>(answer).error_size_bytes, 0) << get_name(role) << " " << static_cast<int>(channel);
+    }
+  }
+  EXPECT_EQ(listener_->accept_connection(), nullptr);
+}
+
 TEST_F(TlsTest, IdentityDependsOnTheSubjectAndSurvivesRenewal) {
   start_server();
   const auto connect_as = [&](const std::string& name) {
