@@ -38,6 +38,7 @@ void print_commands(Subscriber& subscriber, CommandPrinter& printer) {
 
 void run_tail(TailArguments arguments) {
   SubscriberOptions& options = arguments.options;
+  options.first_index = std::max<Index>(options.first_index, 1);
   if (options.last_index < options.first_index) {
     throw_error("--to {} is below --from {}; the range is inclusive", options.last_index, options.first_index);
   }
@@ -62,7 +63,7 @@ void add_tail_command(CLI::App& app) {
   SubscriberOptions& options = arguments->options;
   CLI::App* command = app.add_subcommand("tail", "Print committed commands, one JSON object per line");
   add_config_option(*command, arguments->config_path);
-  add_decimal_option(*command, "--from", options.first_index, "The first index", 1)->required();
+  add_decimal_option(*command, "--from", options.first_index, "The first index; the log starts at 1")->required();
   add_decimal_option(*command, "--to", options.last_index, "The last index; without it, follow the log", 1);
   add_replica_option(*command, options.node_id, "Read from this node only");
   add_decimal_option(*command, "--timeout-ms", arguments->timeout_ms, "Fail if no node can serve for this long", 1)

@@ -84,6 +84,7 @@ TEST(CliTest, LedgerCommandsChangeBalancesAndAppearInTail) {
       cluster.run_command({"tail", "--from", "1", "--to", release.parse_json().at("index").dump()});
   const std::vector<Json> commands = parse_json_lines(tail.output);
   ASSERT_EQ(commands.size(), 4) << tail;
+  EXPECT_EQ(cluster.run_command({"tail", "--from", "0", "--to", deposit.at("index").dump()}).parse_json(), commands[0]);
   EXPECT_EQ(commands[0].at("index"), deposit.at("index"));
   EXPECT_EQ(commands[0].at("sequence"), 1);
   EXPECT_EQ(commands[3].at("operation"), "release");
