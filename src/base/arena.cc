@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -12,6 +13,11 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kHugePageBytes = 2 * kMebibyte;
+#ifdef __SANITIZE_THREAD__
+constexpr std::size_t kMaxAddressSpaceBytes = 64 * kGibibyte;  // ThreadSanitizer leaves only 1.5 TiB for mappings.
+#else
+constexpr std::size_t kMaxAddressSpaceBytes = SIZE_MAX;
+#endif
 
 [[noreturn]] void throw_memory_error(const char* operation, std::size_t size_bytes) {
   throw_error("cannot {} {} MiB of memory: {}; lower the capacities in the configuration or raise the memory limit",
@@ -20,9 +26,13 @@ constexpr std::size_t kHugePageBytes = 2 * kMebibyte;
 
 }  // namespace
 
-Arena::Arena(std::size_t address_space_bytes) : address_space_bytes_(round_up(address_space_bytes, kHugePageBytes)) {
+Arena::Arena(std::size_t address_space_bytes)
+    : address_space_bytes_(round_up(std::min(address_space_bytes, kMaxAddressSpaceBytes), kHugePageBytes)) {
   void* mapping = mmap(nullptr, address_space_bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapping == MAP_FAILED) throw_memory_error("map", address_space_bytes_);
+  if (mapping == MAP_FAILED) {
+    throw_error("cannot reserve {} GiB of address space, which uses no memory: {}; remove the limit of `ulimit -v`",
+                address_space_bytes_ / kGibibyte, std::generic_category().message(errno));
+  }
   base_ = static_cast<std::byte*>(mapping);
 }
 
