@@ -99,7 +99,7 @@ TEST_F(TlsTest, PeerCertificateIsBoundToItsNodeId) {
 TEST_F(TlsTest, OtherRolesCannotClaimANodeId) {
   start_server();
   for (const Role role : {Role::kClient, Role::kSubscriber, Role::kAdmin}) {
-    TlsContext context(issue_files({kClusterId, role, "node-2"}), kClusterId, 0);
+    TlsContext context(issue_files({kClusterId, role, get_name(role)}), kClusterId, 0);
     for (const Channel channel : {Channel::kPeer, Channel::kClient, Channel::kStream, Channel::kAdmin}) {
       const FileDescriptor socket = connect_raw_socket();
       TlsStream stream(context.create_ssl(), socket, TlsStream::Side::kDialing, kGibibyte);
