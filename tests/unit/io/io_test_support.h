@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <thread>
@@ -57,6 +58,12 @@ inline auto match_error(const std::string& text) { return testing::ThrowsMessage
   explicit_bzero(stack.data(), stack.size());
 }
 
+// glibc maps a thread's heap at its first call of malloc or free. The server's hot threads make it at startup.
+inline void create_thread_heap() {
+  void* volatile block = std::malloc(1);
+  std::free(block);
+}
+
 // Runs `work`, and expects that it neither allocates nor page-faults on this thread.
 template <typename Work>
 void expect_no_allocation_or_fault(Work work) {
@@ -66,6 +73,7 @@ void expect_no_allocation_or_fault(Work work) {
     return usage.ru_minflt + usage.ru_majflt;
   };
   touch_stack();
+  create_thread_heap();
   std::atomic<std::uint64_t> allocation_count = 0;
   count_thread_allocations(&allocation_count);
   [[maybe_unused]] const auto initial_fault_count = count_page_faults();
