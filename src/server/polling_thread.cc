@@ -86,8 +86,12 @@ std::size_t PollingThread::poll_agents() {
   std::size_t work_count = 0;
   for (SharedAgent* shared : plan_.agents) {
     if (needs_locks && !shared->try_lock()) continue;
-    now_ns_ = read_monotonic_ns();
-    work_count += shared->agent->poll(now_ns_);
+    for (std::size_t count = 0; count < shared->max_poll_count; ++count) {
+      now_ns_ = read_monotonic_ns();
+      const std::size_t poll_work_count = shared->agent->poll(now_ns_);
+      if (poll_work_count == 0) break;
+      work_count += poll_work_count;
+    }
     if (needs_locks) shared->unlock();
   }
   if (work_count > 0) {

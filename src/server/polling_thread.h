@@ -26,6 +26,7 @@ struct alignas(kCacheLineBytes) SharedAgent {
   void unlock() { is_locked.store(false, std::memory_order_release); }
 
   Agent* agent;
+  std::size_t max_poll_count = 1;  // In a row, while the agent has work.
   std::atomic<bool> is_locked = false;
 };
 

@@ -14,6 +14,9 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxThreadNameBytes = 15;
+// One poll of a client agent can read as many requests as this many polls of the sequencer admit. With
+// fewer, an overloaded thread spends its time on refusals, and the request queue never drains.
+constexpr std::size_t kMaxCompactSequencerPollCount = 64;
 constexpr std::size_t kManyConnectionCount = 1024;
 constexpr int kBatchNiceValue = 5;
 
@@ -146,6 +149,7 @@ void ThreadRuntime::plan_compact() {
   std::vector<SharedAgent*> main_agents = share_agents(agents.peer_agents);
   append_agents(main_agents, share_agents(agents.client_agents));
   append_agents(main_agents, share_agents({agents.sequencer}));
+  main_agents.back()->max_poll_count = kMaxCompactSequencerPollCount;
   const Nanoseconds heartbeat_ns = config_.heartbeat_interval_ns;
   PollingThread& main = add_poller({.name = "hot-main", .agents = main_agents, .idle_timeout_ns = heartbeat_ns / 4});
   PollingThread& writer = add_poller(
