@@ -7,6 +7,7 @@
 #include "client/endpoint.h"
 #include "config/config_file.h"
 #include "flatlog/server.h"
+#include "io/cpu_claim.h"
 #include "io/linux_disk.h"
 #include "io/stop_signals.h"
 #include "server/log_queue.h"
@@ -20,6 +21,19 @@ namespace {
 constexpr std::size_t kSpareDescriptorCount = 700;  // Peers, pending handshakes, polling and metrics.
 constexpr Nanoseconds kLogIntervalNs = 10 * kMillisecond;
 
+// With thread_mode = "auto", makes `cpu_map` compact if another cluster spins on one of its CPUs.
+FileDescriptor claim_spinning_cpus(const Config& config, CpuMap& cpu_map) {
+  if (!cpu_map.is_dedicated) return {};
+  CpuList cpus = cpu_map.own_cpus;
+  cpus.insert(cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
+  FileDescriptor claim = claim_cpus(config.marker_directory, config.cluster_id, cpus);
+  if (!claim.is_open()) {
+    log_message(LogLevel::kWarning, "another cluster spins on this replica's cpus or leader_cpus; list other CPUs");
+    if (config.threads.mode == ThreadMode::kAuto) cpu_map = {};
+  }
+  return claim;
+}
+
 void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
   log_message(LogLevel::kInfo, "replica {} uses {}:{} and {} threads; {}", node.id, node.address.get_host(),
               node.address.port, cpu_map.is_dedicated ? "dedicated" : "compact", describe_disk(node.data_directory));
@@ -31,7 +45,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   Config config = load_config(config_path, std::span(&type, 1));
   config.state_machine_options = get_state_machine_options(config, type);
   const NodeConfig& node = config.get_node(id);
-  const CpuMap cpu_map = resolve_cpu_map(config, id);
+  CpuMap cpu_map = resolve_cpu_map(config, id);
+  const FileDescriptor cpu_claim = claim_spinning_cpus(config, cpu_map);
   reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
   const StopSignals signals;
