@@ -9,6 +9,7 @@
 #include "config/cluster_init.h"
 #include "flatlog/ledger.h"
 #include "io/host_resources.h"
+#include "io/linux_clock.h"
 #include "io/linux_disk.h"
 
 namespace flatlog::bench {
@@ -96,6 +97,12 @@ void BenchCluster::stop_node(ReplicaId id, int signal_number) {
 
 void BenchCluster::wipe_node(ReplicaId id) {
   const std::scoped_lock lock(mutex_);
+  // Deleting gigabytes stalls a shared disk for seconds, which replacing a disk does not. So they are deleted after the
+  // run.
+  const std::filesystem::path& directory = cluster_.get_config().get_node(id).data_directory;
+  if (disk_directory_ && std::filesystem::exists(directory)) {
+    std::filesystem::rename(directory, fmt::format("{}.wiped-{}", directory.string(), read_monotonic_ns()));
+  }
   cluster_.wipe_node(id);
 }
 
