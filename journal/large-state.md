@@ -1,0 +1,41 @@
+# Snapshots of 50 million accounts on one host
+
+## Problem
+
+The first run of `fault-follower-rebuild.toml` on `disk` had 5.4 million misses, three elections and a commit gap of 8.4 s.
+
+## Causes
+
+- Funding runs faster than the peak, and left each snapshotter about 10 million entries behind when the load began.
+- A save of 300 MB takes 10 s, and the ring held 2.4 s. Each snapshotter then read the log back from the shared disk.
+- Five snapshotters shared two CPUs.
+- The gap was a product fault. The leader looked only at its own free log space. When three followers had none, it
+  kept admitting commands that could not commit, instead of answering `busy`.
+
+## Changes
+
+The leader now refuses commands when no majority reports log space. The benchmark waits for a fresh snapshot after
+funding, sizes the ring to cover a save, and moves two CPUs from peer agents to the background. They were made
+together, so their separate gains are unknown. The same workload then had no miss and no election, a client p99 of
+1,065 µs outside the fault, and the follower was verified 43.5 s after it restarted.
+
+Two stalls of the shared disk remained or were removed:
+
+- A rejoining replica wrote its segments at full speed, which raised the commit p50 to 36 and 57 ms for two seconds in
+  `failover.toml`. At the catch-up rate, the commit p99 of those seconds is mostly 0.9 to 2.5 ms, for 23 s.
+- For the 3 s in which the benchmark deleted the wiped directory, on a filesystem mounted with `discard`, the commit
+  p50 was 45 to 74 ms. It now renames the directory, and deletes it after the run.
+
+That run also counted 104 page faults and 90 blocking switches on hot threads. I did not trace them. My guess is page
+migration by the kernel while the restarted replica took 6 GiB of huge pages.
+
+## Dividing the leader's CPUs
+
+Socket calls, not consensus, saturate first. On `emulated` at the peak rate, one run of 4 or 5 s each:
+
+| Case | 4 peer and 6 client threads, client p50 and p99 in µs | 2 and 8 |
+|---|---|---|
+| TLS | 1,475 and 6,095 | 180 and 1,139 |
+| 19,000 connections (the first on an earlier commit) | 1,196 and 17,957 | 159 and 614 |
+
+So client agents get 8 CPUs with TLS or above 8,192 connections.
