@@ -179,9 +179,13 @@ void Raft::run_leader_timers() {
     return;
   }
   if (log_.get_commit_index() < rejoin_index_ && has_recovery_set_changed()) is_rejoin_round_needed_ = true;
-  has_quorum_log_space_ = peers_.count_voters([&](const Peer& peer) {
-    return peer.id == options_.id || (peer.header.is_log_full == 0 && is_answering(peer));
-  }) >= peers_.get_quorum_size();
+  // Voters that do not answer are no reason to refuse commands, unless the log of another one is full.
+  const auto is_full = [&](const Peer& peer) { return peer.id != options_.id && peer.header.is_log_full != 0; };
+  const auto has_space = [&](const Peer& peer) {
+    return peer.id == options_.id || (!is_full(peer) && is_answering(peer));
+  };
+  has_quorum_log_space_ =
+      peers_.count_voters(is_full) == 0 || peers_.count_voters(has_space) >= peers_.get_quorum_size();
   transfer_if_unfit();
 }
 
