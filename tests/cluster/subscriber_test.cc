@@ -76,7 +76,8 @@ TEST(SubscriberTest, StartsFromSnapshotAfterTheLogWrapped) {
   std::array<std::byte, kMaxResultBytes> result{};
   ledger::encode_request({.operation = ledger::Operation::kBalance, .account_id = DepositLoad::kAccountId}, query);
   const std::size_t size_bytes = subscriber.get_state_machine().execute_query(query, result);
-  EXPECT_EQ(ledger::decode_result(Bytes(result).first(size_bytes)).value().available, deposit_count);
+  const std::uint64_t available = ledger::decode_result(Bytes(result).first(size_bytes)).value().available;
+  EXPECT_EQ(available, deposit_count);
 }
 
 TEST(SubscriberTest, StalledSubscriberIsToldWhyAndResumes) {
