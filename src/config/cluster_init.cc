@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <fstream>
 #include <limits>
 #include <map>
 #include <memory>
@@ -238,14 +239,22 @@ std::filesystem::path init_cluster(const ClusterInitOptions& options) {
   return path;
 }
 
-std::uint16_t find_free_base_port() {
+int read_first_ephemeral_port() {
+  int port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> port;
+  return port;
+}
+
+std::uint16_t find_free_base_port(int first_ephemeral_port) {
   constexpr int kPortCount = kClusterPortCount;
   constexpr int kFirstRange = 100;
   constexpr int kLastRange = 326;
   constexpr int kMaxAttempts = 1000;
+  const int last_safe_range = first_ephemeral_port / kPortCount - 1;
+  const int last_range = last_safe_range >= kFirstRange ? std::min(last_safe_range, kLastRange) : kLastRange;
   Random random = create_random();
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const int base_port = draw_uniform(random, kFirstRange, kLastRange) * kPortCount;
+    const int base_port = draw_uniform(random, kFirstRange, last_range) * kPortCount;
     if (std::ranges::all_of(std::views::iota(base_port, base_port + kPortCount), is_port_free)) return base_port;
   }
   throw_error("found no {} consecutive free ports on loopback; pass --base-port", kPortCount);

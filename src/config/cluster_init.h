@@ -30,7 +30,11 @@ struct ClusterInitOptions {
 // path. Throws Error, before writing anything, if the file exists or an option is invalid.
 std::filesystem::path init_cluster(const ClusterInitOptions& options);
 
-// Returns the first of kClusterPortCount ports, below the ephemeral range, that are free on loopback now.
-std::uint16_t find_free_base_port();
+// Returns the lower bound of net.ipv4.ip_local_port_range, or 0 if it is unreadable.
+int read_first_ephemeral_port();
+
+// Returns the first of kClusterPortCount ports that are free on loopback now. They are below
+// `first_ephemeral_port` if that is at least 10100, so no outgoing connection takes a stopped node's port.
+std::uint16_t find_free_base_port(int first_ephemeral_port = read_first_ephemeral_port());
 
 }  // namespace flatlog

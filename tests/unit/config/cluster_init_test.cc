@@ -88,6 +88,17 @@ TEST_F(ClusterInitTest, PortRangeMustFit) {
   expect_refusal("--base-port");
 }
 
+TEST(FreeBasePortTest, PortsAreBelowTheEphemeralRange) {
+  EXPECT_GT(read_first_ephemeral_port(), 0);
+  for (const int first_ephemeral_port : {12'050, 16'384, 32'768}) {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      EXPECT_LE(find_free_base_port(first_ephemeral_port) + kClusterPortCount, first_ephemeral_port);
+    }
+  }
+}
+
+TEST(FreeBasePortTest, WideEphemeralRangeStillYieldsPorts) { EXPECT_GE(find_free_base_port(1024), 10'000); }
+
 TEST_F(ClusterInitTest, HostsGetCertificatesAndNoCpuLists) {
   options.hosts = {"a.example", "b.example"};
   const Config config = create_config();
