@@ -208,9 +208,8 @@ class RandomRun {
       return false;
     };
     // Sessions whose registration reply was lost may fill the table until they expire.
-    cluster_.wait_until([&] { return submit_until_committed() || !is_session_table_full(); },
-                        cluster_.get_config().session_timeout_ns);
-    require_progress("a new command commits", submit_until_committed);
+    require_progress("a new command commits", submit_until_committed, Operator::kPresent,
+                     cluster_.get_config().session_timeout_ns);
   }
 
   // Returns whether the serving leader has no room for a session with the largest window.
@@ -232,11 +231,15 @@ class RandomRun {
     return reply.index;
   }
 
+  // Up to `full_table_allowance_ns` with a full session table does not count towards the timeout.
   void require_progress(std::string_view goal, const std::function<bool()>& condition,
-                        Operator presence = Operator::kPresent) {
+                        Operator presence = Operator::kPresent, Nanoseconds full_table_allowance_ns = 0) {
     const Scheduler& scheduler = cluster_.get_scheduler();
-    const Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
-    while (!cluster_.wait_until(condition, 3 * cluster_.get_config().recovery_timeout_ns)) {
+    const Nanoseconds interval_ns = 3 * cluster_.get_config().recovery_timeout_ns;
+    Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
+    const Nanoseconds max_deadline_ns = deadline_ns + full_table_allowance_ns;
+    while (!cluster_.wait_until(condition, interval_ns)) {
+      if (is_session_table_full()) deadline_ns = std::min(deadline_ns + interval_ns, max_deadline_ns);
       if (scheduler.get_now_ns() >= deadline_ns) {
         throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));
       }

@@ -88,6 +88,7 @@ class SimulatedDisk::SimulatedWriteQueue final : public WriteQueue {
       writes.pop_back();
       disk_.check_write_failure();
       disk_.flush_range(*completed.inode, completed.offset, completed.size_bytes);
+      if (disk_.flush_hook_ && !completed.uncorrupted_bytes.empty()) disk_.flush_hook_(completed.uncorrupted_bytes);
       return completed.token;
     }
     return std::nullopt;
@@ -177,6 +178,11 @@ void SimulatedDisk::lose_power(double survival_probability) {
 
 void SimulatedDisk::flip_bit(const std::string& name, std::uint64_t offset, unsigned bit_index) {
   SimulatedInode& inode = *directory_.at(name);
+  for (QueuedWrite& write : queued_writes_) {
+    if (write.inode.get() != &inode || !write.uncorrupted_bytes.empty()) continue;
+    const Bytes bytes = Bytes(inode.cached).subspan(write.offset, write.size_bytes);
+    write.uncorrupted_bytes.assign(bytes.begin(), bytes.end());
+  }
   inode.cached.at(offset) ^= std::byte{1} << bit_index;
   if (offset < inode.durable.size()) inode.durable[offset] ^= std::byte{1} << bit_index;
 }

@@ -115,6 +115,7 @@ class SimulatedDisk final : public Disk {
     std::size_t size_bytes = 0;
     std::uint64_t token = 0;
     Nanoseconds due_time_ns = 0;
+    std::vector<std::byte> uncorrupted_bytes;  // Saved by flip_bit, and passed to the flush hook at completion.
   };
 
   void begin_operation();
