@@ -5,13 +5,16 @@ The seed fixes the faults and the workload's distribution, but not the timing. A
 
 import argparse
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import create_cluster
+from wire import ClusterFile
 
 # Small enough that the ring and the log wrap within seconds, and that each buffer can fill.
 SETTINGS: dict[str, object] = {
@@ -29,6 +32,7 @@ SETTINGS: dict[str, object] = {
     "max_holds": 400_000,
     **{f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)},
 }
+PORT_SELECTION_LOCK = threading.Lock()
 
 
 def build_command(program: str, *arguments: str) -> list[str]:
@@ -38,12 +42,17 @@ def build_command(program: str, *arguments: str) -> list[str]:
 def record_run(executable: Path, directory: Path, seed: int, fault_count: int, rate_per_s: int) -> Path:
     """Returns the path of the history. Raises RuntimeError if the cluster did not recover from a fault."""
     options = ["--replicas=8", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
-    arguments = (f"--config={create_cluster(executable, directory, options, SETTINGS)}", f"--seed={seed}")
+    with PORT_SELECTION_LOCK:
+        config_path = create_cluster(executable, directory, options, SETTINGS)
+        # Binding the last of the cluster's 100 ports keeps concurrent runs from selecting the same range.
+        port_reservation = socket.create_server(("127.0.0.1", ClusterFile(config_path).nodes[1]["port"] + 99))
+    arguments = (f"--config={config_path}", f"--seed={seed}")
     history_path = directory / "history.pickle"
     nemesis_options = (f"--executable={executable}", f"--fault-count={fault_count}")
     nemesis_command = build_command("nemesis.py", *arguments, *nemesis_options)
     recorder_command = build_command("recorder.py", *arguments, f"--output={history_path}", f"--rate={rate_per_s}")
     with (
+        port_reservation,
         subprocess.Popen(nemesis_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as nemesis,
         subprocess.Popen(recorder_command) as recorder,
         (directory / "nemesis.log").open("w", buffering=1) as log,
