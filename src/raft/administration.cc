@@ -60,8 +60,10 @@ void Raft::run_transfer() {
 
 void Raft::transfer_if_unfit() {
   if (is_transferring()) return;
-  const bool is_removed = !log_.has_uncommitted_membership() && !log_.get_membership().has_voter(options_.id);
-  if (is_removed || is_stopping_) {
+  // A removed replica or a learner leads until its entries are committed.
+  const bool must_hand_over = !log_.has_uncommitted_membership() && !log_.get_membership().has_voter(options_.id) &&
+                              log_.get_commit_index() >= term_start_index_;
+  if (must_hand_over || is_stopping_) {
     // One transfer is attempted. Without a target, or after it failed, the others hold an election.
     if (transfer_deadline_ns_ + 2 * options_.heartbeat_interval_ns >= now_ns_ || start_transfer(0) != Reason::kNone) {
       become_follower(0);

@@ -24,7 +24,10 @@ bool Raft::can_campaign() const {
   // A replica whose removal is not committed may have the only log that can win.
   const bool is_voter =
       log_.get_membership().has_voter(options_.id) || log_.get_committed_membership().has_voter(options_.id);
-  return is_voter && !peers_.get_local().is_damaged() && !disk_.is_stalled && !is_stopping_ && !is_installing_;
+  // So may a learner, if a candidate counts it as a voter through a promotion that it has not received.
+  const bool is_blocking_learner = peers_.get_local().is_member && outdated_candidate_term_ == state_.term;
+  return (is_voter || is_blocking_learner) && !peers_.get_local().is_damaged() && !disk_.is_stalled && !is_stopping_ &&
+         !is_installing_;
 }
 
 bool Raft::has_live_leader() const {
@@ -112,6 +115,7 @@ InputStatus Raft::handle_vote_request(Peer& peer, const VoteRequest& request) {
   if (is_pre_vote) {
     is_granted = is_granted && request.proposed_term > state_.term;
     if (is_granted) defer_to_pre_candidate(peer.id, request.last_id);
+    if (!is_log_current && !is_sticky) outdated_candidate_term_ = state_.term;
   } else if (!is_sticky) {
     observe_term(request.proposed_term);
     is_granted = is_granted && request.proposed_term == state_.term &&

@@ -221,7 +221,8 @@ class Raft {
   Nanoseconds vote_request_ns_ = 0;  // When to send the requests again.
   Nanoseconds leader_contact_ns_ = 0;
   int failed_candidacy_count_ = 0;
-  Term deferred_term_ = 0;  // The last term in which this replica deferred to a pre-candidate.
+  Term deferred_term_ = 0;                       // The last term in which this replica deferred to a pre-candidate.
+  std::optional<Term> outdated_candidate_term_;  // The last term in which it refused a pre-vote for an outdated log.
   bool is_transfer_candidacy_ = false;
   std::uint64_t election_count_ = 0;
 

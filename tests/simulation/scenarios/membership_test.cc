@@ -71,6 +71,25 @@ TEST_F(MembershipScenario, LearnerCountsInNoQuorumAndIsPromotedOnlyAfterCatching
   EXPECT_TRUE(send_member_request(wait_for_leader(), RequestType::kPromoteLearner, 4).is_ok());
 }
 
+TEST_F(MembershipScenario, LearnerWithTheLatestLogResolvesAnUncommittedPromotion) {
+  add_learner(4);
+  const DiskImage old_image = get_node(2).get_disk().copy_image();
+  const Index commit_index = get_status(1).commit_index;
+  set_partition({1});
+  EXPECT_FALSE(send_member_request(1, RequestType::kPromoteLearner, 4, kShortTimeoutNs).is_ok());
+  ASSERT_TRUE(get_status(1).membership.has_voter(4));
+  set_drop_rule(
+      [](const PeerFrame& frame) { return frame.destination == 3 && frame.type == PeerMessageType::kAppendRequest; });
+  elect_leader(2);
+  wait_until("the learner stores the no-op", [&] { return get_status(4).durable_index > commit_index; });
+  reboot_with_disk(2, old_image);
+  // Replica 1 needs the learner's vote, and replicas 2 and 3 need that of replica 1.
+  heal_network();
+  converge_cluster();
+  wait_for_leader(4);
+  EXPECT_FALSE(get_status(1).membership.has_voter(4));
+}
+
 TEST_F(MembershipScenario, RemovedLeaderHandsOverAndItsIdIsNotReused) {
   ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, 1).is_ok());
   const ReplicaId leader_id = wait_for_leader(1);
