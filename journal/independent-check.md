@@ -39,6 +39,9 @@ are listed in docs/guarantees.md.
 2. **No TLS cluster could form** after a3f0810. It moved peer sockets to high descriptor numbers, but `TlsStream` kept
    the old number, and read and wrote whichever socket reused it. The stream now refers to the descriptor's owner.
    The unit tests had completed peer handshakes without then sending bytes.
+3. **Stopped nodes lost their ports**, in 13 of 16 runs at 7989ea6, on hosts whose ephemeral range starts at 16384.
+   `--base-port 0` assumed 32768, so outgoing connections took the ports. It now reads the range. One of the next 32
+   runs then found its ports in use at the start, probably by the concurrent run. The campaign now reserves its range.
 
 ## Results
 
@@ -50,6 +53,7 @@ One host, 12 faults per run, half of the runs with TLS. No run had a violation. 
 | After fix 1 | 24 | 411,404 | 48,709 |
 | After fix 2 | 30 | 645,419 | 74,961 |
 | 093925a | 18 | 301,829 | 33,589 |
+| 9751c13, 42 faults per run | 48 | 4,232,229 | 488,720 |
 
 Five server machines and two client machines of 2 cores, 2,500 commands/s per cluster, 220 s of faults: power loss of
 the leader, of two, and three times of all five (once with capped disks, once 15 s after a replacement); four
@@ -61,13 +65,17 @@ partitions, two of them one-way; a leader's disk at 20 IOPS; 10 ms of delay with
 | 97e65c9 | TLS, 32 MiB | 490,514 | 67,884 | 4.9 ms | No violation |
 | 093925a | Plaintext, 32 MiB | 508,525 | 71,103 | 3.7 ms | No violation |
 | 093925a | TLS, default | | | | **No verdict.** The five state checksums were equal, but the recorder ran out of memory. |
+| 7989ea6 | Plaintext, 32 MiB | 668,798 | 93,679 | 3.6 ms | No violation |
+| 7989ea6 | TLS, default | 632,543 | 87,064 | 3.9 ms | No violation |
+| 9751c13 | Plaintext, 32 MiB | 440,989 | 62,191 | 3.5 ms | No violation |
+| 9751c13 | TLS, default | 408,284 | 55,075 | 6.2 ms | No violation |
 
 The recorder repeated its final read of all logs after each 10 s timeout, which is the likely cause. It now reads them
-once. That run has not been repeated. The shortest round trip between the machines was 2 to 3 ms.
+once, and the later runs gave a verdict. The shortest round trip between the machines was 2 to 3 ms.
 
 | Trace | Result |
 |---|---|
-| Sync before reply: `aio`, `io_uring`, `blocking` | Each of 3 × 3,000 replies arrived after at least 3 synchronous writes had completed. The smallest margin was 116 µs. |
+| Sync before reply: `aio`, `io_uring`, `blocking` | Each of 3 × 3,000 replies arrived after at least 3 synchronous writes had completed. The smallest margin was 116 µs. Repeated at 9751c13 on another machine: the same, with 227 µs. |
 | Hot threads at 300,000 commands/s: 5 s in plaintext with 2,000 sessions, 4 s with TLS and 500 | 0 allocations, page faults and blocking switches on all 15 threads. The other threads had 374, 1,005 and 46,151 in plaintext. |
 
 ## Not shown

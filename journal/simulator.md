@@ -42,8 +42,9 @@ A seed reproduces only at the commit before its fix, with the simulator of that 
 | 4 | 2186 | A follower never caught up. | A snapshot install held the snapshot writer and waited for the log writer, which waited for space that only a local snapshot could free. | Wait for the log writer first, and reject the install while the log is full and has unwritten entries. |
 | 5 | 1979, 7912; 633838, 791870, 1098122 | A replica refused to start, naming an unknown format version. | Both identity copies were corrupt, one or both in the version field. | Copies that disagree on the version are corrupt, and the replica rejoins. |
 | 6 | 300585 | A leader never committed its no-op. | The sequencer rejected the last fetched batch. The fetcher learned of a rejection only with its next batch, and none could come without this replica's acknowledgement. | Report rejections on every step. |
+| 7 | 3369880, 3446678, 3856215 | No leader was ever elected. | A voter with an uncommitted promotion needed the learner's vote, and the other voters needed that voter's. The learner refused, because it alone kept an entry of a later leader that had lost its disk, and a learner never campaigned. | A learner campaigns after it refuses such a candidate, and hands over once its no-op is committed. |
 
-All six cost availability. None lost a command or gave a wrong answer, and no counterexample to the rejoin protocol was found.
+All seven cost availability. None lost a command or gave a wrong answer, and no counterexample to the rejoin protocol was found.
 
 For bug 3, backpressure from the followers' log-full flag was rejected: it lets a slow minority cause busy replies, and depends on feedback arriving in time. A time limit on a stalled commit index bounds nothing on a fast disk. With the default log and 4 KiB blocks the chosen bound is about 90,000 uncommitted entries, close to the ring's existing limit.
 
@@ -58,10 +59,12 @@ Each was the simulator leaving the fault bound or expecting too much.
 | 19736 | A removal followed a promotion that was later truncated. That left two voters, one of them rebooted. |
 | 810 | A removed replica exited when the cluster outgrew its capacities. |
 | 193870 | The simulated operator sent the bare-majority command while a replica with an old disk was still recovering. Commands were lost, as documented, and the replica that held them stopped. |
+| 2248043 and six more | The check sampled the session table once, before the election or before the last lost registration filled it. The allowance now accrues while the table is full. Its bound is unchanged: one session timeout. |
+| 2473406 | A bit flipped in a write in flight, so the durability check did not find a command that the replica had synced. It now also sees such a write as submitted. The three mutations that skip a sync still fail, at seeds 1, 3 and 10. |
 
 ### Independent review
 
-The author of neither the simulator nor these changes compared each with [the promises](../docs/guarantees.md).
+The author of neither the simulator nor these changes compared the first five with [the promises](../docs/guarantees.md). The last two changes have had no such review.
 
 | Seed | Verdict |
 |---|---|
@@ -71,7 +74,7 @@ The author of neither the simulator nor these changes compared each with [the pr
 | 810 | Too loose. The removed replica was allowed any error, including the one that reports a lost committed entry. It is now allowed only the capacity error. |
 | 193870 | Sound. The bare-majority command with an old disk is outside the documented bound, and withholding it makes the recovery check stricter. |
 
-Bug 2 now has a scenario, `FirstSettingsWaitForEveryAnsweringMember`, which fails with the mutation `settings_before_all_reports`.
+Bug 2 now has a scenario, `FirstSettingsWaitForEveryAnsweringMember`, which fails with the mutation `settings_before_all_reports`. Bug 7 has `LearnerWithTheLatestLogResolvesAnUncommittedPromotion`, which fails without the fix.
 
 ## Large sweeps
 
@@ -80,5 +83,8 @@ Bug 2 now has a scenario, `FirstSettingsWaitForEveryAnsweringMember`, which fail
 | 100001..1100000 | 5 failed: bug 5 three times, bug 6, and the false alarm 193870 | 36 ms |
 | 1..600, 40001..48000 and 50001..56000, after those fixes | None failed | 33 to 38 ms |
 | 1..1000 under ASan and UBSan, after those fixes | None failed | Not measured |
+| 2000001..3000000 at 7989ea6 | 8 failed, all false alarms | Not measured |
+| 2000001..4000000 at 973bede | 3 failed, all bug 7 | Not measured |
+| 3000001..6000000 at 9751c13 | None failed | Not measured |
 
-The sweep of 1,000,000 seeds has not been repeated since the fixes. Bug 6 appeared once in it, so the smaller sweeps say little about bugs of that rarity.
+Bug 7 did not appear in the first two million seeds, so a sweep of one million says little about bugs of that rarity.
