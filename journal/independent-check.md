@@ -76,7 +76,7 @@ once, and the later runs gave a verdict. The shortest round trip between the mac
 | Trace | Result |
 |---|---|
 | Sync before reply: `aio`, `io_uring`, `blocking` | Each of 3 × 3,000 replies arrived after at least 3 synchronous writes had completed. The smallest margin was 116 µs. Repeated at 9751c13 on another machine: the same, with 227 µs. |
-| Hot threads at 300,000 commands/s: 5 s in plaintext with 2,000 sessions, 4 s with TLS and 500 | 0 allocations, page faults and blocking switches on all 15 threads. The other threads had 374, 1,005 and 46,151 in plaintext. |
+| Hot threads at 300,000 commands/s: 5 s in plaintext with 2,000 sessions, 4 s with TLS and 500 | 0 allocations, page faults and blocking switches on all 15 threads. The other threads had 374, 1,005 and 46,151 in plaintext. The plaintext run passed again at 9751c13. |
 
 ## Not shown
 
