@@ -6,6 +6,7 @@
 #include "config/config_file.h"
 #include "flatlog/backup.h"
 #include "io/private_directory.h"
+#include "io/scoped_directory.h"
 #include "stream/remote_log.h"
 
 namespace flatlog {
@@ -44,25 +45,6 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, Index min_l
   return {snapshot_index, writer.get_last_id().index};
 }
 
-// Removes a directory that it created, unless that was renamed.
-class TemporaryDirectory {
- public:
-  explicit TemporaryDirectory(fs::path path) : path_(std::move(path)) {
-    if (fs::exists(path_)) throw_error("{} is left from an interrupted backup; delete it", path_.string());
-  }
-  ~TemporaryDirectory() {
-    std::error_code error;
-    fs::remove_all(path_, error);
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-
-  [[nodiscard]] const fs::path& get_path() const { return path_; }
-
- private:
-  fs::path path_;
-};
-
 void continue_after_gap(EntryStream& stream, ArchiveWriter& writer, const ArchiveOptions& options,
                         const IndexNotRetained& error) {
   const Index next_index = stream.get_next_index();
@@ -97,7 +79,11 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
   if (commit_index == 0) throw_error("no replica knows a committed entry yet; check `flatlog status`");
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {
-      const TemporaryDirectory temporary(fmt::format("{}.incomplete-{}", path.string(), getpid()));
+      const fs::path temporary_path = fmt::format("{}.incomplete-{}", path.string(), getpid());
+      if (fs::exists(temporary_path)) {
+        throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
+      }
+      const ScopedDirectory temporary(temporary_path);
       const BackupResult result = write_backup(log, temporary.get_path(), commit_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());

@@ -8,6 +8,12 @@
 
 namespace flatlog {
 
+// The empty asm is a side effect. Without it, GCC deletes calls to functions that only prefetch.
+inline void prefetch_for_write(const void* address) {
+  __builtin_prefetch(address, 1);
+  asm volatile("");
+}
+
 // Prefetches a circular buffer ahead of a cursor, each cache line once. Lines that another core used last
 // are slow to obtain, and a chain of variable-size records would otherwise miss on them one at a time.
 class SequentialPrefetcher {

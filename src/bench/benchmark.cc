@@ -13,6 +13,7 @@
 #include "bench/progress.h"
 #include "config/config_file.h"
 #include "config/cpu_map.h"
+#include "io/cpu_set.h"
 #include "io/linux_network.h"
 
 namespace flatlog::bench {

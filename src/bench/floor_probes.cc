@@ -11,6 +11,7 @@
 #include "bench/progress.h"
 #include "bench/sampling.h"
 #include "bench/thread_group.h"
+#include "io/cpu_set.h"
 #include "io/linux_clock.h"
 #include "io/linux_disk.h"
 

@@ -34,22 +34,26 @@ constexpr int kRemovalAttemptCount = 50;
   _exit(1);
 }
 
+std::filesystem::path create_directory_in(const std::filesystem::path& parent) {
+  try {
+    std::error_code error;
+    std::filesystem::create_directories(parent, error);
+    if (error) throw_error("cannot create a directory in {}: {}", parent.string(), error.message());
+    return create_unique_directory(parent, "flatlog-bench");
+  } catch (const Error& error) {
+    throw_error("{}; pass a writable --directory", error.what());
+  }
+}
+
 }  // namespace
 
-TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent) {
-  std::error_code error;
-  std::filesystem::create_directories(parent, error);
-  std::string name = std::filesystem::absolute(parent / "flatlog-bench-XXXXXX").string();
-  if (error || mkdtemp(name.data()) == nullptr) {
-    throw_error("cannot create a directory in {}: {}; pass a writable --directory", parent.string(),
-                error ? error.message() : std::generic_category().message(errno));
-  }
-  path_ = name;
+TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent)
+    : ScopedDirectory(create_directory_in(parent)) {
   std::array<int, 2> descriptors{};
   CHECK(pipe2(descriptors.data(), O_CLOEXEC) == 0);
   cleaner_process_id_ = fork();
   CHECK(cleaner_process_id_ >= 0);
-  if (cleaner_process_id_ == 0) remove_on_pipe_close(descriptors[0], path_);
+  if (cleaner_process_id_ == 0) remove_on_pipe_close(descriptors[0], get_path());
   close(descriptors[0]);
   pipe_descriptor_ = descriptors[1];
 }

@@ -4,11 +4,13 @@
 
 #include <filesystem>
 
+#include "io/scoped_directory.h"
+
 namespace flatlog::bench {
 
 // A new private directory that is deleted however this process ends: a child process deletes it when this
 // object is destroyed or the process dies. Construct it before starting threads.
-class TemporaryDirectory {
+class TemporaryDirectory : public ScopedDirectory {
  public:
   // Creates `parent` if it is missing. Throws Error if it is not writable.
   explicit TemporaryDirectory(const std::filesystem::path& parent);
@@ -16,10 +18,7 @@ class TemporaryDirectory {
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
 
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-
  private:
-  std::filesystem::path path_;
   int pipe_descriptor_ = -1;
   pid_t cleaner_process_id_ = 0;
 };

@@ -1,26 +1,10 @@
 #include "bench/thread_group.h"
 
-#include <fmt/format.h>
 #include <pthread.h>
-#include <sched.h>
 
-#include "base/check.h"
+#include "io/cpu_set.h"
 
 namespace flatlog::bench {
-
-void set_thread_affinity(const CpuList& cpus) {
-  if (cpus.empty()) return;
-  cpu_set_t mask{};
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  if (sched_setaffinity(0, sizeof mask, &mask) != 0) {
-    throw_error("cannot run a thread on CPUs {}; configure CPUs that this process may use", fmt::join(cpus, ", "));
-  }
-}
-
-void set_idle_priority() {
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_IDLE, &parameters);
-}
 
 ThreadGroup::~ThreadGroup() { stop_source_.request_stop(); }
 

@@ -13,12 +13,6 @@
 
 namespace flatlog::bench {
 
-// Restricts the calling thread, and the threads that it starts later, to `cpus`. Does nothing if it is empty.
-void set_thread_affinity(const CpuList& cpus);
-
-// Gives the calling thread the SCHED_IDLE policy.
-void set_idle_priority();
-
 // Threads whose exceptions reach their owner. The destructor requests a stop and joins them, so
 // declare it after everything that they use.
 class ThreadGroup {

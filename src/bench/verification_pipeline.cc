@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bench/progress.h"
+#include "io/cpu_set.h"
 
 namespace flatlog::bench {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -10,7 +11,6 @@
 
 #include "io/acceptor.h"
 #include "io/connector.h"
-#include "io/cpu_set.h"
 #include "io/linux_clock.h"
 
 namespace flatlog {
@@ -49,14 +49,11 @@ class NetworkThread final : public EventHandler {
   void handle_event() override { CHECK(wakeup_.try_decrement()); }
 
  private:
-  void configure_thread(std::size_t thread_index) const {
+  static void configure_thread(std::size_t thread_index) {
     sigset_t signals;
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     pthread_setname_np(pthread_self(), fmt::format("network-{}", thread_index).c_str());
-    // It fails, and the inherited affinity stays, if the process may use none of background_cpus.
-    const cpu_set_t cpus = make_cpu_set(state_.options.background_cpus);
-    pthread_setaffinity_np(pthread_self(), sizeof(cpus), &cpus);
   }
 
   void run_event_loop() {
@@ -88,8 +85,8 @@ class NetworkThread final : public EventHandler {
 
 std::size_t choose_thread_count(const LinuxNetworkOptions& options) {
   if (!options.tls) return 1;
-  cpu_set_t cpus = make_cpu_set(options.background_cpus);
-  if (options.background_cpus.empty()) sched_getaffinity(0, sizeof(cpus), &cpus);
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof(cpus), &cpus);
   return std::clamp<std::size_t>(static_cast<std::size_t>(CPU_COUNT(&cpus)), 1, kMaxTlsThreadCount);
 }
 

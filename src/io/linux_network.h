@@ -30,15 +30,14 @@ struct LinuxNetworkOptions {
   // Incoming connections that have not finished the handshake. At the limit, a new one replaces the
   // oldest, once that has used a twentieth of handshake_timeout_ns.
   std::size_t max_pending_handshakes = 512;
-  std::vector<int> background_cpus;  // Empty: the background threads inherit the caller's affinity.
   HostLookup lookup_host = lookup_system_host;
   // A TLS connection replaces its sending key after this much data, within the AES-GCM limit of RFC 8446.
   std::size_t key_update_interval_bytes = 128 * kGibibyte;
 };
 
-// Binds the port and starts the background threads. Throws Error if the port is in use, a TLS file is
-// invalid, or listen_address is not loopback and neither `tls` nor `insecure` is set. The Network
-// must outlive everything that it creates.
+// Binds the port and starts the background threads, which inherit the caller's affinity. Throws Error if
+// the port is in use, a TLS file is invalid, or listen_address is not loopback and neither `tls` nor
+// `insecure` is set. The Network must outlive everything that it creates.
 std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options);
 
 // Returns whether `host` is "localhost" or a numeric loopback address. It resolves no name.

@@ -8,6 +8,7 @@
 #include "config/config_file.h"
 #include "flatlog/server.h"
 #include "io/cpu_claim.h"
+#include "io/cpu_set.h"
 #include "io/linux_disk.h"
 #include "io/stop_signals.h"
 #include "server/log_queue.h"

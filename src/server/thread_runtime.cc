@@ -62,12 +62,6 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   return {cpu_count - peer_agent_count, peer_agent_count};
 }
 
-void set_thread_affinity(const CpuList& cpus) {
-  if (cpus.empty()) return;
-  const cpu_set_t cpu_set = make_cpu_set(cpus);
-  if (sched_setaffinity(0, sizeof(cpu_set), &cpu_set) != 0) throw_system_error("cannot run on CPU {}", cpus.front());
-}
-
 ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const Replica& replica, LinuxClock& clock,
                              ProcessStatistics& statistics)
     : config_(config), replica_(replica), clock_(clock), statistics_(statistics) {
@@ -164,8 +158,7 @@ void ThreadRuntime::plan_compact() {
 // Each write completes through the CPU of the disk's interrupt, and a halted CPU is slow to wake, above
 // all in a virtual machine. Anything else that becomes runnable there preempts this thread at once.
 void ThreadRuntime::keep_cpu_awake() const {
-  const sched_param parameters{};
-  if (sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
+  if (!set_idle_priority()) return;
   while (!is_stop_requested_) sched_yield();
 }
 

@@ -23,9 +23,6 @@ struct AgentCounts {
 // Divides the leader's CPUs between peer and client agents.
 AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map);
 
-// Restricts the calling thread, and the threads that it starts, to `cpus` unless that is empty.
-void set_thread_affinity(const CpuList& cpus);
-
 // Runs a recovered replica's agents and tasks on threads, from construction to destruction. An
 // exception on one of them ends the process with exit status 1.
 class ThreadRuntime {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/arena.h"
+#include "base/prefetch.h"
 #include "flatlog/state_machine.h"
 #include "protocol/entry.h"
 
@@ -81,9 +82,7 @@ class SessionTable {
 
   void prefetch_window_slot(SessionId id, Sequence sequence) const {
     const Session* session = find_session(id);
-    if (session == nullptr) return;
-    __builtin_prefetch(&get_window_slot(*session, sequence), 1);
-    asm volatile("");  // Without a side effect, GCC deletes calls to this function.
+    if (session != nullptr) prefetch_for_write(&get_window_slot(*session, sequence));
   }
 
   // All table slots, free ones included.

@@ -108,7 +108,7 @@ TEST_F(StartupTest, TooFewDescriptorsAreReportedWithTheLimit) {
 }
 
 TEST_F(StartupTest, TmpfsNeedsAllowVolatileStorage) {
-  const TemporaryDirectory tmpfs("/dev/shm");
+  const ScopedDirectory tmpfs(create_unique_directory("/dev/shm", "flatlog-test"));
   const TestCluster other(
       {.replica_count = 1,
        .overrides = {"allow_volatile_storage=false", "replica.1.data_directory=" + tmpfs.get_path().string()}});

@@ -87,18 +87,8 @@ std::vector<Json> parse_json_lines(const std::string& text) {
   return values;
 }
 
-TemporaryDirectory::TemporaryDirectory() : TemporaryDirectory(FLATLOG_TEST_DIRECTORY) {}
-
-TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent) {
-  std::string name = parent / "flatlog-test-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr) throw_error("cannot create {}", name);
-  path_ = name;
-}
-
-TemporaryDirectory::~TemporaryDirectory() {
-  std::error_code error;
-  std::filesystem::remove_all(path_, error);
-}
+TemporaryDirectory::TemporaryDirectory()
+    : ScopedDirectory(create_unique_directory(FLATLOG_TEST_DIRECTORY, "flatlog-test")) {}
 
 LoopbackSocket::LoopbackSocket() : descriptor_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   const timeval timeout{.tv_sec = kTimeoutNs / kSecond};

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "config/local_cluster.h"
+#include "io/scoped_directory.h"
 
 namespace flatlog::cluster_test {
 
@@ -27,18 +28,9 @@ std::string read_file(const std::filesystem::path& path);
 std::vector<Json> parse_json_lines(const std::string& text);
 
 // A new directory on the build directory's disk, which the destructor deletes.
-class TemporaryDirectory {
+class TemporaryDirectory : public ScopedDirectory {
  public:
   TemporaryDirectory();
-  explicit TemporaryDirectory(const std::filesystem::path& parent);
-  ~TemporaryDirectory();
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
 };
 
 // A TCP socket on loopback.

@@ -14,25 +14,15 @@
 
 #include "base/allocation_counter.h"
 #include "base/check.h"
+#include "io/scoped_directory.h"
 
 namespace flatlog {
 
 // A new directory that is removed with its contents at the end of the test.
-class TestDirectory {
+class TestDirectory : public ScopedDirectory {
  public:
-  explicit TestDirectory(const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
-    std::string path = parent / "flatlog-io-test-XXXXXX";
-    if (mkdtemp(path.data()) == nullptr) throw_error("cannot create {}", path);
-    path_ = path;
-  }
-  ~TestDirectory() { std::filesystem::remove_all(path_); }
-  TestDirectory(const TestDirectory&) = delete;
-  TestDirectory& operator=(const TestDirectory&) = delete;
-
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
+  explicit TestDirectory(const std::filesystem::path& parent = std::filesystem::temp_directory_path())
+      : ScopedDirectory(create_unique_directory(parent, "flatlog-io-test")) {}
 };
 
 // The timeout only ends a test that would hang.
