@@ -40,6 +40,9 @@ class LocalCluster:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.kill_nodes_and_remove_markers()
+
+    def kill_nodes_and_remove_markers(self) -> None:
         self.stop_nodes(list(self.processes))
         for node_id in self.file.nodes:
             self.file.get_marker_path(node_id).unlink(missing_ok=True)
