@@ -51,7 +51,7 @@ std::string ClusterAccess::describe_nodes() const {
     text += node.reachability != Reachability::kAnswered
                 ? node.error
                 : fmt::format("{}, {}, term {}, applied_index {}, state_checksum_index {}", get_name(status.role),
-                              get_name(status.recovery_state), status.term, status.applied_index,
+                              get_recovery_state_name(status), status.term, status.applied_index,
                               status.state_checksum_index);
   }
   return own_cluster != nullptr ? text + own_cluster->read_log_tails() : text;

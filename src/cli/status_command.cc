@@ -30,7 +30,7 @@ Json make_status_json(const ReplicaStatus& status) {
   return {
       {"role", get_name(status.role)},
       {"verified", status.recovery_state == RecoveryState::kVerified},
-      {"recovery_state", get_name(status.recovery_state)},
+      {"recovery_state", get_recovery_state_name(status)},
       {"wait_reason", get_name(status.wait_reason)},
       {"leader_id", make_optional_id(status.leader_id)},
       {"process_id", status.process_id},

@@ -105,4 +105,7 @@ struct ReplicaStatus {
 };
 static_assert(sizeof(ReplyHeader) + sizeof(ReplicaStatus) <= kMaxReplyBytes);
 
+// Returns "none" for an observer, which never rejoins a quorum and so has no recovery state.
+const char* get_recovery_state_name(const ReplicaStatus& status) noexcept;
+
 }  // namespace flatlog

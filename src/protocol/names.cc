@@ -40,6 +40,10 @@ const char* get_name(RecoveryState state) noexcept {
   return find_name(state, std::array{"verified", "unverified", "damaged"});
 }
 
+const char* get_recovery_state_name(const ReplicaStatus& status) noexcept {
+  return status.role == Role::kObserver ? "none" : get_name(status.recovery_state);
+}
+
 const char* get_name(WaitReason reason) noexcept {
   return find_name(reason,
                    std::array{"none", "election", "no_majority", "bare_majority", "first_election", "awaiting_repair"});

@@ -69,9 +69,10 @@ void add_consensus_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
        {Role::kFollower, Role::kPreCandidate, Role::kCandidate, Role::kLeader, Role::kLearner, Role::kObserver}) {
     writer.add_sample(format_label("role", get_name(role)), role == status.role);
   }
-  writer.start_family("recovery_state", "gauge", "1 for the node's current recovery state.");
+  writer.start_family("recovery_state", "gauge", "1 for a replica's current recovery state. All 0 on an observer.");
   for (const RecoveryState state : {RecoveryState::kVerified, RecoveryState::kUnverified, RecoveryState::kDamaged}) {
-    writer.add_sample(format_label("state", get_name(state)), state == status.recovery_state);
+    writer.add_sample(format_label("state", get_name(state)),
+                      status.role != Role::kObserver && state == status.recovery_state);
   }
   writer.add_gauge("serving", status.is_serving, "1 if the node is the leader and admits commands.");
   writer.add_gauge("leader_id", status.leader_id, "The leader that the node knows, or 0.");

@@ -54,7 +54,8 @@ void Sequencer::recover() {
   publish_notice();
   publish_status(now_ns);
   log_message(LogLevel::kInfo, "replica {} starts {} in term {}, with entries up to index {}", parts_.replica.id,
-              get_name(hard_state_.recovery_state), hard_state_.term, log_.get_last_index());
+              status_.role == Role::kObserver ? "as an observer" : get_name(hard_state_.recovery_state),
+              hard_state_.term, log_.get_last_index());
 }
 
 void Sequencer::load_snapshot(SnapshotReader& reader) {

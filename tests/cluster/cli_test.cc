@@ -124,6 +124,18 @@ TEST(CliTest, TailFollowsTheLogThroughAnObserver) {
   EXPECT_EQ(cluster.get_status().at("observers").at(0).at("role"), "observer");
 }
 
+TEST(CliTest, ObserverHasNoRecoveryState) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
+  cluster.start_cluster();
+  EXPECT_EQ(cluster.get_node_status(1).at("recovery_state"), "verified");
+  EXPECT_EQ(cluster.get_node_status(2).at("recovery_state"), "none");
+  const std::string metrics = fetch_http(cluster.get_node(2).metrics_port, "/metrics");
+  for (const char* state : {"verified", "unverified", "damaged"}) {
+    EXPECT_THAT(metrics, testing::HasSubstr(fmt::format("recovery_state{{state=\"{}\"}} 0\n", state)));
+  }
+  EXPECT_THAT(read_file(cluster.get_nodes().get_log_path(2)), testing::Not(testing::HasSubstr("starts damaged")));
+}
+
 TEST(CliTest, TailOfRecycledIndexNamesTheFirstAvailableOne) {
   TestCluster cluster({.replica_count = 1});
   cluster.start_cluster();
