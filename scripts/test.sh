@@ -6,8 +6,8 @@ source "$(dirname "$0")/common.sh"
 install_test_packages
 test_preset release
 
-# One process per suite, because both have a module named local_cluster.
-for suite in clients/python/tests tests/acceptance; do
+# One process per suite, because two have a module named local_cluster.
+for suite in clients/python/tests tests/acceptance tests/scripts; do
   # Debian's interpreter, which sees Debian's pytest.
   FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
     /usr/bin/python3 -m pytest -q "$suite"
