@@ -43,5 +43,5 @@ One thread serves all of a node's children, which limits it to about 7 at the pe
 
 The 26,000/s above was a congestion collapse of compact mode. Each loop read about 1,500 requests and admitted 32,
 so the queue never drained. Polling the sequencer up to 64 times in a row raised 19,000/s to 103,000/s (one
-pair of 3 s runs on a busy host: 3 replicas, TLS, emulated, 100 connections, 300,000/s offered). It has no
-regression test, and needs a measurement on an idle host.
+pair of 3 s runs on a busy host: 3 replicas, TLS, emulated, 100 connections, 300,000/s offered). It needs a
+measurement on an idle host. `HotThreadTest.SequencerDrainsEachReadOfABurstWithoutQueueFull` is its regression test.

@@ -228,7 +228,7 @@ bool Admission::reserve_space(const Requester& requester, std::size_t payload_si
     return false;
   }
   if (is_log_full(replica_.ring.get_bytes_after(durable_index_)) || is_uncommitted_tail_too_long() ||
-      !raft_.has_quorum_log_space()) {
+      (!raft_.has_quorum_log_space() && !is_mutation_active("ignore_follower_log_space"))) {
     replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
     return false;
   }

@@ -1,6 +1,7 @@
 #include "server/process_memory.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <bit>
 #include <fstream>
@@ -27,8 +28,11 @@ void commit_arena(Arena& arena) {
   }
   log_message(LogLevel::kInfo, "memory budget: {}", budget);
   if (!arena.commit_memory()) {
-    log_message(LogLevel::kWarning, "memory is pre-touched but not locked; raise RLIMIT_MEMLOCK (ulimit -l) to {} MiB",
-                arena.get_used_bytes() / kMebibyte + 4);
+    rlimit limit{};
+    CHECK(getrlimit(RLIMIT_MEMLOCK, &limit) == 0);
+    log_message(LogLevel::kWarning,
+                "memory is pre-touched but not locked; raise RLIMIT_MEMLOCK (ulimit -l) from {} KiB to {} MiB",
+                limit.rlim_cur / kKibibyte, arena.get_used_bytes() / kMebibyte + 4);
   }
 }
 

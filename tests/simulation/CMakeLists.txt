@@ -76,6 +76,8 @@ flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks
                                    ${lost_commit})
+flatlog_add_scenario_mutation_test(ignore_follower_log_space LeaderRefusesCommandsWhileNoMajorityHasLogSpace
+                                   "timeout: expected a reply")
 flatlog_add_scenario_mutation_test(read_without_quorum ReplacedLeaderConfirmsNoReadWithQueuedResponses "stale read")
 flatlog_add_scenario_mutation_test(settings_before_all_reports FirstSettingsWaitForEveryAnsweringMember
                                    "unexpected exit: the cluster uses")

@@ -183,6 +183,15 @@ void SimulatedNode::pause_random_thread(Nanoseconds duration_ns) {
   }
 }
 
+void SimulatedNode::pause_task(std::string_view name, Nanoseconds duration_ns) {
+  if (!process_ || process_->agents.empty()) return;
+  const std::vector<NamedTask>& tasks = process_->replica.get_agents().tasks;
+  const auto task = std::ranges::find(tasks, name, &NamedTask::name);
+  CHECK(task != tasks.end());
+  // The first fiber ran the recovery.
+  std::next(process_->fibers.begin(), 1 + (task - tasks.begin()))->pause_until(scheduler_.get_now_ns() + duration_ns);
+}
+
 void SimulatedNode::stall_disk(Nanoseconds duration_ns) { disk_.stall_until(scheduler_.get_now_ns() + duration_ns); }
 
 void SimulatedNode::fail_disk_writes() {

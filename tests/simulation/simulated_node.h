@@ -49,6 +49,8 @@ class SimulatedNode {
   void pause_process(Nanoseconds duration_ns);
   // Pauses one agent or task, chosen at random.
   void pause_random_thread(Nanoseconds duration_ns);
+  // Pauses the task that has `name` in ReplicaAgents::tasks. A `duration_ns` of 0 resumes it.
+  void pause_task(std::string_view name, Nanoseconds duration_ns);
   // Runs after the process exits by itself: after a shutdown, a disk error or a SimulatedCrash.
   void set_exit_callback(std::function<void()> callback) { exit_callback_ = std::move(callback); }
 

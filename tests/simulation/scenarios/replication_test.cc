@@ -1,3 +1,4 @@
+#include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -224,6 +225,33 @@ TEST_F(ReplicationScenario, UncommittedEntriesDoNotFillTheLogOfAFastFollower) {
   start_nodes({1});
   elect_leader(1);
   commit_commands(1);
+}
+
+TEST_F(ReplicationScenario, LeaderRefusesCommandsWhileNoMajorityHasLogSpace) {
+  start_cluster({.replica_count = 3});
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  for (const ReplicaId id : {2, 3}) get_node(id).pause_task("snapshotter", kForever);
+  ReplyHeader reply{.status = Status::kOk};
+  CommandId id = 0;
+  for (Sequence sequence = 1; sequence <= 400 && reply.status == Status::kOk; ++sequence) {
+    advance_time(20 * kMillisecond);  // The followers report their free space, and the leader's snapshots keep up.
+    id = get_history().create_command(1000);
+    reply = client.execute_command(session_id, sequence, id, sequence);
+  }
+  ASSERT_EQ(reply.status, Status::kBusy);
+  EXPECT_EQ(reply.reason, Reason::kLogFull);
+  EXPECT_GT(get_status(1).log_free_bytes, get_status(1).log_capacity_bytes / 4);
+  EXPECT_EQ(get_status(1).commit_index, get_status(1).last_index);
+
+  // One follower with space makes a majority.
+  get_node(2).pause_task("snapshotter", 0);
+  wait_until("replica 2 frees its log",
+             [&] { return get_status(2).log_free_bytes > get_status(2).log_capacity_bytes / 2; });
+  advance_time(20 * kMillisecond);
+  commit_commands(1);
+  EXPECT_FALSE(get_history().is_applied(id));
+  EXPECT_EQ(get_history().get_leader_count(), 1);
 }
 
 TEST_F(ReplicationScenario, PausedFollowerHoldsNoRingSpace) {

@@ -14,8 +14,10 @@
 #include <set>
 
 #include "base/units.h"
+#include "io/cpu_set.h"
 #include "io/linux_clock.h"
 #include "io/linux_file.h"
+#include "io/write_backend.h"
 #include "io_test_support.h"
 
 namespace flatlog {
@@ -109,11 +111,11 @@ TEST_F(LinuxDiskTest, IoUringSetupFailureNamesTheAlternative) {
   EXPECT_THAT([&] { disk->create_write_queue(kDepthAboveKernelLimit); }, match_error("disk_backend = \"aio\""));
 }
 
-// Makes io_uring_setup fail in this process, as the default profile of a container does.
-void forbid_io_uring() {
+// Makes io_uring_setup fail in this process. The default profile of a container does so with EPERM.
+void fail_io_uring_setup(std::uint32_t error_number) {
   std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
-                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number),
                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
   const sock_fprog program{filter.size(), filter.data()};
   CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0);
@@ -124,7 +126,7 @@ TEST_F(LinuxDiskTest, AutomaticBackendWritesThroughAioWhereIoUringIsForbidden) {
   const auto file = disk->open_file("segment");
   const Block written(7);
   const auto write_block = [&] {
-    forbid_io_uring();
+    fail_io_uring_setup(EPERM);
     const auto queue = disk->create_write_queue(1);
     queue->submit_write(*file, 0, written.bytes, 5);
     _exit(wait_until([&] { return queue->poll_completion() == 5; }) ? 0 : 1);
@@ -135,15 +137,89 @@ TEST_F(LinuxDiskTest, AutomaticBackendWritesThroughAioWhereIoUringIsForbidden) {
   EXPECT_EQ(block.bytes, written.bytes);
 }
 
+// The rings of all processes of a user count against one RLIMIT_MEMLOCK.
+TEST_F(LinuxDiskTest, ExhaustedLockLimitIsReportedWhenTheQueueIsCreated) {
+  const auto disk = open_linux_disk(path_, options_);
+  const auto create_queue = [&] {
+    const rlimit limit{4096, 4096};
+    CHECK(setrlimit(RLIMIT_MEMLOCK, &limit) == 0);
+    fail_io_uring_setup(ENOMEM);
+    _exit(disk->create_write_queue(1) != nullptr ? 0 : 1);
+  };
+  EXPECT_EXIT(create_queue(), testing::ExitedWithCode(0), "uses Linux AIO.*RLIMIT_MEMLOCK=4096 bytes");
+}
+
+bool is_io_uring_allowed() {
+  io_uring ring{};
+  if (io_uring_queue_init(1, &ring, 0) != 0) return false;
+  io_uring_queue_exit(&ring);
+  return true;
+}
+
+// On tmpfs the flags of a file alone decide whether its writes need a kernel worker.
+class IoUringWorkerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!is_io_uring_allowed()) GTEST_SKIP() << "io_uring is forbidden here";
+    try {
+      file_ = disk_->open_file("segment");
+    } catch (const Error& error) {
+      GTEST_SKIP() << error.what();
+    }
+    file_->write_at(0, block_.bytes);
+  }
+
+  [[nodiscard]] int get_descriptor() const { return dynamic_cast<LinuxFile&>(*file_).get_descriptor(); }
+
+  // Writes from a new thread, which has its own workers, and returns the affinity of each of them.
+  std::vector<cpu_set_t> write_and_list_workers(std::span<const int> worker_cpus) {
+    std::vector<cpu_set_t> affinities;
+    std::jthread([&] {
+      const auto backend = create_io_uring_backend(1, worker_cpus);
+      for (int count = 0; count < 16; ++count) {
+        backend->start_write({get_descriptor(), 0, block_.bytes});
+        std::optional<WriteCompletion> completion;
+        ASSERT_TRUE(wait_until([&] { return (completion = backend->reap_completion()).has_value(); }));
+        EXPECT_EQ(completion.value_or(WriteCompletion{}).result, kBlockBytes);
+      }
+      for (const fs::directory_entry& task : fs::directory_iterator("/proc/self/task")) {
+        std::string name;
+        std::ifstream(task.path() / "comm") >> name;
+        if (name != fmt::format("iou-wrk-{}", gettid())) continue;
+        sched_getaffinity(std::stoi(task.path().filename()), sizeof(cpu_set_t), &affinities.emplace_back());
+      }
+    }).join();
+    return affinities;
+  }
+
+  TestDirectory directory_{kVolatileParent};
+  std::unique_ptr<Disk> disk_ = open_linux_disk(directory_.get_path(), {.allow_volatile_storage = true});
+  std::unique_ptr<File> file_;
+  Block block_;
+};
+
+// io_uring runs every fsync on a worker, so a durable write must be a single request.
+TEST_F(IoUringWorkerTest, DurableOverwriteStartsNoWorker) {
+  EXPECT_EQ(fcntl(get_descriptor(), F_GETFL) & (O_DIRECT | O_SYNC), O_DIRECT);
+  EXPECT_EQ(write_and_list_workers({}).size(), 0);
+}
+
+TEST_F(IoUringWorkerTest, WorkersAreLimitedToTheDepthAndRunOnWorkerCpus) {
+  ASSERT_EQ(fcntl(get_descriptor(), F_SETFL, O_DIRECT), 0);  // Clears O_NONBLOCK.
+  const std::array worker_cpus = {sched_getcpu()};
+  const std::vector<cpu_set_t> affinities = write_and_list_workers(worker_cpus);
+  if (affinities.empty()) GTEST_SKIP() << "this kernel writes to tmpfs without a worker";
+  EXPECT_EQ(affinities.size(), 1);
+  const cpu_set_t expected = make_cpu_set(worker_cpus);
+  EXPECT_TRUE(CPU_EQUAL(affinities.data(), &expected));
+}
+
 class WriteQueueTest : public LinuxDiskTest, public testing::WithParamInterface<DiskBackend> {
  protected:
   static constexpr std::size_t kDepth = 4;
 
   void SetUp() override {
-    if (GetParam() != DiskBackend::kIoUring) return;
-    io_uring ring{};
-    if (io_uring_queue_init(1, &ring, 0) != 0) GTEST_SKIP() << "io_uring is forbidden here";
-    io_uring_queue_exit(&ring);
+    if (GetParam() == DiskBackend::kIoUring && !is_io_uring_allowed()) GTEST_SKIP() << "io_uring is forbidden here";
   }
 
   void open_queue() {

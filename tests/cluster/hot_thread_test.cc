@@ -1,0 +1,92 @@
+// How the threads of a replica in compact mode divide their work.
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
+#include "cluster/deposit_load.h"
+#include "cluster/test_cluster.h"
+#include "protocol/client_messages.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+// Keeps one thread of a child process stopped, as if it were blocked in a system call.
+class StoppedThread {
+ public:
+  StoppedThread(pid_t process_id, const std::string& name) : thread_id_(find_thread(process_id, name)) {
+    is_stopped_ = ptrace(PTRACE_SEIZE, thread_id_, nullptr, nullptr) == 0;
+    if (!is_stopped_) return;
+    CHECK(ptrace(PTRACE_INTERRUPT, thread_id_, nullptr, nullptr) == 0);
+    CHECK(waitpid(thread_id_, nullptr, __WALL) == thread_id_);
+  }
+  ~StoppedThread() { ptrace(PTRACE_DETACH, thread_id_, nullptr, nullptr); }
+  StoppedThread(const StoppedThread&) = delete;
+  StoppedThread& operator=(const StoppedThread&) = delete;
+
+  // False if the host forbids ptrace.
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+
+ private:
+  static pid_t find_thread(pid_t process_id, const std::string& name) {
+    for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
+      if (read_file(task.path() / "comm") == name + "\n") return std::stoi(task.path().filename());
+    }
+    throw_error("process {} has no thread named {}", process_id, name);
+  }
+
+  pid_t thread_id_;
+  bool is_stopped_ = false;
+};
+
+// ext4 updates the modification time inside a submission, where it can wait for the journal.
+TEST(HotThreadTest, LeaderCommitsWhileItsLogWriterIsBlocked) {
+  TestCluster cluster;
+  const ReplicaId leader_id = cluster.start_cluster();
+  const Json initial_status = cluster.get_node_status(leader_id);
+  {
+    const StoppedThread writer(cluster.get_nodes().get_process_id(leader_id), "disk-log");
+    if (!writer.is_stopped()) GTEST_SKIP() << "ptrace is forbidden here";
+    const Index first_index = cluster.deposit_amount(1, 5).at("index");
+    cluster.deposit_amount(1, 7);
+    EXPECT_EQ(cluster.read_balance(1), 12);
+    Json status;
+    wait_until("a status with the commits", [&] {
+      status = cluster.get_node_status(leader_id);
+      return status.at("commit_index") > first_index;
+    });
+    EXPECT_EQ(status.at("term"), initial_status.at("term"));
+    EXPECT_LT(status.at("durable_index"), first_index);
+  }
+  expect_consistent_state(cluster, run_deposits(cluster, 10), 3);
+}
+
+// The sequencer answers a command of an unknown session at once, so the outcome depends only on whether it
+// admits as many requests per loop as the client agent reads. The burst is several times the queue's capacity.
+TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
+  constexpr std::size_t kRequestCount = 4000;
+  constexpr std::size_t kRequestBytes = 128;
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const LoopbackSocket socket;
+  ASSERT_TRUE(socket.connect_to_port(cluster.get_node(1).address.port));
+  socket.send_bytes(view_bytes(Hello{
+      .channel = Channel::kClient, .cluster_id = cluster.get_nodes().get_config().cluster_id, .recipient_id = 1}));
+  ASSERT_EQ(socket.receive_bytes(sizeof(Hello)).size(), sizeof(Hello));
+
+  const RequestHeader header{make_frame_header(RequestType::kCommand, kRequestBytes), 1, 1, 1};
+  std::vector<std::byte> burst(kRequestCount * kRequestBytes);
+  for (std::size_t offset = 0; offset < burst.size(); offset += kRequestBytes) {
+    copy_bytes(std::span(burst).subspan(offset), view_bytes(header));
+  }
+  socket.send_bytes(burst);
+
+  std::map<std::string, std::size_t> reply_counts;
+  for (std::size_t count = 0; count < kRequestCount; ++count) {
+    const std::string reply = socket.receive_bytes(sizeof(ReplyHeader));
+    ASSERT_EQ(reply.size(), sizeof(ReplyHeader));
+    ++reply_counts[get_name(load_struct<ReplyHeader>(std::as_bytes(std::span(reply))).status)];
+  }
+  EXPECT_THAT(reply_counts, testing::ElementsAre(testing::Pair("session_expired", kRequestCount)));
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
