@@ -72,20 +72,23 @@ void print_report_text(const Json& report) {
 
 void run_inspect(InspectArguments arguments) {
   std::string state_machine;
+  bool is_observer = false;
   if (!arguments.config_path.empty()) {
     const Config config = load_checked_config(arguments.config_path);
     arguments.data_directory = config.get_node(arguments.id).data_directory;
     arguments.snapshot_directory = config.get_node(arguments.id).snapshot_directory;
     state_machine = config.state_machine;
+    is_observer = config.get_node(arguments.id).is_observer;
   }
   if (arguments.snapshot_directory.empty()) arguments.snapshot_directory = arguments.data_directory;
   const std::unique_ptr<Disk> log_disk = open_linux_disk(arguments.data_directory, {.is_read_only = true});
   const std::unique_ptr<Disk> snapshot_disk = open_linux_disk(arguments.snapshot_directory, {.is_read_only = true});
 
   CommandPrinter printer(state_machine);
-  const DirectoryReport report = inspect_directory(*log_disk, *snapshot_disk, [&](const Entry& entry) {
+  const auto dump_entry = [&](const Entry& entry) {
     if (arguments.is_dumping) printer.print_entry(entry);
-  });
+  };
+  const DirectoryReport report = inspect_directory(*log_disk, *snapshot_disk, dump_entry, is_observer);
   if (arguments.is_dumping) {
     printer.flush_output();
   } else if (arguments.is_json) {

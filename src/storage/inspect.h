@@ -49,8 +49,8 @@ struct DirectoryReport {
 
 // Verifies all snapshots and all retained entries, and passes each entry that is not cancelled or
 // obsolete to `on_entry`, in index order. Throws Error if `log_disk` is not a data directory of this
-// format version.
+// format version. An observer never clears its damaged flag, so with `is_observer` the flag is no problem.
 DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk,
-                                  const std::function<void(const Entry&)>& on_entry = {});
+                                  const std::function<void(const Entry&)>& on_entry = {}, bool is_observer = false);
 
 }  // namespace flatlog

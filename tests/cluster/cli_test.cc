@@ -134,6 +134,8 @@ TEST(CliTest, ObserverHasNoRecoveryState) {
     EXPECT_THAT(metrics, testing::HasSubstr(fmt::format("recovery_state{{state=\"{}\"}} 0\n", state)));
   }
   EXPECT_THAT(read_file(cluster.get_nodes().get_log_path(2)), testing::Not(testing::HasSubstr("starts damaged")));
+  cluster.get_nodes().kill_node(2);
+  EXPECT_THAT(cluster.run_command({"inspect", "--replica", "2"}), Succeeds());
 }
 
 TEST(CliTest, TailOfRecycledIndexNamesTheFirstAvailableOne) {
