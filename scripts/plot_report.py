@@ -27,15 +27,13 @@ class Series(NamedTuple):
 
 
 def load_report(path: Path) -> Report:
-    """Exits with a message if `path` is not a report with at least one latency."""
+    """Exits with a message if `path` is not a report."""
     try:
         report = json.loads(path.read_bytes())
     except (OSError, ValueError) as error:
         sys.exit(f"cannot read {path}: {error}; create it with `flatlog bench --json`")
     if not isinstance(report, dict) or any(key not in report for key in REPORT_KEYS):
         sys.exit(f"{path} lacks one of {', '.join(REPORT_KEYS)}; create it with `flatlog bench --json`")
-    if not any(latency_us > 0 for _, latency_us in report["percentile_curve"]["client"]):
-        sys.exit(f"{path} has no latencies, because no request of that run succeeded")
     return report
 
 
@@ -53,6 +51,8 @@ def make_plot_commands(all_series: list[Series]) -> list[str]:
     """Draws one panel, with a logarithmic latency axis."""
     all_series = [series for series in all_series if series.points]
     latencies_us = [latency_us for series in all_series for _, latency_us in series.points if latency_us > 0]
+    if not latencies_us:
+        sys.exit("there is no latency to draw, because no request succeeded")
     min_exponent = math.floor(math.log10(min(latencies_us)))
     max_latency_us = max(1.5 * max(latencies_us), 10.0 ** (min_exponent + 1))
     ticks_us = [10**exponent for exponent in range(min_exponent, math.floor(math.log10(max_latency_us)) + 1)]
@@ -70,7 +70,7 @@ def make_plot_commands(all_series: list[Series]) -> list[str]:
         f"plot {', '.join(lines)}",
     ]
     for series in all_series:
-        commands += [*(f"{position} {latency_us}" for position, latency_us in series.points), "e"]
+        commands += [*(f"{position:f} {latency_us:f}" for position, latency_us in series.points), "e"]
     return commands
 
 
@@ -102,7 +102,7 @@ def mark_faults(faults: list[Report]) -> list[str]:
     """Shades each fault from its injection until its target has caught up. The labels alternate between two rows."""
     commands = ["unset object", "unset label"]
     for fault_index, fault in enumerate(faults):
-        start_s, end_s = fault["start_s"], fault["start_s"] + fault["duration_s"]
+        start_s, end_s = float(fault["start_s"]), float(fault["start_s"] + fault["duration_s"])
         label = quote_text(f"{fault['kind']} {fault['target']}")
         commands += [
             f"set object rectangle from {start_s}, graph 0 to {end_s}, graph 1 behind"
@@ -165,10 +165,11 @@ def main() -> None:
     if suffix not in TERMINALS:
         sys.exit(f"--output={arguments.output} must end in {' or '.join(TERMINALS)}")
     reports = [(path.stem, load_report(path)) for path in arguments.reports]
-    if arguments.kind == "percentiles":
-        image = render_image(plot_percentiles(reports), suffix, height_px=540)
-    else:
-        image = render_image(plot_timelines(reports), suffix, height_px=420 * len(reports))
+    try:
+        commands = plot_percentiles(reports) if arguments.kind == "percentiles" else plot_timelines(reports)
+    except (LookupError, TypeError, ValueError) as error:
+        sys.exit(f"a report has a missing or invalid field ({error!r}); create it with `flatlog bench --json`")
+    image = render_image(commands, suffix, height_px=540 if arguments.kind == "percentiles" else 420 * len(reports))
     try:
         arguments.output.write_bytes(image)
     except OSError as error:

@@ -79,7 +79,10 @@ def test_suffix_selects_png(report_path: Path, tmp_path: Path, kind: str) -> Non
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
 
 
-@pytest.mark.parametrize("content", ["", "[]", '{"profile": "disk"}'])
+NULL_REPORT = json.dumps(dict.fromkeys(["profile", "percentile_curve", "timeline", "faults", "miss_count"]))
+
+
+@pytest.mark.parametrize("content", ["", "[]", '{"profile": "disk"}', NULL_REPORT])
 def test_invalid_report_is_refused_with_the_remedy(tmp_path: Path, content: str) -> None:
     (tmp_path / "invalid.json").write_text(content)
     result = run_script("timeline", [tmp_path / "invalid.json"], tmp_path / "plot.svg")
