@@ -73,8 +73,6 @@ class History {
 
   // `log_bytes` is the content of a log write that is now durable.
   void record_durable_write(ReplicaId replica_id, Bytes log_bytes);
-  // Call before a membership change that may lower the quorum.
-  void lower_quorum_size(std::size_t quorum_size) { quorum_size_ = std::min(quorum_size_, quorum_size); }
   void record_apply(const CommandContext& context, Bytes payload, const StateDigest& result);
   void record_log_time(Nanoseconds timestamp_ns);
   void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }

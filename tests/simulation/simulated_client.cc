@@ -39,17 +39,12 @@ CommandId SimulatedClient::submit_command(std::size_t size_bytes) {
   return id;
 }
 
-SimulatedClient::QueryId SimulatedClient::submit_query() {
+void SimulatedClient::submit_query() {
   const QueryId id = queries_.size();
   queries_.push_back({.observed_count_at_start = history_.get_observed_count()});
   const SubmitResult result = loop_->submit_query(draw_session().handle, view_bytes(id),
                                                   {.token = id, .timeout_ns = options_.request_timeout_ns});
-  if (result.is_accepted()) {
-    ++unfinished_count_;
-  } else {
-    queries_.back().outcome = result.status;
-  }
-  return id;
+  if (result.is_accepted()) ++unfinished_count_;
 }
 
 void SimulatedClient::duplicate_command() {
@@ -100,8 +95,7 @@ void SimulatedClient::record_completion(const Completion& completion) {
     history_.record_outcome(completion.token, completion.status, completion.index, completion.get_result());
     return;
   }
-  Query& query = queries_.at(completion.token);
-  query.outcome = completion.status;
+  const Query& query = queries_.at(completion.token);
   if (completion.status == Status::kOk) history_.record_read(query.observed_count_at_start, completion.get_result());
 }
 

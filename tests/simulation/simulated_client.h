@@ -30,7 +30,7 @@ class SimulatedClient {
 
   // Each uses a session chosen at random. The outcome of a command is in the History.
   CommandId submit_command(std::size_t size_bytes = 64);
-  QueryId submit_query();
+  void submit_query();
   // Sends the session's last command once more.
   void duplicate_command();
   void reconnect_session();
@@ -40,7 +40,6 @@ class SimulatedClient {
 
   [[nodiscard]] HostId get_host_id() const { return host_id_; }
   [[nodiscard]] std::size_t get_unfinished_count() const { return unfinished_count_; }
-  [[nodiscard]] std::optional<Status> get_query_outcome(QueryId id) const { return queries_.at(id).outcome; }
 
  private:
   struct Session {
@@ -50,7 +49,6 @@ class SimulatedClient {
 
   struct Query {
     std::uint64_t observed_count_at_start = 0;
-    std::optional<Status> outcome;
   };
 
   Session& draw_session();
