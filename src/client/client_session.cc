@@ -160,7 +160,7 @@ bool ClientSession::append_attempt(Request& request) {
   const auto payload = transport_.append_request(completion.is_query ? RequestType::kQuery : RequestType::kCommand,
                                                  header, request.payload_size_bytes);
   if (!payload) return false;
-  request.copy_payload(*payload);
+  context_.pool.copy_payload(request, *payload);
   completion.session_id = header.session_id;
   ++completion.attempt_count;
   --request.attempts.unsent_count;

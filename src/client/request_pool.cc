@@ -1,31 +1,28 @@
 #include "client/request_pool.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
-
-#include "base/bytes.h"
 
 namespace flatlog {
 namespace {
 
-std::size_t count_blocks(std::size_t size_bytes) {
-  return round_up(size_bytes, PayloadBlock::kSizeBytes) / PayloadBlock::kSizeBytes;
+// A pool with many requests in flight is accessed at random, so small pages would add a page walk to each miss.
+Arena* request_huge_pages(Arena& arena) {
+  arena.request_huge_pages();
+  return &arena;
 }
 
 }  // namespace
 
-void Request::copy_payload(MutableBytes output) const {
-  for (const PayloadBlock* block = first_block; block != nullptr; block = block->next) {
-    const std::size_t size_bytes = std::min(output.size(), PayloadBlock::kSizeBytes);
-    copy_bytes(output, Bytes(block->bytes).first(size_bytes));
-    output = output.subspan(size_bytes);
-  }
-}
-
 RequestPool::RequestPool(std::size_t max_requests, std::size_t payload_pool_bytes)
-    : requests_(max_requests), blocks_(count_blocks(payload_pool_bytes)), free_block_count_(blocks_.size()) {
+    : arena_((max_requests * sizeof(Request)) + (2 * payload_pool_bytes) + kMebibyte),
+      requests_(max_requests, request_huge_pages(arena_)),
+      blocks_(count_blocks(payload_pool_bytes), &arena_),
+      next_blocks_(blocks_.size(), &arena_),
+      free_block_count_(blocks_.size()) {
   for (Request& request : requests_) free_requests_.push_back(request);
-  for (PayloadBlock& block : blocks_) block.next = std::exchange(first_free_block_, &block);
+  std::iota(next_blocks_.begin(), next_blocks_.end(), 1);
 }
 
 Request* RequestPool::allocate_request(Bytes payload) {
@@ -36,26 +33,32 @@ Request* RequestPool::allocate_request(Bytes payload) {
   Request* request = free_requests_.pop_front();
   request->payload_size_bytes = payload.size();
   request->attempts = {};
-  PayloadBlock** tail = &request->first_block;
-  while (!payload.empty()) {
-    PayloadBlock* block = std::exchange(first_free_block_, first_free_block_->next);
-    const std::size_t size_bytes = std::min(payload.size(), PayloadBlock::kSizeBytes);
-    copy_bytes(block->bytes, payload.first(size_bytes));
+  request->first_block = first_free_block_;
+  for (; !payload.empty(); first_free_block_ = next_blocks_[first_free_block_]) {
+    const std::size_t size_bytes = std::min(payload.size(), kBlockBytes);
+    copy_bytes(blocks_[first_free_block_], payload.first(size_bytes));
     payload = payload.subspan(size_bytes);
-    *std::exchange(tail, &block->next) = block;
   }
-  *tail = nullptr;
   return request;
 }
 
 // Both free lists are last in, first out, which keeps the used memory in the cache.
 void RequestPool::free_request(Request& request) {
-  while (request.first_block != nullptr) {
-    PayloadBlock* block = std::exchange(request.first_block, request.first_block->next);
-    block->next = std::exchange(first_free_block_, block);
-    ++free_block_count_;
-  }
   free_requests_.push_front(request);
+  const std::size_t block_count = count_blocks(request.payload_size_bytes);
+  if (block_count == 0) return;
+  std::size_t last_block = request.first_block;
+  for (std::size_t count = 1; count < block_count; ++count) last_block = next_blocks_[last_block];
+  next_blocks_[last_block] = std::exchange(first_free_block_, request.first_block);
+  free_block_count_ += block_count;
+}
+
+void RequestPool::copy_payload(const Request& request, MutableBytes output) const {
+  for (std::size_t block = request.first_block; !output.empty(); block = next_blocks_[block]) {
+    const std::size_t size_bytes = std::min(output.size(), kBlockBytes);
+    copy_bytes(output, Bytes(blocks_[block]).first(size_bytes));
+    output = output.subspan(size_bytes);
+  }
 }
 
 }  // namespace flatlog

@@ -5,6 +5,8 @@
 #include <bit>
 #include <vector>
 
+#include "base/arena.h"
+#include "base/bytes.h"
 #include "client/intrusive_list.h"
 #include "client/timer_heap.h"
 #include "flatlog/client.h"
@@ -12,14 +14,6 @@
 namespace flatlog {
 
 class ClientSession;
-
-// Payloads are chains of equal blocks, so that no mix of sizes fragments the pool.
-struct PayloadBlock {
-  static constexpr std::size_t kSizeBytes = 128;
-
-  PayloadBlock* next = nullptr;
-  std::array<std::byte, kSizeBytes> bytes{};
-};
 
 // What the attempts of one request have shown so far.
 struct AttemptState {
@@ -31,15 +25,14 @@ struct AttemptState {
 struct Request : ListNode, TimerNode {
   ClientSession* session = nullptr;
   std::uint64_t submit_number = 0;  // Orders the session's commands and queries together.
-  PayloadBlock* first_block = nullptr;
+  std::size_t first_block = 0;
   std::size_t payload_size_bytes = 0;
   AttemptState attempts;
   Completion completion;  // Its status is that of the latest reply, and stays kOk once it is.
-
-  // `output` has payload_size_bytes.
-  void copy_payload(MutableBytes output) const;
 };
 
+// Payloads are chains of equal blocks, so that no mix of sizes fragments the pool. The links are in a
+// separate array, so that following a chain does not wait for the cache miss of each block.
 class RequestPool {
  public:
   RequestPool(std::size_t max_requests, std::size_t payload_pool_bytes);
@@ -48,12 +41,21 @@ class RequestPool {
   Request* allocate_request(Bytes payload);
   // Precondition: `request` is unlinked.
   void free_request(Request& request);
+  // `output` has request.payload_size_bytes.
+  void copy_payload(const Request& request, MutableBytes output) const;
 
  private:
+  static constexpr std::size_t kBlockBytes = 128;
+  struct alignas(kCacheLineBytes) Block : std::array<std::byte, kBlockBytes> {};
+
+  static std::size_t count_blocks(std::size_t size_bytes) { return round_up(size_bytes, kBlockBytes) / kBlockBytes; }
+
+  Arena arena_;
   IntrusiveList<Request> free_requests_;
-  std::vector<Request> requests_;
-  std::vector<PayloadBlock> blocks_;
-  PayloadBlock* first_free_block_ = nullptr;
+  std::pmr::vector<Request> requests_;
+  std::pmr::vector<Block> blocks_;
+  std::pmr::vector<std::size_t> next_blocks_;  // By block index: the next one of its payload or of the free list.
+  std::size_t first_free_block_ = 0;
   std::size_t free_block_count_;
 };
 
