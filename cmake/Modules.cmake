@@ -2,6 +2,10 @@
 function(flatlog_set_compile_options target)
   target_compile_features(${target} PUBLIC cxx_std_20)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+  # Without it, a prefetch for writing obtains the line in shared state, and the store still waits for ownership.
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+    target_compile_options(${target} PRIVATE -mprfchw)
+  endif()
 endfunction()
 
 # Adds src/<name> as the library flatlog_<name>, which depends on the modules in ARGN. The include

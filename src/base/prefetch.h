@@ -14,8 +14,12 @@ inline void prefetch_for_write(const void* address) {
   asm volatile("");
 }
 
+// The values are those of __builtin_prefetch.
+enum class PrefetchIntent : std::uint8_t { kRead = 0, kWrite = 1 };
+
 // Prefetches a circular buffer ahead of a cursor, each cache line once. Lines that another core used last
 // are slow to obtain, and a chain of variable-size records would otherwise miss on them one at a time.
+template <PrefetchIntent kIntent>
 class SequentialPrefetcher {
  public:
   static constexpr std::size_t kDistanceBytes = 4 * kKibibyte;
@@ -26,7 +30,7 @@ class SequentialPrefetcher {
     end_position = std::min(end_position, position + kDistanceBytes);
     position = std::max(next_position_, position - position % kCacheLineBytes);
     for (; position < end_position; position += kCacheLineBytes) {
-      __builtin_prefetch(&buffer[position & (buffer.size() - 1)]);
+      __builtin_prefetch(&buffer[position & (buffer.size() - 1)], static_cast<int>(kIntent));
     }
     next_position_ = position;
   }

@@ -101,11 +101,11 @@ class RecordQueue {
   std::uint64_t reserved_position_ = 0;
   std::uint64_t published_position_ = 0;
   std::uint64_t cached_head_ = 0;
-  SequentialPrefetcher write_prefetcher_;
+  SequentialPrefetcher<PrefetchIntent::kWrite> write_prefetcher_;
   alignas(kCacheLineBytes) std::uint64_t read_position_ = 0;
   std::uint64_t released_position_ = 0;
   std::uint64_t cached_tail_ = 0;
-  SequentialPrefetcher read_prefetcher_;
+  SequentialPrefetcher<PrefetchIntent::kRead> read_prefetcher_;
 };
 
 }  // namespace flatlog

@@ -74,7 +74,7 @@ void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
   last_id_ = {header.index, header.term, header.checksum};
   get_position_slot(header.index + 1).store(end_position_, std::memory_order_relaxed);
   prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
-  __builtin_prefetch(&get_position_slot(header.index + kPositionPrefetchDistance));
+  __builtin_prefetch(&get_position_slot(header.index + kPositionPrefetchDistance), 1);
 }
 
 void EntryRing::evict_entries(std::size_t needed_bytes) {

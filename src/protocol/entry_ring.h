@@ -99,7 +99,7 @@ class EntryRing {
   Index released_index_ = 0;
   std::uint64_t first_position_ = 0;
   std::uint64_t end_position_ = 0;
-  SequentialPrefetcher prefetcher_;
+  SequentialPrefetcher<PrefetchIntent::kWrite> prefetcher_;
 };
 
 }  // namespace flatlog
