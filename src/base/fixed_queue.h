@@ -19,9 +19,12 @@ class FixedQueue {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] const T& front() const { return slots_[head_]; }
 
-  void push(const T& value) {
+  void push(const T& value) { emplace() = value; }
+
+  // Appends an element for the caller to assign.
+  T& emplace() {
     CHECK(size_ < slots_.size());
-    slots_[(head_ + size_++) & (slots_.size() - 1)] = value;
+    return slots_[(head_ + size_++) & (slots_.size() - 1)];
   }
 
   T pop() {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <new>
 
 #include "base/arena.h"
 #include "base/bytes.h"
@@ -44,12 +45,21 @@ class RecordQueue {
   // Producer. Reserves and commits `header` followed by `payload`. Returns false if the queue is full.
   template <FixedLayout Header>
   [[nodiscard]] bool push_record(const Header& header, Bytes payload = {}) {
+    Header* stored = emplace_record<Header>(payload);
+    if (stored != nullptr) *stored = header;
+    return stored != nullptr;
+  }
+
+  // Producer. As push_record, but returns a value-initialized header to complete in place, or null. Copying
+  // a header whose fields were just stored would stall store forwarding.
+  template <FixedLayout Header>
+  [[nodiscard]] Header* emplace_record(Bytes payload) {
+    static_assert(alignof(Header) <= kPrefixBytes);
     const MutableBytes record = reserve_record(sizeof(Header) + payload.size());
-    if (record.empty()) return false;
-    store_struct(record, header);
+    if (record.empty()) return nullptr;
     copy_bytes(record.subspan(sizeof(Header)), payload);
     commit_record(record.size());
-    return true;
+    return new (record.data()) Header{};
   }
 
   void publish_records() {

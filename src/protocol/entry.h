@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 
@@ -91,11 +92,14 @@ inline std::uint64_t compute_entry_checksum(const EntryHeader& header, std::uint
 // Removes the first entry from `bytes`. Returns nullopt, leaving `bytes` unchanged, if it is empty,
 // truncated or oversized. Does not verify checksums.
 inline std::optional<Entry> take_entry(Bytes& bytes) {
-  if (bytes.size() < sizeof(EntryHeader)) return std::nullopt;
-  const auto header = load_struct<EntryHeader>(bytes);
-  const std::size_t size_bytes = get_entry_size(header.payload_size_bytes);
-  if (header.payload_size_bytes > kMaxCommandBytes || size_bytes > bytes.size()) return std::nullopt;
-  const Entry entry{header, bytes.subspan(sizeof(EntryHeader), header.payload_size_bytes)};
+  std::optional<Entry> entry;  // Filled in place, because a copy would stall store forwarding.
+  if (bytes.size() < sizeof(EntryHeader)) return entry;
+  const std::size_t payload_size_bytes =
+      load_struct<std::uint16_t>(bytes.subspan(offsetof(EntryHeader, payload_size_bytes)));
+  const std::size_t size_bytes = get_entry_size(payload_size_bytes);
+  if (payload_size_bytes > kMaxCommandBytes || size_bytes > bytes.size()) return entry;
+  copy_bytes(view_mutable_bytes(entry.emplace().header), bytes.first(sizeof(EntryHeader)));
+  entry->payload = bytes.subspan(sizeof(EntryHeader), payload_size_bytes);
   bytes = bytes.subspan(size_bytes);
   return entry;
 }

@@ -10,6 +10,7 @@ namespace {
 // Entries are evicted in steps of this fraction of the ring, so that most appends skip the search.
 constexpr std::size_t kEvictionStepCount = 256;
 constexpr Index kPositionPrefetchDistance = 32;
+constexpr std::size_t kPrefetchedPayloadBytes = 40;
 
 }  // namespace
 
@@ -42,7 +43,25 @@ EntryRing::Copy EntryRing::copy_entries(Index first_index, Index last_index, Mut
 EntryId EntryRing::get_entry_id(Index index) const {
   CHECK(index >= base_id_.index && index <= last_id_.index);
   if (index == last_id_.index) return last_id_;
-  return index == base_id_.index ? base_id_ : get_entry(index).get_id();
+  if (index == base_id_.index) return base_id_;
+  return get_entry(index).get_id();
+}
+
+Bytes EntryRing::get_entries(Index first_index) const {
+  const std::uint64_t position = get_position(first_index);
+  const std::size_t offset = get_offset(position);
+  const std::size_t contiguous_bytes = std::max(capacity_bytes_ - offset, get_position(first_index + 1) - position);
+  return buffer_.subspan(offset, std::min(contiguous_bytes, end_position_ - position));
+}
+
+void EntryRing::prefetch_entries(Index first_index, std::size_t entry_count) const {
+  const Index end_index = std::min(first_index + entry_count, last_id_.index + 1);
+  for (Index index = first_index; index < end_index; ++index) {
+    const std::size_t offset = get_offset(get_position(index));
+    __builtin_prefetch(&buffer_[offset]);
+    __builtin_prefetch(&buffer_[offset + sizeof(EntryHeader)]);
+    __builtin_prefetch(&buffer_[offset + sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1]);
+  }
 }
 
 Index EntryRing::find_last_fitting(Index first_index, Index last_index, std::size_t size_bytes) const {

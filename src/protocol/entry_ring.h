@@ -43,10 +43,18 @@ class EntryRing {
 
   // Precondition: get_first_index() <= index <= get_last_index().
   [[nodiscard]] Entry get_entry(Index index) const {
-    const std::byte* start = buffer_.data() + get_offset(get_position(index));
-    const auto header = load_struct<EntryHeader>({start, sizeof(EntryHeader)});
-    return {header, {start + sizeof(EntryHeader), header.payload_size_bytes}};
+    const Bytes bytes = buffer_.subspan(get_offset(get_position(index)));
+    Entry entry{load_struct<EntryHeader>(bytes)};
+    entry.payload = bytes.subspan(sizeof(EntryHeader), entry.header.payload_size_bytes);
+    return entry;
   }
+
+  // Returns the entries from `first_index` in wire format, up to the last one or to where the ring wraps. The
+  // span can end within an entry, but not within the first. Precondition: as for get_entry.
+  [[nodiscard]] Bytes get_entries(Index first_index) const;
+
+  // Prefetches the header and the start of the payload of up to `entry_count` entries from `first_index`.
+  void prefetch_entries(Index first_index, std::size_t entry_count) const;
 
   // Returns the size of all entries above `index`. Precondition: as for get_entry_id.
   [[nodiscard]] std::size_t get_bytes_after(Index index) const { return end_position_ - get_position(index + 1); }

@@ -51,36 +51,28 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
   now_ns_ = now_ns;
   durable_index_ = durable_index;
   std::size_t request_count = 0;
-  for (std::size_t index = 0; index < channels_.size(); ++index) request_count += admit_channel(index);
+  for (ClientChannel* channel : channels_) request_count += admit_queue(channel->requests);
   return request_count;
 }
 
-std::size_t Admission::admit_channel(std::size_t channel_index) {
-  RecordQueue& queue = channels_[channel_index]->requests;
+std::size_t Admission::admit_queue(RecordQueue& queue) {
   if (queue.peek_record().empty()) return 0;
   std::array<Bytes, kBatchSize> batch;
   std::size_t count = 0;
   for (; count < kBatchSize && !(batch[count] = queue.peek_record()).empty(); ++count) {
     queue.pop_record();
-    const RequestHeader header = load_struct<RequestRecord>(batch[count]).header;
-    if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(header.session_id, header.sequence);
+    const Requester requester = load_struct<RequestRecord>(batch[count]).requester;
+    if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
   }
   for (const Bytes bytes : std::span(batch).first(count)) {
-    const auto record = load_struct<RequestRecord>(bytes);
-    admit_request({.connection_token = record.connection_token,
-                   .session_id = record.header.session_id,
-                   .sequence = record.header.sequence,
-                   .read_time_ns = record.read_time_ns,
-                   .payload_checksum = static_cast<std::uint32_t>(record.payload_checksum),
-                   .channel_index = static_cast<std::uint32_t>(channel_index),
-                   .type = RequestType{record.header.frame.type}},
-                  record, bytes.subspan(sizeof(record)));
+    admit_request(load_struct<RequestRecord>(bytes), bytes.subspan(sizeof(RequestRecord)));
   }
   queue.release_records();
   return count;
 }
 
-void Admission::admit_request(Requester requester, const RequestRecord& record, Bytes payload) {
+void Admission::admit_request(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
   if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kSetFaults) {
     return admit_local_request(requester, payload);
   }
@@ -89,7 +81,7 @@ void Admission::admit_request(Requester requester, const RequestRecord& record, 
     case RequestType::kCommand:
     case RequestType::kKeepAlive:
     case RequestType::kCloseSession:
-      return admit_session_request(requester, record, payload);
+      return admit_session_request(record, payload);
     case RequestType::kQuery:
       if (!replies_.defer_query(requester, payload, raft_.request_read_round(), log_.get_commit_index())) {
         replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
@@ -113,7 +105,8 @@ void Admission::adopt_session(Session& session) const {
   session.last_request_ns = raft_.get_running_time_ns();
 }
 
-void Admission::admit_session_request(Requester& requester, const RequestRecord& record, Bytes payload) {
+void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
   Session* session = state_.get_sessions().find_session(requester.session_id);
   if (session != nullptr) adopt_session(*session);
   if (session == nullptr || session->admitted_mark == Session::kClosingMark) {
@@ -124,7 +117,7 @@ void Admission::admit_session_request(Requester& requester, const RequestRecord&
   }
   session->last_request_ns = raft_.get_running_time_ns();
   if (requester.type == RequestType::kCommand) {
-    admit_command(requester, *session, record.header.mark, payload);
+    admit_command(requester, *session, record.mark, payload);
   } else if (requester.type == RequestType::kKeepAlive) {
     replies_.send_reply(requester, Status::kOk);
   } else if (reserve_space(requester, 0)) {
@@ -132,7 +125,7 @@ void Admission::admit_session_request(Requester& requester, const RequestRecord&
   }
 }
 
-void Admission::admit_command(Requester& requester, Session& session, Sequence mark, Bytes payload) {
+void Admission::admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload) {
   const Sequence sequence = requester.sequence;
   if (mark == 0 || mark > sequence || sequence >= Session::kClosingMark - kMaxWindowSize) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
@@ -166,7 +159,7 @@ bool Admission::is_in_flight(const Requester& requester, Index index) const {
   return header.session_id == requester.session_id && header.sequence == requester.sequence;
 }
 
-void Admission::admit_registration(Requester& requester, std::uint64_t identity, const RegisterRequest& request) {
+void Admission::admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request) {
   const ClusterSettings& settings = state_.get_settings();
   if (request.window_size == 0 || request.window_size > kMaxWindowSize ||
       SessionTable::round_window_size(request.window_size) > settings.max_window_slots) {
@@ -235,9 +228,8 @@ bool Admission::reserve_space(const Requester& requester, std::size_t payload_si
   return true;
 }
 
-void Admission::defer_appended(Requester& requester, Index index) {
-  requester.append_delay_ns = get_delay_ns(requester.read_time_ns, now_ns_);
-  replies_.defer_reply(requester, index);
+void Admission::defer_appended(const Requester& requester, Index index) {
+  replies_.defer_reply(requester, index, get_delay_ns(requester.read_time_ns, now_ns_));
 }
 
 Index Admission::close_session(Session& session) {

@@ -28,17 +28,17 @@ class Admission {
   void update_settings();
 
  private:
-  std::size_t admit_channel(std::size_t channel_index);
-  void admit_request(Requester requester, const RequestRecord& record, Bytes payload);
-  void admit_session_request(Requester& requester, const RequestRecord& record, Bytes payload);
-  void admit_command(Requester& requester, Session& session, Sequence mark, Bytes payload);
+  std::size_t admit_queue(RecordQueue& queue);
+  void admit_request(const RequestRecord& record, Bytes payload);
+  void admit_session_request(const RequestRecord& record, Bytes payload);
+  void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
   [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
-  void admit_registration(Requester& requester, std::uint64_t identity, const RegisterRequest& request);
+  void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
   void admit_local_request(const Requester& requester, Bytes payload);
   // Returns false, after answering busy, if an entry of this size does not fit.
   bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
-  void defer_appended(Requester& requester, Index index);
+  void defer_appended(const Requester& requester, Index index);
 
   // Starts this leader's view of `session`, which includes a full timeout after an election.
   void adopt_session(Session& session) const;

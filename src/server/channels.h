@@ -15,13 +15,24 @@
 
 namespace flatlog {
 
+// What is needed to answer a request.
+struct Requester {
+  std::uint64_t connection_token = 0;
+  SessionId session_id = 0;
+  Sequence sequence = 0;
+  Nanoseconds read_time_ns = 0;
+  std::uint32_t payload_checksum = 0;
+  std::uint32_t append_delay_ns = 0;  // 0 unless this attempt appended an entry.
+  std::uint32_t channel_index = 0;
+  RequestType type{};
+  std::uint16_t reserved = 0;
+};
+
 // Followed by the request's payload, whose size the client agent has validated.
 struct RequestRecord {
-  std::uint64_t connection_token = 0;
+  Requester requester;
   std::uint64_t identity = 0;
-  Nanoseconds read_time_ns = 0;
-  std::uint64_t payload_checksum = 0;
-  RequestHeader header;
+  Sequence mark = 0;
 };
 
 // Followed by at most kMaxResultBytes.
@@ -38,13 +49,14 @@ inline std::uint32_t get_delay_ns(Nanoseconds start_ns, Nanoseconds end_ns) {
 // Each request gets one reply, and the agent keeps at most get_max_outstanding unanswered, so the
 // reply queue is never full.
 struct ClientChannel {
-  ClientChannel(Arena& arena, std::size_t queue_size_bytes)
-      : requests(arena, queue_size_bytes), replies(arena, 2 * queue_size_bytes) {}
+  ClientChannel(Arena& arena, std::size_t queue_size_bytes, std::uint32_t channel_index)
+      : index(channel_index), requests(arena, queue_size_bytes), replies(arena, 2 * queue_size_bytes) {}
 
   [[nodiscard]] std::size_t get_max_outstanding() const {
     return 2 * replies.get_max_record_bytes() / (sizeof(std::uint64_t) + sizeof(ReplyRecord) + kMaxResultBytes) - 2;
   }
 
+  std::uint32_t index;  // Among the sequencer's channels.
   RecordQueue requests;
   RecordQueue replies;
 };

@@ -58,11 +58,11 @@ RequestRule get_request_rule(RequestType type) {
 }  // namespace
 
 ClientAgent::ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
-                         Arena& arena)
+                         std::uint32_t channel_index, Arena& arena)
     : replica_(replica),
       status_(status),
       max_connections_(max_connections),
-      channel_(arena, replica.config.queue_size_bytes),
+      channel_(arena, replica.config.queue_size_bytes, channel_index),
       output_pool_(arena, 2 * (max_connections + kAdminSlotCount) +
                               2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
       listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
@@ -206,7 +206,15 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
   if (is_overloaded() && is_at_limit(slot)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
-  const RequestRecord record{get_token(slot), slot.identity, read_time_ns_, compute_payload_checksum(payload), request};
+  const RequestRecord record{{.connection_token = get_token(slot),
+                              .session_id = request.session_id,
+                              .sequence = request.sequence,
+                              .read_time_ns = read_time_ns_,
+                              .payload_checksum = compute_payload_checksum(payload),
+                              .channel_index = channel_.index,
+                              .type = RequestType{request.frame.type}},
+                             slot.identity,
+                             request.mark};
   if (outstanding_count_ < channel_.get_max_outstanding() && channel_.requests.push_record(record, payload)) {
     ++outstanding_count_;
     if (slot.in_flight_count++ == 0) ++active_connection_count_;

@@ -22,7 +22,7 @@ class ClientAgent final : public Agent {
   using ReplyCounters = std::array<std::array<Counter, 32>, 8>;  // By Status, then by Reason.
 
   ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
-              Arena& arena);
+              std::uint32_t channel_index, Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }

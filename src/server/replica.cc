@@ -80,7 +80,7 @@ struct Replica::Parts {
     const std::size_t total = view.config.max_connections;
     const std::size_t max_connections = std::min(total, 2 * total / environment.client_agent_count + 1);
     for (std::size_t index = 0; index < environment.client_agent_count; ++index) {
-      client_agents.push_back(std::make_unique<ClientAgent>(view, status, max_connections, environment.arena));
+      client_agents.push_back(std::make_unique<ClientAgent>(view, status, max_connections, index, environment.arena));
       client_channels.push_back(&client_agents.back()->get_channel());
       agents.client_agents.push_back(client_agents.back().get());
     }

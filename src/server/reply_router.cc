@@ -18,19 +18,22 @@ ReplyRouter::ReplyRouter(std::span<ClientChannel* const> channels, const Raft& r
 
 void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
   const bool is_committed = commit_time_ns_ != 0 && requester.append_delay_ns != 0;
-  const ReplyRecord record{requester.connection_token,
-                           {.frame = make_frame_header(requester.type, sizeof(ReplyHeader) + payload.size()),
-                            .session_id = requester.session_id,
-                            .sequence = requester.sequence,
-                            .index = index,
-                            .read_time_ns = requester.read_time_ns,
-                            .append_delay_ns = requester.append_delay_ns,
-                            .commit_delay_ns = is_committed ? get_delay_ns(requester.read_time_ns, commit_time_ns_) : 0,
-                            .leader_id = raft_.get_leader_id(),
-                            .status = status,
-                            .reason = reason}};
-  CHECK(channels_[requester.channel_index]->replies.push_record(record, payload));
-  if (is_committed) commit_latency_.record_latency(record.header.commit_delay_ns);
+  auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
+  CHECK(record != nullptr);
+  record->connection_token = requester.connection_token;
+  ReplyHeader& header = record->header;
+  header.frame = make_frame_header(requester.type, sizeof(ReplyHeader) + payload.size());
+  header.session_id = requester.session_id;
+  header.sequence = requester.sequence;
+  header.index = index;
+  header.read_time_ns = requester.read_time_ns;
+  header.append_delay_ns = requester.append_delay_ns;
+  header.leader_id = raft_.get_leader_id();
+  header.status = status;
+  header.reason = reason;
+  if (!is_committed) return;
+  header.commit_delay_ns = get_delay_ns(requester.read_time_ns, commit_time_ns_);
+  commit_latency_.record_latency(header.commit_delay_ns);
 }
 
 void ReplyRouter::send_result(const Requester& requester) {

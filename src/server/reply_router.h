@@ -13,19 +13,6 @@
 
 namespace flatlog {
 
-// What is needed to answer a request.
-struct Requester {
-  std::uint64_t connection_token = 0;
-  SessionId session_id = 0;
-  Sequence sequence = 0;
-  Nanoseconds read_time_ns = 0;
-  std::uint32_t payload_checksum = 0;
-  std::uint32_t append_delay_ns = 0;  // 0 unless this attempt appended an entry.
-  std::uint32_t channel_index = 0;
-  RequestType type{};
-  std::uint16_t reserved = 0;
-};
-
 // Sends the sequencer's replies, and holds the requests that wait for an entry or a read round.
 class ReplyRouter {
  public:
@@ -39,7 +26,12 @@ class ReplyRouter {
   void publish_replies();
 
   // Answers when the entry at `index` is applied. Successive indexes never decrease.
-  void defer_reply(const Requester& requester, Index index) { deferred_.push({index, requester}); }
+  void defer_reply(const Requester& requester, Index index, std::uint32_t append_delay_ns = 0) {
+    Deferred& deferred = deferred_.emplace();
+    deferred.index = index;
+    deferred.requester = requester;
+    deferred.requester.append_delay_ns = append_delay_ns;
+  }
   // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait.
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
 

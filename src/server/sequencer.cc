@@ -196,10 +196,10 @@ void Sequencer::prefetch_entries() {
   const Index last_index = log_.get_last_index();
   prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
   if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxAppliesPerPoll) return;
-  parts_.state.prefetch_entries([&]() -> std::optional<Entry> {
-    if (prefetched_index_ == last_index) return std::nullopt;
-    return parts_.ring.get_entry(++prefetched_index_);
-  });
+  // Other cores have copied these entries, which can remove them from this core's cache.
+  parts_.ring.prefetch_entries(prefetched_index_ + 1, kMaxPrefetchCommands);
+  Bytes entries = parts_.ring.get_entries(prefetched_index_ + 1);
+  prefetched_index_ += parts_.state.prefetch_entries(entries);
 }
 
 void Sequencer::publish_log() {

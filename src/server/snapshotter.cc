@@ -115,7 +115,7 @@ bool Snapshotter::apply_entries(Index last_index) {
     entries = result.entries;
   }
   for (Bytes upcoming = entries; !entries.empty();) {
-    if (upcoming.size() == entries.size()) state_.prefetch_entries([&] { return take_entry(upcoming); });
+    if (upcoming.size() == entries.size()) state_.prefetch_entries(upcoming);
     const std::optional<Entry> entry = take_entry(entries);
     CHECK(entry.has_value());
     state_.apply_entry(*entry);

@@ -90,6 +90,22 @@ void ReplicatedState::apply_command(const Entry& entry) {
   progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
 }
 
+std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
+  std::size_t entry_count = 0;
+  std::size_t command_count = 0;
+  for (; entry_count < kMaxPrefetchCommands; ++entry_count) {
+    const std::optional<Entry> entry = take_entry(entries);
+    if (!entry) break;
+    if (entry->header.type != EntryType::kCommand) continue;
+    sessions_.prefetch_window_slot(entry->header.session_id, entry->header.sequence);
+    prefetch_group_[command_count++] = {entry->payload.data(), entry->payload.size()};
+  }
+  if (progress_.settings.state_machine_id != 0) {
+    state_machine_->prefetch_commands(std::span(prefetch_group_).first(command_count));
+  }
+  return entry_count;
+}
+
 void ReplicatedState::apply_settings(const ClusterSettings& settings) {
   if (settings.state_machine_id != local_settings_.state_machine_id) {
     throw_error("the log belongs to a state machine other than \"{}\"; run the one that the cluster was created with",

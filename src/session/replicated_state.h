@@ -26,20 +26,8 @@ class ReplicatedState {
   // Throws Error if the entry sets a capacity above this instance's, or names another state machine.
   SessionId apply_entry(const Entry& entry);
 
-  // Prefetches for the entries that `take_next` returns, until nullopt or kMaxPrefetchCommands of them.
-  template <typename Function>
-  void prefetch_entries(Function take_next) const {
-    std::size_t command_count = 0;
-    for (std::size_t count = 0; count < kMaxPrefetchCommands; ++count) {
-      const std::optional<Entry> entry = take_next();
-      if (!entry) break;
-      if (entry->header.type != EntryType::kCommand) continue;
-      sessions_.prefetch_window_slot(entry->header.session_id, entry->header.sequence);
-      prefetch_group_[command_count++] = entry->payload;
-    }
-    if (progress_.settings.state_machine_id == 0) return;
-    state_machine_->prefetch_commands(std::span(prefetch_group_).first(command_count));
-  }
+  // Prefetches for the first kMaxPrefetchCommands of `entries`, and removes them. Returns their count.
+  std::size_t prefetch_entries(Bytes& entries) const;
 
   void save_snapshot(SnapshotOutput& output) const;
   void load_snapshot(SnapshotInput& input);
