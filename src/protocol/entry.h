@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
@@ -52,6 +53,12 @@ struct EntryId {
 };
 
 struct Entry {
+  Entry(const EntryHeader& entry_header, Bytes entry_payload) : header(entry_header), payload(entry_payload) {}
+  // `start` is an entry in wire format.
+  Entry(const std::byte* start, std::size_t payload_size_bytes)
+      : header(load_struct<EntryHeader>({start, sizeof(EntryHeader)})),
+        payload(start + sizeof(EntryHeader), payload_size_bytes) {}
+
   EntryHeader header;
   Bytes payload;
 
@@ -89,19 +96,21 @@ inline std::uint64_t compute_entry_checksum(const EntryHeader& header, std::uint
   return compute_checksum(view_bytes(header).subspan(sizeof(header.checksum)), previous_checksum);
 }
 
+// `entry` starts with an EntryHeader.
+inline std::size_t load_payload_size(Bytes entry) {
+  return load_struct<std::uint16_t>(entry.subspan(offsetof(EntryHeader, payload_size_bytes)));
+}
+
 // Removes the first entry from `bytes`. Returns nullopt, leaving `bytes` unchanged, if it is empty,
 // truncated or oversized. Does not verify checksums.
 inline std::optional<Entry> take_entry(Bytes& bytes) {
-  std::optional<Entry> entry;  // Filled in place, because a copy would stall store forwarding.
-  if (bytes.size() < sizeof(EntryHeader)) return entry;
-  const std::size_t payload_size_bytes =
-      load_struct<std::uint16_t>(bytes.subspan(offsetof(EntryHeader, payload_size_bytes)));
+  if (bytes.size() < sizeof(EntryHeader)) return std::nullopt;
+  const std::size_t payload_size_bytes = load_payload_size(bytes);
   const std::size_t size_bytes = get_entry_size(payload_size_bytes);
-  if (payload_size_bytes > kMaxCommandBytes || size_bytes > bytes.size()) return entry;
-  copy_bytes(view_mutable_bytes(entry.emplace().header), bytes.first(sizeof(EntryHeader)));
-  entry->payload = bytes.subspan(sizeof(EntryHeader), payload_size_bytes);
-  bytes = bytes.subspan(size_bytes);
-  return entry;
+  if (payload_size_bytes > kMaxCommandBytes || size_bytes > bytes.size()) return std::nullopt;
+  const Bytes entry = std::exchange(bytes, bytes.subspan(size_bytes));
+  // Constructed in place, because a copy would stall store forwarding.
+  return std::optional<Entry>(std::in_place, entry.data(), payload_size_bytes);
 }
 
 // Returns whether `entry` is intact, well-formed and the successor of `previous`.

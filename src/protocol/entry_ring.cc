@@ -58,9 +58,10 @@ void EntryRing::prefetch_entries(Index first_index, std::size_t entry_count) con
   const Index end_index = std::min(first_index + entry_count, last_id_.index + 1);
   for (Index index = first_index; index < end_index; ++index) {
     const std::size_t offset = get_offset(get_position(index));
-    __builtin_prefetch(&buffer_[offset]);
-    __builtin_prefetch(&buffer_[offset + sizeof(EntryHeader)]);
-    __builtin_prefetch(&buffer_[offset + sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1]);
+    // Loads, because the processor drops most prefetch instructions of so dense a loop.
+    const volatile std::byte* bytes = &buffer_[offset];
+    [[maybe_unused]] const std::array loaded = {bytes[0], bytes[sizeof(EntryHeader)],
+                                                bytes[sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1]};
   }
 }
 

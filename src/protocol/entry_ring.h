@@ -44,9 +44,7 @@ class EntryRing {
   // Precondition: get_first_index() <= index <= get_last_index().
   [[nodiscard]] Entry get_entry(Index index) const {
     const Bytes bytes = buffer_.subspan(get_offset(get_position(index)));
-    Entry entry{load_struct<EntryHeader>(bytes)};
-    entry.payload = bytes.subspan(sizeof(EntryHeader), entry.header.payload_size_bytes);
-    return entry;
+    return {bytes.data(), load_payload_size(bytes)};
   }
 
   // Returns the entries from `first_index` in wire format, up to the last one or to where the ring wraps. The

@@ -80,7 +80,7 @@ AppendStatus Raft::accept_entry(const Entry& entry) {
     session_.matched_index = std::min(session_.matched_index, index - 1);
   }
   if (log_.get_ring().get_free_bytes() < get_entry_size(entry.payload.size())) return AppendStatus::kBusy;
-  log_.append_entry(entry);
+  log_.append_entry(entry.header, entry.payload);
   return AppendStatus::kAccepted;
 }
 

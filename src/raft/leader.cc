@@ -80,15 +80,21 @@ bool Raft::has_room_for(std::size_t payload_size_bytes) const {
          ring.get_free_bytes() >= get_entry_size(payload_size_bytes) + capacity_bytes / kReserveDivisor;
 }
 
-Index Raft::append_entry(EntryHeader header, Bytes payload) {
+[[gnu::flatten]] Index Raft::append_entry(const EntryHeader& fields, Bytes payload) {
   CHECK(is_leader());
-  header.index = log_.get_last_index() + 1;
-  header.term = state_.term;
-  header.timestamp_ns = get_log_time_ns();
-  header.commit_distance = static_cast<std::uint32_t>(header.index - log_.get_commit_index());
-  header.payload_size_bytes = static_cast<std::uint16_t>(payload.size());
+  const Index index = log_.get_last_index() + 1;
+  EntryHeader header{.index = index,
+                     .term = state_.term,
+                     .timestamp_ns = get_log_time_ns(),
+                     .session_id = fields.session_id,
+                     .sequence = fields.sequence,
+                     .payload_checksum = fields.payload_checksum,
+                     .commit_distance = static_cast<std::uint32_t>(index - log_.get_commit_index()),
+                     .mark_distance = fields.mark_distance,
+                     .payload_size_bytes = static_cast<std::uint16_t>(payload.size()),
+                     .type = fields.type};
   header.checksum = compute_entry_checksum(header, log_.get_last_id().checksum);
-  log_.append_entry({header, payload});
+  log_.append_entry(header, payload);
   return header.index;
 }
 

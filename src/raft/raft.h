@@ -112,7 +112,7 @@ class Raft {
   // Returns whether a majority of voters last reported enough free log space.
   [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
   // Completes `header`, whose type, session fields and payload_checksum are set, and appends it.
-  Index append_entry(EntryHeader header, Bytes payload);
+  Index append_entry(const EntryHeader& fields, Bytes payload);
   Index append_entry(EntryType type, Bytes payload = {});
   // Returns a round that starts after this call. A read is current once that round is confirmed.
   std::uint64_t request_read_round() { return requested_read_round_ = read_round_ + 1; }

@@ -2,14 +2,13 @@
 
 namespace flatlog {
 
-void ReplicatedLog::append_entry(const Entry& entry) {
-  const EntryHeader& header = entry.header;
-  ring_.append_entry(header, entry.payload);
+void ReplicatedLog::append_entry(const EntryHeader& header, Bytes payload) {
+  ring_.append_entry(header, payload);
   advance_commit(header.index - header.commit_distance);
   last_timestamp_ns_ = header.timestamp_ns;
   if (header.type != EntryType::kMembership) return;
   previous_membership_ = membership_;
-  membership_ = load_struct<Membership>(entry.payload);
+  membership_ = load_struct<Membership>(payload);
   membership_index_ = header.index;
   ++membership_version_;
 }

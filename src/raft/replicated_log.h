@@ -32,7 +32,7 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
 
   // Precondition: `entry` follows the last one and fits in the ring.
-  void append_entry(const Entry& entry);
+  void append_entry(const EntryHeader& header, Bytes payload);
   void advance_commit(Index index) {
     if (index > commit_index_) commit_index_ = index;
   }

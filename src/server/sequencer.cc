@@ -75,7 +75,7 @@ void Sequencer::replay_entry(const Entry& entry) {
     throw_error("the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size",
                 entry.header.index, config_.ring_size_bytes);
   }
-  log_.append_entry(entry);
+  log_.append_entry(entry.header, entry.payload);
   parts_.ring.publish_entries();
 }
 
