@@ -4,7 +4,7 @@ function(flatlog_set_compile_options target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
   # Without it, a prefetch for writing obtains the line in shared state, and the store still waits for ownership.
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-    target_compile_options(${target} PRIVATE -mprfchw)
+    target_compile_options(${target} PRIVATE -mprfchw -fno-tree-slp-vectorize)
   endif()
 endfunction()
 
