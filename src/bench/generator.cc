@@ -176,8 +176,8 @@ void Generator::reconnect_session_if_due(Nanoseconds now_ns) {
   next_reconnect_ns_ += static_cast<Nanoseconds>(std::min(interval_s, 1e6) * kSecond);
 }
 
-// Polls until no reply is waiting or `min_count` have arrived, so that replies keep up with large batches.
-void Generator::receive_replies(std::size_t min_count) {
+// Polls until no reply is waiting or twice `sent_count` have arrived, so that a backlog of replies shrinks.
+void Generator::receive_replies(std::size_t sent_count) {
   Nanoseconds timeout_ns = 0;
   if (!context_.is_spinning) {
     timeout_ns = kIdleWaitNs;
@@ -193,7 +193,7 @@ void Generator::receive_replies(std::size_t min_count) {
     const Nanoseconds now_ns = read_monotonic_ns();
     for (const Completion& completion : completions) finish_request(completion, now_ns);
     count += completions.size();
-  } while (count < min_count);
+  } while (count + 1 < 2 * sent_count);
 }
 
 std::uint64_t Generator::add_request(const PreparedRequest& prepared, Nanoseconds due_time_ns) {

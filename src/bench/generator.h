@@ -53,7 +53,7 @@ class Generator {
   void prepare_request(Nanoseconds now_ns);
   std::size_t send_due_requests();
   void reconnect_session_if_due(Nanoseconds now_ns);
-  void receive_replies(std::size_t min_count);
+  void receive_replies(std::size_t sent_count);
   std::uint64_t add_request(const PreparedRequest& prepared, Nanoseconds due_time_ns);
   bool submit_request(std::uint64_t number, const PreparedRequest& prepared, SessionHandle session);
   void finish_request(const Completion& completion, Nanoseconds now_ns);

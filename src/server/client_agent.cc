@@ -12,8 +12,6 @@ namespace {
 constexpr std::size_t kMaxReadsPerPoll = 8;
 constexpr std::size_t kMaxSendsPerPoll = 8;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
-// Fewer active connections than this divide this multiple of max_in_flight_bytes among them.
-constexpr std::size_t kInFlightShareCount = 12;
 constexpr std::size_t kAdminSlotCount = 8;  // Beyond max_connections.
 constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
 constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
@@ -63,6 +61,7 @@ ClientAgent::ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus
       status_(status),
       max_connections_(max_connections),
       channel_(arena, replica.config.queue_size_bytes, channel_index),
+      flow_control_(replica.config, channel_.get_max_outstanding()),
       output_pool_(arena, 2 * (max_connections + kAdminSlotCount) +
                               2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
       listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
@@ -79,6 +78,7 @@ ClientAgent::ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus
 }
 
 std::size_t ClientAgent::poll(Nanoseconds now_ns) {
+  flow_control_.advance_time(now_ns);
   std::size_t work_count = collect_replies();
   work_count += refresh_notice();
   work_count += send_replies(now_ns);
@@ -113,7 +113,6 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
 }
 
 void ClientAgent::close_connection(Slot& slot) {
-  if (slot.in_flight_count > 0) --active_connection_count_;
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
   slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
@@ -149,12 +148,9 @@ void ClientAgent::read_connection(Slot& slot) {
   const MutableBytes partial_frame = partial_frames_[get_index(slot)];
   copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
   const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
-  const std::size_t limit_bytes = get_in_flight_limit();
-  const std::size_t allowed_bytes =
-      is_overloaded() ? free_space.size()
-                      : limit_bytes - std::min<std::size_t>(slot.in_flight_bytes, limit_bytes) + kMaxRequestBytes;
+  const std::size_t allowed_bytes = std::min(free_space.size(), flow_control_.get_allowance_bytes(slot.load));
   const TransferResult result =
-      slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes)));
+      slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes + kMaxRequestBytes)));
   if (result.is_closed) return close_connection(slot);
   read_time_ns_ = replica_.clock.get_monotonic_ns();
   Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
@@ -166,7 +162,7 @@ void ClientAgent::read_connection(Slot& slot) {
     } else if (next.status == FrameStatus::kIncomplete) {
       copy_bytes(partial_frame, input);
       slot.partial_size_bytes = input.size();
-      slot.is_paused = is_at_limit(slot) && !is_overloaded();
+      slot.is_paused = flow_control_.must_pause(slot.load);
       if (slot.is_paused) poller_->remove_connection(*slot.connection);
       return;
     } else {
@@ -205,7 +201,7 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
 }
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
-  if (is_overloaded() && is_at_limit(slot)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  if (flow_control_.refuse_excess(slot.load)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   const RequestRecord record{{.connection_token = get_token(slot),
                               .session_id = request.session_id,
                               .sequence = request.sequence,
@@ -215,12 +211,10 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
                               .type = RequestType{request.frame.type}},
                              slot.identity,
                              request.mark};
-  if (outstanding_count_ < channel_.get_max_outstanding() && channel_.requests.push_record(record, payload)) {
-    ++outstanding_count_;
-    if (slot.in_flight_count++ == 0) ++active_connection_count_;
-    slot.in_flight_bytes += sizeof(RequestRecord) + payload.size();
+  if (!flow_control_.is_full() && channel_.requests.push_record(record, payload)) {
+    flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
-    overload_end_ns_ = read_time_ns_ + replica_.config.election_timeout_ns;
+    flow_control_.report_overload();
     answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
 }
@@ -248,31 +242,21 @@ std::size_t ClientAgent::collect_replies() {
     auto record = load_struct<ReplyRecord>(bytes);
     record.header.send_delay_ns = get_delay_ns(record.header.read_time_ns, now_ns);
     if (record.header.reason == Reason::kRingFull || record.header.reason == Reason::kLogFull) {
-      overload_end_ns_ = now_ns + replica_.config.election_timeout_ns;
+      flow_control_.report_overload();
     }
-    if (Slot* slot = find_slot(record.connection_token)) {
-      release_in_flight(*slot);
+    Slot* slot = find_slot(record.connection_token);
+    flow_control_.remove_request(slot == nullptr ? nullptr : &slot->load);
+    if (slot != nullptr) {
+      if (slot->is_paused && flow_control_.may_resume(slot->load)) {
+        slot->is_paused = false;
+        poller_->add_connection(*slot->connection, get_token(*slot));
+      }
       queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
     }
     channel_.replies.pop_record();
   }
   channel_.replies.release_records();
-  outstanding_count_ -= count;
   return count;
-}
-
-std::size_t ClientAgent::get_in_flight_limit() const {
-  const std::size_t sharing_count = std::clamp<std::size_t>(active_connection_count_, 1, kInFlightShareCount);
-  return replica_.config.max_in_flight_bytes * kInFlightShareCount / sharing_count;
-}
-
-// Replies do not carry their request's size, so each one releases the mean size.
-void ClientAgent::release_in_flight(Slot& slot) {
-  slot.in_flight_bytes -= slot.in_flight_bytes / slot.in_flight_count;
-  if (--slot.in_flight_count == 0) --active_connection_count_;
-  if (!slot.is_paused || (slot.in_flight_bytes > get_in_flight_limit() / 4 * 3 && !is_overloaded())) return;
-  slot.is_paused = false;
-  poller_->add_connection(*slot.connection, get_token(slot));
 }
 
 void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload) {

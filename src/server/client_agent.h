@@ -10,6 +10,7 @@
 #include "base/counter.h"
 #include "base/fixed_queue.h"
 #include "server/channels.h"
+#include "server/flow_control.h"
 #include "server/output_pool.h"
 #include "stream/replica_view.h"
 
@@ -38,9 +39,8 @@ class ClientAgent final : public Agent {
     OutputPool::Buffer output;
     std::uint32_t generation = 0;  // Increases at each close, so that a late reply reaches nobody.
     std::uint32_t partial_size_bytes = 0;
-    std::uint32_t in_flight_count = 0;
-    std::uint32_t in_flight_bytes = 0;
-    bool is_paused = false;  // Not in the poller, because of max_in_flight_bytes.
+    ConnectionLoad load;
+    bool is_paused = false;  // Not in the poller, because of flow control.
     bool is_admin = false;
     bool is_queued = false;  // In ready_slots_ or blocked_slots_.
     bool is_watching = false;
@@ -64,11 +64,6 @@ class ClientAgent final : public Agent {
   void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});
 
   std::size_t collect_replies();
-  void release_in_flight(Slot& slot);
-  [[nodiscard]] bool is_overloaded() const { return read_time_ns_ < overload_end_ns_; }
-  // The bytes that one connection may have in flight, which is more while few others have any.
-  [[nodiscard]] std::size_t get_in_flight_limit() const;
-  [[nodiscard]] bool is_at_limit(const Slot& slot) const { return slot.in_flight_bytes >= get_in_flight_limit(); }
   void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.
@@ -78,6 +73,7 @@ class ClientAgent final : public Agent {
   const Seqlock<ReplicaStatus>& status_;
   const std::size_t max_connections_;
   ClientChannel channel_;
+  FlowControl flow_control_;
   OutputPool output_pool_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Poller> poller_;
@@ -90,11 +86,7 @@ class ClientAgent final : public Agent {
   MutableBytes output_buffer_;
   LeaderNotice notice_;
   std::uint64_t notice_version_ = 0;
-  std::size_t outstanding_count_ = 0;
-  std::size_t active_connection_count_ = 0;  // With requests in flight.
   Nanoseconds read_time_ns_ = 0;
-  // Until this time the replica is overloaded, and refuses a connection's excess instead of leaving it unread.
-  Nanoseconds overload_end_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;
   std::atomic<std::size_t> connection_count_ = 0;

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "base/units.h"
+#include "config/config.h"
+
+namespace flatlog {
+
+// The unanswered requests of one connection.
+struct ConnectionLoad {
+  std::uint32_t request_count = 0;
+  std::uint32_t size_bytes = 0;
+  std::uint64_t period_number = 0;  // In which it last sent a request.
+};
+
+// Divides a client agent's capacity among its connections.
+// - A connection that dominates the agent is paused at its limit, so that it cannot crowd out the others.
+// - No other connection is paused. A general overload therefore fills the replica's queues, not the sockets.
+// - Once the backlog is large or a queue is full, every connection is read at once, and what exceeds its fair share is refused.
+class FlowControl {
+ public:
+  FlowControl(const Config& config, std::size_t max_request_count)
+      : max_in_flight_bytes_(config.max_in_flight_bytes),
+        overload_duration_ns_(config.election_timeout_ns),
+        max_request_count_(max_request_count) {}
+
+  void advance_time(Nanoseconds now_ns) {
+    now_ns_ = now_ns;
+    if (now_ns < period_end_ns_) return;
+    period_end_ns_ = now_ns + kPeriodNs;
+    ++period_number_;
+    previous_active_count_ = std::exchange(active_count_, 0);
+  }
+
+  [[nodiscard]] bool is_full() const { return request_count_ >= max_request_count_; }
+  [[nodiscard]] bool is_overloaded() const { return now_ns_ < overload_end_ns_; }
+  void report_overload() { overload_end_ns_ = now_ns_ + overload_duration_ns_; }
+
+  // Returns the bytes that a connection may add before it is paused.
+  [[nodiscard]] std::size_t get_allowance_bytes(const ConnectionLoad& load) const {
+    if (is_overloaded()) return SIZE_MAX;
+    // A connection at or above its limit is read only because it is not dominant.
+    const std::size_t limit_bytes = get_limit_bytes();
+    return load.size_bytes < limit_bytes ? limit_bytes - load.size_bytes : is_dominant(load) ? 0 : limit_bytes;
+  }
+  [[nodiscard]] bool must_pause(const ConnectionLoad& load) const { return get_allowance_bytes(load) == 0; }
+  [[nodiscard]] bool may_resume(const ConnectionLoad& load) const {
+    return is_overloaded() || !is_dominant(load) || load.size_bytes <= get_limit_bytes() / 4 * 3;
+  }
+
+  // Returns whether the connection's next request must be refused. The overload lasts as long as
+  // connections that could not be paused instead exceed their share.
+  [[nodiscard]] bool refuse_excess(const ConnectionLoad& load) {
+    if (!is_overloaded()) return false;
+    const bool exceeds_share = load.request_count * get_active_count() > max_request_count_ / kOverloadShareDivisor;
+    if (!exceeds_share && load.size_bytes < get_limit_bytes()) return false;
+    if (!is_dominant(load)) report_overload();
+    return true;
+  }
+
+  void add_request(ConnectionLoad& load, std::size_t size_bytes) {
+    if (++request_count_ > max_request_count_ / kOverloadStartDivisor) report_overload();
+    ++load.request_count;
+    load.size_bytes += size_bytes;
+    if (std::exchange(load.period_number, period_number_) != period_number_) ++active_count_;
+  }
+
+  // `load` is null if the connection has closed. Replies do not carry their request's size, so each
+  // one releases the mean size.
+  void remove_request(ConnectionLoad* load) {
+    --request_count_;
+    if (load != nullptr) load->size_bytes -= load->size_bytes / load->request_count--;
+  }
+
+ private:
+  // A connection is active if it sent a request in this period or in the previous one.
+  static constexpr Nanoseconds kPeriodNs = 10 * kMillisecond;
+  // Fewer active connections than this divide this multiple of max_in_flight_bytes among them.
+  static constexpr std::size_t kShareCount = 12;
+  // A connection is dominant if it has more than this fraction of the agent's unanswered requests.
+  static constexpr std::size_t kDominanceDivisor = 8;
+  // Fractions of max_request_count: where an overload starts, and what the connections then divide.
+  static constexpr std::size_t kOverloadStartDivisor = 4;
+  static constexpr std::size_t kOverloadShareDivisor = 8;
+
+  [[nodiscard]] std::size_t get_active_count() const {
+    return std::max({active_count_, previous_active_count_, std::size_t{1}});
+  }
+  [[nodiscard]] std::size_t get_limit_bytes() const {
+    return max_in_flight_bytes_ * kShareCount / std::min(get_active_count(), kShareCount);
+  }
+  [[nodiscard]] bool is_dominant(const ConnectionLoad& load) const {
+    return load.request_count * kDominanceDivisor > request_count_;
+  }
+
+  std::size_t max_in_flight_bytes_;
+  Nanoseconds overload_duration_ns_;
+  std::size_t max_request_count_;
+  std::size_t request_count_ = 0;
+  Nanoseconds now_ns_ = 0;
+  Nanoseconds overload_end_ns_ = 0;
+  Nanoseconds period_end_ns_ = 0;
+  std::uint64_t period_number_ = 1;
+  std::size_t active_count_ = 0;
+  std::size_t previous_active_count_ = 0;
+};
+
+}  // namespace flatlog
