@@ -16,6 +16,11 @@ const NodeConfig& Config::get_node(ReplicaId id) const {
   throw_error("replica {} is not in the configuration; use one of {}", id, fmt::join(ids, ", "));
 }
 
+Address Config::get_address(const Member& member) const {
+  const auto node = std::ranges::find(nodes, member.id, &NodeConfig::id);
+  return node == nodes.end() ? member.address : node->address;
+}
+
 Membership Config::get_founding_membership() const {
   Membership membership;
   for (const NodeConfig& node : nodes) {

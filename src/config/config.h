@@ -94,6 +94,8 @@ struct Config {
 
   // Throws Error, listing the configured ids, if there is no such node.
   [[nodiscard]] const NodeConfig& get_node(ReplicaId id) const;
+  // The file takes precedence over the log, so that a member can move to another host.
+  [[nodiscard]] Address get_address(const Member& member) const;
   [[nodiscard]] Membership get_founding_membership() const;
 };
 

@@ -1,7 +1,5 @@
 #include "server/peer_router.h"
 
-#include <algorithm>
-
 namespace flatlog {
 namespace {
 
@@ -70,14 +68,11 @@ std::size_t PeerRouter::publish_frames(Raft& raft, const Membership& membership)
 
 void PeerRouter::update_targets(const PeerTable& peers, const Membership& membership) {
   peer_table_version_ = peers.get_version();
-  const std::vector<NodeConfig>& nodes = replica_.config.nodes;
   const bool is_observer = replica_.config.get_node(replica_.id).is_observer;
   for (const Peer& peer : peers.get_remote_slots()) {
     PeerTarget target{.id = peer.id};
     if (const Member* member = membership.find_member(peer.id); member != nullptr && !is_observer) {
-      // The file wins over the log, so that a member can move to another host.
-      const auto node = std::ranges::find(nodes, peer.id, &NodeConfig::id);
-      target = {peer.id, 1, node == nodes.end() ? member->address : node->address};
+      target = {peer.id, 1, replica_.config.get_address(*member)};
     }
     Seqlock<PeerTarget>& published = channels_[peers.get_slot_index(peer)]->target;
     if (published.load() == target) continue;

@@ -61,7 +61,7 @@ SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Members
     sources.push_back({parent_id, parent.address, sources.size()});
   }
   SourceList members;
-  for (const Member& member : membership.get_members()) members.push_back({member.id, member.address});
+  for (const Member& member : membership.get_members()) members.push_back({member.id, config.get_address(member)});
   append_group(sources, std::move(members), id);
   append_group(sources, get_configured_sources(config, /*is_observer=*/false), id);
   std::erase_if(sources, [&](const StreamSource& source) { return source.id == id; });
