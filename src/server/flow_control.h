@@ -19,7 +19,8 @@ struct ConnectionLoad {
 // Divides a client agent's capacity among its connections.
 // - A connection that dominates the agent is paused at its limit, so that it cannot crowd out the others.
 // - No other connection is paused. A general overload therefore fills the replica's queues, not the sockets.
-// - Once the backlog is large or a queue is full, every connection is read at once, and what exceeds its fair share is refused.
+// - Once the backlog is large or a queue is full, every connection is read at once, and what exceeds its fair share is
+// refused.
 class FlowControl {
  public:
   FlowControl(const Config& config, std::size_t max_request_count)

@@ -47,6 +47,20 @@ TEST_F(EntryRingTest, ReleasedEntriesAreEvictedOnlyWhenTheSpaceIsNeeded) {
   EXPECT_EQ(ring_.copy_entries(2, ring_.get_last_index(), output_).size_bytes, kCapacityBytes);
 }
 
+TEST_F(EntryRingTest, ContiguousEntriesHaveNoStaleBytesWhereTheRingWraps) {
+  for (std::size_t count = 0; count < 500; ++count) {
+    ring_.release_entries(ring_.get_last_index());
+    append_command(ring_, 1, count * 97 % kMaxCommandBytes);
+    for (Index index = ring_.get_first_index(); index <= ring_.get_last_index();) {
+      const Index first_index = index;
+      for (Bytes bytes = ring_.get_entries(index); const std::optional<Entry> entry = take_entry(bytes); ++index) {
+        ASSERT_EQ(entry->get_id(), ring_.get_entry_id(index));
+      }
+      ASSERT_GT(index, first_index);
+    }
+  }
+}
+
 TEST_F(EntryRingTest, TruncationUnpublishesEntriesAndStartsAGeneration) {
   const TestEntry kept = append_command(ring_, 1, 5);
   append_command(ring_, 1, 5);
