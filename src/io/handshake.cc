@@ -8,28 +8,30 @@
 namespace flatlog {
 namespace {
 
-constexpr std::byte kTlsHandshakeRecordType{22};
-
 HandshakeResult reject_handshake(std::string cause) { return {DialStatus::kRejected, std::move(cause)}; }
 
 HandshakeResult describe_closure(const LinuxConnection& connection) {
-  std::string tls_failure = connection.get_tls() == nullptr ? "" : connection.get_tls()->describe_failure();
-  if (!tls_failure.empty()) return reject_handshake(std::move(tls_failure));
+  const TlsStream* tls = connection.get_tls();
+  if (tls != nullptr && tls->get_fatal_alert()) return reject_handshake(describe_alert(*tls->get_fatal_alert()));
   return {DialStatus::kFailed, "the remote side closed the connection during the handshake"};
 }
 
-HandshakeResult advance_tls(NetworkState& state, LinuxConnection& connection, TlsStream::Side side) {
-  if (connection.get_tls() == nullptr) {
-    connection.set_tls(std::make_unique<TlsStream>(state.tls->create_ssl(), connection.get_descriptor(), side,
-                                                   state.options.key_update_interval_bytes));
+// Creates `tls` at the first call. On success, `connection` has its TlsStream.
+HandshakeResult advance_tls(std::optional<TlsHandshake>& tls, NetworkState& state, LinuxConnection& connection,
+                            TlsSide side) {
+  if (!tls) {
+    tls.emplace(state.tls->create_ssl(), connection.get_descriptor(), side, state.options.key_update_interval_bytes);
   }
-  if (connection.get_tls()->advance_handshake()) return {DialStatus::kConnected};
-  return connection.get_tls()->has_handshake_failed() ? describe_closure(connection) : HandshakeResult{};
+  connection.set_tls(tls->advance_handshake());
+  if (connection.get_tls() != nullptr) return {DialStatus::kConnected};
+  const std::optional<std::string>& failure = tls->get_failure();
+  if (!failure) return {};
+  return failure->empty() ? describe_closure(connection) : reject_handshake(*failure);
 }
 
-std::optional<CertificateSubject> get_remote_subject(const LinuxConnection& connection) {
-  if (connection.get_tls() == nullptr) return std::nullopt;
-  return connection.get_tls()->get_remote_subject();
+std::optional<CertificateSubject> get_remote_subject(const std::optional<TlsHandshake>& tls) {
+  if (!tls) return std::nullopt;
+  return tls->get_remote_subject();
 }
 
 // The send buffer of a new socket has room for the whole message, so the write fails only if the connection has.
@@ -39,7 +41,8 @@ bool send_hello(LinuxConnection& connection, Hello hello, std::string_view error
   std::vector<std::byte> message(sizeof(Hello) + error_text.size());
   store_struct(message, hello);
   copy_bytes(std::span(message).subspan(sizeof(Hello)), std::as_bytes(std::span(error_text)));
-  if (connection.get_tls() != nullptr) connection.get_tls()->resize_buffers(hello.channel);
+  const bool is_bulk_channel = hello.channel == Channel::kPeer || hello.channel == Channel::kStream;
+  if (connection.get_tls() != nullptr && is_bulk_channel) connection.get_tls()->enlarge_buffers();
   return connection.write_bytes(message).size_bytes == message.size();
 }
 
@@ -123,9 +126,9 @@ HandshakeResult DialingHandshake::advance_handshake(LinuxConnection& connection)
 HandshakeResult DialingHandshake::send_request(LinuxConnection& connection) {
   std::string cause;
   if (state_.tls != nullptr) {
-    HandshakeResult result = advance_tls(state_, connection, TlsStream::Side::kDialing);
+    HandshakeResult result = advance_tls(tls_, state_, connection, TlsSide::kDialing);
     if (result.status != DialStatus::kConnected) return result;
-    const CertificateSubject subject = connection.get_tls()->get_remote_subject();
+    const CertificateSubject subject = tls_->get_remote_subject();
     cause = request_.recipient_id == 0 ? subject.check_role(request_.cluster_id, CertificateRole::kPeer)
                                        : subject.check_node(request_.cluster_id, request_.recipient_id);
   }
@@ -136,7 +139,7 @@ HandshakeResult DialingHandshake::send_request(LinuxConnection& connection) {
 HandshakeResult DialingHandshake::read_answer(LinuxConnection& connection) {
   if (HandshakeResult result = reader_.read_hello(connection); result.status != DialStatus::kConnected) return result;
   const Hello answer = reader_.get_hello();
-  const std::optional<CertificateSubject> subject = get_remote_subject(connection);
+  const std::optional<CertificateSubject> subject = get_remote_subject(tls_);
   std::string cause = reader_.get_error_text();
   if (cause.empty()) cause = check_compatibility(answer, request_.cluster_id, request_.sender_id);
   if (cause.empty() && request_.recipient_id != 0 && answer.sender_id != request_.recipient_id) {
@@ -162,19 +165,19 @@ HandshakeResult AcceptingHandshake::advance_handshake(LinuxConnection& connectio
 
 // A remote side that starts in plaintext stays in plaintext, so that it can read the refusal.
 HandshakeResult AcceptingHandshake::secure_connection(LinuxConnection& connection) {
-  if (connection.get_tls() == nullptr) {
+  if (!tls_) {
     std::byte first_byte{};
     const TransferResult result = receive_from_socket(connection.get_socket(), {&first_byte, 1}, MSG_PEEK);
     if (result.is_closed) return describe_closure(connection);
     if (result.size_bytes == 0) return {};
-    if (first_byte != kTlsHandshakeRecordType) return {DialStatus::kConnected};
+    if (static_cast<TlsContentType>(first_byte) != TlsContentType::kHandshake) return {DialStatus::kConnected};
   }
-  return advance_tls(state_, connection, TlsStream::Side::kAccepting);
+  return advance_tls(tls_, state_, connection, TlsSide::kAccepting);
 }
 
 HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) {
   const Hello request = reader_.get_hello();
-  const std::optional<CertificateSubject> subject = get_remote_subject(connection);
+  const std::optional<CertificateSubject> subject = get_remote_subject(tls_);
   if (state_.tls != nullptr && !subject) {
     const std::string cause = "this node requires TLS, and the connection is plaintext; configure TLS on both sides";
     send_hello(connection, {.channel = request.channel}, cause);

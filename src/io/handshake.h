@@ -6,6 +6,7 @@
 #include <string>
 
 #include "io/network_state.h"
+#include "io/tls_handshake.h"
 
 namespace flatlog {
 
@@ -45,6 +46,7 @@ class DialingHandshake {
   NetworkState& state_;
   Hello request_;
   bool is_request_sent_ = false;
+  std::optional<TlsHandshake> tls_;
   HelloReader reader_;
 };
 
@@ -61,6 +63,7 @@ class AcceptingHandshake {
 
   NetworkState& state_;
   bool is_transport_ready_ = false;
+  std::optional<TlsHandshake> tls_;
   HelloReader reader_;
 };
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include "io/certificates.h"
@@ -24,6 +25,14 @@ using OpensslPointer = std::unique_ptr<T, OpensslDeleter<kFree>>;
 
 using BioPointer = OpensslPointer<BIO, BIO_free>;
 using SslPointer = OpensslPointer<SSL, SSL_free>;
+
+// Returns the data of a contiguous range of std::byte as the pointer that C libraries take.
+template <typename Range>
+auto* get_octets(Range& bytes) {
+  using Octet = std::conditional_t<std::is_const_v<std::remove_pointer_t<decltype(bytes.data())>>, const std::uint8_t,
+                                   std::uint8_t>;
+  return reinterpret_cast<Octet*>(bytes.data());
+}
 
 // Returns the root cause in this thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();

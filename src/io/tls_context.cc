@@ -5,23 +5,20 @@
 
 #include "base/check.h"
 #include "base/logging.h"
-#include "io/tls_memory.h"
+#include "io/code_pages.h"
+#include "io/tls_handshake.h"
 
 namespace flatlog {
 namespace {
 
 void configure_protocol(SSL_CTX* context) {
-  check_openssl(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                    SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-                    SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1,
-                "configure TLS 1.3");
+  check_openssl(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "configure TLS 1.3");
+  TlsHandshake::configure_context(*context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Without NO_AUTO_CHAIN, each handshake verifies the local chain, and sends a CA that the remote side must parse.
-  SSL_CTX_set_mode(context,
-                   SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_default_passwd_cb(context, refuse_passphrase);
 }
 
@@ -33,7 +30,7 @@ TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id)
       node_id_(node_id),
       file_versions_(read_file_versions()),
       context_(load_context()) {
-  prepare_tls_memory();
+  populate_code_pages();
 }
 
 SslPointer TlsContext::create_ssl() {

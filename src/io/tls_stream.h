@@ -1,66 +1,88 @@
 #pragma once
 
-#include <string>
+#include <optional>
+#include <vector>
 
 #include "io/file_descriptor.h"
 #include "io/network.h"
-#include "io/openssl.h"
+#include "io/tls_record.h"
 
 namespace flatlog {
 
-// TLS over a non-blocking socket that the caller owns.
+enum class TlsSide : std::uint8_t { kDialing, kAccepting };
+
+// What a completed handshake hands over. Neither secret has protected a record yet.
+struct TlsParameters {
+  TlsSide side{};
+  TlsSecret read_secret{};
+  TlsSecret write_secret{};
+  std::size_t max_content_bytes = kMaxTlsContentBytes;  // Of a record that this side sends.
+  std::size_t key_update_interval_bytes = 0;
+};
+
+// A TLS 1.3 connection after its handshake, over a non-blocking socket that the caller owns.
+// Section numbers refer to RFC 8446.
 class TlsStream {
  public:
-  enum class Side : std::uint8_t { kDialing, kAccepting };
+  struct Alert {
+    int description = 0;  // An SSL_AD_ code.
+    bool is_remote = false;
+  };
 
   // `socket` must outlive the stream. It may be renumbered between calls.
-  TlsStream(SslPointer ssl, const FileDescriptor& socket, Side side, std::size_t key_update_interval_bytes);
-  TlsStream(const TlsStream&) = delete;
-  TlsStream& operator=(const TlsStream&) = delete;
-  ~TlsStream() = default;
+  TlsStream(const FileDescriptor& socket, const TlsParameters& parameters);
 
-  // These have the contracts of Connection, and do not call malloc.
+  // These have the contracts of Connection.
   TransferResult read_bytes(MutableBytes buffer);
   TransferResult write_bytes(Bytes bytes);
   // Returns whether read_bytes may have a result although the socket is not readable.
-  [[nodiscard]] bool has_buffered_input() const { return has_buffered_input_ || is_input_closed_; }
+  [[nodiscard]] bool has_buffered_input() const { return !unread_data_.empty() || is_input_closed_ || has_record(); }
 
-  // The remaining methods are for background threads.
-
-  // Returns whether the TLS handshake is complete. If not, it failed or waits for the socket.
-  bool advance_handshake();
-  [[nodiscard]] bool has_handshake_failed() const { return is_input_closed_; }
-  // Returns why TLS failed, or an empty string if the socket closed without a TLS error.
-  [[nodiscard]] std::string describe_failure() const;
-  // Precondition: the handshake is complete.
-  [[nodiscard]] CertificateSubject get_remote_subject() const;
-  // Sizes the record buffers: small for the many client connections, large for bulk channels.
-  void resize_buffers(Channel channel);
+  // Returns the alert that ended the connection, unless it was closed without an error.
+  [[nodiscard]] const std::optional<Alert>& get_fatal_alert() const { return fatal_alert_; }
+  // Allocates buffers of several records, so that a bulk transfer needs fewer system calls.
+  void enlarge_buffers();
   void send_close_notification();
 
  private:
-  static const BIO_METHOD* get_socket_method();
-  static int read_socket(BIO* bio, char* data, std::size_t capacity_bytes, std::size_t* size_bytes);
-  static int write_socket(BIO* bio, const char* data, std::size_t offered_bytes, std::size_t* size_bytes);
+  // Returns whether process_record can proceed: the first record of input_ is complete, or too long.
+  [[nodiscard]] bool has_record() const;
+  // Returns the number of bytes received.
+  std::size_t receive_input();
+  void process_record();
+  void process_alert(Bytes content);
+  void process_handshake_fragment(Bytes content);
+  void fail_connection(int alert_description);
 
-  // Converts `result` to the conventions of a BIO callback.
-  int report_transfer(BIO* bio, TransferResult result, int direction_flag, std::size_t& size_bytes);
-  void prepare_call();
-  // Call after an OpenSSL function fails. Returns true unless it only waits for the socket.
-  bool record_failure();
-  void update_key_if_due(std::size_t written_bytes);
+  void seal_data(Bytes bytes);
+  void append_record(TlsContentType type, Bytes content);
+  // Returns whether the kernel has all output.
+  bool flush_output();
+  void send_last_alert(int level, int description);
 
-  SslPointer ssl_;
   const FileDescriptor& socket_;
-  bool may_receive_ = true;  // False once a short recv has shown that the socket is empty.
-  bool has_socket_failed_ = false;
-  bool has_buffered_input_ = false;
-  bool has_pending_record_ = false;
+  TlsSide side_;
   bool is_input_closed_ = false;
   bool is_output_closed_ = false;
-  int failure_reason_ = 0;  // An SSL_R_ code.
+  std::optional<Alert> fatal_alert_;
+
+  std::vector<std::byte> input_buffer_;
+  MutableBytes input_;  // The part of input_buffer_ that was received and not yet decrypted.
+  Bytes unread_data_;   // The part before it that was decrypted and not yet returned.
+  // A handshake message may span records. Its first bytes are the type, the length and a KeyUpdate's only field.
+  std::array<std::uint8_t, 5> message_prefix_{};
+  std::size_t message_offset_ = 0;
+
+  std::vector<std::byte> output_buffer_;
+  Bytes output_;                      // The part of output_buffer_ that the kernel has yet to accept.
+  std::size_t unreported_bytes_ = 0;  // Were sealed, and not yet counted in a result of write_bytes.
+  std::size_t max_content_bytes_;
   std::size_t key_update_interval_bytes_;
   std::size_t key_usage_bytes_ = 0;
+  bool is_key_update_requested_ = false;
+
+  TlsTrafficKey read_key_;
+  TlsTrafficKey write_key_;
 };
 
 }  // namespace flatlog

@@ -7,14 +7,10 @@
 #include <future>
 
 #include "base/check.h"
-#include "io/tls_memory.h"
 #include "server/metrics_text.h"
 
 namespace flatlog {
 namespace {
-
-// The cpp-httplib shared library uses OpenSSL in its static initializer, which only .preinit_array precedes.
-[[gnu::used, gnu::section(".preinit_array")]] void (*const kInstallTlsAllocator)() = [] { install_tls_allocator(); };
 
 constexpr std::size_t kWorkerCount = 4;
 constexpr std::time_t kRequestTimeoutSeconds = 1;

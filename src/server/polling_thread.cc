@@ -4,7 +4,6 @@
 
 #include "base/allocation_counter.h"
 #include "io/linux_clock.h"
-#include "io/tls_memory.h"
 
 namespace flatlog {
 namespace {
@@ -40,7 +39,6 @@ bool PollingThread::is_active() const {
 
 void PollingThread::run_loop() {
   touch_stack();
-  prepare_tls_thread();
   now_ns_ = read_monotonic_ns();
   if (plan_.is_hot_path) count_thread_allocations(&statistics_.hot_path_allocations);
   while (!is_stop_requested_) {

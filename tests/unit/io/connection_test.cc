@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/random.h"
-#include "io/tls_memory.h"
+#include "io/code_pages.h"
 #include "network_fixture.h"
 
 namespace flatlog {
@@ -147,7 +147,7 @@ TEST_P(ConnectionTest, ClosedConnectionStaysReadyAndFailsWrites) {
 }
 
 TEST_P(ConnectionTest, WholeLifetimeOnANewThreadNeitherAllocatesNorFaults) {
-  prepare_tls_memory();  // Also maps the code of this test.
+  populate_code_pages();
   const auto dialer = client_->create_dialer();
   const std::vector<std::byte> expected = make_random_bytes(kMebibyte);
   std::vector<std::byte> received(expected.size());

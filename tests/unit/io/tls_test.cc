@@ -2,6 +2,7 @@
 
 #include "io/linux_connection.h"
 #include "io/tls_context.h"
+#include "io/tls_handshake.h"
 #include "network_fixture.h"
 
 namespace flatlog {
@@ -9,6 +10,13 @@ namespace {
 
 namespace fs = std::filesystem;
 using Role = CertificateRole;
+
+std::unique_ptr<TlsStream> dial_tls(TlsContext& context, const FileDescriptor& socket) {
+  TlsHandshake handshake(context.create_ssl(), socket, TlsSide::kDialing, kGibibyte);
+  std::unique_ptr<TlsStream> stream;
+  CHECK(wait_until([&] { return (stream = handshake.advance_handshake()) != nullptr; }));
+  return stream;
+}
 
 class TlsTest : public NetworkFixture {
  protected:
@@ -89,9 +97,8 @@ TEST_F(TlsTest, PeerCertificateIsBoundToItsNodeId) {
 
   const FileDescriptor socket = connect_raw_socket();
   TlsContext context(issue_files({kClusterId, Role::kPeer, "node-2"}), kClusterId, 2);
-  TlsStream stream(context.create_ssl(), socket, TlsStream::Side::kDialing, kGibibyte);
-  ASSERT_TRUE(wait_until([&] { return stream.advance_handshake(); }));
-  stream.write_bytes(view_bytes(Hello{.channel = Channel::kPeer, .cluster_id = kClusterId, .sender_id = 4}));
+  const std::unique_ptr<TlsStream> stream = dial_tls(context, socket);
+  stream->write_bytes(view_bytes(Hello{.channel = Channel::kPeer, .cluster_id = kClusterId, .sender_id = 4}));
   EXPECT_TRUE(wait_until([] { return count_log_lines("node 4 needs a certificate with CN=node-4") > 0; }));
   EXPECT_EQ(listener_->accept_connection(), nullptr);
 }
@@ -102,11 +109,10 @@ TEST_F(TlsTest, OtherRolesCannotClaimANodeId) {
     TlsContext context(issue_files({kClusterId, role, get_name(role)}), kClusterId, 0);
     for (const Channel channel : {Channel::kPeer, Channel::kClient, Channel::kStream, Channel::kAdmin}) {
       const FileDescriptor socket = connect_raw_socket();
-      TlsStream stream(context.create_ssl(), socket, TlsStream::Side::kDialing, kGibibyte);
-      ASSERT_TRUE(wait_until([&] { return stream.advance_handshake(); }));
-      stream.write_bytes(view_bytes(Hello{.channel = channel, .cluster_id = kClusterId, .sender_id = 2}));
+      const std::unique_ptr<TlsStream> stream = dial_tls(context, socket);
+      stream->write_bytes(view_bytes(Hello{.channel = channel, .cluster_id = kClusterId, .sender_id = 2}));
       std::array<std::byte, sizeof(Hello)> answer{};
-      ASSERT_TRUE(wait_until([&] { return stream.read_bytes(answer).size_bytes == answer.size(); }));
+      ASSERT_TRUE(wait_until([&] { return stream->read_bytes(answer).size_bytes == answer.size(); }));
       EXPECT_GT(load_struct<Hello>(answer).error_size_bytes, 0) << get_name(role) << " " << static_cast<int>(channel);
     }
   }
