@@ -56,12 +56,13 @@ RequestRule get_request_rule(RequestType type) {
 }  // namespace
 
 ClientAgent::ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
-                         std::uint32_t channel_index, Arena& arena)
+                         std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena)
     : replica_(replica),
       status_(status),
       max_connections_(max_connections),
-      channel_(arena, replica.config.queue_size_bytes, channel_index),
+      channel_(arena, replica.config.queue_size_bytes, agent_index),
       flow_control_(replica.config, channel_.get_max_outstanding()),
+      balancer_(shares, agent_index, max_connections),
       output_pool_(arena, 2 * (max_connections + kAdminSlotCount) +
                               2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
       listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
@@ -83,7 +84,9 @@ std::size_t ClientAgent::poll(Nanoseconds now_ns) {
   work_count += refresh_notice();
   work_count += send_replies(now_ns);
   work_count += read_requests();
-  return work_count + accept_connection(now_ns);
+  work_count += accept_connection(now_ns);
+  balancer_.record_poll(now_ns, work_count);
+  return work_count;
 }
 
 ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
@@ -92,7 +95,8 @@ ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
 }
 
 std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
-  ConnectionPointer connection = listener_->accept_connection();
+  ConnectionPointer connection = balancer_.take_connection();
+  if (connection == nullptr) connection = listener_->accept_connection();
   if (connection == nullptr) return 0;
   const bool is_admin = connection->get_info().channel == Channel::kAdmin;
   if (get_connection_count() >= (is_admin ? slots_.size() : max_connections_)) {
@@ -108,7 +112,7 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   slot.is_admin = is_admin;
   slot.connection = std::move(connection);
   poller_->add_connection(*slot.connection, get_token(slot));
-  connection_count_.store(get_connection_count() + 1, std::memory_order_relaxed);
+  balancer_.set_connection_count(get_connection_count() + 1);
   return 1;
 }
 
@@ -116,7 +120,18 @@ void ClientAgent::close_connection(Slot& slot) {
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
   slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
-  connection_count_.store(get_connection_count() - 1, std::memory_order_relaxed);
+  balancer_.set_connection_count(get_connection_count() - 1);
+}
+
+// Gives the connection to a less busy agent, if there is one and the slot holds no state.
+void ClientAgent::offer_connection(Slot& slot) {
+  if (slot.connection == nullptr || slot.load.request_count > 0 || slot.partial_size_bytes > 0 || slot.is_watching ||
+      !balancer_.reserve_move()) {
+    return;
+  }
+  poller_->remove_connection(*slot.connection);
+  balancer_.move_connection(std::move(slot.connection));
+  close_connection(slot);
 }
 
 std::size_t ClientAgent::refresh_notice() {
@@ -287,7 +302,11 @@ std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
     Slot& slot = slots_[ready_slots_.pop()];
     const bool is_writable = slot.output.size_bytes == 0 || send_output(slot);
     slot.is_queued = slot.output.size_bytes > 0;
-    if (slot.is_queued) (is_writable ? ready_slots_ : blocked_slots_).push(get_index(slot));
+    if (slot.is_queued) {
+      (is_writable ? ready_slots_ : blocked_slots_).push(get_index(slot));
+    } else {
+      offer_connection(slot);
+    }
   }
   return send_count;
 }

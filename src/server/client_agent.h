@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "base/counter.h"
 #include "base/fixed_queue.h"
 #include "server/channels.h"
+#include "server/connection_balancer.h"
 #include "server/flow_control.h"
 #include "server/output_pool.h"
 #include "stream/replica_view.h"
@@ -23,14 +23,14 @@ class ClientAgent final : public Agent {
   using ReplyCounters = std::array<std::array<Counter, 32>, 8>;  // By Status, then by Reason.
 
   ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
-              std::uint32_t channel_index, Arena& arena);
+              std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }
 
   [[nodiscard]] ClientChannel& get_channel() { return channel_; }
   [[nodiscard]] const ReplyCounters& get_reply_counters() const { return reply_counters_; }
-  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t get_connection_count() const { return balancer_.get_connection_count(); }
 
  private:
   struct Slot {
@@ -55,6 +55,7 @@ class ClientAgent final : public Agent {
 
   std::size_t accept_connection(Nanoseconds now_ns);
   void close_connection(Slot& slot);
+  void offer_connection(Slot& slot);
   std::size_t refresh_notice();
 
   std::size_t read_requests();
@@ -74,6 +75,7 @@ class ClientAgent final : public Agent {
   const std::size_t max_connections_;
   ClientChannel channel_;
   FlowControl flow_control_;
+  ConnectionBalancer balancer_;
   OutputPool output_pool_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Poller> poller_;
@@ -89,7 +91,6 @@ class ClientAgent final : public Agent {
   Nanoseconds read_time_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;
-  std::atomic<std::size_t> connection_count_ = 0;
   ReplyCounters reply_counters_;
 };
 

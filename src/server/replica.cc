@@ -79,8 +79,10 @@ struct Replica::Parts {
     // Connections go to the agents in turn, but do not close in turn, so each has twice its share.
     const std::size_t total = view.config.max_connections;
     const std::size_t max_connections = std::min(total, 2 * total / environment.client_agent_count + 1);
+    const std::span<AgentShare> shares = environment.arena.allocate_array<AgentShare>(environment.client_agent_count);
     for (std::size_t index = 0; index < environment.client_agent_count; ++index) {
-      client_agents.push_back(std::make_unique<ClientAgent>(view, status, max_connections, index, environment.arena));
+      client_agents.push_back(
+          std::make_unique<ClientAgent>(view, status, max_connections, shares, index, environment.arena));
       client_channels.push_back(&client_agents.back()->get_channel());
       agents.client_agents.push_back(client_agents.back().get());
     }
