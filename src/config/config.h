@@ -83,9 +83,7 @@ struct Config {
   std::size_t segment_count = 6;
   std::size_t max_write_bytes = 16 * kMebibyte;
   std::size_t transfer_size_bytes = 128 * kKibibyte;
-  // A second write in flight saves about 8 us on fast storage, but costs 160 us on a shared disk, and 30 us with
-  // min_write_interval_ns. Raise it for a drive that runs writes in parallel. See journal/write-depth.md.
-  std::size_t write_depth = 1;
+  std::size_t write_depth = 0;  // Adapts to the disk. See journal/write-depth.md.
   Nanoseconds min_write_interval_ns = 0;
   DiskBackend disk_backend = DiskBackend::kAuto;
   Nanoseconds emulated_write_latency_ns = 0;           // Added to each durable write; needs allow_volatile_storage.

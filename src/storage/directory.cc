@@ -96,10 +96,7 @@ void check_options(const StorageOptions& options, const Disk& log_disk) {
   if (options.segment_count < kMinSegmentCount) {
     throw_error("segment_count={} must be at least {}", options.segment_count, kMinSegmentCount);
   }
-  if (options.write_depth == 0 || options.transfer_size_bytes == 0) {
-    throw_error("write_depth={} and transfer_size_bytes={} must be at least 1", options.write_depth,
-                options.transfer_size_bytes);
-  }
+  if (options.transfer_size_bytes == 0) throw_error("transfer_size_bytes=0 must be at least 1");
 }
 
 MetadataFile open_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk) {

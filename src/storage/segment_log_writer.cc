@@ -9,6 +9,11 @@ namespace flatlog {
 namespace {
 
 constexpr std::uint64_t kMetadataToken = std::numeric_limits<std::uint64_t>::max();
+// With write_depth = 0, a second write starts while writes take less than this. A device that is slower
+// flushes a cache for each write, and two flushes delay each other. See journal/write-depth.md.
+constexpr std::size_t kAutomaticDepth = 2;
+constexpr Nanoseconds kFastWriteNs = 50 * kMicrosecond;
+constexpr Nanoseconds kLatencyWeightDivisor = 16;  // Of one write in the moving average.
 
 }  // namespace
 
@@ -23,7 +28,7 @@ SegmentLogWriter::SegmentLogWriter(const StorageOptions& options, const StorageD
       max_batch_bytes_(round_up(std::max(std::min(options.max_write_bytes, options.segment_size_bytes),
                                          get_min_batch_capacity(disk_.get_block_size_bytes())),
                                 disk_.get_block_size_bytes())),
-      slots_(arena.allocate_array<WriteSlot>(options.write_depth)),
+      slots_(arena.allocate_array<WriteSlot>(options.write_depth == 0 ? kAutomaticDepth : options.write_depth)),
       metadata_buffer_(arena.allocate_array<std::byte>(get_slot_size(disk_), kDiskBufferAlignment)) {
   // The last batch of a segment is padded to the end of the segment.
   const std::size_t slot_size_bytes = get_slot_size(disk_);
@@ -37,7 +42,7 @@ void SegmentLogWriter::start_writing(SegmentSet& segments, const MetadataFile& m
   segments_ = &segments;
   metadata_ = &metadata;
   record_ = metadata.get_record();
-  queue_ = disk_.create_write_queue(options_.write_depth + 1);
+  queue_ = disk_.create_write_queue(slots_.size() + 1);
   last_batch_ = last_batch;
   if (const Segment* segment = segments.find_segment(last_batch.position)) segment_file_ = segment->file.get();
   marker_state_ = {record_.incarnation_id, record_.sequence, last_batch.get_end_position(), recovery_state};
@@ -115,7 +120,10 @@ std::size_t SegmentLogWriter::reap_completions(Nanoseconds now_ns) {
     WriteSlot& slot = get_slot(*token);
     slot.is_complete = true;
     advance_durable_prefix();
-    log_state_.statistics.write_latency.record_latency(now_ns - slot.submit_time_ns);
+    const Nanoseconds latency_ns = now_ns - slot.submit_time_ns;
+    log_state_.statistics.write_latency.record_latency(latency_ns);
+    // The bound keeps one stalled write from deciding the average.
+    mean_latency_ns_ += (std::min(latency_ns, 2 * kFastWriteNs) - mean_latency_ns_) / kLatencyWeightDivisor;
   }
   return completion_count;
 }
@@ -156,8 +164,9 @@ std::size_t SegmentLogWriter::submit_hard_state(Nanoseconds now_ns) {
 
 bool SegmentLogWriter::can_submit_batch(Nanoseconds now_ns) const {
   const std::uint64_t in_flight_count = submitted_count_ - durable_count_;
-  return in_flight_count == 0 ||
-         (in_flight_count < slots_.size() && now_ns - last_submit_time_ns_ >= options_.min_write_interval_ns);
+  if (in_flight_count == 0) return true;
+  if (options_.write_depth == 0 && mean_latency_ns_ >= kFastWriteNs) return false;
+  return in_flight_count < slots_.size() && now_ns - last_submit_time_ns_ >= options_.min_write_interval_ns;
 }
 
 std::size_t SegmentLogWriter::submit_batch(Nanoseconds now_ns) {

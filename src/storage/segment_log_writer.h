@@ -89,6 +89,7 @@ class SegmentLogWriter final : public LogWriter {
   Index snapshot_index_ = 0;
   std::size_t free_segment_count_ = 0;
   Nanoseconds last_submit_time_ns_ = 0;
+  Nanoseconds mean_latency_ns_ = kMillisecond;  // The disk counts as slow until it is measured.
   Nanoseconds metadata_submit_time_ns_ = 0;
   Nanoseconds segment_wait_time_ns_ = 0;
   bool is_metadata_in_flight_ = false;

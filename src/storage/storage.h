@@ -24,7 +24,7 @@ struct StorageOptions {
   std::size_t segment_size_bytes = 128 * kMebibyte;
   std::size_t segment_count = 6;                      // May grow between starts.
   std::size_t max_write_bytes = 16 * kMebibyte;       // One batch.
-  std::size_t write_depth = 1;                        // Log writes in flight.
+  std::size_t write_depth = 1;                        // Log writes in flight; 0 adapts to the disk.
   Nanoseconds min_write_interval_ns = 0;              // Between submissions while another log write is in flight.
   std::size_t transfer_size_bytes = 128 * kKibibyte;  // One background read or snapshot write.
   std::uint64_t random_seed = 0;                      // For salts and incarnation ids.

@@ -53,6 +53,27 @@ TEST(LogWriterTest, PacesOnlyWhileAnotherWriteIsInFlight) {
   EXPECT_EQ(harness.disk.get_queued_write_count(), 2);
 }
 
+TEST(LogWriterTest, AutomaticDepthOverlapsWritesOnlyWhileTheyAreFast) {
+  StorageOptions options = kSmallStorageOptions;
+  options.write_depth = 0;
+  StorageHarness harness(options);
+  harness.start_verified();
+  // Completes many writes of `latency_ns`, and returns how many of three further ones start at once.
+  const auto measure_depth = [&](Nanoseconds latency_ns) {
+    for (int count = 0; count < 80; ++count) {
+      submit_batch(harness, 0);
+      harness.clock.sleep_for(latency_ns);
+      harness.poll_writer();
+    }
+    for (int count = 0; count < 3; ++count) submit_batch(harness, kMillisecond);
+    const std::size_t depth = harness.disk.get_queued_write_count();
+    harness.drain_writer();
+    return depth;
+  };
+  EXPECT_EQ(measure_depth(20 * kMicrosecond), 2);
+  EXPECT_EQ(measure_depth(200 * kMicrosecond), 1);
+}
+
 TEST(LogWriterTest, TruncationLowersTheDurableIndexUntilTheReplacementIsWritten) {
   StorageHarness harness;
   harness.start_verified();
