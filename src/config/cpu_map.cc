@@ -1,17 +1,16 @@
 #include "config/cpu_map.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <fstream>
 #include <iterator>
 #include <map>
 #include <sstream>
-#include <system_error>
 
 #include "base/check.h"
 #include "config/config_file.h"
+#include "io/cpu_set.h"
 #include "io/host_resources.h"
 
 namespace flatlog {
@@ -82,14 +81,7 @@ bool is_alone_on_host(const Config& config, const NodeConfig& node) {
 }  // namespace
 
 HostCpus detect_host_cpus() {
-  cpu_set_t mask;
-  if (sched_getaffinity(0, sizeof(mask), &mask) != 0) {
-    throw_error("cannot read the CPU affinity: {}", std::generic_category().message(errno));
-  }
-  HostCpus host;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) host.allowed.push_back(cpu);
-  }
+  HostCpus host{.allowed = get_thread_affinity()};
   std::ostringstream interrupts;
   interrupts << std::ifstream("/proc/interrupts").rdbuf();
   host.disk_interrupt = find_disk_interrupt_cpus(interrupts.str());

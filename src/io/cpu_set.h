@@ -1,9 +1,10 @@
-// CPU affinity and scheduling policy of the calling thread.
+// CPU affinity and scheduling policy of threads.
 #pragma once
 
 #include <sched.h>
 
 #include <span>
+#include <vector>
 
 namespace flatlog {
 
@@ -16,6 +17,12 @@ inline cpu_set_t make_cpu_set(std::span<const int> cpus) {
 // Restricts the calling thread, and the threads that it starts later, to `cpus`. Does nothing if `cpus` is
 // empty. Throws Error if the process may use none of them.
 void set_thread_affinity(std::span<const int> cpus);
+
+// Returns the CPUs that the calling thread may use, in ascending order.
+std::vector<int> get_thread_affinity();
+
+// Restricts a thread of this process to `cpus`, or does nothing if it has exited. `thread_id` 0 is the caller.
+void move_thread(pid_t thread_id, std::span<const int> cpus);
 
 // Gives the calling thread the SCHED_IDLE policy. Returns false if the kernel refuses.
 bool set_idle_priority();

@@ -16,11 +16,7 @@ constexpr Nanoseconds kSweepIntervalNs = 40 * kMicrosecond;
 // Shorter preemptions, mostly by ksoftirqd, end sooner than a migration would.
 constexpr Nanoseconds kStallNs = 100 * kMicrosecond;
 
-// A failure means that the thread has exited. `thread_id` 0 is the caller.
-void move_thread(pid_t thread_id, int cpu) {
-  const cpu_set_t cpus = make_cpu_set(std::span(&cpu, 1));
-  sched_setaffinity(thread_id, sizeof(cpus), &cpus);
-}
+void pin_thread(pid_t thread_id, int cpu) { move_thread(thread_id, std::span(&cpu, 1)); }
 
 }  // namespace
 
@@ -30,7 +26,8 @@ PreemptionGuard::PreemptionGuard(int guard_cpu, std::span<const int> cpus)
     threads_[index].home_cpu = threads_[index].cpu = cpus[index];
 }
 
-void PreemptionGuard::register_thread(std::size_t index) {
+void PreemptionGuard::register_thread(std::size_t index, Pinning pinning) {
+  threads_[index].pinning = pinning;
   CHECK(pthread_getcpuclockid(pthread_self(), &threads_[index].cpu_clock) == 0);
   threads_[index].id = gettid();
 }
@@ -47,17 +44,18 @@ void PreemptionGuard::check_next_thread(Nanoseconds now_ns) {
   thread.cpu_time_ns = 0;
   has_swapped_ = true;
   std::swap(thread.cpu, cpu_);
-  move_thread(thread.id, thread.cpu);
-  move_thread(0, cpu_);
+  pin_thread(thread.id, thread.cpu);
+  pin_thread(0, cpu_);
 }
 
 void PreemptionGuard::restore_cpus() {
   if (!std::exchange(has_swapped_, false)) return;
   for (Thread& thread : threads_) {
-    if (std::exchange(thread.cpu, thread.home_cpu) != thread.home_cpu) move_thread(thread.id, thread.home_cpu);
+    if (std::exchange(thread.cpu, thread.home_cpu) == thread.home_cpu) continue;
+    if (thread.pinning == Pinning::kPermanent) pin_thread(thread.id, thread.home_cpu);
   }
   cpu_ = home_cpu_;
-  move_thread(0, cpu_);
+  pin_thread(0, cpu_);
 }
 
 }  // namespace flatlog

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <cstdint>
 #include <ctime>
 #include <span>
 #include <vector>
@@ -17,22 +18,28 @@ namespace flatlog {
 // with the preempted thread (journal/host-jitter.md).
 class PreemptionGuard {
  public:
+  enum class Pinning : std::uint8_t {
+    kPermanent,
+    kWhileSpinning,  // The thread sets its own affinity when it starts and stops spinning.
+  };
+
   // `guard_cpu` is that of the polling thread, and `cpus` are those of the protected threads.
   PreemptionGuard(int guard_cpu, std::span<const int> cpus);
 
   // Protects the calling thread, which is pinned to cpus[index]. Any thread.
-  void register_thread(std::size_t index);
+  void register_thread(std::size_t index, Pinning pinning = Pinning::kPermanent);
 
   // Checks one thread, at most every few microseconds. Call while all of them spin. It does not allocate.
   void check_next_thread(Nanoseconds now_ns);
 
-  // Moves every thread back to its original CPU. For the polling thread.
+  // Moves the polling thread, which calls it, and each kPermanent thread back to its original CPU.
   void restore_cpus();
 
  private:
   struct Thread {
     std::atomic<pid_t> id = 0;
     clockid_t cpu_clock = 0;
+    Pinning pinning = Pinning::kPermanent;
     int home_cpu = 0;
     int cpu = 0;
     Nanoseconds cpu_time_ns = 0;

@@ -1,8 +1,10 @@
 #include "server/polling_thread.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/allocation_counter.h"
+#include "io/cpu_set.h"
 #include "io/linux_clock.h"
 
 namespace flatlog {
@@ -39,6 +41,8 @@ bool PollingThread::is_active() const {
 
 void PollingThread::run_loop() {
   touch_stack();
+  const CpuList inherited_cpus = get_thread_affinity();
+  thread_id_ = gettid();
   now_ns_ = read_monotonic_ns();
   if (plan_.is_hot_path) count_thread_allocations(&statistics_.hot_path_allocations);
   while (!is_stop_requested_) {
@@ -47,13 +51,15 @@ void PollingThread::run_loop() {
     if (!is_active() && !is_stop_requested_) sleep_until_woken(std::span(descriptors_).first(1), kInactiveTimeoutNs);
     is_sleeping_ = false;
     if (is_active()) run_active_period();
+    if (plan_.is_leader_only()) move_thread(0, inherited_cpus);
   }
   count_thread_allocations(nullptr);
 }
 
 void PollingThread::run_active_period() {
-  const bool holds_locks = plan_.activation == ThreadPlan::Activation::kWhileLeader;
+  const bool holds_locks = plan_.is_leader_only();
   if (holds_locks) {
+    move_thread(0, plan_.cpus);
     for (SharedAgent* shared : plan_.agents) {
       while (!shared->try_lock()) {
       }
@@ -80,7 +86,7 @@ void PollingThread::run_active_period() {
 }
 
 std::size_t PollingThread::poll_agents() {
-  const bool needs_locks = plan_.activation != ThreadPlan::Activation::kWhileLeader;
+  const bool needs_locks = !plan_.is_leader_only();
   std::size_t work_count = 0;
   for (SharedAgent* shared : plan_.agents) {
     if (needs_locks && !shared->try_lock()) continue;
@@ -97,7 +103,7 @@ std::size_t PollingThread::poll_agents() {
   }
   if (!role_consumers_.empty() && was_leader_ != replica_.is_leader()) {
     was_leader_ = !was_leader_;
-    for (PollingThread* consumer : role_consumers_) consumer->wake_up();
+    for (PollingThread* consumer : role_consumers_) consumer->handle_role_change();
   }
   return work_count;
 }
@@ -112,6 +118,12 @@ void PollingThread::sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds
 void PollingThread::wake_up() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (is_sleeping_ && is_sleeping_.exchange(false)) wake_semaphore_.increment();
+}
+
+// Pins the thread before it wakes, so that it does not wait for a background CPU first.
+void PollingThread::handle_role_change() {
+  if (plan_.is_leader_only() && is_active() && is_sleeping_) move_thread(thread_id_, plan_.cpus);
+  wake_up();
 }
 
 void PollingThread::request_stop() {

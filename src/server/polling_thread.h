@@ -33,8 +33,12 @@ struct alignas(kCacheLineBytes) SharedAgent {
 struct ThreadPlan {
   enum class Activation : std::uint8_t { kAlways, kWhileLeader, kWhileNotLeader };
 
+  [[nodiscard]] bool is_leader_only() const { return activation == Activation::kWhileLeader; }
+
   std::string name;
-  CpuList cpus;  // Empty: inherited.
+  // Empty: inherited. A kWhileLeader thread has its inherited CPUs while it is inactive, because another
+  // replica may lead on these, and the last thread of a killed process frees all of its memory.
+  CpuList cpus;
   // Polled in this order. A kWhileLeader thread locks its agents for as long as it is active. Any
   // other thread locks an agent for one poll, and skips it while another thread has it.
   std::vector<SharedAgent*> agents;
@@ -71,6 +75,7 @@ class PollingThread {
   std::size_t poll_agents();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
   void wake_up();
+  void handle_role_change();
   static Usage read_usage();
   void record_usage();
 
@@ -84,6 +89,7 @@ class PollingThread {
   Usage usage_;
   Nanoseconds now_ns_ = 0;
   bool was_leader_ = false;
+  std::atomic<pid_t> thread_id_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
   alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
 };

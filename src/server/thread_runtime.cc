@@ -79,8 +79,11 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
   // The sequencer's thread is last, so that the others are ready when it starts.
   for (PollingThread& thread : std::views::reverse(pollers_)) {
-    start_thread(thread.get_plan().name, thread.get_plan().cpus, [this, &thread] {
-      if (const std::optional<std::size_t> index = thread.get_plan().guard_index) guard_->register_thread(*index);
+    const ThreadPlan& plan = thread.get_plan();
+    start_thread(plan.name, plan.is_leader_only() ? CpuList{} : plan.cpus, [this, &thread, &plan] {
+      using Pinning = PreemptionGuard::Pinning;
+      const Pinning pinning = plan.is_leader_only() ? Pinning::kWhileSpinning : Pinning::kPermanent;
+      if (plan.guard_index) guard_->register_thread(*plan.guard_index, pinning);
       thread.run_loop();
     });
   }
