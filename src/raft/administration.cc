@@ -20,6 +20,11 @@ bool Raft::is_caught_up(const Peer& peer) const {
          is_lag_below(progress.match_index, log_.get_ring().get_capacity_bytes() / kCaughtUpLagDivisor);
 }
 
+bool Raft::has_follower_quorum() const {
+  const auto is_current_follower = [&](const Peer& peer) { return peer.id != options_.id && is_caught_up(peer); };
+  return is_leader() && peers_.count_voters(is_current_follower) >= peers_.get_quorum_size();
+}
+
 Reason Raft::start_transfer(ReplicaId target_id) {
   if (is_transferring()) return Reason::kChangeInProgress;
   if (target_id != 0 && !log_.get_membership().has_voter(target_id)) return Reason::kUnknownReplica;

@@ -122,6 +122,8 @@ class Raft {
 
   // `target_id` 0 selects the follower with the longest durable log.
   Reason start_transfer(ReplicaId target_id);
+  // Whether this replica leads, and the followers that are caught up can commit without its own log writes.
+  [[nodiscard]] bool has_follower_quorum() const;
   [[nodiscard]] bool is_transferring() const { return transfer_target_id_ != 0; }
   // Each of these appends a membership entry, unless the change is already made, or returns why it cannot.
   Reason add_learner(ReplicaId id, const Address& address);

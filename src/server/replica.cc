@@ -137,6 +137,8 @@ const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
 
 bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
 
+bool Replica::has_follower_quorum() const { return parts_->sequencer->has_follower_quorum(); }
+
 ReplicaStatus Replica::get_status() const { return parts_->status.load(); }
 
 ReplicaMetrics Replica::get_metrics() const {

@@ -80,6 +80,8 @@ class Replica {
 
   // True from winning an election until stepping down.
   [[nodiscard]] bool is_leader() const;
+  // Raft::has_follower_quorum, at most one heartbeat interval old.
+  [[nodiscard]] bool has_follower_quorum() const;
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] ReplicaMetrics get_metrics() const;
 

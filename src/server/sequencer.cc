@@ -225,6 +225,7 @@ std::size_t Sequencer::publish_notice() {
 void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
   admission_.run_timers();
+  store_if_changed(has_follower_quorum_, raft_.has_follower_quorum());
   publish_status(now_ns);
   log_wait_reason(now_ns);
   if (!is_shutdown_requested_) return;

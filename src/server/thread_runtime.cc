@@ -34,7 +34,8 @@ class GuardAgent final : public Agent {
     if (!replica_.is_leader()) {
       guard_.restore_cpus();
       start_ns_ = now_ns + 10 * kMillisecond;
-    } else if (now_ns >= start_ns_) {
+    } else if (now_ns >= start_ns_ && replica_.has_follower_quorum()) {
+      // A swap can delay the log writer for a scheduler tick, which only a quorum of followers hides.
       guard_.check_next_thread(now_ns);
     }
     return 0;
