@@ -1,13 +1,21 @@
-// How the threads of a replica in compact mode divide their work.
+// How the threads of a replica divide their work and their CPUs.
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "io/cpu_set.h"
 #include "protocol/client_messages.h"
 
 namespace flatlog::cluster_test {
 namespace {
+
+pid_t find_thread(pid_t process_id, const std::string& name) {
+  for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
+    if (read_file(task.path() / "comm") == name + "\n") return std::stoi(task.path().filename());
+  }
+  throw_error("process {} has no thread named {}", process_id, name);
+}
 
 // Keeps one thread of a child process stopped, as if it were blocked in a system call.
 class StoppedThread {
@@ -26,13 +34,6 @@ class StoppedThread {
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
  private:
-  static pid_t find_thread(pid_t process_id, const std::string& name) {
-    for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
-      if (read_file(task.path() / "comm") == name + "\n") return std::stoi(task.path().filename());
-    }
-    throw_error("process {} has no thread named {}", process_id, name);
-  }
-
   pid_t thread_id_;
   bool is_stopped_ = false;
 };
@@ -86,6 +87,29 @@ TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
     ++reply_counts[get_name(load_struct<ReplyHeader>(std::as_bytes(std::span(reply))).status)];
   }
   EXPECT_THAT(reply_counts, testing::ElementsAre(testing::Pair("session_expired", kRequestCount)));
+}
+
+// A killed process frees its memory on the CPU of its last thread, which must not be one of the leader's.
+TEST(HotThreadTest, OnlyTheLeaderHasThreadsOnLeaderCpus) {
+  TestCluster cluster({.overrides = {"thread_mode=auto"}});
+  if (cluster.get_node(1).cpus.empty()) GTEST_SKIP() << "the host has too few CPUs for dedicated threads";
+  cluster.set_key("thread_mode", R"("dedicated")");
+  const ThreadConfig& threads = cluster.get_nodes().get_config().threads;
+  const cpu_set_t background_cpus = make_cpu_set(threads.background_cpus);
+  const auto is_in_background = [&](ReplicaId id) {
+    cpu_set_t cpus{};
+    CHECK(sched_getaffinity(find_thread(cluster.get_nodes().get_process_id(id), "hot-client-0"), sizeof(cpus), &cpus) ==
+          0);
+    CPU_AND(&cpus, &cpus, &background_cpus);
+    return CPU_COUNT(&cpus) > 0;
+  };
+  const auto wait_for_placement = [&](ReplicaId leader_id) {
+    for (const ReplicaId id : {1, 2, 3}) {
+      wait_until("the affinity of hot-client-0", [&] { return is_in_background(id) == (id != leader_id); });
+    }
+  };
+  wait_for_placement(cluster.start_cluster());
+  wait_for_placement(cluster.run_request({"admin", "transfer-leadership"}).at("leader_id"));
 }
 
 }  // namespace
