@@ -17,6 +17,7 @@ struct HostSettings {
   std::string tickless_cpus;
   std::string cpu_governor;
   std::string numa_balancing;
+  std::string compacts_locked_memory;
   std::string write_cache;
   std::string forced_unit_access;
   bool is_volatile_storage = false;

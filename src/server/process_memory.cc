@@ -52,4 +52,6 @@ void touch_program_memory() {
   }
 }
 
+void lock_program_memory() { mlockall(MCL_CURRENT | MCL_ONFAULT); }
+
 }  // namespace flatlog

@@ -11,4 +11,9 @@ void commit_arena(Arena& arena);
 // Pre-touches the code and static data of the executable and its libraries, and the heap.
 void touch_program_memory();
 
+// Locks the pages of all current mappings, stacks and code included, without making more of them resident. The
+// kernel then neither reclaims them nor, with vm.compact_unevictable_allowed = 0, migrates them. Does nothing
+// unless RLIMIT_MEMLOCK is unlimited or the process has CAP_IPC_LOCK.
+void lock_program_memory();
+
 }  // namespace flatlog

@@ -94,6 +94,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const LogQueue log_queue;
   touch_program_memory();
   const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
+  lock_program_memory();
   while (!replica.is_ready_to_exit()) {
     if (signals.wait_for_signal(kLogIntervalNs)) replica.request_shutdown();
     LogQueue::print_messages();

@@ -1,7 +1,10 @@
 // How the threads of a replica divide their work and their CPUs.
+#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
+#include "base/allocation_counter.h"
+#include "base/arena.h"
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
 #include "io/cpu_set.h"
@@ -87,6 +90,26 @@ TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
     ++reply_counts[get_name(load_struct<ReplyHeader>(std::as_bytes(std::span(reply))).status)];
   }
   EXPECT_THAT(reply_counts, testing::ElementsAre(testing::Pair("session_expired", kRequestCount)));
+}
+
+TEST(HotThreadTest, CodeAndStacksAreLockedIfTheLimitAllows) {
+#ifdef FLATLOG_SANITIZER_ALLOCATOR
+  GTEST_SKIP() << "a sanitizer replaces mlockall with a no-op";
+#endif
+  {
+    const Arena address_space;
+    if (mlockall(MCL_CURRENT | MCL_ONFAULT) != 0) GTEST_SKIP() << "RLIMIT_MEMLOCK is limited";
+    munlockall();
+  }
+  TestCluster cluster({.replica_count = 1});
+  const pid_t process_id = cluster.get_nodes().get_process_id(cluster.start_cluster());
+  wait_until("locked code and a locked stack", [&] {
+    const std::string mappings = read_file(fmt::format("/proc/{}/smaps", process_id));
+    return std::ranges::all_of(std::array{" r-xp ", "[stack]"}, [&](const char* label) {
+      const std::size_t offset = mappings.find("VmFlags:", mappings.find(label));
+      return mappings.find(" lo ", offset) < mappings.find('\n', offset);
+    });
+  });
 }
 
 // A killed process frees its memory on the CPU of its last thread, which must not be one of the leader's.
