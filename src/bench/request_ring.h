@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/arena.h"
+#include "base/prefetch.h"
 #include "bench/history.h"
 #include "bench/sample.h"
 
@@ -41,8 +42,8 @@ class RequestRing {
     slot.sample = {.due_time_ns = due_time_ns};
     slot.is_finished.store(false, std::memory_order_relaxed);
     tail_.store(number + 1, std::memory_order_release);
-    __builtin_prefetch(&get_slot(number + 1).sample, 1);
-    __builtin_prefetch(&get_slot(number + 1).is_finished, 1);
+    prefetch_for_write(&get_slot(number + 1).sample);
+    prefetch_for_write(&get_slot(number + 1).is_finished);
     return number;
   }
 

@@ -19,7 +19,6 @@ namespace {
 constexpr std::size_t kOwnCpuCount = 2;
 constexpr std::size_t kMinSharedCpuCount = 2;  // Background CPUs that remain after take_disk_cpus.
 constexpr std::size_t kMinLeaderCpuCount = 2;
-constexpr std::size_t kMaxClientCpuCount = 6;
 constexpr std::size_t kMinGeneratorCpuCount = 2;
 constexpr std::size_t kMaxGeneratorCpuCount = 9;
 constexpr std::size_t kMinDedicatedHostCpuCount = 8;

@@ -9,6 +9,9 @@
 
 namespace flatlog {
 
+// At 300,000 requests/s on 2,000 connections this many client agents are busy under half of the time.
+inline constexpr std::size_t kMaxClientCpuCount = 8;
+
 struct HostCpus {
   CpuList allowed;            // The calling thread's affinity mask, ascending.
   CpuList disk_interrupt;     // CPUs that take most of the disks' interrupts, busiest first.

@@ -54,10 +54,7 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.get_founding_membership().member_count - 1;
   // Client agents come first: each connection costs system calls, while peer frames batch under load.
-  std::size_t client_cpu_count = 3;
-  if (config.max_connections > kManyConnectionCount) {
-    client_cpu_count = config.tls.is_enabled || config.max_connections > 8 * kManyConnectionCount ? 8 : 6;
-  }
+  const std::size_t client_cpu_count = config.max_connections > kManyConnectionCount ? kMaxClientCpuCount : 3;
   const std::size_t spare_cpu_count = std::max(cpu_count - std::min(cpu_count, client_cpu_count), (cpu_count + 3) / 5);
   const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, spare_cpu_count), 1);
   return {cpu_count - peer_agent_count, peer_agent_count};
