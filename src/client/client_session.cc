@@ -125,6 +125,14 @@ void ClientSession::send_requests() {
   }
 }
 
+// On an idle connection, buffering would start the retransmission timeout before the write.
+void ClientSession::buffer_requests() {
+  if (transport_.is_connected_to_leader() && transport_.is_awaiting_replies() && !is_draining_ &&
+      context_.now_ns >= resume_time_ns_) {
+    append_queued_requests();
+  }
+}
+
 bool ClientSession::prepare_connection() {
   if (transport_.is_connected_to_leader()) return true;
   const auto& leader = context_.tracker.get_leader();

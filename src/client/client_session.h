@@ -25,6 +25,8 @@ class ClientSession : public ListNode, public TimerNode {
 
   // Sends what is queued, as far as there is a leader and the socket accepts it.
   void send_requests();
+  // Does the part of send_requests that needs no system call, while the payloads are still in the cache.
+  void buffer_requests();
 
   void handle_readable(std::size_t slot_index);
   void handle_member_removal() { transport_.drop_former_members(); }

@@ -142,8 +142,9 @@ class PollingEventLoop final : public EventLoop {
     const SubmitResult result = session.queue_request(type, payload, options);
     if (!options.defers_send) {
       session.send_requests();
-    } else if (!session.is_linked()) {
-      deferred_sessions_.push_back(session);
+    } else {
+      session.buffer_requests();
+      if (!session.is_linked()) deferred_sessions_.push_back(session);
     }
     return result;
   }
