@@ -1,6 +1,7 @@
 #pragma once
 
 #include "flatlog/types.h"
+#include "io/wake_signal.h"
 
 namespace flatlog {
 
@@ -15,6 +16,8 @@ class Clock {
   [[nodiscard]] virtual Nanoseconds get_wall_ns() const = 0;
   // Tasks and startup only.
   virtual void sleep_for(Nanoseconds duration_ns) = 0;
+  // Like sleep_for, but a notification of `signal` may end it early. Keep `timeout_ns` short: a stop does not end it.
+  virtual void sleep_until_notified(WakeSignal& /*signal*/, Nanoseconds timeout_ns) { sleep_for(timeout_ns); }
 };
 
 }  // namespace flatlog

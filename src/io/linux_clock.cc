@@ -19,6 +19,12 @@ void LinuxClock::sleep_for(Nanoseconds duration_ns) {
   }
 }
 
+void LinuxClock::sleep_until_notified(WakeSignal& signal, Nanoseconds timeout_ns) {
+  signal.wait_for(timeout_ns);
+  const std::scoped_lock lock(mutex_);
+  if (is_stop_requested_) throw TaskStopped{};
+}
+
 void LinuxClock::request_stop() {
   const std::scoped_lock lock(mutex_);
   is_stop_requested_ = true;

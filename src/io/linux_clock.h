@@ -16,6 +16,7 @@ class LinuxClock final : public Clock {
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return read_monotonic_ns(); }
   [[nodiscard]] Nanoseconds get_wall_ns() const override;
   void sleep_for(Nanoseconds duration_ns) override;
+  void sleep_until_notified(WakeSignal& signal, Nanoseconds timeout_ns) override;
 
   // Makes every current and later call of sleep_for throw TaskStopped. Not for signal handlers.
   void request_stop();

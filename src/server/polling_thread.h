@@ -63,6 +63,8 @@ class PollingThread {
   // Returns after request_stop.
   void run_loop();
   void request_stop();
+  // Any thread. Makes a system call only if the thread sleeps.
+  void wake_up();
 
  private:
   struct Usage {
@@ -74,7 +76,6 @@ class PollingThread {
   void run_active_period();
   std::size_t poll_agents();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
-  void wake_up();
   void handle_role_change();
   static Usage read_usage();
   void record_usage();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -53,6 +54,7 @@ struct NamedTask {
   std::string name;
   Task* task = nullptr;
   bool is_batch = false;  // Nothing waits for it in the short term, so other threads go first.
+  std::function<bool()> has_sequencer_input;  // If set and true after a step, a sleeping sequencer needs a wake-up.
 };
 
 struct ReplicaAgents {

@@ -27,8 +27,10 @@ VoteState get_vote_state(const HardState& state) { return {state.term, state.vot
 
 // Leaves the cache line shared with its readers if the value is unchanged.
 template <typename T>
-void store_if_changed(std::atomic<T>& variable, T value) {
-  if (variable.load(std::memory_order_relaxed) != value) variable.store(value, std::memory_order_release);
+bool store_if_changed(std::atomic<T>& variable, T value) {
+  if (variable.load(std::memory_order_relaxed) == value) return false;
+  variable.store(value, std::memory_order_release);
+  return true;
 }
 
 }  // namespace
@@ -36,6 +38,7 @@ void store_if_changed(std::atomic<T>& variable, T value) {
 Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Arena& arena)
     : parts_(parts),
       config_(parts.replica.config),
+      is_observer_(config_.get_node(parts.replica.id).is_observer),
       writer_(parts.replica.storage.get_log_writer()),
       log_(parts.ring),
       raft_(make_raft_options(parts, random_seed), log_, *this),
@@ -205,7 +208,9 @@ void Sequencer::prefetch_entries() {
 void Sequencer::publish_log() {
   parts_.ring.publish_entries();
   store_if_changed(parts_.published.term, raft_.get_saved_state().term);
-  store_if_changed(parts_.published.commit_index, log_.get_commit_index());
+  if (store_if_changed(parts_.published.commit_index, log_.get_commit_index()) && is_observer_) {
+    parts_.published.commit_signal.notify_waiter();
+  }
 }
 
 std::size_t Sequencer::publish_notice() {

@@ -66,6 +66,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
 
   SequencerParts parts_;
   const Config& config_;
+  const bool is_observer_;
   LogWriter& writer_;
   ReplicatedLog log_;
   Raft raft_;

@@ -71,7 +71,10 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
   for (const NamedTask& named : replica.get_agents().tasks) {
     start_thread(named.name, {}, [this, named] {
       if (named.is_batch) setpriority(PRIO_PROCESS, 0, kBatchNiceValue);
-      while (!is_stop_requested_) named.task->run_step();
+      while (!is_stop_requested_) {
+        named.task->run_step();
+        if (named.has_sequencer_input && named.has_sequencer_input()) pollers_.front().wake_up();
+      }
     });
   }
   for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });

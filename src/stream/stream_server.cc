@@ -10,7 +10,7 @@
 namespace flatlog {
 namespace {
 
-// The sequencer wakes nobody, so the Tasks poll. These are the intervals between rounds.
+// A replica's sequencer wakes nobody, so the Tasks poll. These are the intervals between rounds.
 constexpr Nanoseconds kDrainingIntervalNs = 100 * kMicrosecond;  // A consumer is emptying its socket.
 constexpr Nanoseconds kActiveIntervalNs = 400 * kMicrosecond;    // The commit index moves.
 constexpr Nanoseconds kIdleIntervalNs = kMillisecond;            // There are consumers.
@@ -48,8 +48,13 @@ class ConsumerTask : public Task {
  public:
   void run_step() final {
     const StreamRound round = sample_round();
+    const std::size_t previous_count = consumers_.size();
     input_queue_.pop_consumers(consumers_);
     prepare_round(round);
+    // Nodes go first, since their own consumers wait for them.
+    if (consumers_.size() > previous_count) {
+      consumers_.sort([](const Consumer& left, const Consumer& right) { return left.is_node() && !right.is_node(); });
+    }
     Nanoseconds interval_ns = kUnusedIntervalNs;
     const bool is_active = round.commit_index != std::exchange(commit_index_, round.commit_index);
     for (auto next = consumers_.begin(); next != consumers_.end();) {
@@ -65,7 +70,7 @@ class ConsumerTask : public Task {
         output_queue_.push_consumer(consumers_, consumer);
       }
     }
-    if (interval_ns > 0) replica_.clock.sleep_for(interval_ns);
+    if (interval_ns > 0) wait_for_next_round(interval_ns);
   }
 
  protected:
@@ -76,6 +81,7 @@ class ConsumerTask : public Task {
 
   virtual void prepare_round(const StreamRound& /*round*/) {}
   virtual Outcome serve_consumer(const StreamRound& round, Consumer& consumer) = 0;
+  virtual void wait_for_next_round(Nanoseconds interval_ns) { replica_.clock.sleep_for(interval_ns); }
 
   [[nodiscard]] const ReplicaView& get_replica() const { return replica_; }
   FrameSender& get_sender() { return sender_; }
@@ -148,6 +154,10 @@ class LiveTask final : public ConsumerTask {
       return Outcome::kWaiting;
     }
     return consumer.get_cursor().next_index <= round.commit_index ? Outcome::kHasBacklog : Outcome::kWaiting;
+  }
+
+  void wait_for_next_round(Nanoseconds interval_ns) override {
+    get_replica().clock.sleep_until_notified(get_replica().published.commit_signal, interval_ns);
   }
 
   SharedState& shared_;
