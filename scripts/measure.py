@@ -47,6 +47,9 @@ def format_report(report: Report) -> str:
                 f"\n  phase {format_latency(phase['client_us'])} rate {phase['achieved_rate']:.0f}"
                 f" miss {phase['miss_count']} busy {format_latency(phase['busy_us'])}"
             )
+            others = phase.get("not_reconnecting", phase)
+            if others["request_count"] < phase["request_count"]:
+                text += f" not-reconnecting {format_latency(others['client_us'])}"
     return text
 
 

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <utility>
 
+#include "bench/events.h"
 #include "bench/progress.h"
 #include "io/linux_clock.h"
 
@@ -169,7 +170,9 @@ void Generator::reconnect_session_if_due(Nanoseconds now_ns) {
   if (next_reconnect_ns_ == 0) {
     next_reconnect_ns_ = now_ns;
   } else {
-    loop_->reconnect_session(sessions_[random_.draw_below(sessions_.size())]);
+    const std::size_t session_index = random_.draw_below(sessions_.size());
+    loop_->reconnect_session(sessions_[session_index]);
+    reconnection_end_times_ns_[static_cast<std::uint16_t>(session_index)] = kEndOfTime;
   }
   const double interval_s =
       -std::log1p(-random_.draw_fraction()) * static_cast<double>(plan_.thread_count) / total_rate;
@@ -201,6 +204,7 @@ std::uint64_t Generator::add_request(const PreparedRequest& prepared, Nanosecond
   RequestSlot& slot = requests_.get_slot(number);
   slot.sample.thread_index = static_cast<std::uint8_t>(plan_.thread_index);
   slot.outcome = {.subject_id = prepared.subject_id, .is_query = prepared.is_query()};
+  slot.reconnection_slot = static_cast<std::uint16_t>(prepared.session_index);
   slot.subject_number = prepared.request.hold_id.low;
   const bool is_hold = prepared.request.operation == ledger::Operation::kHold;
   slot.hold_amount = is_hold ? static_cast<std::uint32_t>(prepared.request.amount) : 0;
@@ -233,6 +237,9 @@ void Generator::finish_request(const Completion& completion, Nanoseconds now_ns)
   outcome.finish_time_ns = sample.finish_time_ns = now_ns;
   outcome.status = sample.status = completion.status;
   sample.reason = completion.reason;
+  Nanoseconds& reconnection_end_ns = reconnection_end_times_ns_[slot.reconnection_slot];
+  sample.is_reconnecting = sample.send_time_ns < reconnection_end_ns;
+  if (reconnection_end_ns == kEndOfTime) reconnection_end_ns = now_ns;
   sample.read_time_ns = completion.timing.read_time_ns;
   sample.append_delay_ns = completion.timing.append_delay_ns;
   sample.commit_delay_ns = completion.timing.commit_delay_ns;

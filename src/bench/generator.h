@@ -75,6 +75,8 @@ class Generator {
   std::size_t unfinished_count_ = 0;
   Index highest_index_ = 0;
   Nanoseconds next_reconnect_ns_ = 0;
+  // By the low 16 bits of a session's index: its first reply since it last reconnected, or kEndOfTime before that.
+  std::vector<Nanoseconds> reconnection_end_times_ns_ = std::vector<Nanoseconds>(std::size_t{UINT16_MAX} + 1);
   ThreadUsage usage_;
 
   std::atomic<GeneratorStage> stage_ = GeneratorStage::kFunding;

@@ -15,8 +15,9 @@ namespace flatlog::bench {
 struct alignas(kCacheLineBytes) RequestSlot {
   Sample sample;
   Outcome outcome;
-  std::uint64_t subject_number = 0;  // The id of a hold, or the account index of a deposit.
-  std::uint32_t hold_amount = 0;     // 0 unless the request is a hold.
+  std::uint64_t subject_number = 0;     // The id of a hold, or the account index of a deposit.
+  std::uint32_t hold_amount = 0;        // 0 unless the request is a hold.
+  std::uint16_t reconnection_slot = 0;  // Of its session; see Generator::reconnection_end_times_ns_.
   std::atomic<bool> is_finished = false;
 };
 static_assert(sizeof(RequestSlot) == 2 * kCacheLineBytes);

@@ -94,6 +94,7 @@ Json RequestStatistics::format_report() const {
 RunStatistics::RunStatistics(const Workload& workload, Nanoseconds start_ns)
     : run_{start_ns, start_ns + workload.get_duration_ns()},
       phases_(workload.phases.size()),
+      not_reconnecting_(workload.phases.size()),
       faults_(workload.faults.size()),
       seconds_((workload.get_duration_ns() + kSecond - 1) / kSecond),
       timeline_((workload.get_duration_ns() + kTimelineWindowNs - 1) / kTimelineWindowNs),
@@ -109,7 +110,9 @@ void RunStatistics::record_sample(const Sample& sample, const ClusterEvents& eve
   const Nanoseconds offset_ns = sample.due_time_ns - run_.start_ns;
   if (offset_ns < 0) return;
   const auto phase = std::ranges::upper_bound(phase_intervals_, sample.due_time_ns, {}, &Interval::end_ns);
-  phases_.at(phase - phase_intervals_.begin()).record_sample(sample);
+  const auto phase_index = static_cast<std::size_t>(phase - phase_intervals_.begin());
+  phases_.at(phase_index).record_sample(sample);
+  if (!sample.is_reconnecting) not_reconnecting_[phase_index].record_duration(sample.get_latency_ns());
   seconds_[offset_ns / kSecond].record_sample(sample);
   TimelineWindow& window = timeline_[offset_ns / kTimelineWindowNs];
   window.client.record_duration(sample.get_latency_ns());
@@ -211,6 +214,7 @@ Json RunStatistics::format_report(const ClusterEvents& events, const CounterHist
   for (std::size_t index = 0; index < phases_.size(); ++index) {
     total.merge_statistics(phases_[index]);
     phases.push_back(format_interval(phase_intervals_[index], phases_[index].format_report(), counters));
+    phases.back()["not_reconnecting"] = format_latencies(not_reconnecting_[index]);
   }
   Json seconds = Json::array();
   for (std::size_t index = 0; index < closed_seconds_.size(); ++index) {

@@ -63,6 +63,7 @@ class RunStatistics {
   Nanoseconds last_ok_time_ns_ = 0;
   std::vector<Interval> phase_intervals_;
   std::vector<RequestStatistics> phases_;
+  std::vector<Histogram> not_reconnecting_;  // By phase.
   std::vector<RequestStatistics> faults_;
   RequestStatistics outside_faults_;
   Histogram near_rollover_;

@@ -18,7 +18,8 @@ struct Sample {
   std::uint32_t send_delay_ns = 0;
   Status status = Status::kOk;
   Reason reason = Reason::kNone;
-  bool is_declined = false;
+  bool is_declined : 1 = false;
+  bool is_reconnecting : 1 = false;  // Its own session was between a reconnection and the next reply.
   std::uint8_t thread_index = 0;
 
   [[nodiscard]] Nanoseconds get_latency_ns() const { return finish_time_ns - due_time_ns; }

@@ -71,7 +71,8 @@ struct Replica::Parts {
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
-    agents.tasks = {{"snapshotter", &snapshotter, true}, {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
+    agents.tasks = {{"snapshotter", &snapshotter, true},
+                    {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
   }
 

@@ -53,7 +53,7 @@ struct ReplicaMetrics {
 struct NamedTask {
   std::string name;
   Task* task = nullptr;
-  bool is_batch = false;  // Nothing waits for it in the short term, so other threads go first.
+  bool is_batch = false;                      // Nothing waits for it in the short term, so other threads go first.
   std::function<bool()> has_sequencer_input;  // If set and true after a step, a sleeping sequencer needs a wake-up.
 };
 

@@ -1,4 +1,6 @@
 #include <csignal>
+#include <fstream>
+#include <regex>
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
@@ -122,6 +124,27 @@ TEST(CliTest, TailFollowsTheLogThroughAnObserver) {
   cluster.deposit_amount(1, 12345);
   tail.wait_for_output(R"("amount":12345)");
   EXPECT_EQ(cluster.get_status().at("observers").at(0).at("role"), "observer");
+}
+
+// An idle node sleeps for a quarter of the heartbeat interval, which here exceeds the test's timeouts.
+TEST(CliTest, ObserverForwardsEntriesWithoutWaitingForATimer) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(2);
+  const std::string config = std::regex_replace(
+      read_file(cluster.get_config_path()), std::regex("(heartbeat_interval|(election|recovery)_timeout)_ms = .*"), "");
+  std::ofstream(cluster.get_config_path())
+      << "heartbeat_interval_ms = 1000000\nelection_timeout_ms = 3000000\nrecovery_timeout_ms = 3000000\n"
+      << config;
+  cluster.get_nodes().start_node(2);
+  wait_until("the observer to listen", [&] {
+    return std::regex_search(read_file(cluster.get_nodes().get_log_path(2)), std::regex("an observer in term [1-9]"));
+  });
+  const FlatlogProcess tail({"tail", "--config", cluster.get_config_path(), "--from", "1", "--replica", "2"});
+  for (const int amount : {111, 222, 333}) {
+    cluster.deposit_amount(1, amount);
+    tail.wait_for_output(fmt::format(R"("amount":{})", amount));
+  }
 }
 
 TEST(CliTest, ObserverHasNoRecoveryState) {

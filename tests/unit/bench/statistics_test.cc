@@ -131,6 +131,16 @@ TEST(RunStatisticsTest, AttributesSamplesToPhasesSecondsAndEvents) {
   EXPECT_EQ(report["outside_events"]["request_count"], 1887);
 }
 
+TEST(RunStatisticsTest, ReconnectingSessionIsLeftOutOfOnlyItsOwnFigure) {
+  RunStatistics statistics({.phases = {{.duration_ns = kSecond}}}, kStartNs);
+  Sample reconnecting = make_sample(0, 5 * kMillisecond);
+  reconnecting.is_reconnecting = true;
+  for (const Sample& sample : {reconnecting, make_sample(1, kMillisecond)}) statistics.record_sample(sample, {});
+  const Json phase = statistics.format_report({}, {})["phases"][0];
+  EXPECT_EQ(phase["client_us"]["max"], 5000);
+  EXPECT_EQ(phase["not_reconnecting"]["client_us"]["max"], 1000);
+}
+
 TEST(RunStatisticsTest, RequestInFlightAtTheInjectionBelongsToTheFault) {
   const ClusterEvents events{.faults = {{{}, 2, {kStartNs + kMillisecond, kStartNs + kSecond}}}};
   RunStatistics statistics({.phases = {{.duration_ns = kSecond}}, .faults = {{}}}, kStartNs);
