@@ -153,8 +153,12 @@ std::size_t ClientAgent::read_requests() {
   std::array<std::uint64_t, kMaxReadsPerPoll> tokens;
   const std::size_t ready_count = poller_->wait_readable(tokens, 0);
   for (const std::uint64_t token : std::span(tokens).first(ready_count)) {
-    if (Slot* slot = find_slot(token); slot != nullptr && !slot->is_paused) read_connection(*slot);
+    Slot* slot = find_slot(token);
+    if (slot == nullptr || slot->is_paused) continue;
+    read_connection(*slot);
     channel_.requests.publish_records();
+    // Refusals do not wait behind the replies of all other connections.
+    if (flow_control_.is_overloaded() && slot->output.size_bytes > 0) send_output(*slot);
   }
   return ready_count;
 }
