@@ -40,6 +40,37 @@ queue's write positions, and 4 KiB instead of 2 ahead of the read position (chan
 pairs of runs: 82, 89, 88, 43, 42, 87 and 106 ns per record before; 63, 38, 35, 60, 60, 44 and 60 ns after. Both versions
 have two modes, probably by the distance between the two physical cores. The median went from 87 to 60 ns.
 
+## The whole sequencer
+
+The loops above miss what a running cluster adds. So the sequencer was instrumented with the cycle counter, and saturated by
+`capacity.toml` with a 512 MiB ring. Figures are nanoseconds per command, for the fastest million commands of one run. The
+host drifts by 20% within minutes: the third row's binary measured 486 beside the fourth row's.
+
+| Change | Leader | Admit | Apply and reply | Prefetch | Follower |
+|---|---|---|---|---|---|
+| Before | 503 | 165 | 240 | 54 | 499 |
+| `prefetchw` for the ring and the queues; without `-mprfchw` GCC emits a read prefetch | 456 | 150 | 220 | 63 | 456 |
+| Requesters, replies and entries built in place | 410 | 135 | 213 | 43 | 398 |
+| Loads instead of prefetches for ring entries, headers built in registers, no SLP vectorization (together) | 390 | 136 | 202 | 25 | 390 |
+| `-flto` on the third row; not kept | 436 | 148 | 228 | 37 | 436 |
+| No ledger at all, as an upper bound; not committed | 340, not saturated | 159 | 127 | 20 | 335, not saturated |
+
+- One 16-byte load of just-stored fields had 13% of the leader's samples. Such a load waits until all earlier stores have
+  left the store buffer, and those miss the cache.
+- 192 prefetch instructions in a row took almost no time and removed almost no miss, so the processor probably drops them.
+  Plain loads work.
+- Spinning threads do not slow their neighbours: a compute loop took 43 to 47 ms with 24 other virtual CPUs idle, spinning
+  or spinning with `pause`.
+- The host seems to back huge pages with small ones. A pointer chase over 8,192 lines, which fit in the L2 cache, took 5 ns
+  per line when they were adjacent and 22 to 42 ns with one line per 4 KiB page. A random line of a large table costs 204 ns,
+  or 12 ns with others in parallel, and a sequentially written line 10 ns. The leader writes about 8 lines per command, reads
+  6 from another core and touches about 9 at random, so memory alone takes over half of the 333 ns.
+
+Applying on a second thread was not built. The last row is its upper bound, with the ledger and the snapshotters' work
+free: that run held 3,000,000/s with a p99 of 4 ms in one of its three seconds, and refused commands in the other two. The
+split would need one more CPU for each of the five replicas, which this host does not have, and it would put another
+serial thread on every command's path at the peak.
+
 ## Wrong guesses
 
 - Half of the prefetcher's samples were on two prefetch instructions, so page walks looked like the whole cost.

@@ -32,7 +32,7 @@ fcedb71, and commit 3bc33c8 removes them. Figures are in µs: p50 of all three r
 
 ## Choice
 
-Dedicated threads, with the same split.
+Dedicated threads. [connection-balancing.md](connection-balancing.md) has the later choice of the split.
 
 - Combining was slower in all six runs. The likely cause, not profiled: the sequencer's state moves between caches, and
   a thread that runs the sequencer does not serve its sockets. It did not shorten the tail either: the median commit

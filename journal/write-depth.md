@@ -36,9 +36,10 @@ On emulated storage, where a write takes 20 µs and writes do not slow each othe
 
 ## Choice
 
-One write in flight stays the default. A second one gains about 8 µs on emulated storage, and four gain no more. On the
-disk it costs about 160 µs at the median, or 30 when paced. `write_depth` stays as a key, for a drive that one replica
-has to itself and that runs writes in parallel.
+A second write gains about 8 µs on emulated storage, and four gain no more. On the disk it costs about 160 µs at the
+median, or 30 when paced. So the default, `write_depth = 0`, allows a second write only while the moving average of the
+write latency is under 50 µs. A later comparison on emulated storage had a commit p50 of 74, 72 and 71 µs with one write,
+and 67, 69 and 59 with two. The cost is more padding: the logs rolled over 13% more often.
 
 io_uring stays the default back end ([disk-backend.md](disk-backend.md)). AIO equals it at the median. On tmpfs the
 blocking writer is 4 µs ahead of both at the commit p50, which is within the noise.

@@ -1,0 +1,54 @@
+# Where an overload waits
+
+## Problem
+
+`overload.toml` had a `busy` p99 of 0.4 to 2 s against a target of 10 ms. The stage trace put it before the read: 1.8 s
+from send to read at p99.99, and 50 ms from read to append. Every connection was paused at `max_in_flight_kib`. In a general
+overload that limit is reached by the busy connections long before any queue of the replica is full, so nothing was
+refused, and the backlog sat in the sockets. It was refused only when a queue filled at last.
+
+The same pause is right for one flooding client, so the limit could not simply go.
+
+## Options
+
+Rejected unbuilt:
+
+- **End each pause after 2 ms, with another allowance.** On a slow disk one bulk client could then put its whole window
+  ahead of the authorizations.
+- **Refuse after 2 ms of pause.** `hot-connection.toml` reaches the limit in any disk stall of 1.4 ms.
+- **Start refusing when the oldest request is 100 ms old.** Five disks with 40 ms writes reach that at the peak.
+
+Built, one run each with a 3 s overload phase on `disk`. The host's steal time differed, so the goodput is no comparison.
+
+| Step | Goodput | `busy` p50 / p99, ms | Generator lag p99, ms | Steal, s |
+|---|---|---|---|---|
+| Before | 1,741,000 | 415 / 2,030 | 319 | 6.5 |
+| Pause only a connection with over 1/8 of its agent's requests | 1,854,000 | None; accepted commands waited up to 360 | 175 | 6.3 |
+| Start refusing at 15,000 unanswered requests per agent, above equal shares | 1,625,000 | 4.9 / 10.9 | 575 | 2.5 |
+| Prefetch the client pool's next blocks; no gain in the profile, not committed | 1,479,000 | 5.5 / 11.4 | 396 | 2.6 |
+| The client buffers a deferred request at once | 1,823,000 | 3.4 / 10.9 | 26 | 0.4 |
+| Generator batches of 1,280 instead of 2,048; not committed | 1,896,000 | 4.2 / 12.2 | 120 | 1.6 |
+| Send a refusal right after the read | 1,988,000 | None: every command was committed | 5 | 0.3 |
+
+I had blamed the last millisecond on the generator's batches, and the smaller batch disproved it. A saturated agent takes
+up to 7 ms to visit its connections, and a refusal waited for one such round to be read and for another to be sent.
+
+On a quiet host this disk commits all 2,000,000/s, so the workload no longer overloads it. With
+`emulated_write_latency_us=3000 max_write_kib=1024` the last step refused half of the requests, with a `busy` p50 of 2.9 ms,
+a p99 of 8.6 ms and a goodput of 967,000/s. The second second after it was normal.
+
+Buffering at once removed the 8% of the generator's samples that were in `copy_payload`: by the flush, the payloads had
+left the cache. Huge pages and one array of links for the request pool had lowered the pool's share from 25% to 19%.
+
+## One flooding client
+
+The limit was shared among the connections with a request in flight. At the peak those are about five per agent, so a
+flood got 150 KiB instead of 64. It is now shared among those that sent in the last 10 to 20 ms. The client p99 during a
+flood on `emulated` was 1.56 times the rest before (334 against 214 µs) and 1.15 after (276 against 241), one run each.
+The second run also had [connection balancing](connection-balancing.md). `max_in_flight_kib=16` alone gave 1.47.
+
+## Cost
+
+A stall of the whole cluster now causes refusals after about 120,000 requests, which is 0.4 s of the peak with eight
+agents. The default ring already refused at about 90,000. With more than eight equal bulk clients on one agent, none is
+paused, and they get `busy`.
