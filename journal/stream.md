@@ -70,3 +70,55 @@ is now three copies: chunk to window, window to result, result to frame.
 
 Rejected unbuilt: a thread per read, whose exit flushes the TLBs of the hot threads; Linux AIO, whose teardown blocks
 the history task; and several read threads, which would take more of the disk that the quorum writes to.
+
+## Replay on a faster disk
+
+The same design on a virtual disk that reads 2.5 GB/s replayed 2.9 million commands (1 GB) at 3.67, 3.82, 4.02 and
+4.08 million commands/s. The history thread and the subscriber were each about two thirds busy. So the earlier miss was
+the disk's. Direct reads of one file, in GB/s, show that more reads in flight would not help at the 1 MiB in use:
+
+| Read size | 1 in flight | 2 | 4 |
+|---|---|---|---|
+| 128 KiB | 1.29 | 1.62 | 1.91 |
+| 1 MiB | 2.51 | 2.65 | 2.19 |
+| 4 MiB | 2.14 | 1.75 | 1.77 |
+
+## Subscriber lag
+
+`subscribers.toml` has a chain of a follower and two observers, with 8 subscribers on each observer. Lag had a p50 of
+2.7 to 3.1 ms and a p99 of 8 to 18 ms, against a target of 2 ms for the p99.
+
+**Our part was two timers in each observer.** The fetcher did not wake the sleeping sequencer, which polled every
+1.25 ms, and the stream server polled every 400 µs. Both are now woken. A replica still wakes nobody, and its poll sets
+the batch size for the whole tree. That took the p50 to between 1.1 and 1.3 ms. Serving child nodes before subscribers
+was not measured by itself.
+
+**The floor** is a probe with the same bytes and topology, blocking loopback sockets, and no checksum, ring or log. It
+uses 1.1 to 1.5 CPUs; flatlog's stream servers, fetchers and subscribers use 2.0. Lag p50 / p99 in ms, runs of 3 to 6 s:
+
+| Condition | Floor | flatlog |
+|---|---|---|
+| 5 CPUs, the other 27 spin (the benchmark's split) | 0.51 / 3.3, 0.66 / 6.7 | 0.83 / 4.7, 1.06 / 4.8, 1.40 / 13.0, 1.61 / 24.5 |
+| 4 CPUs, threads pinned, the others spin | 0.60 / 4.5, 0.62 / 6.9, 0.60 / 5.3 | |
+| 4 CPUs, the others idle | 0.49 / 0.81 | |
+| 8 CPUs, taken from the generator | | 0.86 / 3.8, 0.93 / 5.0 |
+| 3 replicas, which leaves 9 CPUs | | 0.76 / 3.4 |
+| 1 replica, which leaves about half of the CPUs | | 0.84 / 2.5 |
+
+With over 4 s of steal time in a run, both had a p99 above 30 ms, and up to 0.6 s. So the target is missed, and the
+floor misses it too on a host whose other CPUs spin. A scheduler trace shows why. A command passes eight wake-ups, and
+each has a p99 near 1 ms. A woken thread waited 2.5 to 10 ms for an idle virtual CPU to resume, behind other runnable
+threads while other CPUs were idle, or behind the host's own processes for up to 18 ms. Waking the subscribers' CPUs is
+25 to 45% of the stream server's samples.
+
+Tried from outside the process, with no gain beyond the noise, and not built:
+
+| Change | p99 in ms |
+|---|---|
+| A 500 µs scheduler slice for the chain's threads | 9.5, 7.9, 5.9, against 4.8, 13.0, 24.5 |
+| A 20 ms slice for the snapshotters | 7.5, 16.9 |
+| Each thread pinned, on 5 and on 8 CPUs | 23.7 and 11.2 |
+| Idle-priority threads that keep the CPUs awake | 33; with pinning 5.4. The floor had 0.8, and 5.9 with pinning. |
+
+In the quiet pair of runs, commit p50 / p99 was 63 / 115 µs with the subscribers and 60 / 107 without: 1.05 and 1.07
+times, within the allowed 1.1.

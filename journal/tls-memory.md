@@ -18,3 +18,5 @@ The handshake cost was not optimized further.
 
 Failed: SSL_want instead of SSL_get_error, to avoid the error queue. After a fatal alert in the
 handshake it still reports "reading", so a wrong CA looked like a timeout.
+
+The pools were later removed, and the first option built: see [tls-records.md](tls-records.md).
