@@ -63,6 +63,11 @@ void Raft::run_transfer() {
   next_timeout_now_ns_ = now_ns_ + options_.heartbeat_interval_ns;
 }
 
+void Raft::stop_campaigning() {
+  if (!is_stopping_ && is_leader()) next_timer_ns_ = now_ns_;
+  is_stopping_ = true;
+}
+
 void Raft::transfer_if_unfit() {
   if (is_transferring()) return;
   // A removed replica or a learner leads until its entries are committed.

@@ -88,7 +88,8 @@ class Raft {
 
   // A connection to `id` was closed and the next one refused, so its process is gone.
   void handle_peer_exit(ReplicaId id);
-  void stop_campaigning() { is_stopping_ = true; }
+  // A leader also stops serving, and starts a transfer in this cycle.
+  void stop_campaigning();
   void allow_bare_majority(Nanoseconds duration_ns);
 
   // ---- Follower (follower.cc) ----

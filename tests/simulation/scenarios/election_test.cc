@@ -148,6 +148,21 @@ TEST_F(ElectionScenario, GracefulShutdownHandsOverWithinAnElectionTimeout) {
   wait_until("the process exits", [&] { return !get_node(1).is_running(); });
 }
 
+TEST_F(ElectionScenario, GracefulShutdownStartsTheTransferWhenTheLeaderStopsServing) {
+  start_cluster();
+  for (int count = 0; count < 8; ++count) {
+    const ReplicaId id = wait_for_leader();
+    get_node(id).request_shutdown();
+    wait_until("the leader stops serving", [&] { return get_status(id).is_serving == 0; });
+    const Nanoseconds start_ns = get_now_ns();
+    wait_until("the leader steps down", [&] { return !get_node(id).is_leader(); });
+    EXPECT_LT(get_now_ns() - start_ns, get_cluster().get_config().heartbeat_interval_ns / 4);
+    wait_until("the process exits", [&] { return !get_node(id).is_running(); });
+    start_nodes({id});
+    converge_cluster();
+  }
+}
+
 TEST_F(ElectionScenario, SimultaneousCandidatesShareNoVoter) {
   start_cluster({.replica_count = 3});
   const Term term = get_status(1).term + 1;
