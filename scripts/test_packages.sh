@@ -75,6 +75,7 @@ echo "Checking the Debian package and the command line of its systemd unit"
 cpack --config "$checkout/build/release/CPackConfig.cmake" -B "$PWD/package" > /dev/null
 dpkg-deb --extract package/flatlog_*.deb root
 expect_output libssl dpkg-deb --field package/flatlog_*.deb Depends
+if [[ $(uname -m) == x86_64 ]]; then expect_output libipsec-mb dpkg-deb --field package/flatlog_*.deb Depends; fi
 read -ra unit_command < <(sed -n 's|^ExecStart=|root/usr/bin/|p' root/usr/lib/systemd/system/flatlog@.service)
 start_cluster root/usr/bin/flatlog ledger "${unit_command[@]/\$\{FLATLOG_CONFIG\}/cluster/cluster.toml}"
 ledger_options=(--config cluster/cluster.toml --json --account 1)

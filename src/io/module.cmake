@@ -9,5 +9,7 @@ cmake_dependent_option(FLATLOG_USE_IPSEC_MB "Encrypt TLS records with intel-ipse
 if(FLATLOG_USE_IPSEC_MB)
   set_source_files_properties(${source_directory}/aes_gcm.cc PROPERTIES COMPILE_DEFINITIONS FLATLOG_USE_IPSEC_MB)
   # By its versioned name, so that users of the installed libraries need only the runtime package.
-  target_link_libraries(flatlog_io PRIVATE -l:libIPSec_MB.so.1)
+  file(STRINGS ${FLATLOG_IPSEC_MB_INCLUDE_DIRECTORY}/intel-ipsec-mb.h version_line REGEX "define IMB_VERSION_STR")
+  string(REGEX MATCH "[0-9]+" major_version "${version_line}")
+  target_link_libraries(flatlog_io PRIVATE -l:libIPSec_MB.so.${major_version})
 endif()

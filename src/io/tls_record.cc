@@ -62,18 +62,18 @@ std::size_t TlsTrafficKey::seal_record(TlsContent content, MutableBytes output) 
   const std::array header{static_cast<std::byte>(TlsContentType::kApplicationData), std::byte{3}, std::byte{3},
                           static_cast<std::byte>(length >> 8U), static_cast<std::byte>(length)};
   copy_bytes(output, header);
-  const MutableBytes text = output.subspan(kTlsHeaderBytes, length - sizeof(AesGcm::Tag));
+  const MutableBytes text = output.subspan(kTlsHeaderBytes, length - sizeof(AesGcmCipher::Tag));
   copy_bytes(text, content.bytes);
   text.back() = static_cast<std::byte>(content.type);
-  store_struct(output.subspan(kTlsHeaderBytes + text.size()), cipher_.encrypt_message(take_nonce(), header, text));
+  store_struct(output.subspan(kTlsHeaderBytes + text.size()), cipher_->encrypt_message(take_nonce(), header, text));
   return size_bytes;
 }
 
 std::optional<TlsContent> TlsTrafficKey::open_record(MutableBytes record) {
   if (record.size() < kTlsOverheadBytes) return std::nullopt;
-  MutableBytes text = record.first(record.size() - sizeof(AesGcm::Tag)).subspan(kTlsHeaderBytes);
-  const auto tag = load_struct<AesGcm::Tag>(record.last(sizeof(AesGcm::Tag)));
-  if (!cipher_.decrypt_message(take_nonce(), record.first(kTlsHeaderBytes), text, tag)) return std::nullopt;
+  MutableBytes text = record.first(record.size() - sizeof(AesGcmCipher::Tag)).subspan(kTlsHeaderBytes);
+  const auto tag = load_struct<AesGcmCipher::Tag>(record.last(sizeof(AesGcmCipher::Tag)));
+  if (!cipher_->decrypt_message(take_nonce(), record.first(kTlsHeaderBytes), text, tag)) return std::nullopt;
   while (text.size() > 1 && text.back() == std::byte{0}) text = text.first(text.size() - 1);
   return TlsContent{static_cast<TlsContentType>(text.back()), text.first(text.size() - 1)};
 }
@@ -85,17 +85,17 @@ void TlsTrafficKey::update_key() {
 
 // Section 7.3.
 void TlsTrafficKey::derive_key() {
-  AesGcm::Key key{};
+  AesGcmCipher::Key key{};
   expand_label(secret_, "tls13 key", key);
-  cipher_.set_key(key);
+  cipher_->set_key(key);
   OPENSSL_cleanse(key.data(), key.size());
   expand_label(secret_, "tls13 iv", initialization_vector_);
   sequence_number_ = 0;
 }
 
 // Section 5.3.
-AesGcm::Nonce TlsTrafficKey::take_nonce() {
-  AesGcm::Nonce nonce = initialization_vector_;
+AesGcmCipher::Nonce TlsTrafficKey::take_nonce() {
+  AesGcmCipher::Nonce nonce = initialization_vector_;
   const MutableBytes suffix = MutableBytes(nonce).last(sizeof(sequence_number_));
   store_struct(suffix, load_struct<std::uint64_t>(suffix) ^ __builtin_bswap64(sequence_number_++));
   return nonce;

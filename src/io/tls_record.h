@@ -13,7 +13,7 @@ enum class TlsContentType : std::uint8_t { kInvalid = 0, kAlert = 21, kHandshake
 
 inline constexpr std::size_t kTlsHeaderBytes = 5;
 inline constexpr std::size_t kMaxTlsContentBytes = 16'384;
-inline constexpr std::size_t kTlsOverheadBytes = kTlsHeaderBytes + sizeof(TlsContentType) + sizeof(AesGcm::Tag);
+inline constexpr std::size_t kTlsOverheadBytes = kTlsHeaderBytes + sizeof(TlsContentType) + sizeof(AesGcmCipher::Tag);
 // Padding counts toward kMaxTlsContentBytes (section 5.4).
 inline constexpr std::size_t kMaxTlsRecordBytes = kMaxTlsContentBytes + kTlsOverheadBytes;
 
@@ -44,10 +44,10 @@ class TlsTrafficKey {
 
  private:
   void derive_key();
-  AesGcm::Nonce take_nonce();
+  AesGcmCipher::Nonce take_nonce();
 
   std::uint64_t sequence_number_ = 0;
-  AesGcm::Nonce initialization_vector_{};
+  AesGcmCipher::Nonce initialization_vector_{};
   TlsSecret secret_;
   AesGcm cipher_;
 };
