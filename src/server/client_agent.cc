@@ -96,10 +96,12 @@ ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
 
 std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   ConnectionPointer connection = balancer_.take_connection();
-  if (connection == nullptr) connection = listener_->accept_connection();
+  // This agent may have become full while the connection was in transit, so that one may use an admin slot.
+  const bool is_moved = connection != nullptr;
+  if (!is_moved) connection = listener_->accept_connection();
   if (connection == nullptr) return 0;
   const bool is_admin = connection->get_info().channel == Channel::kAdmin;
-  if (get_connection_count() >= (is_admin ? slots_.size() : max_connections_)) {
+  if (get_connection_count() >= (is_admin || is_moved ? slots_.size() : max_connections_)) {
     if (now_ns >= next_warning_ns_) {
       log_message(LogLevel::kWarning, "replica {} closes a new client connection; raise max_connections={}",
                   replica_.id, replica_.config.max_connections);

@@ -31,10 +31,11 @@ void ConnectionBalancer::plan_moves(Nanoseconds now_ns) {
 
   std::size_t min_count = SIZE_MAX;
   for (const AgentShare& share : shares_) min_count = std::min(min_count, share.connection_count.load());
+  target_count_limit_ = std::min(min_count + (max_connections_ / 4), max_connections_);
   double lowest_fraction = busy_fraction;
   for (AgentShare& share : shares_) {
     const double fraction = share.busy_fraction.load(std::memory_order_relaxed);
-    if (fraction >= lowest_fraction || share.connection_count >= min_count + max_excess_count_) continue;
+    if (fraction >= lowest_fraction || share.connection_count >= target_count_limit_) continue;
     lowest_fraction = fraction;
     target_ = &share;
   }
@@ -42,7 +43,8 @@ void ConnectionBalancer::plan_moves(Nanoseconds now_ns) {
 }
 
 bool ConnectionBalancer::reserve_move() {
-  return planned_move_count_ > 0 && !target_->is_inbox_reserved.exchange(true, std::memory_order_acquire);
+  return planned_move_count_ > 0 && target_->connection_count < target_count_limit_ &&
+         !target_->is_inbox_reserved.exchange(true, std::memory_order_acquire);
 }
 
 void ConnectionBalancer::move_connection(ConnectionPointer connection) {

@@ -21,9 +21,10 @@ struct alignas(kCacheLineBytes) AgentShare {
 // in speed, and the busiest agent determines the latency tail. See journal/connection-balancing.md.
 class ConnectionBalancer {
  public:
-  // `shares` outlives this object. Moves keep each agent within max_connections / 4 of the emptiest one.
+  // `shares` outlives this object. No connection moves to an agent that has `max_connections`, or a quarter of
+  // that more than the emptiest agent.
   ConnectionBalancer(std::span<AgentShare> shares, std::size_t agent_index, std::size_t max_connections)
-      : shares_(shares), own_(shares[agent_index]), max_excess_count_(max_connections / 4) {}
+      : shares_(shares), own_(shares[agent_index]), max_connections_(max_connections) {}
   ~ConnectionBalancer() { take_connection().reset(); }
   ConnectionBalancer(const ConnectionBalancer&) = delete;
   ConnectionBalancer& operator=(const ConnectionBalancer&) = delete;
@@ -48,8 +49,9 @@ class ConnectionBalancer {
 
   std::span<AgentShare> shares_;
   AgentShare& own_;
-  std::size_t max_excess_count_;
+  std::size_t max_connections_;
   AgentShare* target_ = nullptr;
+  std::size_t target_count_limit_ = 0;
   std::size_t planned_move_count_ = 0;
   Nanoseconds period_start_ns_ = 0;
   Nanoseconds busy_ns_ = 0;        // In this period.

@@ -73,6 +73,18 @@ TEST_F(ConnectionBalancerTest, AgentWithManyConnectionsGetsNoMore) {
   EXPECT_EQ(balancers_[1].take_connection().get(), &connection_);
 }
 
+TEST_F(ConnectionBalancerTest, FullAgentGetsNoConnection) {
+  for (ConnectionBalancer& balancer : balancers_) balancer.set_connection_count(kMaxConnections);
+  run_agents({80, 60, 40});
+  EXPECT_FALSE(balancers_[0].reserve_move());
+}
+
+TEST_F(ConnectionBalancerTest, PlannedMovesStopWhenTheTargetBecomesFull) {
+  run_agents({80, 60, 40});
+  balancers_[2].set_connection_count(kMaxConnections);
+  EXPECT_FALSE(balancers_[0].reserve_move());
+}
+
 TEST_F(ConnectionBalancerTest, ConnectionInTransitIsReleasedAtShutdown) {
   run_agents({80, 60, 40});
   ASSERT_TRUE(balancers_[0].reserve_move());
