@@ -27,7 +27,7 @@ Two stalls of the shared disk remained or were removed:
   p50 was 45 to 74 ms. It now renames the directory, and deletes it after the run.
 
 That run also counted 104 page faults and 90 blocking switches on hot threads. I did not trace them. My guess is page
-migration by the kernel while the restarted replica took 6 GiB of huge pages.
+migration by the kernel while the restarted replica took 6 GiB of huge pages. [follower-faults.md](follower-faults.md) has later runs.
 
 ## Dividing the leader's CPUs
 

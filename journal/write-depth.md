@@ -44,7 +44,38 @@ and 67, 69 and 59 with two. The cost is more padding: the logs rolled over 13% m
 io_uring stays the default back end ([disk-backend.md](disk-backend.md)). AIO equals it at the median. On tmpfs the
 blocking writer is 4 µs ahead of both at the commit p50, which is within the noise.
 
-One result is open. On the disk, the blocking writer was about 95 µs slower at the median in the quiet runs, but had the
-lowest p99.99 in all three (9,372, 4,293 and 3,244, against 19,399, 6,095 and 9,306 for io_uring) and the lowest p99 in
-two. The cases ran in a fixed order, with io_uring first, and 4 s holds few disk stalls. Longer runs in a varied order
-should decide this.
+## The blocking writer and the disk's tail
+
+In the short runs above, the blocking writer had the lowest p99.99. Runs of 10 or 12 s in varied order, on four machines, as client
+p50 / p99 / p99.99:
+
+| Machine | io_uring | Blocking | AIO |
+|---|---|---|---|
+| Quiet, at most 0.3 s of steal time | 594 / 987 / 2,752; 573 / 1,057 / 3,293; 618 / 1,049 / 2,884 | 836 / 1,311 / 4,030; 700 / 1,106 / 2,720; 807 / 1,245 / 3,703 | |
+| 0.2 to 2 s | 737 / 3,064 / 14,221; 807 / 4,915 / 16,908 | 827 / 1,589 / 4,784; 876 / 1,991 / 8,651 | 692 / 2,245 / 9,699; 934 / 5,341 / 10,944 |
+| 0.1 to 5 s | 1,221 / 5,603 / 13,632; 618 / 2,048 / 5,702 | 766 / 1,384 / 4,047; 778 / 1,401 / 4,129 | 610 / 1,393 / 10,289; 643 / 1,614 / 6,947 |
+| 1.5 to 38 s | 1,761 / 12,452 / 39,322; 1,819 / 8,258 / 19,792; 819 / 4,588 / 17,826 | 1,262 / 4,653 / 9,241; 1,155 / 5,014 / 13,304; 2,458 / 59,244 / 129,499 | |
+
+io_uring stays the default: on a quiet host it wins the p50 by 130 to 240 µs, and the p99 in all three runs. On a contended
+virtual machine the blocking writer usually has the lower tail, and `disk_backend = "blocking"` selects it.
+
+## The gap to the disk floor
+
+The floor probe leaves most CPUs idle, while the benchmark spins on 29. With 24 more spinning threads, the probe's p50 / p99
+went from 370 / 899 and 376 / 660 to 777 / 4,385 and 602 / 3,740 on a contended machine, and from 316 / 545 and 291 / 467 to
+362 / 704 and 400 / 722 on a quiet one. Against that floor plus the TCP echo, the quiet runs above have 1.5 times the p50 and 1.3
+times the p99.
+
+A trace of the block layer, the workqueues and io_uring found no stall in the write path. No write went to an io_uring worker, and
+submission took about 20 µs. A write's median of 325 had 71 in the device, 38 in the completion workqueue and 55 in its flush;
+the rest is mostly the wait for the previous flush, since the kernel issues one at a time. Seven sampled pauses of 1 to 3 ms, in a
+run with a client p99 of 4.4 ms, all lay between the issue of a request and its interrupt, so in the host. At the median, about
+140 µs of the client's latency is outside replication and the write.
+
+| Variant, `disk` | Client p50 | Against | Verdict |
+|---|---|---|---|
+| `IORING_SETUP_COOP_TASKRUN` | 655, 725 | 651 to 807 in the runs around them | No gain above the noise |
+| No `keep-awake` thread | 754, 1,212 | 618, 1,221 | The thread stays |
+| Four fewer spinning threads | 1,606, 790, 729 | 1,761, 1,819, 819 | Too noisy to decide |
+
+Write size, padding and staggering across replicas were not varied.

@@ -1,0 +1,135 @@
+# The tail during follower and disk faults
+
+Times are in µs unless noted. All runs are at the peak, on 32-vCPU virtual machines whose noise varied by the minute.
+Each floor was measured on the same machine as the runs beside it.
+
+## Two followers killed
+
+My guesses were the restart (pre-touching, recovery, catch-up) and the quorum of 3 of 3. With the restart delayed by
+5 s, the stalls stayed in the 0.5 s after the kill, and the rest of the outage had a p99 near 290.
+
+`perf record -e sched:sched_switch` showed the cause. A follower's sleeping `hot-client` threads were pinned to
+`leader_cpus`, which replicas on one host share. The last thread of a killed process frees its memory. It did so for 60 ms
+on a CPU of the leader, in slices of 4 ms. Now these threads sleep on `background_cpus`, and the sequencer pins them
+before it wakes them (0914a25).
+
+Stalls of 4.5 ms remained. After most swaps of the [preemption guard](host-jitter.md), the leader's log writer does not
+run for 3.8 ms, until the next tick. That happens a few times a second, and with 3 of 3 every commit waits for it. The
+guard now swaps only while the followers can commit without the leader (7b21485).
+
+| `emulated`, client p99 in the fault window | Runs |
+|---|---|
+| Before, alternating with the last row | 3,473, 7,438, 3,801 |
+| The first change alone, on a noisier machine | 2,458, 1,688 |
+| Both | 313, 334, 278 |
+
+Widening the guard's own affinity to both CPUs before a swap did not remove its 3.7 ms wait, in one run.
+
+## Rolling restart
+
+The leader's restart had gaps of 3.0, 5.6 and 3.4 ms, and a transfer mostly 0.4 to 1. A stopping leader refused commands from
+the sequencer's timer on, but started the transfer at the next Raft timer, up to 5 ms later. It now starts at once
+(cf4cb01), and the gap is 0.6 to 0.7 ms.
+
+Transfers had occasional gaps of 2 to 3.3 ms. In the traced one, `standby-client` waited 2.7 ms for a background CPU. A
+scheduler slice of 100 µs for that thread did not help: it was on in that trace.
+
+## Rebuild with 50 million accounts
+
+| Profile | Fault window, p50 / p99 / p99.99 | Outside | Misses | Recovered after | Hot page faults |
+|---|---|---|---|---|---|
+| `emulated` | p99 299, p99.99 7,864 | p99 272, p99.99 7,995 | 0 | 38 s | 0 |
+| `disk`, before these changes | 823 / 297,796 / 2,181,038 | 549 / 958 / 1,565 | 18,946 | 47 s | 0 |
+| `disk`, with 12.7 s of steal time | 1,688 / 223,347 / 329,253 | 774 / 3,785 / 7,832 | 372,295 | 47 s | 0 |
+
+The miss on `disk` is the shared device. For 10 to 14 s during the creation of the segments, and again during the catch-up,
+it delivered only 430 to 600 MiB/s, and its mean write latency rose from 0.13 ms to as much as 28 ms. Five replicas alone
+write about 530 MiB/s. The floor probe degrades too, though less: with four writers on files of 4.9 GiB, beside a paced
+writer of a new file, its p50 rose from 400 to 3,179 and its p99 from 700 to 41,001, and both fell back when that writer
+ended. Deleting the old directory was therefore not the only cause, as [large-state.md](large-state.md) had assumed.
+Slowing the rebuild when the disk is slow was not tried.
+
+The 104 page faults of the earlier run did not recur in these runs, nor in the 66 below. One run of the peak had 2 and was
+not traced. `kcompactd` did migrate pages during both `disk` rebuilds, and a thread that touches a page under migration both
+faults and blocks, which fits the 90 blocking switches. This is unproven: an attempt to provoke it by fragmenting memory
+did not finish in time. As a precaution a replica now locks its code and stacks, and `flatlog doctor` checks
+`vm.compact_unevictable_allowed` (d5d554f). Neither has a measured gain.
+
+## Rollovers and snapshots
+
+The rollover figure is a sampling effect. A run has about 44,000 such requests, in 75 windows, so one stall sets their p99.
+I compared them with 20 control sets: the same windows, shifted by multiples of 13 ms.
+
+| `emulated`, p99 | Near a rollover | The controls | Outside events |
+|---|---|---|---|
+| Run 1 | 281 | 278 to 348 | 309 |
+| Run 2 | 291 | 270 to 378 | 283 |
+
+On `disk`, over 29 runs of 10 or 12 s, the p99 during snapshots was 0.6 to 1.8 times that outside, about 1.1 at the median, and
+the p50 was typically 2 to 4% higher. Snapshots ran for two thirds of each run. Writing the snapshot files in advance gave
+ratios of 1.6 and 1.2, chunks of 32 KiB 1.07, and both 1.2. None is outside the default's range, so none was kept.
+
+## Stalls outside fault windows
+
+The stalls of 18 and 40 ms in the slow-follower runs did not recur: the highest p99.99 outside their windows is 7,799
+below. The device has such stalls without flatlog. The probe's maximum was 17,324 in run 1, and a block trace had one flush of
+15,633.
+
+## All runs
+
+Commit cf4cb01 before its rebase, so on top of d5d554f, with 6 client and 4 peer threads. Each workload was shortened to between
+3 and 13 s by moving its faults earlier. The leader was paused three times and killed once. All runs verified, with no miss,
+hot allocation or hot page fault, and no election beyond one per leader change. Run 1 had up to 1.2 s of steal time, the
+others at most 0.2 s.
+
+A cell has the client p99 / p99.99 of the fault window with the highest p99, the rest of the run in brackets, and the longest
+gap in ms. A paused follower caught up in 1.2 s in every run.
+
+| `emulated` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Followers killed | 475 / 3,801 (334 / 3,555), 0.8 | 228 / 553 (223 / 741), 0.2 | 225 / 2,376 (218 / 811), 0.2 |
+| Followers partitioned | 469 / 1,335 (420 / 2,277), 0.5 | 230 / 375 (192 / 406), 0.2 | 360 / 1,597 (238 / 1,073), 0.5 |
+| Followers' disks slow | 373 / 1,679 (338 / 1,360), 0.4 | 210 / 436 (206 / 440), 0.1 | 257 / 573 (214 / 383), 0.2 |
+| Followers' links slow | 395 / 1,245 (291 / 934), 0.6 | 240 / 2,130 (217 / 1,696), 0.4 | 259 / 408 (247 / 565), 0.1 |
+| Follower paused | 278 / 1,425 (270 / 1,671), 0.1 | 213 / 717 (214 / 774), 0.1 | 219 / 811 (220 / 383), 0.2 |
+| Leader's disk slow | 307 / 1,835 (317 / 1,655), 0.4 | 212 / 369 (201 / 606), 0.3 | 212 / 778 (198 / 311), 0.2 |
+| Leader paused | 42,205 / 42,992 (261 / 1,122), 40.3 | 41,157 / 41,412 (192 / 315), 40.3 | 41,419 / 45,351 (216 / 1,376), 40.2 |
+| Leader killed | 463 / 13,173 (268 / 811), 11.4 | 369 / 18,088 (200 / 358), 15.8 | 293 / 16,515 (205 / 358), 14.1 |
+| Leader partitioned | 93,323 / 121,635 (266 / 1,212), 111.3 | 99,615 / 125,829 (266 / 1,425), 117.8 | 95,945 / 122,683 (224 / 1,278), 114.1 |
+| Transfer | 2,015 / 2,935 (354 / 2,007), 0.8 | 688 / 1,194 (221 / 2,785), 0.6 | 573 / 978 (195 / 729), 0.6 |
+| Rolling restart | 467 / 2,425 (272 / 1,942), 0.6 | 234 / 872 (215 / 790), 0.7 | 209 / 317 (199 / 522), 0.6 |
+
+| `disk` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Followers killed | 2,458 / 5,407 (2,073 / 3,736), 0.8 | 3,424 / 8,454 (1,409 / 7,045), 1.1 | 1,278 / 2,310 (999 / 3,424), 1.2 |
+| Followers partitioned | 5,833 / 10,748 (3,490 / 4,817), 2.2 | 18,612 / 31,457 (971 / 3,162), 0.9 | 1,114 / 1,663 (942 / 2,638), 0.5 |
+| Followers' disks slow | 3,342 / 4,850 (2,359 / 6,062), 0.9 | 3,277 / 4,620 (1,172 / 7,799), 0.8 | 4,047 / 6,914 (1,122 / 5,341), 0.8 |
+| Followers' links slow | 1,728 / 3,506 (1,180 / 2,867), 1.0 | 1,253 / 2,605 (950 / 2,228), 0.6 | 1,245 / 2,089 (1,004 / 1,900), 0.5 |
+| Follower paused | 1,401 / 2,507 (1,302 / 2,277), 0.8 | 963 / 1,597 (922 / 3,719), 0.4 | 938 / 1,638 (1,204 / 4,719), 0.4 |
+| Leader's disk slow | 2,277 / 3,850 (1,860 / 3,359), 0.8 | 1,868 / 2,408 (889 / 4,522), 1.4 | 2,032 / 5,734 (770 / 1,098), 1.0 |
+| Leader paused | 46,400 / 47,710 (1,491 / 4,293), 40.5 | 46,924 / 50,856 (1,188 / 11,665), 40.3 | 45,089 / 47,186 (938 / 2,834), 40.2 |
+| Leader killed | 1,368 / 23,200 (1,311 / 1,925), 17.8 | 1,352 / 22,282 (1,122 / 1,933), 19.7 | 15,466 / 46,400 (967 / 2,179), 41.4 |
+| Leader partitioned | 121,110 / 150,995 (1,081 / 2,474), 133.9 | 104,333 / 131,596 (963 / 2,802), 115.1 | 119,013 / 147,849 (2,818 / 6,128), 127.2 |
+| Transfer | 3,424 / 4,456 (1,393 / 2,474), 1.9 | 2,802 / 3,955 (905 / 1,417), 1.8 | 3,752 / 5,014 (1,155 / 2,884), 2.2 |
+| Rolling restart | 1,827 / 5,014 (1,020 / 2,114), 1.7 | 2,507 / 9,110 (1,409 / 2,343), 1.7 | 1,540 / 4,080 (979 / 2,261), 1.6 |
+
+| Floor, p50 / p99 / p99.99 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Pipeline, 3 of 4 followers | 103 / 215 / 980 | 89 / 186 / 363 | 83 / 177 / 295 |
+| Pipeline, 2 of 2 followers | 102 / 217 / 1,151 | 86 / 176 / 824 | 84 / 178 / 1,018 |
+| Disk, 3 of 5, other CPUs idle | 393 / 731 / 4,334 | 316 / 545 / 5,661 | 291 / 467 / 6,441 |
+| Disk, 3 of 5, 24 other CPUs spinning | 558 / 4,655 / 16,924 | 362 / 704 / 2,165 | 400 / 722 / 2,510 |
+| Disk, 3 of 3, 24 other CPUs spinning | 370 / 1,213 / 8,184 | 315 / 641 / 4,082 | 417 / 779 / 2,803 |
+| TCP echo | 21 / 100 / 353 | 16 / 61 / 388 | 16 / 68 / 520 |
+
+On `emulated`, the p99 of the six "unaffected" rows is within 1.5 times the rest in 17 of 18 runs, and 1.51 in the other. Their p99.99 is
+above 1.5 times in four runs. A window of 1 to 2 s holds 30 to 60 requests above its p99.99, so one stall sets it, and the
+floor's own p99.99 is up to 3.4 times higher when the quorum needs every replica.
+
+On `disk` these misses of the p99 remain, and **their cause is not proven**:
+
+- **Slow disks**, two of three runs each for followers and the leader. A delayed replica writes 40 ms of log, about 4.4 MB, at once to
+  the device that the majority uses. The probe beside such a writer was inconclusive, because its p99 was 4.3 to 8.6 ms
+  without one on that machine, and 4.5 to 6.8 ms with it.
+- **Followers killed**, one run, and **partitioned**, two. In timelines of kills, the p50 rose by 40 to 60% while the two followers read
+  their logs and caught up on the shared device. The 18.6 ms of one partition was not traced.
