@@ -123,7 +123,7 @@ gap in ms. A paused follower caught up in 1.2 s in every run.
 | TCP echo | 21 / 100 / 353 | 16 / 61 / 388 | 16 / 68 / 520 |
 
 On `emulated`, the p99 of the six "unaffected" rows is within 1.5 times the rest in 17 of 18 runs, and 1.51 in the other. Their p99.99 is
-above 1.5 times in four runs. A window of 1 to 2 s holds 30 to 60 requests above its p99.99, so one stall sets it, and the
+above 1.5 times in three runs. A window of 1 to 2 s holds 30 to 60 requests above its p99.99, so one stall sets it, and the
 floor's own p99.99 is up to 3.4 times higher when the quorum needs every replica.
 
 On `disk` these misses of the p99 remain, and **their cause is not proven**:
@@ -131,5 +131,5 @@ On `disk` these misses of the p99 remain, and **their cause is not proven**:
 - **Slow disks**, two of three runs each for followers and the leader. A delayed replica writes 40 ms of log, about 4.4 MB, at once to
   the device that the majority uses. The probe beside such a writer was inconclusive, because its p99 was 4.3 to 8.6 ms
   without one on that machine, and 4.5 to 6.8 ms with it.
-- **Followers killed**, one run, and **partitioned**, two. In timelines of kills, the p50 rose by 40 to 60% while the two followers read
+- **Followers killed**, one run, and **partitioned**, two. In timelines of kills, the p50 rose by about half while the two followers read
   their logs and caught up on the shared device. The 18.6 ms of one partition was not traced.
