@@ -83,6 +83,9 @@ the disk's. Direct reads of one file, in GB/s, show that more reads in flight wo
 | 1 MiB | 2.51 | 2.65 | 2.19 |
 | 4 MiB | 2.14 | 1.75 | 1.77 |
 
+In a period with much steal time, the disk read 1.3 to 1.6 GB/s at 1 MiB. The released code then replayed 2.92, 3.03
+and 3.13 million commands/s, and the current code 1.85, 2.99 and 3.17.
+
 ## Subscriber lag
 
 `subscribers.toml` has a chain of a follower and two observers, with 8 subscribers on each observer. Lag had a p50 of
@@ -105,7 +108,7 @@ uses 1.1 to 1.5 CPUs; flatlog's stream servers, fetchers and subscribers use 2.0
 | 3 replicas, which leaves 9 CPUs | | 0.76 / 3.4 |
 | 1 replica, which leaves about half of the CPUs | | 0.84 / 2.5 |
 
-With over 4 s of steal time in a run, both had a p99 above 30 ms, and up to 0.6 s. So the target is missed, and the
+With over 4 s of steal time in a run, both had a p99 above 30 ms, and up to 0.6 s (the probe records at most 0.1 s). So the target is missed, and the
 floor misses it too on a host whose other CPUs spin. A scheduler trace shows why. A command passes eight wake-ups, and
 each has a p99 near 1 ms. A woken thread waited 2.5 to 10 ms for an idle virtual CPU to resume, behind other runnable
 threads while other CPUs were idle, or behind the host's own processes for up to 18 ms. Waking the subscribers' CPUs is

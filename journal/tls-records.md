@@ -20,7 +20,7 @@ Nanoseconds to seal one AES-128-GCM message, with a random one of 4,000 keys. On
 
 EVP has a fixed cost of about 350 ns even with a warm key. The leader seals over 400 MB/s for its followers, so the
 bulk rate matters too. intel-ipsec-mb exists only for x86-64, so EVP stays as the fallback, and the sanitizer presets
-test it. Kernel TLS was not built: this kernel has no `tls` upper-layer protocol.
+test it. Its two runs at the peak had too much steal time to compare. Kernel TLS was not built: this kernel has no `tls` upper-layer protocol.
 
 ## Decision
 
@@ -51,7 +51,7 @@ no handshake, since sessions hold standby connections. The p99 between the kills
 
 ## What remains
 
-- Opening 2,000 sessions makes 10,000 handshakes, with the standby connections. It adds 12 to 15 s on the three
+- Opening 2,000 sessions makes 10,000 handshakes, with the standby connections. It adds 10 to 15 s on the three
   background CPUs that run both ends. Of those threads' samples, 82% are in libcrypto, libssl and libc (mostly the
   allocator), 17% in the kernel and 1% in flatlog. Session resumption was not tried.
 - intel-ipsec-mb stores to a global error variable in every call, so all threads share that cache line.
