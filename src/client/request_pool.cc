@@ -8,18 +8,19 @@ namespace flatlog {
 namespace {
 
 // A pool with many requests in flight is accessed at random, so small pages would add a page walk to each miss.
-Arena* request_huge_pages(Arena& arena) {
-  arena.request_huge_pages();
-  return &arena;
+// A small pool uses the heap, since a huge page would multiply its size.
+std::pmr::memory_resource* select_memory(std::optional<Arena>& arena, std::size_t size_bytes) {
+  if (size_bytes < kMebibyte) return std::pmr::new_delete_resource();
+  arena.emplace(2 * size_bytes).request_huge_pages();  // Also holds the links and the padding.
+  return &*arena;
 }
 
 }  // namespace
 
 RequestPool::RequestPool(std::size_t max_requests, std::size_t payload_pool_bytes)
-    : arena_((max_requests * sizeof(Request)) + (2 * payload_pool_bytes) + kMebibyte),
-      requests_(max_requests, request_huge_pages(arena_)),
-      blocks_(count_blocks(payload_pool_bytes), &arena_),
-      next_blocks_(blocks_.size(), &arena_),
+    : requests_(max_requests, select_memory(arena_, (max_requests * sizeof(Request)) + payload_pool_bytes)),
+      blocks_(count_blocks(payload_pool_bytes), requests_.get_allocator()),
+      next_blocks_(blocks_.size(), requests_.get_allocator()),
       free_block_count_(blocks_.size()) {
   for (Request& request : requests_) free_requests_.push_back(request);
   std::iota(next_blocks_.begin(), next_blocks_.end(), 1);

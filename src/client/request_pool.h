@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bit>
+#include <optional>
 #include <vector>
 
 #include "base/arena.h"
@@ -50,7 +51,7 @@ class RequestPool {
 
   static std::size_t count_blocks(std::size_t size_bytes) { return round_up(size_bytes, kBlockBytes) / kBlockBytes; }
 
-  Arena arena_;
+  std::optional<Arena> arena_;
   IntrusiveList<Request> free_requests_;
   std::pmr::vector<Request> requests_;
   std::pmr::vector<Block> blocks_;
