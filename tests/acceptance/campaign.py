@@ -4,13 +4,16 @@ The seed fixes the faults and the workload's distribution, but not the timing. A
 """
 
 import argparse
+import contextlib
 import shutil
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from local_cluster import create_cluster
@@ -30,27 +33,54 @@ SETTINGS: dict[str, object] = {
     "max_window_slots": 16384,
     "max_accounts": 1000,
     "max_holds": 400_000,
-    **{f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)},
 }
+SPARE_SETTINGS: dict[str, object] = {f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)}
+# Spare replicas would take the CPUs of the leader's client threads.
+OVERLOAD_SETTINGS: dict[str, object] = {"thread_mode": "dedicated", "max_connections": 1024}
+FLOOD_PROCESS_COUNT = 6
 PORT_SELECTION_LOCK = threading.Lock()
+
+
+@dataclass
+class RunOptions:
+    executable: Path
+    fault_count: int
+    rate_per_s: int
+    previous_executable: Path | None = None
+    is_overloaded: bool = False
+    settings: dict[str, object] = field(default_factory=dict)
 
 
 def build_command(program: str, *arguments: str) -> list[str]:
     return [sys.executable, str(Path(__file__).with_name(program)), *arguments]
 
 
-def record_run(executable: Path, directory: Path, seed: int, fault_count: int, rate_per_s: int) -> Path:
+@contextlib.contextmanager
+def run_query_flood(config_path: Path, process_count: int) -> Iterator[None]:
+    command = build_command("query_flood.py", f"--config={config_path}")
+    with contextlib.ExitStack() as stack:
+        for _ in range(process_count):
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        yield
+
+
+def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     """Returns the path of the history. Raises RuntimeError if the cluster did not recover from a fault."""
-    options = ["--replicas=8", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
+    init_options = [f"--replicas={5 if options.is_overloaded else 8}", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
+    settings = SETTINGS | (OVERLOAD_SETTINGS if options.is_overloaded else SPARE_SETTINGS) | options.settings
+    first_executable = options.previous_executable or options.executable
     with PORT_SELECTION_LOCK:
-        config_path = create_cluster(executable, directory, options, SETTINGS)
+        config_path = create_cluster(first_executable, directory, init_options, settings)
         # Binding the last of the cluster's 100 ports keeps concurrent runs from selecting the same range.
         port_reservation = socket.create_server(("127.0.0.1", ClusterFile(config_path).nodes[1]["port"] + 99))
     arguments = (f"--config={config_path}", f"--seed={seed}")
     history_path = directory / "history.pickle"
-    nemesis_options = (f"--executable={executable}", f"--fault-count={fault_count}")
+    nemesis_options = [f"--executable={options.executable}", f"--fault-count={options.fault_count}"]
+    if options.previous_executable:
+        nemesis_options.append(f"--previous-executable={options.previous_executable}")
     nemesis_command = build_command("nemesis.py", *arguments, *nemesis_options)
-    recorder_command = build_command("recorder.py", *arguments, f"--output={history_path}", f"--rate={rate_per_s}")
+    recorder_options = (f"--output={history_path}", f"--rate={options.rate_per_s}")
+    recorder_command = build_command("recorder.py", *arguments, *recorder_options)
     with (
         port_reservation,
         subprocess.Popen(nemesis_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as nemesis,
@@ -59,10 +89,11 @@ def record_run(executable: Path, directory: Path, seed: int, fault_count: int, r
     ):
         try:
             assert nemesis.stdout
-            for line in iter(nemesis.stdout.readline, "done\n"):
-                if not line:
-                    raise RuntimeError(f"the nemesis failed; see {log.name}")
-                log.write(line)
+            with run_query_flood(config_path, FLOOD_PROCESS_COUNT if options.is_overloaded else 0):
+                for line in iter(nemesis.stdout.readline, "done\n"):
+                    if not line:
+                        raise RuntimeError(f"the nemesis failed; see {log.name}")
+                    log.write(line)
             recorder.terminate()
             recorder.wait()
         finally:
@@ -80,13 +111,20 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=16)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; each uses about 3 cores")
     parser.add_argument("--fault-count", type=int, default=42, help="per run")
-    parser.add_argument("--rate", type=int, default=5000, help="commands per second, at most")
+    parser.add_argument("--rate", type=int, default=5000, help="the callers' commands per second, at most")
+    parser.add_argument("--previous-executable", type=Path, help="each run starts with a rolling upgrade from this one")
+    parser.add_argument("--overload", action="store_true", help="dedicated threads and a query flood; needs 24 CPUs")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of cluster.toml")
     arguments = parser.parse_args()
+    options = RunOptions(
+        arguments.executable, arguments.fault_count, arguments.rate, arguments.previous_executable, arguments.overload,
+        dict(assignment.split("=", 1) for assignment in arguments.set),
+    )
 
     def check_seed(seed: int) -> bool:
         directory = Path(tempfile.mkdtemp(prefix=f"flatlog-acceptance-{seed}-", dir=arguments.directory))
         try:
-            history_path = record_run(arguments.executable, directory, seed, arguments.fault_count, arguments.rate)
+            history_path = record_run(options, directory, seed)
             result = subprocess.run(build_command("checker.py", str(history_path)), stdout=subprocess.PIPE, check=True)
         except (RuntimeError, subprocess.CalledProcessError) as error:
             print(f"seed {seed} FAILED in {directory}: {error}", flush=True)

@@ -57,6 +57,20 @@ class Nemesis:
         self.cluster.wait_until_recovered()
         self.cluster.wait_for_commits(100)
 
+    def upgrade_nodes(self, executable: Path) -> None:
+        """Restarts one node at a time with `executable`. At each step, a node of each version leads."""
+        self.cluster.executable = executable
+        node_ids = self.random.sample(sorted(self.cluster.processes), len(self.cluster.processes))
+        for upgraded_count, node_id in enumerate(node_ids, 1):
+            self.cluster.stop_nodes([node_id], signal.SIGTERM)
+            self.cluster.wait_for_commits(self.random.choice((100, 5000)))
+            self.cluster.start_stopped_nodes()
+            self.cluster.wait_until_recovered()
+            for same_version_ids in (node_ids[:upgraded_count], node_ids[upgraded_count:]):
+                for leader_id in [each for each in same_version_ids if each in self.cluster.voter_ids][-1:]:
+                    self.cluster.retry_admin_command("transfer-leadership", f"--replica={leader_id}")
+                    self.cluster.wait_for_commits(500)
+
     def choose_voters(self, count: int) -> list[int]:
         """Returns `count` voters. The first is the leader in most cases."""
         leader_id = self.cluster.wait_for_leader().node_id
@@ -227,15 +241,18 @@ class Nemesis:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--executable", type=Path, required=True, help="the flatlog executable")
+    parser.add_argument("--previous-executable", type=Path, help="starts with this one, and upgrades before the faults")
     parser.add_argument("--config", type=Path, required=True, help="a cluster.toml with fault_injection = true")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault-count", type=int, default=21, help="every 21 faults include each kind once")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with LocalCluster(arguments.executable, arguments.config) as cluster:
+    with LocalCluster(arguments.previous_executable or arguments.executable, arguments.config) as cluster:
         nemesis = Nemesis(cluster, arguments.seed)
         cluster.wait_for_commits(500)
         cluster.wait_until_recovered()
+        if arguments.previous_executable:
+            nemesis.upgrade_nodes(arguments.executable)
         names: list[str] = []
         for _ in range(arguments.fault_count):
             names = names or nemesis.random.sample(list(nemesis.faults), len(nemesis.faults))

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from history import History, Subscription, save_history
 from ledger_model import Operation, encode_operation
-from recording_client import ACCOUNT_COUNT, Gateway, Workload
+from recording_client import ACCOUNT_COUNT, RETRY_TIMEOUT_S, Gateway, Workload
 from wire import (
     CONNECTION_ERRORS, STREAM_HEADER, Channel, ClusterFile, Reply, RequestType, Status, StreamFrameType,
     encode_subscription, read_frame, split_entries,
@@ -110,6 +110,22 @@ class Recorder:
             if reply and reply.status == Status.OK:
                 await gateway.call_leader(RequestType.CLOSE_SESSION, b"", struct.unpack_from("<Q", reply.payload)[0])
 
+    async def run_bursts(self) -> None:
+        """Pipelines commands on one connection without retries, so that an overload refuses some in each burst."""
+        gateway = self.create_gateway()
+        while True:
+            session = await self.open_session(gateway)
+            connection = gateway.connections[gateway.leader_id]
+            for mark in range(1, 20 * WINDOW_SIZE, WINDOW_SIZE):
+                commands = enumerate((self.workload.create_command() for _ in range(WINDOW_SIZE)), mark)
+                futures = [
+                    connection.send_request(RequestType.COMMAND, command, session.session_id, sequence, mark)
+                    for sequence, command in commands
+                ]
+                await asyncio.wait(futures, timeout=RETRY_TIMEOUT_S)
+                await asyncio.sleep(0.05)
+            await gateway.call_leader(RequestType.CLOSE_SESSION, b"", session.session_id)
+
     async def query_all_replicas(self) -> None:
         """Does not wait for replies, so a paused or partitioned leader has new queries after it is deposed."""
         gateway = self.create_gateway()
@@ -198,7 +214,7 @@ class Recorder:
             monitors = [group.create_task(self.follow_stream(node_id)) for node_id in self.cluster.nodes]
             monitors += [group.create_task(self.poll_status(node_id)) for node_id in self.cluster.nodes]
             load = [group.create_task(self.run_sessions(rate_per_s / session_count)) for _ in range(session_count)]
-            load.append(group.create_task(self.query_all_replicas()))
+            load += [group.create_task(self.query_all_replicas()), group.create_task(self.run_bursts())]
             await stop_event.wait()
             for task in load:
                 task.cancel()
@@ -213,7 +229,7 @@ def main() -> None:
     parser.add_argument("--config", type=Path, required=True, help="the cluster's cluster.toml")
     parser.add_argument("--output", type=Path, required=True, help="the history file to write")
     parser.add_argument("--sessions", type=int, default=32, help=f"each has {CALLERS_PER_SESSION} concurrent callers")
-    parser.add_argument("--rate", type=float, default=5000, help="commands per second, at most")
+    parser.add_argument("--rate", type=float, default=5000, help="the callers' commands per second, at most")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns about each write to a killed node.

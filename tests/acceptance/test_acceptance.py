@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import xxhash
 
-from campaign import record_run
+from campaign import RunOptions, record_run
 from checker import Checker
 from history import Attempt, History, Subscription, load_history
 from wire import ENTRY_HEADER, Entry, EntryType, RequestType, Status
@@ -24,7 +24,8 @@ def find_rules(history: History) -> set[str]:
 
 @pytest.mark.parametrize("seed", [1, 2], ids=["plaintext", "tls"])
 def test_promises_hold_under_faults(tmp_path: Path, seed: int) -> None:
-    checker = Checker(load_history(record_run(EXECUTABLE, tmp_path, seed, fault_count=10, rate_per_s=RATE_PER_S)))
+    options = RunOptions(EXECUTABLE, fault_count=10, rate_per_s=RATE_PER_S)
+    checker = Checker(load_history(record_run(options, tmp_path, seed)))
     assert list(checker.find_violations()) == []
     assert len(checker.acknowledged) > 500
     assert checker.log[-1].term > checker.log[0].term
@@ -32,7 +33,8 @@ def test_promises_hold_under_faults(tmp_path: Path, seed: int) -> None:
 
 @pytest.fixture(scope="module")
 def history_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return record_run(EXECUTABLE, tmp_path_factory.mktemp("history"), seed=1, fault_count=0, rate_per_s=RATE_PER_S)
+    options = RunOptions(EXECUTABLE, fault_count=0, rate_per_s=RATE_PER_S)
+    return record_run(options, tmp_path_factory.mktemp("history"), seed=1)
 
 
 class HistoryMutator:

@@ -1,8 +1,8 @@
 """Confirms, from kernel tracepoints, that a majority has synced each command before the client has its reply.
 
-It starts a cluster and sends commands from one connection. `perf` records the completion
-of each direct write, which for a synchronous write follows the cache flush. The batch headers on disk say which entries
-each write held. It needs root, `perf`, and a file system that uses iomap, such as ext4 or XFS.
+It starts a cluster and sends commands from concurrent callers, so that log writes can overlap. `perf` records the
+completion of each direct write, which for a synchronous write follows the cache flush. The batch headers on disk say
+which entries each write held. It needs root, `perf`, and a file system that uses iomap, such as ext4 or XFS.
 """
 
 import argparse
@@ -27,6 +27,7 @@ from wire import RequestType, Status
 
 COMPLETION = re.compile(r"(\d+\.\d+): .* ino (0x\w+) .* offset (0x\w+) flags (\S+) .* error 0 ret (\d+)")
 MAJORITY = 3
+CALLER_COUNT = 4
 
 
 def read_batches(path: Path) -> Iterator[tuple[int, range]]:
@@ -44,10 +45,14 @@ async def send_commands(cluster: LocalCluster, command_count: int) -> dict[int, 
     """Returns the arrival time of each reply, by index."""
     history, workload = History(), Workload(seed=1)
     gateway = Gateway(cluster.file, history)
-    registration = await gateway.retry_until_ok(RequestType.REGISTER_SESSION, struct.pack("<Q", 64))
-    (session_id,) = struct.unpack_from("<Q", registration.payload)
-    for sequence in range(1, command_count + 1):
-        await gateway.call_leader(RequestType.COMMAND, workload.create_command(), session_id, sequence, sequence)
+
+    async def run_caller() -> None:
+        registration = await gateway.retry_until_ok(RequestType.REGISTER_SESSION, struct.pack("<Q", 64))
+        (session_id,) = struct.unpack_from("<Q", registration.payload)
+        for sequence in range(1, command_count // CALLER_COUNT + 1):
+            await gateway.call_leader(RequestType.COMMAND, workload.create_command(), session_id, sequence, sequence)
+
+    await asyncio.gather(*(run_caller() for _ in range(CALLER_COUNT)))
     return {
         attempt.reply.log_index: attempt.reply_time_ns
         for attempt in history.attempts
@@ -88,11 +93,13 @@ def main() -> None:
     parser.add_argument("--executable", type=Path, default=Path("build/release/flatlog"))
     parser.add_argument("--directory", type=Path, help="the parent of the data directories; not on tmpfs")
     parser.add_argument("--disk-backend", default="aio")
+    parser.add_argument("--write-depth", type=int, default=0)
     parser.add_argument("--commands", type=int, default=3000, help="at most 4000, so that no segment is reused")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     executable = arguments.executable
-    settings = {"thread_mode": "compact", "segment_size_mib": 8, "disk_backend": arguments.disk_backend}
+    settings = {"thread_mode": "compact", "segment_size_mib": 8}
+    settings |= {"disk_backend": arguments.disk_backend, "write_depth": arguments.write_depth}
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
         LocalCluster(executable, create_cluster(executable, Path(directory), [], settings)) as cluster,
