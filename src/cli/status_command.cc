@@ -127,7 +127,22 @@ void print_report(const StatusArguments& arguments, const Config& config, const 
   std::fflush(stdout);
 }
 
+// A `flatlog cluster` that has just been started may not have written the file yet.
+void wait_for_file(const std::filesystem::path& path, Nanoseconds deadline_ns) {
+  constexpr Nanoseconds kPollIntervalNs = 10 * kMillisecond;
+  const auto is_missing = [&] {
+    std::error_code error;
+    return !std::filesystem::exists(path, error) && !error;
+  };
+  if (!is_missing()) return;
+  fmt::print(stderr, "Waiting for {} to be created.\n", path.string());
+  for (LinuxClock clock; is_missing() && clock.get_monotonic_ns() < deadline_ns;) clock.sleep_for(kPollIntervalNs);
+}
+
 void run_status(const StatusArguments& arguments) {
+  const bool is_waiting = arguments.wait_ms > 0;
+  const Nanoseconds deadline_ns = read_monotonic_ns() + (arguments.wait_ms * kMillisecond);
+  if (is_waiting) wait_for_file(arguments.request.config_path, deadline_ns);
   const Config config = load_checked_config(arguments.request.config_path);
   ClusterConnection connection(config, arguments.request.certificate_name, Channel::kClient);
   const auto fetch_statuses = [&] { return connection.get_client().get_statuses(arguments.request.get_timeout_ns()); };
@@ -135,9 +150,8 @@ void run_status(const StatusArguments& arguments) {
     for (LinuxClock clock;; clock.sleep_for(arguments.interval_ms * kMillisecond))
       print_report(arguments, config, fetch_statuses());
   }
-  const bool is_waiting = arguments.wait_ms > 0;
   const NodeStatuses nodes = is_waiting
-                                 ? connection.wait_for_statuses(arguments.wait_ms * kMillisecond, find_serving_leader)
+                                 ? connection.wait_for_statuses(deadline_ns - read_monotonic_ns(), find_serving_leader)
                                  : fetch_statuses();
   print_report(arguments, config, nodes);
   if (is_waiting ? find_serving_leader(nodes) == 0 : std::ranges::none_of(nodes, has_answered)) {

@@ -1,6 +1,7 @@
 #include "config/cluster_init.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -207,12 +208,20 @@ void create_certificates(const Config& config) {
   }
 }
 
+// Returns false, with errno set, if `new_path` exists. Some network filesystems do not support that check.
+bool rename_to_new_path(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
+  return renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, new_path.c_str(), RENAME_NOREPLACE) == 0 ||
+         (errno == EINVAL && std::rename(old_path.c_str(), new_path.c_str()) == 0);
+}
+
+// A concurrent reader sees the whole file or none.
 void write_new_file(const std::filesystem::path& path, std::string_view text) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "wxe"), std::fclose);
+  const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(temporary_path.c_str(), "wxe"), std::fclose);
   if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() || std::fflush(file.get()) != 0 ||
-      fsync(fileno(file.get())) != 0) {
+      fsync(fileno(file.get())) != 0 || !rename_to_new_path(temporary_path, path)) {
     const std::string cause = std::generic_category().message(errno);
-    if (file) std::filesystem::remove(path);
+    if (file) std::filesystem::remove(temporary_path);
     throw_error("cannot write {}: {}; check the directory's permissions and free space", path.string(), cause);
   }
 }

@@ -262,6 +262,23 @@ TEST(ClusterCommandTest, ReplicasEndWithTheSupervisorAndAWipedOneIsNotFormatted)
   EXPECT_THAT(supervisor.wait_for_result().error, testing::Not(HasSubstr("Formatting")));
 }
 
+// The README starts `cluster` in the background, and `status` at once.
+TEST(ClusterCommandTest, StatusWaitsForAConfigurationThatDoesNotExistYet) {
+  const TestCluster cluster;
+  const std::filesystem::path hidden_path = cluster.get_directory() / "hidden.toml";
+  std::filesystem::rename(cluster.get_config_path(), hidden_path);
+  EXPECT_THAT(cluster.run_command({"status", "--wait-ms", "1"}), FailsWith("cannot read"));
+
+  const Arguments merge_error_into_output = {"/bin/sh", "-c", R"(exec "$@" 2>&1)", "sh"};
+  FlatlogProcess status(
+      {"status", "--config", cluster.get_config_path(), "--wait-ms", std::to_string(kTimeoutNs / kMillisecond)},
+      merge_error_into_output);
+  status.wait_for_output("Waiting for");
+  std::filesystem::rename(hidden_path, cluster.get_config_path());
+  const FlatlogProcess supervisor({"cluster", "--directory", cluster.get_directory()});
+  EXPECT_THAT(status.wait_for_result(), Succeeds());
+}
+
 TEST(ClusterCommandTest, FailsIfAReplicaCannotStart) {
   const TestCluster cluster;
   const LoopbackSocket occupant;
