@@ -58,3 +58,49 @@ confirmed with an instrumented build. Both kinds are suppressed.
 - `bench --config` with the peak workload fills a default cluster's hold table for 10 minutes. It warns rather than
   refuses, because the run is still verified.
 - tmpfs needs Linux 6.6 for `O_DIRECT`, and Debian 12 ships 6.1, on which the `emulated` profile fails with that cause.
+
+## Changes since 0.1.0
+
+Read against RFC 8446 and the source of intel-ipsec-mb 1.3 to 2.0. Each fix has a test that fails without it.
+
+| Fault | Fix |
+|---|---|
+| On a CPU without AES-NI every TLS connection failed, although 0.1.0 worked there. | OpenSSL's AES-GCM is selected at run time. The test clears the library's feature bit; no such CPU was used. |
+| intel-ipsec-mb 1.4 has the soname of 1.3, but its key schedule has 1,264 bytes instead of 1,008. The package's dependency allows it, and it would overflow the 1,024-byte buffer. The headers of 1.5 and 2.0 did not compile. | Another minor version than the build's selects OpenSSL. The buffer fits both headers, and the soname comes from the header. Only 1.3 was run. |
+| The balancer moved established connections to a full client agent, which closed them. | Each move checks the target's count, and a connection in transit may use an admin slot. |
+| No test moved a connection between agents, and 30 simulator seeds showed no move. | `ClientAgentTest`. |
+| Each `BlockingClient` took a 2 MiB huge page for about 5 KiB of requests. | A pool below 1 MiB is on the heap. |
+
+| Subject | No fault found |
+|---|---|
+| TLS hand-over | Without read-ahead and tickets, OpenSSL uses neither traffic secret before the stream does. The secrets are taken once. |
+| TLS records | A retried write resends the sealed bytes, so no nonce repeats. Tags are compared in constant time before any byte is delivered. Size limits, padding, alerts and KeyUpdate follow sections 4.6, 5 and 6. 128 GiB for each key is below the limit of section 5.5. |
+| Rolling upgrade | Three replicas and an observer went from 0.1.0 to the new version, and one back, under a client of each version: 48,234 requests with TLS and as many without, no miss, all verified. |
+| Flow control | A paused connection has an unanswered request, and its last reply always resumes it. |
+| Buffered requests | One that was buffered and never written can end as `outcome_unknown` instead of `not_leader`. That is weaker, and true. |
+| Ring prefetch, in-place records, write depth, thread placement, memory locking | Read only. |
+
+| Change to an existing test | Verdict |
+|---|---|
+| `TlsMemoryTest` was deleted with its subject. | As strict: `WholeLifetimeOnANewThreadNeitherAllocatesNorFaults` now passes without an allocator pool. |
+| `TlsTest`, `LinuxDiskTest`, `StartupTest` and the directory helpers use new interfaces. | The same assertions. |
+| The simulator lost `get_query_outcome` and `lower_quorum_size`. | They had no caller. |
+| Scenarios and cluster tests inherit `write_depth = 0`. | As strict. Random runs still draw 1, 2 and 4, and so never the default, whose schedules are a subset of those of 2. |
+| The `asan` and `fuzz` presets use OpenSSL's AES-GCM. | Stricter: both implementations are tested. |
+| The recorder adds pipelined bursts, and `trace_durability.py` has four callers. | Stricter. Seeds, fault counts, rates and rules are the same. |
+| The generator reads up to twice as many replies as it sent requests, and reports `not_reconnecting`. | As strict: latency still runs from the due time, and the totals include every request. |
+
+Left as it is:
+
+- A TCP close without close_notify counts as a normal close, as before. Every frame has a length, so no truncated one is accepted.
+- intel-ipsec-mb 1.3 stores to its global `imb_errno` in each call, so all TLS threads share that cache line. The cost was not measured.
+- In a replica, `touch_program_memory` repeats the work of `populate_code_pages`, which clients need.
+
+The `asan` preset passed its 680 tests and skipped two, and `tls_record_fuzzer` ran 210,661 inputs in 60 s without a
+finding. The `tsan` preset reported no race. Three of its 681 tests fail, and fail in the same preset of 0.1.0:
+
+| Test | Cause |
+|---|---|
+| `TablesAndLogGrowByRollingRestart` | A timeout: 63% of the samples are in `__tsan::FindRacyAddress`, probably for the ring's suppressed overwrites. |
+| `TooLittleMemoryIsReportedWithTheBudget` | The arena's 64 GiB limit under ThreadSanitizer gives another error first. |
+| `MissingExecutableIsAnError` | The failed start raises no error under ThreadSanitizer; not traced. |
