@@ -202,6 +202,8 @@ class RandomRun {
     std::vector<CommandId> ids;
     const auto submit_until_committed = [&] {
       if (std::ranges::any_of(ids, [&](CommandId id) { return history.get_outcome(id) == Status::kOk; })) return true;
+      // An outcome is final. Without this, a long wait for the session table takes quadratic time.
+      std::erase_if(ids, [&](CommandId id) { return history.get_outcome(id).has_value(); });
       for (SimulatedClient* client : workload_.get_clients()) {
         if (client->get_unfinished_count() == 0) ids.push_back(client->submit_command());
       }
