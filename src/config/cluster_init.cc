@@ -188,7 +188,11 @@ Config make_config(const ClusterInitOptions& options, const Overrides& overrides
   if (const toml::node* name = overrides.get("state_machine")) set_cluster_key(config, "state_machine", *name);
   const StateMachineType* type = find_state_machine_type(config, options.state_machine_types);
   if (type != nullptr) config.state_machine_options = type->default_options;
-  for (const auto& [name, value] : overrides) apply_override(config, type, name.str(), value);
+  // In argument order, because a key of the state machine has two spellings.
+  for (const std::string& argument : options.overrides) {
+    const std::string name = argument.substr(0, argument.find('='));
+    apply_override(config, type, name, overrides.at(name));
+  }
   if (type != nullptr) {
     // The state machine validates its options when it is created. The arena's memory stays untouched.
     Arena arena;

@@ -61,6 +61,11 @@ TEST_F(ClusterInitTest, OverridesReachClusterNodeAndStateMachineKeys) {
   EXPECT_THAT(config.state_machine_options, ElementsAre(Pair("max_accounts", 11), Pair("max_holds", 1000)));
 }
 
+TEST_F(ClusterInitTest, LastOverrideWinsInEitherSpelling) {
+  options.overrides = {"max_accounts=1", "ledger.max_accounts=2", "ledger.max_holds=3", "max_holds=4"};
+  EXPECT_THAT(create_config().state_machine_options, ElementsAre(Pair("max_accounts", 2), Pair("max_holds", 4)));
+}
+
 TEST_F(ClusterInitTest, EmbeddedStateMachineTakesItsOwnKeys) {
   options.overrides = {"counter.limit=3", "state_machine=counter"};
   EXPECT_THAT(create_config().state_machine_options, ElementsAre(Pair("limit", 3)));
