@@ -65,6 +65,7 @@ ledger::ResultCode AccountLease::execute_request(const ledger::Request& request)
     throw_error("a {} ended with {} ({}); check `flatlog status`: {}", get_name(request.operation),
                 get_name(completion.status), get_name(completion.reason), client_.describe_replicas());
   }
+  last_index_ = completion.index;
   return result->code;
 }
 

@@ -16,6 +16,8 @@ class AccountLease {
   AccountLease(Client& client, std::uint64_t run_id, Nanoseconds duration_ns);
 
   [[nodiscard]] ledger::AccountId get_first_account_id() const { return lock_account_id_ + 1; }
+  // The log index of the lease's last request.
+  [[nodiscard]] Index get_last_index() const { return last_index_; }
   // Returns how many of the first `max_count` accounts earlier runs created.
   std::uint64_t count_existing_accounts(std::uint64_t max_count);
 
@@ -28,6 +30,7 @@ class AccountLease {
   BlockingClient client_;
   ledger::HoldId hold_id_;
   ledger::AccountId lock_account_id_;
+  Index last_index_ = 0;
 };
 
 }  // namespace flatlog::bench

@@ -193,7 +193,7 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
 
   const std::uint64_t run_id = draw_run_id();
   AccountLease lease(access.client, run_id, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
-  const ReplicaStatus leader = access.wait_for_leader();
+  const ReplicaStatus leader = access.wait_for_leader(lease.get_last_index());
   workload.account_count = fit_to_ledger(workload, leader, lease);
   LoadOptions load_options = make_load_options(workload, {run_id, lease.get_first_account_id()}, leader, placement);
   load_options.uses_standby_connections = uses_standby_connections;

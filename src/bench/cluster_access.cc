@@ -57,13 +57,15 @@ std::string ClusterAccess::describe_nodes() const {
   return own_cluster != nullptr ? text + own_cluster->read_log_tails() : text;
 }
 
-ReplicaStatus ClusterAccess::wait_for_leader() const {
+ReplicaStatus ClusterAccess::wait_for_leader(Index min_applied_index) const {
   const Nanoseconds timeout_ns = own_cluster != nullptr ? kOwnClusterTimeoutNs : kSharedClusterTimeoutNs;
   const Nanoseconds start_ns = read_monotonic_ns();
   std::optional<ReplicaStatus> leader;
-  wait_for_cluster([&] { return (leader = find_leader(monitor.get_statuses_since(start_ns))).has_value(); },
-                   timeout_ns);
-  if (!leader) {
+  const auto has_current_leader = [&] {
+    leader = find_leader(monitor.get_statuses_since(start_ns));
+    return leader && leader->applied_index >= min_applied_index;
+  };
+  if (!wait_for_cluster(has_current_leader, timeout_ns) || !leader) {
     throw_error("no leader served for {} s; start a majority of the replicas:{}", timeout_ns / kSecond,
                 describe_nodes());
   }

@@ -26,8 +26,9 @@ struct ClusterAccess {
 
   // Like wait_until, and throws Error if a node of own_cluster exits.
   bool wait_for_cluster(const std::function<bool()>& condition, Nanoseconds timeout_ns) const;
-  // Returns its status. Throws Error if none serves in time.
-  [[nodiscard]] ReplicaStatus wait_for_leader() const;
+  // Returns its status, which can lag by a heartbeat interval but includes the entry at `min_applied_index`.
+  // Throws Error if none serves in time.
+  [[nodiscard]] ReplicaStatus wait_for_leader(Index min_applied_index = 0) const;
   // Waits until the nodes have applied what is committed now. Returns the ids of those that have.
   [[nodiscard]] std::vector<ReplicaId> wait_for_catch_up() const;
   // Makes every node save a snapshot, and waits for them.

@@ -107,6 +107,14 @@ TEST_F(BenchTest, VerifiesConcurrentAndRepeatedRunsOnAnExistingCluster) {
   EXPECT_EQ(cluster.read_balance(1), 70);
 }
 
+TEST_F(BenchTest, CountsItsLockAccountAlthoughTheLeaderStatusLags) {
+  // A replica refreshes its status once per heartbeat interval.
+  TestCluster cluster({.overrides = {"ledger.max_accounts=500", "heartbeat_interval_ms=300"}});
+  cluster.start_cluster();
+  EXPECT_THAT(run_flatlog({"bench", "--workload", write_workload(""), "--config", cluster.get_config_path()}),
+              FailsWith("account_count = 500, but the ledger has room for"));
+}
+
 TEST_F(BenchTest, RefusesBadArgumentsWithTheCause) {
   EXPECT_THAT(run_flatlog({"bench", "--workload", write_workload("")}), FailsWith("--directory"));
   EXPECT_THAT(run_flatlog(make_arguments(write_workload("speed = 1"))), FailsWith("line 15: unknown key \"speed\""));
