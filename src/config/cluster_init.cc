@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,6 +43,18 @@ Random create_random() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   return Random(seed);
+}
+
+// Keeps other threads and processes from choosing the range before its nodes listen. The claim is an abstract
+// socket name, which this thread holds until it exits or claims another range.
+bool claim_port_range(int base_port) {
+  thread_local FileDescriptor current_claim;
+  FileDescriptor claim = adopt_descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "flatlog-ports-{}", base_port);
+  if (bind(claim.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) return false;
+  current_claim = std::move(claim);
+  return true;
 }
 
 bool is_port_free(int port) {
@@ -268,7 +281,11 @@ std::uint16_t find_free_base_port(int first_ephemeral_port) {
   Random random = create_random();
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const int base_port = draw_uniform(random, kFirstRange, last_range) * kPortCount;
-    if (std::ranges::all_of(std::views::iota(base_port, base_port + kPortCount), is_port_free)) return base_port;
+    // The claim comes first, because the check binds ports that the range's owner may be about to bind.
+    if (claim_port_range(base_port) &&
+        std::ranges::all_of(std::views::iota(base_port, base_port + kPortCount), is_port_free)) {
+      return base_port;
+    }
   }
   throw_error("found no {} consecutive free ports on loopback; pass --base-port", kPortCount);
 }

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "config/config_file.h"
 
@@ -100,6 +101,14 @@ TEST(FreeBasePortTest, PortsAreBelowTheEphemeralRange) {
       EXPECT_LE(find_free_base_port(first_ephemeral_port) + kClusterPortCount, first_ephemeral_port);
     }
   }
+}
+
+TEST(FreeBasePortTest, ChosenRangeIsNotChosenAgainBeforeItsNodesListen) {
+  constexpr int kFirstEphemeralPort = 12'050;  // Leaves 20 ranges.
+  const std::uint16_t base_port = find_free_base_port(kFirstEphemeralPort);
+  const std::jthread other_thread([&] {
+    for (int attempt = 0; attempt < 100; ++attempt) EXPECT_NE(find_free_base_port(kFirstEphemeralPort), base_port);
+  });
 }
 
 TEST(FreeBasePortTest, WideEphemeralRangeStillYieldsPorts) { EXPECT_GE(find_free_base_port(1024), 10'000); }
