@@ -40,6 +40,16 @@ a p99 of 8.6 ms and a goodput of 967,000/s. The second second after it was norma
 Buffering at once removed the 8% of the generator's samples that were in `copy_payload`: by the flush, the payloads had
 left the cache. Huge pages and one array of links for the request pool had lowered the pool's share from 25% to 19%.
 
+Three later runs with that setting and a 5 s overload had a `busy` p99 of 11.7, 10.9 and 10.9 ms, so the 10 ms is not met reliably.
+
+## Recovery on the shared disk
+
+Two of three runs on `disk` still had a p99 above 50 ms four seconds after the overload. Two more runs sampled `/proc/diskstats`.
+Nothing was read. In one, the device took 2,400 MiB/s for three seconds and then 450 to 530 MiB/s, at 11 to 48 ms per write, for four
+seconds. The peak alone writes about 510. In both, the same drop occurred during `format`, after about 10 GiB and before any
+load, so it is the host's. The disk probe at 1,200,000 commands/s for 5 s did not provoke it in two tries; it rewrites small files.
+With 8 s of steal time, these two runs had a goodput of about 610,000 and 1,300,000/s.
+
 ## One flooding client
 
 The limit was shared among the connections with a request in flight. At the peak those are about five per agent, so a

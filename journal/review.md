@@ -104,3 +104,6 @@ finding. The `tsan` preset reported no race. Three of its 681 tests fail, and fa
 | `TablesAndLogGrowByRollingRestart` | A timeout: 63% of the samples are in `__tsan::FindRacyAddress`, probably for the ring's suppressed overwrites. |
 | `TooLittleMemoryIsReportedWithTheBudget` | The arena's 64 GiB limit under ThreadSanitizer gives another error first. |
 | `MissingExecutableIsAnError` | The failed start raises no error under ThreadSanitizer; not traced. |
+
+Commit e9e72c3 was reviewed by someone other than its author. It drops only commands whose outcome is final and not `ok`, right
+after the check for an `ok` one, so the wait ends on the same condition. It is as strict as before.
