@@ -80,6 +80,8 @@ virtual CPU probably did not run. The median second's client p99.99 was 1,425 to
 Later runs of 10 s on 0ea98d7 fell into noisy periods. With 13 and 24 s stolen, `emulated` had 145/3490/10355/18481/23692 and
 159/30409/53477/76022/94491. The first ran right after a build, and counted 62 page faults and 55 blocking switches on hot threads.
 With 9 and 20 s stolen, `disk` had 1679/8716/21365/25166/29455 and 1925/22282/37487/48497/70296.
+With 4.8 and 1.0 s stolen, `emulated` had 133/545/8782/20840/26281 and 111/346/3162/8520/11121. With 11.8 and 0.8 s, `disk` had
+889/15991/36700/71303/77808 and 664/4555/11272/14090/14508. The last of each is the published plot.
 
 At 2,000,000/s on `emulated`, release 0.1.0 had a p99 of 709, 15.6 and 14.4 ms, with 4.8% misses in the first run. Commit 30c5ad3,
 alternating with it, had 17.0, 11.9 and 2.3 ms, and refused 5.1, 0.1 and 0%.
