@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(flatlog VERSION 0.1.1 LANGUAGES CXX)
+project(flatlog VERSION 0.1.2 LANGUAGES CXX)
 
 option(FLATLOG_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(FLATLOG_INSTALL "Add the install and package rules" ${PROJECT_IS_TOP_LEVEL})

@@ -75,6 +75,8 @@ def main() -> int:
     parser.add_argument("--directory", default="/var/tmp", help="a directory on the disk to measure")
     parser.add_argument("--report-directory", type=Path, help="keeps each run's JSON report")
     options = parser.parse_args()
+    if options.report_directory is not None:
+        options.report_directory.mkdir(parents=True, exist_ok=True)
     failure_count = 0
     for repeat_index in range(options.repeats):
         for case in options.cases:
