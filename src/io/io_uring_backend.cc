@@ -10,6 +10,10 @@
 namespace flatlog {
 namespace {
 
+// A completion sets a flag, which io_uring_peek_cqe polls, instead of interrupting the writer's CPU. Sending that
+// interrupt delays the other completions of the device. See journal/write-depth.md.
+constexpr unsigned kSetupFlags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
+
 [[noreturn]] void throw_setup_error(int error_number, std::size_t depth) {
   std::string cause = "the kernel lacks io_uring or rejects the depth";
   if (error_number == EPERM) cause = "a seccomp profile or kernel.io_uring_disabled forbids io_uring";
@@ -20,13 +24,14 @@ namespace {
               depth, describe_errno(error_number), cause);
 }
 
-// The completion queue has twice `depth` entries, so it cannot overflow. The ring defers no task
-// work, so completions appear without a system call.
+// The completion queue has twice `depth` entries, so it cannot overflow.
 class IoUringBackend final : public WriteBackend {
  public:
   IoUringBackend(std::size_t depth, std::span<const int> worker_cpus)
       : depth_(static_cast<unsigned>(depth)), worker_cpus_(make_cpu_set(worker_cpus)) {
-    if (const int result = io_uring_queue_init(depth_, &ring_, 0); result < 0) throw_setup_error(-result, depth);
+    if (const int result = io_uring_queue_init(depth_, &ring_, kSetupFlags); result < 0) {
+      throw_setup_error(-result, depth);
+    }
   }
   ~IoUringBackend() override {
     while (in_flight_count_ > 0) wait_completion();
