@@ -18,9 +18,9 @@ constexpr Nanoseconds kRequestTimeoutNs = 10 * kSecond;
 constexpr Nanoseconds kSetupTimeoutNs = 120 * kSecond;
 constexpr Nanoseconds kCloseTimeoutNs = 5 * kSecond;
 constexpr Nanoseconds kIdleWaitNs = kMillisecond;
-// A request that is this late shares one write with the other due requests of its session.
-constexpr Nanoseconds kBatchingLagNs = 20 * kMicrosecond;
-constexpr std::size_t kMaxBatchSize = 2048;
+constexpr std::size_t kMaxBatchSize = 4096;
+// Sessions stand for independent gateways, so no reply waits for the whole batch of the others.
+constexpr std::size_t kMaxWritesPerPoll = 16;
 constexpr std::size_t kMinRingCapacity = 1U << 17U;
 constexpr double kRingSeconds = 2;
 constexpr double kPoolSeconds = 0.6;
@@ -42,6 +42,7 @@ Generator::Generator(const GeneratorContext& context, ThreadPlan plan)
       plan_(std::move(plan)),
       arena_(64 * kGibibyte),
       requests_(arena_, compute_ring_capacity(arena_, plan_)),
+      batch_(kMaxBatchSize, plan_.window_sizes.size()),
       factory_(context.workload, plan_, context.identity, arena_),
       schedule_(context.workload, plan_),
       random_(derive_seed(context.workload.seed, plan_.thread_index, 0)) {}
@@ -80,9 +81,10 @@ void Generator::fund_accounts(const std::stop_token& stop) {
            !requests_.is_full() && highest_index_ < context_.verifier_read_index + kMaxFundingLead) {
       if (retry_indexes.empty()) retry_indexes.push_back(next_index++);
       const PreparedRequest& deposit = factory_.make_deposit(retry_indexes.back());
-      const std::uint64_t number = add_request(deposit, read_monotonic_ns() - kBatchingLagNs);
+      const std::uint64_t number = requests_.add_request(read_monotonic_ns());
+      describe_request(number, deposit, 0);
       requests_.get_slot(number).subject_number = retry_indexes.back();
-      if (!submit_request(number, deposit, session)) break;
+      if (!submit_request(number, deposit, session, SendMode::kDeferred)) break;
       retry_indexes.pop_back();
     }
     for (const Completion& completion : loop_->poll(kIdleWaitNs)) handle_deposit(completion, retry_indexes);
@@ -128,36 +130,69 @@ void Generator::send_scheduled_requests(const std::stop_token& stop) {
   warmup_start_ns_ = context_.warmup_start_ns;
   next_due_ = schedule_.draw_request(random_);
   while (next_due_ && next_due_->offset_ns < context_.workload.warmup_ns && !stop.stop_requested()) {
-    receive_replies(send_due_requests());
+    send_and_receive();
   }
   usage_ = measure_thread_usage([this, &stop] {
-    while ((next_due_ || unfinished_count_ > 0) && !stop.stop_requested()) receive_replies(send_due_requests());
+    while ((next_due_ || unfinished_count_ > 0) && !stop.stop_requested()) send_and_receive();
   });
+}
+
+void Generator::send_and_receive() {
+  const Nanoseconds now_ns = read_monotonic_ns();
+  prepare_request(now_ns);
+  const std::size_t sent_count = get_next_due_time_ns() <= now_ns ? send_due_requests(now_ns) : 0;
+  if (now_ns >= next_reconnect_ns_) reconnect_session_if_due(now_ns);
+  receive_replies(
+      sent_count,
+      context_.is_spinning ? 0 : std::clamp<Nanoseconds>(get_next_due_time_ns() - read_monotonic_ns(), 0, kIdleWaitNs));
+}
+
+BatchedRequest Generator::add_next_request() {
+  return {.number = requests_.add_request(warmup_start_ns_ + next_due_->offset_ns),
+          .phase_index = next_due_->phase_index,
+          .session_index = factory_.draw_session_index(next_due_->phase_index)};
+}
+
+const PreparedRequest& Generator::make_request(const BatchedRequest& request, Nanoseconds now_ns) {
+  const Nanoseconds due_time_ns = requests_.get_slot(request.number).sample.due_time_ns;
+  const PreparedRequest& prepared = factory_.make_request(request.phase_index, std::max(due_time_ns, now_ns));
+  describe_request(request.number, prepared, request.session_index);
+  return prepared;
 }
 
 void Generator::prepare_request(Nanoseconds now_ns) {
   if (!next_due_ || prepared_ != nullptr || requests_.is_full()) return;
-  const Nanoseconds due_time_ns = warmup_start_ns_ + next_due_->offset_ns;
-  prepared_ = &factory_.make_request(next_due_->phase_index, std::max(due_time_ns, now_ns));
-  prepared_number_ = add_request(*prepared_, due_time_ns);
+  prepared_request_ = add_next_request();
+  prepared_ = &make_request(prepared_request_, now_ns);
 }
 
-// Returns the number of requests that it sent.
-std::size_t Generator::send_due_requests() {
-  const Nanoseconds now_ns = read_monotonic_ns();
-  prepare_request(now_ns);
-  std::size_t count = 0;
-  while (next_due_ && prepared_ != nullptr && warmup_start_ns_ + next_due_->offset_ns <= now_ns &&
-         count < kMaxBatchSize) {
-    submit_request(prepared_number_, *prepared_, sessions_[prepared_->session_index]);
-    ++count;
-    prepared_ = nullptr;
+Nanoseconds Generator::get_next_due_time_ns() const {
+  return prepared_ == nullptr ? kEndOfTime : warmup_start_ns_ + next_due_->offset_ns;
+}
+
+// Sends the prepared request, and then the other due ones in one write per session. Returns the number of requests
+// that it sent after its last poll.
+std::size_t Generator::send_due_requests(Nanoseconds now_ns) {
+  submit_request(prepared_request_.number, *std::exchange(prepared_, nullptr),
+                 sessions_[prepared_request_.session_index], SendMode::kImmediate);
+  for (;;) {
     next_due_ = schedule_.draw_request(random_);
-    prepare_request(now_ns);
+    if (!next_due_ || warmup_start_ns_ + next_due_->offset_ns > now_ns || batch_.is_full() || requests_.is_full())
+      break;
+    batch_.add_request(add_next_request());
   }
-  if (count > 0) loop_->flush_requests();
-  if (now_ns >= next_reconnect_ns_) reconnect_session_if_due(now_ns);
-  return count;
+  std::size_t sent_count = 1;
+  std::size_t write_count = 1;
+  while (const std::optional<BatchedRequest> request = batch_.take_request()) {
+    submit_request(request->number, make_request(*request, now_ns), sessions_[request->session_index],
+                   SendMode::kDeferred);
+    ++sent_count;
+    if (!request->is_last_of_session) continue;
+    loop_->flush_requests();
+    if (++write_count % kMaxWritesPerPoll == 0) receive_replies(std::exchange(sent_count, 0), 0);
+  }
+  prepare_request(now_ns);
+  return sent_count;
 }
 
 // Reconnections are a Poisson process. In a phase without them, next_reconnect_ns_ stays 0.
@@ -180,15 +215,7 @@ void Generator::reconnect_session_if_due(Nanoseconds now_ns) {
 }
 
 // Polls until no reply is waiting or twice `sent_count` have arrived, so that a backlog of replies shrinks.
-void Generator::receive_replies(std::size_t sent_count) {
-  Nanoseconds timeout_ns = 0;
-  if (!context_.is_spinning) {
-    timeout_ns = kIdleWaitNs;
-    if (next_due_ && prepared_ != nullptr) {
-      timeout_ns =
-          std::clamp<Nanoseconds>(warmup_start_ns_ + next_due_->offset_ns - read_monotonic_ns(), 0, timeout_ns);
-    }
-  }
+void Generator::receive_replies(std::size_t sent_count, Nanoseconds timeout_ns) {
   std::size_t count = 0;
   do {
     const std::span<const Completion> completions = loop_->poll(std::exchange(timeout_ns, 0));
@@ -199,25 +226,23 @@ void Generator::receive_replies(std::size_t sent_count) {
   } while (count + 1 < 2 * sent_count);
 }
 
-std::uint64_t Generator::add_request(const PreparedRequest& prepared, Nanoseconds due_time_ns) {
-  const std::uint64_t number = requests_.add_request(due_time_ns);
+void Generator::describe_request(std::uint64_t number, const PreparedRequest& prepared, std::size_t session_index) {
   RequestSlot& slot = requests_.get_slot(number);
   slot.sample.thread_index = static_cast<std::uint8_t>(plan_.thread_index);
   slot.outcome = {.subject_id = prepared.subject_id, .is_query = prepared.is_query()};
-  slot.reconnection_slot = static_cast<std::uint16_t>(prepared.session_index);
+  slot.reconnection_slot = static_cast<std::uint16_t>(session_index);
   slot.subject_number = prepared.request.hold_id.low;
   const bool is_hold = prepared.request.operation == ledger::Operation::kHold;
   slot.hold_amount = is_hold ? static_cast<std::uint32_t>(prepared.request.amount) : 0;
-  return number;
 }
 
 // Returns false, and finishes the request, if the client library refused it.
-bool Generator::submit_request(std::uint64_t number, const PreparedRequest& prepared, SessionHandle session) {
+bool Generator::submit_request(std::uint64_t number, const PreparedRequest& prepared, SessionHandle session,
+                               SendMode mode) {
   Sample& sample = requests_.get_slot(number).sample;
   sample.send_time_ns = read_monotonic_ns();
-  const RequestOptions options{.token = number,
-                               .timeout_ns = kRequestTimeoutNs,
-                               .defers_send = sample.send_time_ns - sample.due_time_ns >= kBatchingLagNs};
+  const RequestOptions options{
+      .token = number, .timeout_ns = kRequestTimeoutNs, .defers_send = mode == SendMode::kDeferred};
   const SubmitResult result = prepared.is_query() ? loop_->submit_query(session, prepared.payload, options)
                                                   : loop_->submit_command(session, prepared.payload, options);
   ++unfinished_count_;

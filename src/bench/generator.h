@@ -9,6 +9,7 @@
 #include "base/arena.h"
 #include "base/counter.h"
 #include "bench/arrival_schedule.h"
+#include "bench/request_batch.h"
 #include "bench/request_factory.h"
 #include "bench/request_ring.h"
 #include "bench/thread_usage.h"
@@ -46,22 +47,29 @@ class Generator {
   [[nodiscard]] RequestRing& get_requests() { return requests_; }
 
  private:
+  enum class SendMode : std::uint8_t { kImmediate, kDeferred };
+
   void fund_accounts(const std::stop_token& stop);
   void handle_deposit(const Completion& completion, std::vector<std::uint64_t>& retry_indexes);
   void open_sessions(const std::stop_token& stop);
   void send_scheduled_requests(const std::stop_token& stop);
+  void send_and_receive();
+  BatchedRequest add_next_request();
+  const PreparedRequest& make_request(const BatchedRequest& request, Nanoseconds now_ns);
   void prepare_request(Nanoseconds now_ns);
-  std::size_t send_due_requests();
+  [[nodiscard]] Nanoseconds get_next_due_time_ns() const;
+  std::size_t send_due_requests(Nanoseconds now_ns);
   void reconnect_session_if_due(Nanoseconds now_ns);
-  void receive_replies(std::size_t sent_count);
-  std::uint64_t add_request(const PreparedRequest& prepared, Nanoseconds due_time_ns);
-  bool submit_request(std::uint64_t number, const PreparedRequest& prepared, SessionHandle session);
+  void receive_replies(std::size_t sent_count, Nanoseconds timeout_ns);
+  void describe_request(std::uint64_t number, const PreparedRequest& prepared, std::size_t session_index);
+  bool submit_request(std::uint64_t number, const PreparedRequest& prepared, SessionHandle session, SendMode mode);
   void finish_request(const Completion& completion, Nanoseconds now_ns);
 
   const GeneratorContext& context_;
   ThreadPlan plan_;
   Arena arena_;
   RequestRing requests_;
+  RequestBatch batch_;
   RequestFactory factory_;
   ArrivalSchedule schedule_;
   FastRandom random_;
@@ -71,7 +79,7 @@ class Generator {
   Nanoseconds warmup_start_ns_ = 0;
   std::optional<DueRequest> next_due_;         // Empty after the last request was sent.
   const PreparedRequest* prepared_ = nullptr;  // For next_due_; null while the ring is full.
-  std::uint64_t prepared_number_ = 0;
+  BatchedRequest prepared_request_;
   std::size_t unfinished_count_ = 0;
   Index highest_index_ = 0;
   Nanoseconds next_reconnect_ns_ = 0;

@@ -84,8 +84,7 @@ ledger::Request RequestFactory::draw_ledger_request(const PhaseSamplers& sampler
 
 const PreparedRequest& RequestFactory::make_request(std::size_t phase_index, Nanoseconds time_ns) {
   const PhaseSamplers& samplers = phases_[phase_index];
-  prepared_ = {.request = draw_ledger_request(samplers, time_ns),
-               .session_index = samplers.sessions.draw_index(random_)};
+  prepared_ = {.request = draw_ledger_request(samplers, time_ns)};
   if (prepared_.is_query()) {
     prepared_.subject_id = prepared_.request.account_id;
     prepared_.payload = ledger::get_bytes(prepared_.request);

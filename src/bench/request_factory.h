@@ -20,7 +20,6 @@ struct RunIdentity {
 
 struct PreparedRequest {
   ledger::Request request;
-  std::size_t session_index = 0;
   bool is_duplicated = false;
   std::uint64_t subject_id = 0;  // See Outcome.
   Bytes payload;                 // Valid until the next request is made.
@@ -39,6 +38,7 @@ class RequestFactory {
  public:
   RequestFactory(const Workload& workload, const ThreadPlan& plan, const RunIdentity& identity, Arena& arena);
 
+  std::size_t draw_session_index(std::size_t phase_index) { return phases_[phase_index].sessions.draw_index(random_); }
   // Makes a request of the phase's mix, to be sent at about `time_ns`. A release or settle names the oldest open
   // hold that is not about to expire. Without one it becomes a hold if the mix has as many holds as releases
   // and settles, and otherwise names an unknown hold.

@@ -7,6 +7,7 @@
 
 #include "bench/arrival_schedule.h"
 #include "bench/cluster_sizing.h"
+#include "bench/request_batch.h"
 #include "bench/request_factory.h"
 #include "bench/request_ring.h"
 
@@ -125,6 +126,22 @@ TEST(RequestFactoryTest, NeverNamesAHoldThatIsAboutToExpire) {
   factory.add_open_hold({1000, 5, 0});
   factory.add_open_hold({2000, 5, kSecond});
   EXPECT_EQ(factory.make_request(0, kHoldTimeoutNs - kMillisecond).request.hold_id.low, 2000);
+}
+
+TEST(RequestBatchTest, GroupsRequestsBySessionAndKeepsTheirOrder) {
+  RequestBatch batch(5, 3);
+  for (int round = 0; round < 2; ++round) {
+    std::uint64_t number = 0;
+    for (const std::size_t session_index : {2, 0, 2, 1, 0})
+      batch.add_request({.number = number++, .session_index = session_index});
+    EXPECT_TRUE(batch.is_full());
+    std::vector<std::vector<std::uint64_t>> groups(1);
+    while (const std::optional<BatchedRequest> request = batch.take_request()) {
+      groups.back().push_back(request->number);
+      if (request->is_last_of_session) groups.emplace_back();
+    }
+    EXPECT_EQ(groups, (std::vector<std::vector<std::uint64_t>>{{0, 2}, {1, 4}, {3}, {}}));
+  }
 }
 
 TEST(RequestRingTest, ConsumesInOrderUpToTheFirstUnfinishedRequest) {
