@@ -20,7 +20,7 @@ struct ConnectionLoad {
 // - A connection that dominates the agent is paused at its limit, so that it cannot crowd out the others.
 // - No other connection is paused. A general overload therefore fills the replica's queues, not the sockets.
 // - Once the backlog is large or a queue is full, every connection is read at once, and what exceeds its fair share is
-// refused.
+//   refused.
 class FlowControl {
  public:
   FlowControl(const Config& config, std::size_t max_request_count)
@@ -52,13 +52,16 @@ class FlowControl {
     return is_overloaded() || !is_dominant(load) || load.size_bytes <= get_limit_bytes() / 4 * 3;
   }
 
-  // Returns whether the connection's next request must be refused. The overload lasts as long as
-  // connections that could not be paused instead exceed their share.
+  // Returns whether the connection's next request must be refused. The overload lasts as long as there is a backlog,
+  // and connections that could not be paused instead exceed their share. Without a backlog, the shares do not apply:
+  // a busy connection exceeds its share at any rate near the capacity.
   [[nodiscard]] bool refuse_excess(const ConnectionLoad& load) {
     if (!is_overloaded()) return false;
-    const bool exceeds_share = load.request_count * get_active_count() > max_request_count_ / kOverloadShareDivisor;
+    const bool has_backlog = request_count_ > max_request_count_ / kBacklogDivisor;
+    const bool exceeds_share =
+        has_backlog && load.request_count * get_active_count() > max_request_count_ / kOverloadShareDivisor;
     if (!exceeds_share && load.size_bytes < get_limit_bytes()) return false;
-    if (!is_dominant(load)) report_overload();
+    if (has_backlog && !is_dominant(load)) report_overload();
     return true;
   }
 
@@ -83,9 +86,10 @@ class FlowControl {
   static constexpr std::size_t kShareCount = 12;
   // A connection is dominant if it has more than this fraction of the agent's unanswered requests.
   static constexpr std::size_t kDominanceDivisor = 8;
-  // Fractions of max_request_count: where an overload starts, and what the connections then divide.
+  // Fractions of max_request_count: where an overload starts, what the connections then divide, and a backlog.
   static constexpr std::size_t kOverloadStartDivisor = 4;
   static constexpr std::size_t kOverloadShareDivisor = 8;
+  static constexpr std::size_t kBacklogDivisor = 16;
 
   [[nodiscard]] std::size_t get_active_count() const {
     return std::max({active_count_, previous_active_count_, std::size_t{1}});

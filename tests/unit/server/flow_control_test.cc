@@ -81,6 +81,19 @@ TEST_F(FlowControlTest, OverloadLastsWhileOrdinaryConnectionsAreRefused) {
   EXPECT_FALSE(flow_control_.is_overloaded());
 }
 
+TEST_F(FlowControlTest, BusyConnectionsAreNotRefusedAfterTheBacklogHasDrained) {
+  loads_.resize(400);  // The share of each is 20 requests.
+  offer_on_all_connections(100);
+  for (ConnectionLoad& load : loads_) answer_requests(load);
+  offer_on_all_connections(4);
+  ASSERT_TRUE(flow_control_.is_overloaded());
+  flow_control_.advance_time(config_.election_timeout_ns - 1);
+  EXPECT_EQ(offer_requests(loads_[0], 60), 60);
+  EXPECT_LT(offer_requests(loads_[0], 100), 100);  // Reaches max_in_flight_bytes.
+  flow_control_.advance_time(config_.election_timeout_ns);
+  EXPECT_FALSE(flow_control_.is_overloaded());
+}
+
 TEST_F(FlowControlTest, DominantConnectionDoesNotProlongAnOverload) {
   flow_control_.report_overload();
   flow_control_.advance_time(config_.election_timeout_ns - 1);
