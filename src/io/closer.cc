@@ -27,8 +27,8 @@ struct Closer::Lingering final : EventHandler {
   std::list<Lingering>::iterator position;
 };
 
-Closer::Closer(const NetworkState& state, const Epoll& epoll, const EventSemaphore& wakeup)
-    : state_(state), epoll_(epoll), released_connections_(wakeup) {}
+Closer::Closer(const NetworkState& state, const Epoll& epoll, RequestSignal& signal)
+    : state_(state), epoll_(epoll), released_connections_(signal) {}
 
 Closer::~Closer() {
   while (LinuxConnection* connection = released_connections_.pop_request()) {

@@ -12,7 +12,7 @@ namespace flatlog {
 // acknowledged or the remote side closes, for a bounded time and in a bounded number.
 class Closer {
  public:
-  Closer(const NetworkState& state, const Epoll& epoll, const EventSemaphore& wakeup);
+  Closer(const NetworkState& state, const Epoll& epoll, RequestSignal& signal);
   ~Closer();
   Closer(const Closer&) = delete;
   Closer& operator=(const Closer&) = delete;

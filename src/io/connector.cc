@@ -40,8 +40,8 @@ struct Connector::Outgoing final : EventHandler {
   std::list<Outgoing>::iterator position;
 };
 
-Connector::Connector(NetworkState& state, const Epoll& epoll, Closer& closer, const EventSemaphore& wakeup)
-    : state_(state), epoll_(epoll), closer_(closer), requests_(wakeup) {}
+Connector::Connector(NetworkState& state, const Epoll& epoll, Closer& closer, RequestSignal& signal)
+    : state_(state), epoll_(epoll), closer_(closer), requests_(signal) {}
 
 Connector::~Connector() {
   while (DialRequest* attempt = requests_.pop_request()) enqueue_attempt(*attempt, 0);

@@ -17,7 +17,7 @@ namespace flatlog {
 // delay a dial to another node.
 class Connector {
  public:
-  Connector(NetworkState& state, const Epoll& epoll, Closer& closer, const EventSemaphore& wakeup);
+  Connector(NetworkState& state, const Epoll& epoll, Closer& closer, RequestSignal& signal);
   ~Connector();
   Connector(const Connector&) = delete;
   Connector& operator=(const Connector&) = delete;

@@ -8,23 +8,24 @@
 #include "io/file_descriptor.h"
 #include "io/intrusive_queue.h"
 #include "io/network.h"
+#include "io/request_signal.h"
 #include "io/tls_stream.h"
 
 namespace flatlog {
 
-// Requests from any thread to one background thread, which sleeps on `wakeup`.
+// Requests from any thread to one background thread, which waits for `signal`.
 template <typename Node>
 class RequestQueue {
  public:
-  explicit RequestQueue(const EventSemaphore& wakeup) : wakeup_(wakeup) {}
+  explicit RequestQueue(RequestSignal& signal) : signal_(signal) {}
 
   void push_request(Node* node) {
-    if (queue_.push_node(node)) wakeup_.increment();
+    if (queue_.push_node(node)) signal_.notify_consumer();
   }
   Node* pop_request() { return queue_.pop_node(); }
 
  private:
-  const EventSemaphore& wakeup_;
+  RequestSignal& signal_;
   IntrusiveQueue<Node> queue_;
 };
 

@@ -25,12 +25,12 @@ class NetworkThread final : public EventHandler {
  public:
   NetworkThread(NetworkState& state, std::size_t thread_index, std::size_t thread_count)
       : state_(state),
-        closer_(state, epoll_, wakeup_),
+        closer_(state, epoll_, signal_),
         acceptor_(state, epoll_, closer_,
                   std::max<std::size_t>(state.options.max_pending_handshakes / thread_count, 1)),
-        connector_(state, epoll_, closer_, wakeup_),
+        connector_(state, epoll_, closer_, signal_),
         reload_at_ns_(thread_index == 0 && state.tls != nullptr ? 0 : kNoDeadline) {
-    epoll_.add_descriptor(wakeup_.get_descriptor(), EPOLLIN, static_cast<EventHandler*>(this));
+    epoll_.add_descriptor(signal_.get_descriptor(), EPOLLIN, static_cast<EventHandler*>(this));
     thread_ = std::thread([this, thread_index] {
       configure_thread(thread_index);
       run_event_loop();
@@ -44,9 +44,9 @@ class NetworkThread final : public EventHandler {
   NetworkThread(const NetworkThread&) = delete;
   NetworkThread& operator=(const NetworkThread&) = delete;
 
-  void wake_thread() { wakeup_.increment(); }
+  void wake_thread() { signal_.notify_consumer(); }
   std::unique_ptr<Dialer> create_dialer() { return connector_.create_dialer(); }
-  void handle_event() override { CHECK(wakeup_.try_decrement()); }
+  void handle_event() override { signal_.clear_wakeup(); }
 
  private:
   static void configure_thread(std::size_t thread_index) {
@@ -57,8 +57,10 @@ class NetworkThread final : public EventHandler {
   }
 
   void run_event_loop() {
-    while (!is_stopping_.load()) {
+    for (;;) {
       const Nanoseconds now_ns = read_monotonic_ns();
+      signal_.finish_wait(now_ns);
+      if (is_stopping_.load()) return;
       if (reload_at_ns_ <= now_ns) {
         state_.tls->reload_changed_files();
         reload_at_ns_ = now_ns + kReloadIntervalNs;
@@ -66,7 +68,7 @@ class NetworkThread final : public EventHandler {
       const Nanoseconds next_ns = std::min({connector_.run_due_work(now_ns), acceptor_.run_due_work(now_ns),
                                             closer_.run_due_work(now_ns), reload_at_ns_});
       epoll_event event{};
-      if (epoll_.wait_events({&event, 1}, next_ns - now_ns) == 1) {
+      if (epoll_.wait_events({&event, 1}, signal_.start_wait(next_ns - now_ns)) == 1) {
         static_cast<EventHandler*>(event.data.ptr)->handle_event();
       }
     }
@@ -74,7 +76,7 @@ class NetworkThread final : public EventHandler {
 
   NetworkState& state_;
   Epoll epoll_;
-  EventSemaphore wakeup_;
+  RequestSignal signal_;
   Closer closer_;
   Acceptor acceptor_;
   Connector connector_;
