@@ -71,7 +71,7 @@ struct RegisterResult {
 struct LeaderNotice {
   Term term = 0;
   ReplicaId leader_id = 0;       // 0 if unknown.
-  std::uint32_t is_serving = 0;  // 1 if the sender is the leader and admits commands.
+  std::uint32_t is_serving = 0;  // 1 if the sender is the leader and accepts requests.
   Membership membership;
 
   bool operator==(const LeaderNotice&) const = default;

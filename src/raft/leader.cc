@@ -69,6 +69,10 @@ bool Raft::can_serve() const {
   return is_leader() && is_verified() && has_committed && !is_transferring() && !is_stopping_;
 }
 
+bool Raft::is_newly_elected() const {
+  return is_leader() && now_ns_ < quorum_deadline_ns_ && is_verified() && !is_transferring() && !is_stopping_;
+}
+
 Nanoseconds Raft::get_log_time_ns() const {
   return std::max(log_.get_last_timestamp_ns(), log_clock_.get_log_time_ns(monotonic_ns_));
 }

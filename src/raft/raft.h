@@ -106,6 +106,8 @@ class Raft {
 
   // True if this replica is a verified leader that has committed an entry of its term and is not transferring.
   [[nodiscard]] bool can_serve() const;
+  // True if this replica is a verified leader that was elected within one election timeout and is not transferring.
+  [[nodiscard]] bool is_newly_elected() const;
   [[nodiscard]] Index get_term_start_index() const { return term_start_index_; }
   [[nodiscard]] Nanoseconds get_log_time_ns() const;
   // Returns whether an entry of this size leaves the space that consensus itself needs.

@@ -32,6 +32,11 @@ bool Admission::has_applied_term_start() const {
 
 bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
 
+bool Admission::is_postponing_requests() const {
+  return raft_.is_newly_elected() && !has_applied_term_start() && state_.get_settings().state_machine_id != 0 &&
+         overflow_term_ != raft_.get_vote_state().term;
+}
+
 bool Admission::is_log_full(std::size_t unwritten_bytes) const {
   const std::size_t reserve_bytes = storage_statistics_.capacity_bytes.load() / kLogReserveDivisor;
   return storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
@@ -50,6 +55,12 @@ bool Admission::is_uncommitted_tail_too_long() const {
 std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
   now_ns_ = now_ns;
   durable_index_ = durable_index;
+  if (is_postponing_requests()) {
+    const auto is_half_full = [](const ClientChannel* channel) { return channel->requests.is_half_full(); };
+    if (std::ranges::none_of(channels_, is_half_full)) return 0;
+    // Clients retry after kNotLeader, but not after the kBusy that a full queue would cause.
+    overflow_term_ = raft_.get_vote_state().term;
+  }
   std::size_t request_count = 0;
   for (ClientChannel* channel : channels_) request_count += admit_queue(channel->requests);
   return request_count;

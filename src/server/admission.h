@@ -18,6 +18,9 @@ class Admission {
             const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies);
 
   [[nodiscard]] bool is_serving() const;
+  // Returns whether requests wait in their queues until this new leader serves. It announces itself meanwhile, so
+  // that the clients' round trip overlaps with the commit of its first entry. See journal/scale.md.
+  [[nodiscard]] bool is_postponing_requests() const;
   // Returns whether the log has so little free space that commands are refused.
   [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
 
@@ -66,7 +69,8 @@ class Admission {
     std::size_t session_count = 0;
     std::size_t window_slot_count = 0;
   } registrations_;
-  EntryId settings_id_;  // Of the last settings entry appended, without its checksum.
+  EntryId settings_id_;     // Of the last settings entry appended, without its checksum.
+  Term overflow_term_ = 0;  // The last term in which postponed requests filled half of a queue.
   Index timer_last_index_ = 0;
   std::size_t expiry_cursor_ = 0;
 };

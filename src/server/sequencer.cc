@@ -215,9 +215,11 @@ void Sequencer::publish_log() {
 
 std::size_t Sequencer::publish_notice() {
   const Term term = raft_.get_saved_state().term;
-  const std::uint32_t is_serving = admission_.is_serving() ? 1 : 0;
+  const bool is_admitting = admission_.is_serving();
+  const std::uint32_t is_serving = is_admitting || admission_.is_postponing_requests() ? 1 : 0;
   if (notice_.term == term && notice_.leader_id == raft_.get_leader_id() && notice_.is_serving == is_serving &&
       notice_membership_version_ == log_.get_membership_version()) {
+    if (is_admitting != (status_.is_serving != 0)) publish_status(parts_.replica.clock.get_monotonic_ns());
     return 0;
   }
   notice_membership_version_ = log_.get_membership_version();
@@ -242,7 +244,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
 
 void Sequencer::publish_status(Nanoseconds now_ns) {
   raft_.fill_status(status_);
-  status_.is_serving = notice_.is_serving;
+  status_.is_serving = admission_.is_serving() ? 1 : 0;
   if (!is_installing_) {
     const ReplicatedState& state = parts_.state;
     status_.applied_index = applied_index_;
