@@ -28,7 +28,6 @@ class Histogram {
 
   // Returns the smallest duration that at least `quantile` of the samples do not exceed, or 0 without samples.
   [[nodiscard]] Nanoseconds get_quantile_ns(double quantile) const;
-  [[nodiscard]] Nanoseconds get_max_ns() const { return max_ns_; }
   [[nodiscard]] std::uint64_t get_count() const { return count_; }
 
   // Returns {"p50", "p99", "p999", "p9999", "max"} in microseconds.

@@ -42,7 +42,7 @@ TEST(HistogramTest, QuantilesAreWithinOnePercentAndMaximumIsExact) {
     EXPECT_GE(quantile_ns, values[rank - 1]);
     EXPECT_LE(quantile_ns, values[rank - 1] + (values[rank - 1] / 100));
   }
-  EXPECT_EQ(halves[0].get_max_ns(), values.back());
+  EXPECT_EQ(halves[0].get_quantile_ns(1), values.back());
   EXPECT_EQ(Histogram().get_quantile_ns(0.5), 0);
 }
 
