@@ -33,7 +33,7 @@ Config draw_config(Random& random) {
   config.snapshot_bytes_per_s = draw_one_of(random, {256, 32'768}) * kKibibyte;
   config.catch_up_bytes_per_s = draw_one_of(random, {1, 256}) * kMebibyte;
   config.min_write_interval_ns = draw_one_of(random, {0, 100}) * kMicrosecond;
-  config.write_depth = draw_one_of(random, {1, 2, 4});
+  config.write_depth = draw_one_of(random, {0, 1, 2, 4});
   config.state_machine_options = {{"capacity", 1},
                                   {"snapshot_padding_bytes", draw_one_of(random, {0, 1000, 20'000})},
                                   {"timer_interval_ns", draw_one_of(random, {0, 0, 50}) * kMillisecond}};
@@ -52,6 +52,11 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.node.poll_skip_probability = draw_one_of(random, {0.0, 0.0, 0.1});
   options.node.max_timer_slack_ns = draw_one_of(random, {2, 10, 10}) * kMillisecond;
   options.node.disk.max_latency_ns = draw_one_of(random, {100, 500, 3000}) * kMicrosecond;
+  if (options.config.write_depth == 0 && draw_one_of(random, {false, true})) {
+    // Around the latency at which the automatic depth changes.
+    options.node.disk.min_latency_ns = 5 * kMicrosecond;
+    options.node.disk.max_latency_ns = 70 * kMicrosecond;
+  }
   options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
   if (options.node.disk.block_size_bytes > 512) options.config.segment_size_bytes *= 2;
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
