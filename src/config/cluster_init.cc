@@ -45,16 +45,21 @@ Random create_random() {
   return Random(seed);
 }
 
-// Keeps other threads and processes from choosing the range before its nodes listen. The claim is an abstract
-// socket name, which this thread holds until it exits or claims another range.
-bool claim_port_range(int base_port) {
-  thread_local FileDescriptor current_claim;
+// Returns a socket with an abstract name that stands for the range, or a closed one if the name is taken.
+FileDescriptor bind_range_name(int base_port) {
   FileDescriptor claim = adopt_descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
   sockaddr_un address{.sun_family = AF_UNIX};
   fmt::format_to(&address.sun_path[1], "flatlog-ports-{}", base_port);
-  if (bind(claim.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) return false;
-  current_claim = std::move(claim);
-  return true;
+  if (bind(claim.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) return {};
+  return claim;
+}
+
+// The nodes listen only after init_cluster returns, so the thread keeps its latest claim.
+std::uint16_t select_base_port(const ClusterInitOptions& options) {
+  if (options.base_port != 0) return options.base_port;
+  thread_local PortRange range;
+  range = claim_port_range();
+  return range.base_port;
 }
 
 bool is_port_free(int port) {
@@ -149,7 +154,7 @@ std::size_t claim_port_offset(std::array<bool, kMaxNodesPerHost>& is_used, std::
 }
 
 std::vector<NodeConfig> make_nodes(const ClusterInitOptions& options) {
-  const std::uint16_t base_port = options.base_port != 0 ? options.base_port : find_free_base_port();
+  const std::uint16_t base_port = select_base_port(options);
   std::vector<NodeConfig> nodes;
   std::map<std::string, std::array<bool, kMaxNodesPerHost>> used_offsets;
   for (std::size_t index = 0; index < options.replica_count + options.observer_count; ++index) {
@@ -271,7 +276,7 @@ int read_first_ephemeral_port() {
   return port;
 }
 
-std::uint16_t find_free_base_port(int first_ephemeral_port) {
+PortRange claim_port_range(int first_ephemeral_port) {
   constexpr int kPortCount = kClusterPortCount;
   constexpr int kFirstRange = 100;
   constexpr int kLastRange = 326;
@@ -282,9 +287,9 @@ std::uint16_t find_free_base_port(int first_ephemeral_port) {
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const int base_port = draw_uniform(random, kFirstRange, last_range) * kPortCount;
     // The claim comes first, because the check binds ports that the range's owner may be about to bind.
-    if (claim_port_range(base_port) &&
-        std::ranges::all_of(std::views::iota(base_port, base_port + kPortCount), is_port_free)) {
-      return base_port;
+    FileDescriptor claim = bind_range_name(base_port);
+    if (claim.is_open() && std::ranges::all_of(std::views::iota(base_port, base_port + kPortCount), is_port_free)) {
+      return {static_cast<std::uint16_t>(base_port), std::move(claim)};
     }
   }
   throw_error("found no {} consecutive free ports on loopback; pass --base-port", kPortCount);

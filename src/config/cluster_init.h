@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "io/file_descriptor.h"
 
 namespace flatlog {
 
@@ -33,8 +34,13 @@ std::filesystem::path init_cluster(const ClusterInitOptions& options);
 // Returns the lower bound of net.ipv4.ip_local_port_range, or 0 if it is unreadable.
 int read_first_ephemeral_port();
 
-// Returns the first of kClusterPortCount ports that are free on loopback now. They are below
+struct PortRange {
+  std::uint16_t base_port = 0;
+  FileDescriptor claim;  // While it is open, claim_port_range returns other ranges in every process.
+};
+
+// Returns kClusterPortCount ports that are free on loopback now. They are below
 // `first_ephemeral_port` if that is at least 10100, so no outgoing connection takes a stopped node's port.
-std::uint16_t find_free_base_port(int first_ephemeral_port = read_first_ephemeral_port());
+PortRange claim_port_range(int first_ephemeral_port = read_first_ephemeral_port());
 
 }  // namespace flatlog

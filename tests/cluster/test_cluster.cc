@@ -13,7 +13,6 @@
 #include <thread>
 
 #include "base/check.h"
-#include "config/cluster_init.h"
 #include "config/config_file.h"
 
 namespace flatlog::cluster_test {
@@ -155,14 +154,14 @@ CommandResult FlatlogProcess::wait_for_result() {
   return {*exit_status, read_output(), error};
 }
 
-TestCluster::TestCluster(const TestClusterOptions& options) : base_port_(reserve_ports()) {
+TestCluster::TestCluster(const TestClusterOptions& options) {
   Arguments arguments = {"init",
                          "--directory",
                          get_directory(),
                          "--replicas",
                          fmt::to_string(options.replica_count),
                          "--base-port",
-                         fmt::to_string(base_port_)};
+                         fmt::to_string(ports_.base_port)};
   for (const std::string& value : get_overrides(options)) arguments.insert(arguments.end(), {"--set", value});
   const CommandResult result = run_flatlog(concatenate_arguments(arguments, options.init_arguments));
   if (result.exit_status != 0) throw Error(result.error);
@@ -176,14 +175,6 @@ TestCluster::~TestCluster() {
     }
   }
   nodes_->remove_data();
-}
-
-// Holds the last port of the range, so that tests in other processes select another range.
-std::uint16_t TestCluster::reserve_ports() {
-  for (;;) {
-    const std::uint16_t base_port = find_free_base_port();
-    if (port_reservation_.listen_on_port(base_port + kClusterPortCount - 1)) return base_port;
-  }
 }
 
 std::filesystem::path TestCluster::get_config_path() const { return get_directory() / kConfigFileName; }
@@ -216,8 +207,9 @@ void TestCluster::set_key(const std::string& key, const std::string& value) cons
 }
 
 void TestCluster::configure_new_replica(ReplicaId id) {
-  std::ofstream(get_config_path(), std::ios::app) << fmt::format(
-      "\n[[replica]]\nid = {}\nhost = \"127.0.0.1\"\nport = {}\nfounding_member = false\n", id, base_port_ + id - 1);
+  std::ofstream(get_config_path(), std::ios::app)
+      << fmt::format("\n[[replica]]\nid = {}\nhost = \"127.0.0.1\"\nport = {}\nfounding_member = false\n", id,
+                     ports_.base_port + id - 1);
   nodes_->reload_config();
 }
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "config/cluster_init.h"
 #include "config/local_cluster.h"
 #include "io/scoped_directory.h"
 
@@ -138,11 +139,8 @@ class TestCluster {
   ReplicaId find_follower();
 
  private:
-  std::uint16_t reserve_ports();
-
   TemporaryDirectory directory_;
-  LoopbackSocket port_reservation_;
-  std::uint16_t base_port_;
+  PortRange ports_ = claim_port_range();
   std::unique_ptr<LocalCluster> nodes_;
   int initial_exception_count_ = std::uncaught_exceptions();
 };

@@ -5,7 +5,6 @@
 
 #include <map>
 #include <set>
-#include <thread>
 
 #include "config/config_file.h"
 
@@ -98,20 +97,19 @@ TEST(FreeBasePortTest, PortsAreBelowTheEphemeralRange) {
   EXPECT_GT(read_first_ephemeral_port(), 0);
   for (const int first_ephemeral_port : {12'050, 16'384, 32'768}) {
     for (int attempt = 0; attempt < 20; ++attempt) {
-      EXPECT_LE(find_free_base_port(first_ephemeral_port) + kClusterPortCount, first_ephemeral_port);
+      EXPECT_LE(claim_port_range(first_ephemeral_port).base_port + kClusterPortCount, first_ephemeral_port);
     }
   }
 }
 
 TEST(FreeBasePortTest, ChosenRangeIsNotChosenAgainBeforeItsNodesListen) {
   constexpr int kFirstEphemeralPort = 12'050;  // Leaves 20 ranges.
-  const std::uint16_t base_port = find_free_base_port(kFirstEphemeralPort);
-  const std::jthread other_thread([&] {
-    for (int attempt = 0; attempt < 100; ++attempt) EXPECT_NE(find_free_base_port(kFirstEphemeralPort), base_port);
-  });
+  const PortRange range = claim_port_range(kFirstEphemeralPort);
+  for (int attempt = 0; attempt < 100; ++attempt)
+    EXPECT_NE(claim_port_range(kFirstEphemeralPort).base_port, range.base_port);
 }
 
-TEST(FreeBasePortTest, WideEphemeralRangeStillYieldsPorts) { EXPECT_GE(find_free_base_port(1024), 10'000); }
+TEST(FreeBasePortTest, WideEphemeralRangeStillYieldsPorts) { EXPECT_GE(claim_port_range(1024).base_port, 10'000); }
 
 TEST_F(ClusterInitTest, HostsGetCertificatesAndNoCpuLists) {
   options.hosts = {"a.example", "b.example"};
