@@ -6,7 +6,6 @@
 
 #include <bit>
 #include <cstdint>
-#include <mutex>
 #include <span>
 
 namespace flatlog {
@@ -25,9 +24,6 @@ int populate_object_pages(dl_phdr_info* object, std::size_t /*size_bytes*/, void
 
 }  // namespace
 
-void populate_code_pages() {
-  static std::once_flag once;
-  std::call_once(once, [] { dl_iterate_phdr(populate_object_pages, nullptr); });
-}
+void populate_code_pages() { dl_iterate_phdr(populate_object_pages, nullptr); }
 
 }  // namespace flatlog

@@ -36,7 +36,7 @@ void commit_arena(Arena& arena) {
   }
 }
 
-void touch_program_memory() {
+void populate_writable_pages() {
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     std::istringstream fields(line);
@@ -47,8 +47,8 @@ void touch_program_memory() {
     fields >> std::hex >> start >> separator >> end >> permissions;
     // Large anonymous mappings are the arena, thread stacks and sanitizer shadows.
     const bool is_named = line.find_first_of("/[") != std::string::npos;
-    if (permissions.front() != 'r' || (!is_named && end - start >= 4 * kMebibyte)) continue;
-    madvise(std::bit_cast<void*>(start), end - start, permissions[1] == 'w' ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
+    if (!permissions.starts_with("rw") || (!is_named && end - start >= 4 * kMebibyte)) continue;
+    madvise(std::bit_cast<void*>(start), end - start, MADV_POPULATE_WRITE);
   }
 }
 

@@ -8,8 +8,8 @@ namespace flatlog {
 // Logs the arena's budget, and pre-touches it. Throws Error if it exceeds the available memory.
 void commit_arena(Arena& arena);
 
-// Pre-touches the code and static data of the executable and its libraries, and the heap.
-void touch_program_memory();
+// Pre-touches static data, the heap and the other small writable mappings.
+void populate_writable_pages();
 
 // Locks the pages of all current mappings, stacks and code included, without making more of them resident. The
 // kernel then neither reclaims them nor, with vm.compact_unevictable_allowed = 0, migrates them. Does nothing

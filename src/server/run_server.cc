@@ -7,6 +7,7 @@
 #include "client/endpoint.h"
 #include "config/config_file.h"
 #include "flatlog/server.h"
+#include "io/code_pages.h"
 #include "io/cpu_claim.h"
 #include "io/cpu_set.h"
 #include "io/linux_disk.h"
@@ -92,7 +93,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   signals.set_mask(SIG_BLOCK);
 
   const LogQueue log_queue;
-  touch_program_memory();
+  populate_code_pages();
+  populate_writable_pages();
   const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
   lock_program_memory();
   while (!replica.is_ready_to_exit()) {
