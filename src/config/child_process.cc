@@ -5,12 +5,15 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <system_error>
 #include <thread>
+#include <tuple>
 
 #include "base/check.h"
+#include "io/file_descriptor.h"
 
 namespace flatlog {
 namespace {
@@ -26,7 +29,7 @@ bool redirect_stream(int stream, const char* path) {
 
 // Runs in the child, which shares the parent's memory, so it makes system calls only.
 [[noreturn]] void execute_child(const ProcessOptions& options, char* const* arguments, pid_t parent_id,
-                                volatile int& error_number) {
+                                int error_pipe) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   // A process outside the terminal's foreground group may be stopped when it writes to the terminal.
@@ -36,7 +39,8 @@ bool redirect_stream(int stream, const char* path) {
       pthread_sigmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
     execv(arguments[0], arguments);
   }
-  error_number = errno;
+  const int error_number = errno;
+  std::ignore = write(error_pipe, &error_number, sizeof(error_number));
   _exit(kExecFailureStatus);
 }
 
@@ -50,17 +54,23 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
   arguments.push_back(nullptr);
 
   const pid_t parent_id = getpid();
-  volatile int error_number = 0;
+  // A pipe returns the child's error also where vfork is a fork, as under ThreadSanitizer.
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) throw_system_error("cannot start {}", options.arguments.front());
+  const FileDescriptor read_end(pipe_ends[0]);
+  FileDescriptor write_end(pipe_ends[1]);
   // fork would write-protect the parent's memory and make its threads page-fault, and posix_spawn cannot
   // set the parent-death signal.
   // NOLINTBEGIN(bugprone-unsafe-functions)
   const pid_t process_id = vfork();
-  if (process_id == 0) execute_child(options, arguments.data(), parent_id, error_number);
+  if (process_id == 0) execute_child(options, arguments.data(), parent_id, write_end.get());
   // NOLINTEND(bugprone-unsafe-functions)
-  if (process_id < 0) error_number = errno;
+  if (process_id < 0) throw_system_error("cannot start {}", options.arguments.front());
   process_id_ = process_id;
-  if (error_number == 0) return;
-  if (process_id > 0) wait_for_exit();
+  write_end = {};
+  int error_number = 0;
+  if (TEMP_FAILURE_RETRY(read(read_end.get(), &error_number, sizeof(error_number))) <= 0) return;
+  wait_for_exit();
   throw_error("cannot start {}: {}", options.arguments.front(), std::generic_category().message(error_number));
 }
 
