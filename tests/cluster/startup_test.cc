@@ -79,6 +79,9 @@ TEST_F(StartupTest, DirectoryWithOtherFilesIsRefusedAndKept) {
 }
 
 TEST_F(StartupTest, TooLittleMemoryIsReportedWithTheBudget) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "under ThreadSanitizer, the arena's limit of 64 GiB refuses this configuration first";
+#endif
   if (std::cmp_greater(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), 200 * kGibibyte))
     GTEST_SKIP() << "the largest budget may fit this host";
   cluster.set_key("ring_size_mib", "65536");
