@@ -4,6 +4,11 @@
 #include <bit>
 #include <cstring>
 
+#ifdef __SANITIZE_THREAD__
+extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
+extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
+#endif
+
 namespace flatlog {
 namespace {
 
@@ -11,6 +16,18 @@ namespace {
 constexpr std::size_t kEvictionStepCount = 256;
 constexpr Index kPositionPrefetchDistance = 32;
 constexpr std::size_t kPrefetchedPayloadBytes = 40;
+
+// Copies bytes that the owner may be overwriting. The caller discards the copy if it did, so ThreadSanitizer is
+// told to ignore the reads. A suppression would make it search its history for each overwritten address.
+void copy_optimistically(std::byte* output, const std::byte* input, std::size_t size_bytes) {
+#ifdef __SANITIZE_THREAD__
+  AnnotateIgnoreReadsBegin(__FILE__, __LINE__);
+#endif
+  std::memcpy(output, input, size_bytes);
+#ifdef __SANITIZE_THREAD__
+  AnnotateIgnoreReadsEnd(__FILE__, __LINE__);
+#endif
+}
 
 }  // namespace
 
@@ -32,8 +49,8 @@ EntryRing::Copy EntryRing::copy_entries(Index first_index, Index last_index, Mut
 
   const std::size_t offset = get_offset(position);
   const std::size_t first_span_bytes = std::min(size_bytes, capacity_bytes_ - offset);
-  std::memcpy(output.data(), buffer_.data() + offset, first_span_bytes);
-  std::memcpy(output.data() + first_span_bytes, buffer_.data(), size_bytes - first_span_bytes);
+  copy_optimistically(output.data(), buffer_.data() + offset, first_span_bytes);
+  copy_optimistically(output.data() + first_span_bytes, buffer_.data(), size_bytes - first_span_bytes);
 
   std::atomic_thread_fence(std::memory_order_acquire);
   if (first_index < get_first_index() || generation != get_generation()) return {};
