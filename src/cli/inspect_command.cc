@@ -72,7 +72,7 @@ void print_report_text(const Json& report) {
 
 void run_inspect(InspectArguments arguments) {
   std::string state_machine;
-  bool is_observer = false;
+  std::optional<bool> is_observer;
   if (!arguments.config_path.empty()) {
     const Config config = load_checked_config(arguments.config_path);
     arguments.data_directory = config.get_node(arguments.id).data_directory;

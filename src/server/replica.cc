@@ -27,7 +27,8 @@ StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint
           .write_depth = config.write_depth,
           .min_write_interval_ns = config.min_write_interval_ns,
           .transfer_size_bytes = config.transfer_size_bytes,
-          .random_seed = random_seed};
+          .random_seed = random_seed,
+          .is_observer = config.get_node(id).is_observer};
 }
 
 namespace {

@@ -48,7 +48,7 @@ void prepare_directory(const StorageOptions& options, Disk& log_disk, Disk& snap
                              .segment_count = options.segment_count,
                              .term = snapshot ? snapshot->last_id.term : 0,
                              .log_start_index = snapshot ? snapshot->last_id.index + 1 : 1,
-                             .is_damaged = recovery_state == RecoveryState::kDamaged ? 1U : 0U});
+                             .is_damaged = get_damaged_flag(options, recovery_state)});
 }
 
 // Whether the metadata file or a written segment exists. An interrupted format leaves neither.

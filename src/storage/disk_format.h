@@ -53,8 +53,16 @@ struct MetadataRecord {
   Term term = 0;
   std::uint64_t voted_for = 0;
   Index log_start_index = 1;
-  std::uint64_t is_damaged = 0;
+  std::uint64_t is_damaged = 0;  // 0, or the result of get_damaged_flag.
 };
+
+// An observer starts empty and never rejoins, so its flag stays set. Only `inspect` distinguishes this value from 1.
+inline constexpr std::uint64_t kObserverDamagedFlag = 2;
+
+inline std::uint64_t get_damaged_flag(const StorageOptions& options, RecoveryState state) {
+  if (state != RecoveryState::kDamaged) return 0;
+  return options.is_observer ? kObserverDamagedFlag : 1;
+}
 
 // Followed by entries, and then by zeros up to size_bytes. A run is a sequence of batches with
 // consecutive indexes; a truncation or a snapshot install starts a new one.

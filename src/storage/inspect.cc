@@ -62,7 +62,7 @@ void report_entries(const SegmentSet& segments, const SnapshotSlots& snapshots, 
 }  // namespace
 
 DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const EntryCallback& on_entry,
-                                  bool is_observer) {
+                                  std::optional<bool> is_observer) {
   const std::optional<MetadataFile> metadata = MetadataFile::open_file(log_disk);
   if (!metadata) {
     throw_error("{} has no readable file \"{}\"; name the data directory of a replica", log_disk.get_path(),
@@ -91,7 +91,7 @@ DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const Ent
                          .commit_index = snapshot_id.index};
   const std::string damage = find_damage_without_marker(segments, *metadata, scan, options.transfer_size_bytes);
   if (!damage.empty()) report.problems.push_back(damage);
-  if (record.is_damaged != 0 && !is_observer)
+  if (record.is_damaged != 0 && !is_observer.value_or(record.is_damaged == kObserverDamagedFlag))
     report.problems.emplace_back("the directory is flagged as damaged until the replica rejoins");
   if (!report.problems.empty()) report.hard_state.recovery_state = RecoveryState::kDamaged;
   report_snapshots(snapshots, report);

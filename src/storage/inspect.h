@@ -49,8 +49,10 @@ struct DirectoryReport {
 
 // Verifies all snapshots and all retained entries, and passes each entry that is not cancelled or
 // obsolete to `on_entry`, in index order. Throws Error if `log_disk` is not a data directory of this
-// format version. An observer never clears its damaged flag, so with `is_observer` the flag is no problem.
+// format version. An observer never clears its damaged flag, so for one the flag is no problem. Without
+// `is_observer`, the flag's value tells which kind of node wrote it.
 DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk,
-                                  const std::function<void(const Entry&)>& on_entry = {}, bool is_observer = false);
+                                  const std::function<void(const Entry&)>& on_entry = {},
+                                  std::optional<bool> is_observer = {});
 
 }  // namespace flatlog

@@ -153,7 +153,7 @@ std::size_t SegmentLogWriter::submit_hard_state(Nanoseconds now_ns) {
   record_.term = requested_state_.term;
   record_.voted_for = requested_state_.voted_for;
   record_.log_start_index = log_start_index_;
-  record_.is_damaged = requested_state_.recovery_state == RecoveryState::kDamaged ? 1 : 0;
+  record_.is_damaged = get_damaged_flag(options_, requested_state_.recovery_state);
   encode_record(record_, segments_->get_salt(), metadata_buffer_);
   is_metadata_in_flight_ = true;
   metadata_submit_time_ns_ = now_ns;

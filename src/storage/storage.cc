@@ -54,7 +54,7 @@ class DirectoryStorage final : public Storage {
     MetadataRecord record = metadata.get_record();
     // The flag is durable before the repair removes the evidence.
     if (state == RecoveryState::kDamaged) {
-      record.is_damaged = 1;
+      record.is_damaged = get_damaged_flag(options_, state);
       metadata.save_record(record);
     }
     metadata.repair_identity();

@@ -28,6 +28,7 @@ struct StorageOptions {
   Nanoseconds min_write_interval_ns = 0;              // Between submissions while another log write is in flight.
   std::size_t transfer_size_bytes = 128 * kKibibyte;  // One background read or snapshot write.
   std::uint64_t random_seed = 0;                      // For salts and incarnation ids.
+  bool is_observer = false;
   // If set, new segments are written in transfers, and this is called after each with its size. It may sleep.
   std::function<void(std::size_t)> pace_preparation;
 };

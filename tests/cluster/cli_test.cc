@@ -159,6 +159,7 @@ TEST(CliTest, ObserverHasNoRecoveryState) {
   EXPECT_THAT(read_file(cluster.get_nodes().get_log_path(2)), testing::Not(testing::HasSubstr("starts damaged")));
   cluster.get_nodes().kill_node(2);
   EXPECT_THAT(cluster.run_command({"inspect", "--replica", "2"}), Succeeds());
+  EXPECT_THAT(run_flatlog({"inspect", "--directory", cluster.get_node(2).data_directory}), Succeeds());
 }
 
 TEST(CliTest, TailOfRecycledIndexNamesTheFirstAvailableOne) {
