@@ -11,6 +11,8 @@ namespace {
 // Reads and sends alternate in small groups, so that neither waits long for the other.
 constexpr std::size_t kMaxReadsPerPoll = 8;
 constexpr std::size_t kMaxSendsPerPoll = 8;
+// In an overload each read also sends its connection's replies, so other sends would only delay the refusals.
+constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
 constexpr std::size_t kAdminSlotCount = 8;  // Beyond max_connections.
 constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
@@ -162,6 +164,7 @@ std::size_t ClientAgent::read_requests() {
     // Refusals do not wait behind the replies of all other connections.
     if (flow_control_.is_overloaded() && slot->output.size_bytes > 0) send_output(*slot);
   }
+  has_read_backlog_ = ready_count == tokens.size();
   return ready_count;
 }
 
@@ -303,7 +306,9 @@ std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
       ready_slots_.push(blocked_slots_.pop());
     }
   }
-  const std::size_t send_count = std::min(ready_slots_.size(), kMaxSendsPerPoll);
+  const bool prefers_reads = has_read_backlog_ && flow_control_.is_overloaded();
+  const std::size_t send_count =
+      std::min(ready_slots_.size(), prefers_reads ? kMaxSendsPerOverloadedPoll : kMaxSendsPerPoll);
   for (std::size_t count = 0; count < send_count; ++count) {
     Slot& slot = slots_[ready_slots_.pop()];
     const bool is_writable = slot.output.size_bytes == 0 || send_output(slot);

@@ -88,6 +88,7 @@ class ClientAgent final : public Agent {
   MutableBytes output_buffer_;
   LeaderNotice notice_;
   std::uint64_t notice_version_ = 0;
+  bool has_read_backlog_ = false;  // The last poll read kMaxReadsPerPoll connections.
   Nanoseconds read_time_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;

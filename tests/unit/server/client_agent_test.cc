@@ -1,4 +1,4 @@
-// Connections that move between two client agents. The test is their sequencer.
+// Two client agents. The test is their sequencer.
 #include "server/client_agent.h"
 
 #include <gmock/gmock.h>
@@ -70,18 +70,26 @@ class ClientAgentTest : public testing::Test {
     return sequences;
   }
 
-  void answer_oldest_request() {
+  // Returns the sequence number of the request.
+  Sequence queue_oldest_reply(Reason reason) {
     const Requester requester = unanswered_.at(0);
     unanswered_.pop_front();
     const ReplyHeader header{.frame = make_frame_header(requester.type, sizeof(ReplyHeader)),
-                             .sequence = requester.sequence};
+                             .sequence = requester.sequence,
+                             .reason = reason};
     RecordQueue& queue = agents_[requester.channel_index].get_channel().replies;
-    ASSERT_TRUE(queue.push_record(ReplyRecord{requester.connection_token, header}));
+    EXPECT_TRUE(queue.push_record(ReplyRecord{requester.connection_token, header}));
     queue.publish_records();
-    poll_agents({requester.channel_index});
+    return requester.sequence;
+  }
+
+  void answer_oldest_request() {
+    const std::size_t agent_index = unanswered_.at(0).channel_index;
+    const Sequence sequence = queue_oldest_reply(Reason::kNone);
+    poll_agents({agent_index});
     ReplyHeader reply;
     ASSERT_EQ(connection_->read_bytes(view_mutable_bytes(reply)).size_bytes, sizeof(reply));
-    EXPECT_EQ(reply.sequence, requester.sequence);
+    EXPECT_EQ(reply.sequence, sequence);
   }
 
   Scheduler scheduler_;
@@ -138,6 +146,35 @@ TEST_F(ClientAgentTest, ConnectionStaysOpenIfItsTargetFillsDuringTheMove) {
   shares_[1].connection_count = kMaxConnections;
   send_bytes(view_bytes(make_request(2)));
   EXPECT_THAT(take_requests(1), ElementsAre(2));
+}
+
+TEST_F(ClientAgentTest, RepliesYieldToAReadBacklogOnlyInAnOverload) {
+  std::vector<ConnectionPointer> connections;
+  connections.push_back(std::move(connection_));
+  while (connections.size() < kMaxConnections) {
+    const ConnectionPointer connection_of_agent_1 = dial_connection();
+    connections.push_back(dial_connection());
+  }
+  poll_agents({0});
+  shares_[1].connection_count = kMaxConnections;  // Prevents moves.
+  const auto count_replies_after_poll = [&] {
+    agents_[0].poll(clock_.get_monotonic_ns());
+    scheduler_.sleep_for(kMillisecond);
+    return std::ranges::count_if(connections, [](const ConnectionPointer& connection) {
+      ReplyHeader reply;
+      return connection->read_bytes(view_mutable_bytes(reply)).size_bytes > 0;
+    });
+  };
+  for (const Reason reason : {Reason::kNone, Reason::kRingFull}) {
+    for (const ConnectionPointer& connection : connections) connection->write_bytes(view_bytes(make_request(1)));
+    scheduler_.sleep_for(kMillisecond);
+    ASSERT_EQ(count_replies_after_poll(), 0);
+    ASSERT_EQ(take_requests(0).size(), kMaxConnections);
+    while (!unanswered_.empty()) queue_oldest_reply(reason);
+    const std::size_t first_count = count_replies_after_poll();
+    EXPECT_EQ(first_count, reason == Reason::kNone ? kMaxConnections : 1);
+    EXPECT_EQ(first_count + count_replies_after_poll(), kMaxConnections);
+  }
 }
 
 }  // namespace
