@@ -11,7 +11,7 @@ Collector::Collector(std::deque<Generator>& generators, VerificationPipeline& pi
 
 void Collector::collect_requests(Nanoseconds limit_ns) {
   const ClusterEvents events = events_.copy_events();
-  std::vector<Outcome> outcomes;
+  outcomes_.clear();
   BatchBounds bounds;
   Nanoseconds min_future_send_time_ns = read_monotonic_ns();
   for (std::size_t index = 0; index < generators_.size(); ++index) {
@@ -19,7 +19,7 @@ void Collector::collect_requests(Nanoseconds limit_ns) {
         generators_[index].get_requests().consume_requests(limit_ns, [&](const RequestSlot& slot) {
           last_due_times_ns_[index] = slot.sample.due_time_ns;
           const Status status = slot.sample.status;
-          if (status == Status::kOk || status == Status::kOutcomeUnknown) outcomes.push_back(slot.outcome);
+          if (status == Status::kOk || status == Status::kOutcomeUnknown) outcomes_.push_back(slot.outcome);
           bounds = {std::max(bounds.max_finish_time_ns, slot.sample.finish_time_ns),
                     std::max(bounds.max_index, slot.outcome.index)};
           if (!statistics_) return;
@@ -39,7 +39,7 @@ void Collector::collect_requests(Nanoseconds limit_ns) {
        batch_bounds_.pop_front()) {
     min_future_index_ = std::max(min_future_index_, batch_bounds_.front().max_index);
   }
-  pipeline_.add_outcomes(std::move(outcomes), min_future_index_);
+  pipeline_.add_outcomes(outcomes_, min_future_index_);
 }
 
 Json Collector::format_report(const CounterHistory& counters) {

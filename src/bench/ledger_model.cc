@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/units.h"
 
 namespace flatlog::bench {
@@ -56,7 +57,7 @@ bool LedgerModel::forget_hold(const ledger::HoldId& hold_id, Nanoseconds time_ns
     return false;
   }
   if (hold->state == HoldState::kReleasedEarly) --early_release_count_;
-  holds_.erase(hold_id.low);
+  holds_.erase_key(hold_id.low);
   return true;
 }
 
@@ -136,9 +137,10 @@ void LedgerModel::store_account(ledger::AccountId id, const Account& account) {
   accounts_[id - options_.first_account_id] = account;
 }
 
-const LedgerModel::Hold* LedgerModel::find_hold(std::uint64_t hold_id) const {
-  const auto match = holds_.find(hold_id);
-  return match == holds_.end() ? nullptr : &match->second;
+void LedgerModel::prefetch_account(const Request& request) const {
+  const Hold* hold = request.operation > Operation::kHold ? find_hold(request.hold_id.low) : nullptr;
+  const std::uint64_t index = (hold != nullptr ? hold->account_id : request.account_id) - options_.first_account_id;
+  if (index < accounts_.size()) prefetch_for_write(&accounts_[index]);
 }
 
 void LedgerModel::close_hold(std::uint64_t hold_id, HoldState state, Nanoseconds time_ns) {

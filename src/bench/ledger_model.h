@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
+#include "bench/paged_map.h"
 #include "flatlog/ledger.h"
 
 namespace flatlog::bench {
@@ -39,6 +39,9 @@ class LedgerModel {
   // Precondition: `result` is what compute_result returns.
   void apply_result(const ledger::Request& request, const ledger::Result& result, Nanoseconds time_ns);
 
+  // Prefetches the account that `request` uses.
+  void prefetch_account(const ledger::Request& request) const;
+
   [[nodiscard]] bool has_account(ledger::AccountId id) const { return get_account(id).has_value(); }
   // Creates an account that existed before the run.
   void adopt_account(ledger::AccountId id, ledger::Amount available) { store_account(id, {available, 0}); }
@@ -66,7 +69,7 @@ class LedgerModel {
     return accounts_.at(id - options_.first_account_id);
   }
   void store_account(ledger::AccountId id, const Account& account);
-  [[nodiscard]] const Hold* find_hold(std::uint64_t hold_id) const;
+  [[nodiscard]] const Hold* find_hold(std::uint64_t hold_id) const { return holds_.find_value(hold_id); }
   [[nodiscard]] ledger::Result compute_deposit(const ledger::Request& request, bool is_full) const;
   [[nodiscard]] ledger::Result compute_hold(const ledger::Request& request, bool is_full) const;
   [[nodiscard]] ledger::Result compute_close(const ledger::Request& request, bool is_full, Nanoseconds time_ns) const;
@@ -78,7 +81,7 @@ class LedgerModel {
   LedgerModelOptions options_;
   std::vector<std::optional<Account>> accounts_;
   std::uint64_t account_count_ = 0;
-  std::unordered_map<std::uint64_t, Hold> holds_;
+  PagedMap<Hold> holds_;
   std::uint64_t early_release_count_ = 0;
   std::deque<Timer> deadlines_;
   std::deque<Timer> closings_;

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <tuple>
+#include <numeric>
 
 #include "base/units.h"
 
@@ -11,6 +11,7 @@ namespace flatlog::bench {
 namespace {
 
 constexpr std::size_t kMaxReportedErrorCount = 10;
+constexpr std::size_t kPrefetchDistance = 16;  // In records.
 // In a shared cluster, the longest time for which other clients' timers may delay one of this run.
 constexpr Nanoseconds kMaxTimerDelayNs = 10 * kSecond;
 
@@ -57,16 +58,33 @@ void Verifier::add_outcomes(std::span<const Outcome> outcomes) {
 void Verifier::check_records(Index end_index) {
   end_index = std::min(end_index, next_index_ + records_.size());
   if (end_index <= next_index_) return;
-  const auto ready = std::ranges::partition(ok_outcomes_, [&](const Outcome& item) { return item.index >= end_index; });
-  std::ranges::sort(ready, {}, [](const Outcome& outcome) { return std::tuple(outcome.index, outcome.is_query); });
-  for (auto first = ready.begin(); next_index_ < end_index; ++next_index_) {
-    const auto last =
-        std::find_if(first, ready.end(), [this](const Outcome& item) { return item.index > next_index_; });
-    check_record(records_.front(), {first, last});
+  const std::vector<std::size_t> end_offsets = take_sorted_outcomes(end_index);
+  for (std::size_t start_offset = 0; const std::size_t end_offset : end_offsets) {
+    if (records_.size() > kPrefetchDistance) model_.prefetch_account(records_[kPrefetchDistance].request);
+    check_record(records_.front(), std::span(sorted_outcomes_).first(end_offset).subspan(start_offset));
     records_.pop_front();
-    first = last;
+    start_offset = end_offset;
+    ++next_index_;
   }
-  ok_outcomes_.erase(ready.begin(), ready.end());
+}
+
+// Moves the outcomes below `end_index` to sorted_outcomes_ with a counting sort: by index, and commands first.
+// Returns the offset at which the outcomes of each index from next_index_ end.
+std::vector<std::size_t> Verifier::take_sorted_outcomes(Index end_index) {
+  std::vector<std::size_t> offsets(end_index - next_index_);
+  for (const Outcome& outcome : ok_outcomes_) {
+    if (outcome.index < end_index) ++offsets[outcome.index - next_index_];
+  }
+  sorted_outcomes_.resize(std::reduce(offsets.begin(), offsets.end()));
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
+  for (const bool is_query : {false, true}) {
+    for (const Outcome& outcome : ok_outcomes_) {
+      if (outcome.index >= end_index || outcome.is_query != is_query) continue;
+      sorted_outcomes_[offsets[outcome.index - next_index_]++] = outcome;
+    }
+  }
+  std::erase_if(ok_outcomes_, [&](const Outcome& outcome) { return outcome.index < end_index; });
+  return offsets;
 }
 
 // `outcomes` are those with this record's index, commands first.

@@ -51,6 +51,7 @@ class Verifier {
   Verification finish_verification();
 
  private:
+  std::vector<std::size_t> take_sorted_outcomes(Index end_index);
   void check_record(const LogRecord& record, std::span<const Outcome> outcomes);
   void apply_command(const LogRecord& record, const Outcome* outcome);
   ledger::Result check_result(const ledger::Request& request, const Outcome& outcome, Nanoseconds time_ns);
@@ -62,6 +63,7 @@ class Verifier {
   Index next_index_;
   std::deque<LogRecord> records_;  // From next_index_.
   std::vector<Outcome> ok_outcomes_;
+  std::vector<Outcome> sorted_outcomes_;  // Those that check_records is checking.
   Outcome last_sent_;  // Of the checked outcomes.
   std::unordered_set<std::uint64_t> unknown_command_ids_;
   std::unordered_map<std::uint64_t, Index> unacknowledged_commands_;
