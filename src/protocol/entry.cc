@@ -27,7 +27,7 @@ bool has_valid_payload(const Entry& entry) {
 
 }  // namespace
 
-bool verify_entry(const Entry& entry, const EntryId& previous) {
+[[gnu::flatten]] bool verify_entry(const Entry& entry, const EntryId& previous) {
   const EntryHeader& header = entry.header;
   return header.index == previous.index + 1 && header.term >= previous.term && header.commit_distance >= 1 &&
          header.commit_distance <= header.index &&

@@ -92,8 +92,25 @@ inline std::uint32_t compute_payload_checksum(Bytes payload) {
   return static_cast<std::uint32_t>(compute_checksum(payload));
 }
 
-inline std::uint64_t compute_entry_checksum(const EntryHeader& header, std::uint64_t previous_checksum) {
-  return compute_checksum(view_bytes(header).subspan(sizeof(header.checksum)), previous_checksum);
+// Returns the wire format of `header`. Loading a word from narrower fields that were just stored would stall
+// store forwarding, so the last two are combined in registers.
+inline std::array<std::uint64_t, 8> encode_header(const EntryHeader& header) {
+  const auto shift = [](std::uint64_t value, int bit_count) { return value << bit_count; };
+  return {header.checksum,
+          header.index,
+          header.term,
+          static_cast<std::uint64_t>(header.timestamp_ns),
+          header.session_id,
+          header.sequence,
+          header.payload_checksum | shift(header.commit_distance, 32),
+          header.mark_distance | shift(header.payload_size_bytes, 16) |
+              shift(static_cast<std::uint8_t>(header.type), 32) | shift(header.reserved[0], 40) |
+              shift(header.reserved[1], 48) | shift(header.reserved[2], 56)};
+}
+
+[[gnu::flatten]] inline std::uint64_t compute_entry_checksum(const EntryHeader& header,
+                                                             std::uint64_t previous_checksum) {
+  return compute_checksum(view_bytes(encode_header(header)).subspan(sizeof(header.checksum)), previous_checksum);
 }
 
 // `entry` starts with an EntryHeader.

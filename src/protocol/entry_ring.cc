@@ -14,7 +14,6 @@ namespace {
 
 // Entries are evicted in steps of this fraction of the ring, so that most appends skip the search.
 constexpr std::size_t kEvictionStepCount = 256;
-constexpr Index kPositionPrefetchDistance = 32;
 constexpr std::size_t kPrefetchedPayloadBytes = 40;
 
 // Copies bytes that the owner may be overwriting. The caller discards the copy if it did, so ThreadSanitizer is
@@ -57,13 +56,6 @@ EntryRing::Copy EntryRing::copy_entries(Index first_index, Index last_index, Mut
   return {size_bytes, last_index};
 }
 
-EntryId EntryRing::get_entry_id(Index index) const {
-  CHECK(index >= base_id_.index && index <= last_id_.index);
-  if (index == last_id_.index) return last_id_;
-  if (index == base_id_.index) return base_id_;
-  return get_entry(index).get_id();
-}
-
 Bytes EntryRing::get_entries(Index first_index) const {
   const std::uint64_t position = get_position(first_index);
   const std::size_t offset = get_offset(position);
@@ -93,25 +85,6 @@ Index EntryRing::find_last_fitting(Index first_index, Index last_index, std::siz
     (fits(middle) ? low : high) = middle;
   }
   return low;
-}
-
-void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
-  CHECK(header.index == last_id_.index + 1 && header.payload_size_bytes == payload.size());
-  const std::size_t size_bytes = get_entry_size(payload.size());
-  if (end_position_ + size_bytes - first_position_ > capacity_bytes_) evict_entries(size_bytes);
-
-  const std::size_t offset = get_offset(end_position_);
-  const MutableBytes slot = buffer_.subspan(offset, size_bytes);
-  store_struct(slot.last(8), std::uint64_t{0});
-  store_struct(slot, header);
-  copy_bytes(slot.subspan(sizeof(EntryHeader)), payload);
-  if (offset + size_bytes > capacity_bytes_) copy_bytes(buffer_, slot.subspan(capacity_bytes_ - offset));
-
-  end_position_ += size_bytes;
-  last_id_ = {header.index, header.term, header.checksum};
-  get_position_slot(header.index + 1).store(end_position_, std::memory_order_relaxed);
-  prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
-  __builtin_prefetch(&get_position_slot(header.index + kPositionPrefetchDistance), 1);
 }
 
 void EntryRing::evict_entries(std::size_t needed_bytes) {

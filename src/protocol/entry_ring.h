@@ -80,6 +80,8 @@ class EntryRing {
   void reset_entries(const EntryId& base_id);
 
  private:
+  static constexpr Index kPositionPrefetchDistance = 32;
+
   [[nodiscard]] std::size_t get_offset(std::uint64_t position) const { return position & (capacity_bytes_ - 1); }
   [[nodiscard]] std::atomic<std::uint64_t>& get_position_slot(Index index) const {
     return positions_[index & (positions_.size() - 1)];
@@ -107,5 +109,33 @@ class EntryRing {
   std::uint64_t end_position_ = 0;
   SequentialPrefetcher<PrefetchIntent::kWrite> prefetcher_;
 };
+
+inline EntryId EntryRing::get_entry_id(Index index) const {
+  CHECK(index >= base_id_.index && index <= last_id_.index);
+  if (index == last_id_.index) return last_id_;
+  if (index == base_id_.index) return base_id_;
+  return get_entry(index).get_id();
+}
+
+inline void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
+  CHECK(header.index == last_id_.index + 1 && header.payload_size_bytes == payload.size());
+  const std::size_t size_bytes = get_entry_size(payload.size());
+  if (end_position_ + size_bytes - first_position_ > capacity_bytes_) evict_entries(size_bytes);
+
+  const std::size_t offset = get_offset(end_position_);
+  const MutableBytes slot = buffer_.subspan(offset, size_bytes);
+  store_struct(slot.last(8), std::uint64_t{0});
+  const std::array<std::uint64_t, 8> words = encode_header(header);
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < words.size(); ++index) store_struct(slot.subspan(8 * index, 8), words[index]);
+  copy_bytes(slot.subspan(sizeof(EntryHeader)), payload);
+  if (offset + size_bytes > capacity_bytes_) copy_bytes(buffer_, slot.subspan(capacity_bytes_ - offset));
+
+  end_position_ += size_bytes;
+  last_id_ = {header.index, header.term, header.checksum};
+  get_position_slot(header.index + 1).store(end_position_, std::memory_order_relaxed);
+  prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
+  __builtin_prefetch(&get_position_slot(header.index + kPositionPrefetchDistance), 1);
+}
 
 }  // namespace flatlog

@@ -43,7 +43,7 @@ InputStatus Raft::handle_append_request(Peer& peer, const AppendRequest& request
   return InputStatus::kDone;
 }
 
-AppendStatus Raft::accept_entries(const AppendRequest& request, Bytes entries) {
+[[gnu::flatten]] AppendStatus Raft::accept_entries(const AppendRequest& request, Bytes entries) {
   const EntryId& previous_id = request.previous_id;
   // Entries below the ring are committed, and accept_entry verifies the chain that continues them.
   if (previous_id.index >= log_.get_base_index()) {

@@ -2,14 +2,10 @@
 
 namespace flatlog {
 
-void ReplicatedLog::append_entry(const EntryHeader& header, Bytes payload) {
-  ring_.append_entry(header, payload);
-  advance_commit(header.index - header.commit_distance);
-  last_timestamp_ns_ = header.timestamp_ns;
-  if (header.type != EntryType::kMembership) return;
+void ReplicatedLog::change_membership(Index index, Bytes payload) {
   previous_membership_ = membership_;
   membership_ = load_struct<Membership>(payload);
-  membership_index_ = header.index;
+  membership_index_ = index;
   ++membership_version_;
 }
 

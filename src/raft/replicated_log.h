@@ -32,7 +32,12 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
 
   // Precondition: `entry` follows the last one and fits in the ring.
-  void append_entry(const EntryHeader& header, Bytes payload);
+  void append_entry(const EntryHeader& header, Bytes payload) {
+    ring_.append_entry(header, payload);
+    advance_commit(header.index - header.commit_distance);
+    last_timestamp_ns_ = header.timestamp_ns;
+    if (header.type == EntryType::kMembership) change_membership(header.index, payload);
+  }
   void advance_commit(Index index) {
     if (index > commit_index_) commit_index_ = index;
   }
@@ -44,6 +49,8 @@ class ReplicatedLog {
   void set_founding_membership(const Membership& membership);
 
  private:
+  void change_membership(Index index, Bytes payload);
+
   EntryRing& ring_;
   Index commit_index_ = 0;
   Nanoseconds last_timestamp_ns_ = 0;

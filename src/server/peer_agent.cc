@@ -9,6 +9,8 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kBufferBytes = 2 * kMaxPeerFrameBytes;
+// Small enough to stay in the cache. The socket buffers hold any backlog.
+constexpr std::size_t kInboundQueueBytes = 4 * kMaxPeerFrameBytes;
 // The interval between failed dials doubles within these multiples of the heartbeat interval.
 constexpr int kMinDialIntervalDivisor = 16;
 constexpr int kMaxDialIntervalFactor = 10;
@@ -22,7 +24,7 @@ constexpr Nanoseconds kIdleReadIntervalNs = 100 * kMicrosecond;
 PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
                      std::uint64_t random_seed, Arena& arena)
     : replica_(replica),
-      inbound_(arena, std::max(replica.config.queue_size_bytes / 4, 4 * kMaxPeerFrameBytes)),
+      inbound_(arena, kInboundQueueBytes),
       poller_(is_spinning ? nullptr : replica.network.create_poller()),
       random_(random_seed) {
   const auto make_stream = [&](RecordQueue& queue) {
