@@ -13,7 +13,7 @@ constexpr std::size_t kUncommittedDivisor = 8;  // Commands that may await their
 constexpr std::size_t kReserveDivisor = 8;      // Kept free for no-ops and membership entries.
 constexpr std::size_t kFetchLagDivisor = 16;    // A follower further behind the commit index fetches.
 
-constexpr int kMaxAppendsPerCycle = 4;
+constexpr int kMaxAppendsPerCycle = 8;
 // An idle leader announces a new commit index after this fraction of the heartbeat interval.
 constexpr int kCommitNoticeDivisor = 10;
 // Rejoin rounds are at least this fraction of the election timeout apart.
@@ -77,11 +77,11 @@ Nanoseconds Raft::get_log_time_ns() const {
   return std::max(log_.get_last_timestamp_ns(), log_clock_.get_log_time_ns(monotonic_ns_));
 }
 
-bool Raft::has_room_for(std::size_t payload_size_bytes) const {
+bool Raft::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes) const {
   const EntryRing& ring = log_.get_ring();
   const std::size_t capacity_bytes = ring.get_capacity_bytes();
-  return ring.get_bytes_after(log_.get_commit_index()) < capacity_bytes / kUncommittedDivisor &&
-         ring.get_free_bytes() >= get_entry_size(payload_size_bytes) + capacity_bytes / kReserveDivisor;
+  return ring.get_bytes_after(log_.get_commit_index()) + preceding_bytes < capacity_bytes / kUncommittedDivisor &&
+         ring.get_free_bytes() >= preceding_bytes + get_entry_size(payload_size_bytes) + capacity_bytes / kReserveDivisor;
 }
 
 [[gnu::flatten]] Index Raft::append_entry(const EntryHeader& fields, Bytes payload) {

@@ -110,8 +110,9 @@ class Raft {
   [[nodiscard]] bool is_newly_elected() const;
   [[nodiscard]] Index get_term_start_index() const { return term_start_index_; }
   [[nodiscard]] Nanoseconds get_log_time_ns() const;
-  // Returns whether an entry of this size leaves the space that consensus itself needs.
-  [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes) const;
+  // Returns whether an entry of this size leaves the space that consensus itself needs, even after
+  // `preceding_bytes` of other entries.
+  [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
   // Returns whether a majority of voters last reported enough free log space.
   [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
   // Completes `header`, whose type, session fields and payload_checksum are set, and appends it.

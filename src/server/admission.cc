@@ -5,7 +5,7 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kBatchSize = 32;  // Requests per channel and cycle.
+constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
 // This fraction of the log is reserved for the entries that elections need.
 constexpr std::size_t kLogReserveDivisor = 8;
 // No-ops per heartbeat interval while the state machine has overdue timer work.
@@ -19,6 +19,7 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::sp
     : replica_(replica),
       faults_(faults),
       channels_(channels.begin(), channels.end()),
+      groups_per_channel_(std::max<std::size_t>(kMaxRequestsPerCycle / kGroupSize / channels.size(), 1)),
       raft_(raft),
       log_(log),
       state_(state),
@@ -44,12 +45,23 @@ bool Admission::is_log_full(std::size_t unwritten_bytes) const {
 
 // No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
 // they filled its log, it could never store the no-op that commits them.
-bool Admission::is_uncommitted_tail_too_long() const {
+bool Admission::is_uncommitted_tail_too_long(std::size_t added_entry_count) const {
   if (is_mutation_active("unbounded_uncommitted_tail")) return false;
   const Index commit_index = log_.get_commit_index();
   const std::size_t padding_bytes =
-      (log_.get_last_index() - commit_index) * storage_statistics_.block_size_bytes.load();
-  return replica_.ring.get_bytes_after(commit_index) + padding_bytes > storage_statistics_.capacity_bytes.load() / 2;
+      (log_.get_last_index() + added_entry_count - commit_index) * storage_statistics_.block_size_bytes.load();
+  return replica_.ring.get_bytes_after(commit_index) + added_entry_count * kMaxEntryBytes + padding_bytes >
+         storage_statistics_.capacity_bytes.load() / 2;
+}
+
+// Returns why an entry does not fit after `preceding_count` more entries of any size, or kNone.
+Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const {
+  const std::size_t preceding_bytes = preceding_count * kMaxEntryBytes;
+  if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
+  const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
+                       is_uncommitted_tail_too_long(preceding_count) ||
+                       (!raft_.has_quorum_log_space() && !is_mutation_active("ignore_follower_log_space"));
+  return is_full ? Reason::kLogFull : Reason::kNone;
 }
 
 std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
@@ -62,23 +74,38 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
     overflow_term_ = raft_.get_vote_state().term;
   }
   std::size_t request_count = 0;
-  for (ClientChannel* channel : channels_) request_count += admit_queue(channel->requests);
+  for (ClientChannel* channel : channels_) {
+    for (std::size_t round = 0; round < groups_per_channel_; ++round) {
+      const std::size_t count = admit_group(channel->requests);
+      request_count += count;
+      if (count < kGroupSize) break;
+    }
+    channel->requests.release_records();
+  }
   return request_count;
 }
 
-std::size_t Admission::admit_queue(RecordQueue& queue) {
+std::size_t Admission::admit_group(RecordQueue& queue) {
   if (queue.peek_record().empty()) return 0;
-  std::array<Bytes, kBatchSize> batch;
+  std::array<Bytes, kGroupSize> group;
   std::size_t count = 0;
-  for (; count < kBatchSize && !(batch[count] = queue.peek_record()).empty(); ++count) {
+  for (; count < kGroupSize && !(group[count] = queue.peek_record()).empty(); ++count) {
     queue.pop_record();
-    const Requester requester = load_struct<RequestRecord>(batch[count]).requester;
+    const Requester requester = load_struct<RequestRecord>(group[count]).requester;
     if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
   }
-  for (const Bytes bytes : std::span(batch).first(count)) {
-    admit_request(load_struct<RequestRecord>(bytes), bytes.subspan(sizeof(RequestRecord)));
+  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
+  // Only a request other than a command can end serving.
+  bool admits_commands = is_serving();
+  for (const Bytes bytes : std::span(group).first(count)) {
+    const auto record = load_struct<RequestRecord>(bytes);
+    if (admits_commands && record.requester.type == RequestType::kCommand) {
+      admit_session_request(record, bytes.subspan(sizeof(RequestRecord)));
+    } else {
+      admit_request(record, bytes.subspan(sizeof(RequestRecord)));
+      admits_commands = is_serving();
+    }
   }
-  queue.release_records();
   return count;
 }
 
@@ -116,7 +143,7 @@ void Admission::adopt_session(Session& session) const {
   session.last_request_ns = raft_.get_running_time_ns();
 }
 
-void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
+[[gnu::flatten]] void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
   const Requester& requester = record.requester;
   Session* session = state_.get_sessions().find_session(requester.session_id);
   if (session != nullptr) adopt_session(*session);
@@ -227,16 +254,9 @@ void Admission::admit_local_request(const Requester& requester, Bytes payload) {
 }
 
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
-  if (!raft_.has_room_for(payload_size_bytes)) {
-    replies_.send_reply(requester, Status::kBusy, Reason::kRingFull);
-    return false;
-  }
-  if (is_log_full(replica_.ring.get_bytes_after(durable_index_)) || is_uncommitted_tail_too_long() ||
-      (!raft_.has_quorum_log_space() && !is_mutation_active("ignore_follower_log_space"))) {
-    replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
-    return false;
-  }
-  return true;
+  const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes, 0);
+  if (reason != Reason::kNone) replies_.send_reply(requester, Status::kBusy, reason);
+  return reason == Reason::kNone;
 }
 
 void Admission::defer_appended(const Requester& requester, Index index) {

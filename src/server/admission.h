@@ -14,6 +14,9 @@ namespace flatlog {
 // plus the entries in flight, so the log never holds one (session, sequence) twice.
 class Admission {
  public:
+  // A cycle has a fixed cost of several microseconds, in cache lines that other threads write.
+  static constexpr std::size_t kMaxRequestsPerCycle = 512;
+
   Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels, Raft& raft,
             const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies);
 
@@ -31,7 +34,7 @@ class Admission {
   void update_settings();
 
  private:
-  std::size_t admit_queue(RecordQueue& queue);
+  std::size_t admit_group(RecordQueue& queue);
   void admit_request(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
@@ -49,11 +52,13 @@ class Admission {
   void expire_sessions();
   void advance_log_time();
   [[nodiscard]] bool has_applied_term_start() const;
-  [[nodiscard]] bool is_uncommitted_tail_too_long() const;
+  [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
+  [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;
 
   ReplicaView replica_;
   InjectedFaults& faults_;
   std::vector<ClientChannel*> channels_;
+  const std::size_t groups_per_channel_;  // In one cycle.
   Raft& raft_;
   const ReplicatedLog& log_;
   ReplicatedState& state_;
@@ -61,6 +66,7 @@ class Admission {
   const StorageStatistics& storage_statistics_;
   Nanoseconds now_ns_ = 0;
   Index durable_index_ = 0;
+  bool has_group_space_ = false;  // Every request of the current group may append an entry.
 
   // The session table's occupancy once the registrations up to last_index are applied, ignoring closes.
   struct Registrations {

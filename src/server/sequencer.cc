@@ -5,7 +5,7 @@
 namespace flatlog {
 namespace {
 
-constexpr Index kMaxAppliesPerPoll = 256;
+constexpr Index kMaxAppliesPerPoll = Admission::kMaxRequestsPerCycle;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
