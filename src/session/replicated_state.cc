@@ -72,7 +72,7 @@ SessionId ReplicatedState::apply_entry(const Entry& entry) {
   return 0;
 }
 
-void ReplicatedState::apply_command(const Entry& entry) {
+[[gnu::flatten]] void ReplicatedState::apply_command(const Entry& entry) {
   const EntryHeader& header = entry.header;
   // Admission guarantees that the session is open and that the number is new and within its window.
   Session* session = sessions_.find_session(header.session_id);
@@ -81,13 +81,14 @@ void ReplicatedState::apply_command(const Entry& entry) {
   CHECK(sessions_.find_result(*session, header.sequence) == nullptr || is_mutation_active("skip_deduplication"));
   session->replicated.mark = header.sequence - header.mark_distance;
 
+  progress_.result_checksum = get_result_checksum();
   WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
   const std::size_t result_size_bytes = state_machine_->apply_command(
       {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
   CHECK(result_size_bytes <= kMaxResultBytes);
   slot.outcome = {header.sequence, header.index, header.payload_checksum,
                   static_cast<std::uint32_t>(result_size_bytes)};
-  progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
+  last_result_slot_ = &slot;
 }
 
 std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
@@ -128,7 +129,9 @@ void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
 }
 
 void ReplicatedState::save_state(SnapshotOutput& output) const {
-  output.write_bytes(view_bytes(progress_));
+  Progress progress = progress_;
+  progress.result_checksum = get_result_checksum();
+  output.write_bytes(view_bytes(progress));
   sessions_.save_snapshot(output);
   if (progress_.settings.state_machine_id != 0) state_machine_->save_snapshot(output);
 }
@@ -142,6 +145,7 @@ void ReplicatedState::load_snapshot(SnapshotInput& input) {
   }
   input.read_bytes(view_mutable_bytes(membership_));
   input.read_bytes(view_mutable_bytes(progress_));
+  last_result_slot_ = nullptr;
   const bool has_settings = progress_.settings.state_machine_id != 0;
   if (has_settings) apply_settings(progress_.settings);
   sessions_.load_snapshot(input);

@@ -40,7 +40,10 @@ class ReplicatedState {
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
-  [[nodiscard]] std::uint64_t get_result_checksum() const { return progress_.result_checksum; }
+  [[nodiscard]] std::uint64_t get_result_checksum() const {
+    if (last_result_slot_ == nullptr) return progress_.result_checksum;
+    return compute_checksum(last_result_slot_->get_result(), progress_.result_checksum);
+  }
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
   [[nodiscard]] const ClusterSettings& get_local_settings() const { return local_settings_; }
   [[nodiscard]] const Membership& get_membership() const { return membership_; }
@@ -65,6 +68,9 @@ class ReplicatedState {
   SessionTable sessions_;
   ClusterSettings local_settings_;
   Progress progress_;
+  // The result that progress_.result_checksum lacks, or null. Hashing it right after the state machine has
+  // stored it would stall store forwarding.
+  const WindowSlot* last_result_slot_ = nullptr;
   Membership membership_;
   mutable std::array<Bytes, kMaxPrefetchCommands> prefetch_group_;  // Scratch space of prefetch_entries.
 };
