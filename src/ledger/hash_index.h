@@ -1,5 +1,9 @@
 #pragma once
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -31,7 +35,7 @@ class HashIndex {
     std::size_t bucket_index = home_index;
     do {
       const Bucket& bucket = buckets_[bucket_index];
-      for (std::uint64_t mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
+      for (unsigned mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
         const std::size_t slot = get_first_slot(mask);
         if (is_match(bucket.values[slot])) return make_position(bucket_index, slot);
       }
@@ -45,7 +49,7 @@ class HashIndex {
   Position insert_entry(std::uint64_t hash, std::uint32_t value) {
     for (std::size_t bucket_index = get_home_index(hash);; bucket_index = get_next_index(bucket_index)) {
       Bucket& bucket = buckets_[bucket_index];
-      if (const std::uint64_t mask = bucket.match_tag(kEmptyTag); mask != 0) {
+      if (const unsigned mask = bucket.match_tag(kEmptyTag); mask != 0) {
         const std::size_t slot = get_first_slot(mask);
         bucket.tags[slot] = get_tag(hash);
         bucket.values[slot] = value;
@@ -86,9 +90,9 @@ class HashIndex {
   [[nodiscard]] std::uint32_t predict_value(std::uint64_t hash) const {
     const Bucket& bucket = buckets_[get_home_index(hash)];
     prefetch_line(&bucket + std::min<std::uint32_t>(bucket.overflow_count, 1));
-    const std::uint64_t mask = bucket.match_tag(get_tag(hash));
-    constexpr std::uint64_t kSlot7Bit = std::uint64_t{1} << 56;
-    return bucket.values[get_first_slot(mask | kSlot7Bit)] * static_cast<std::uint32_t>(mask != 0);
+    const unsigned mask = bucket.match_tag(get_tag(hash));
+    constexpr unsigned kLastSlotBit = 1U << (kSlotsPerBucket - 1);
+    return bucket.values[get_first_slot(mask | kLastSlotBit)] * static_cast<std::uint32_t>(mask != 0);
   }
 
  private:
@@ -104,28 +108,23 @@ class HashIndex {
     std::uint32_t overflow_count;
     std::array<std::uint32_t, kSlotsPerBucket> values;
 
-    // Returns a mask with bit 8 * i set if tags[i] == tag, and bit 8 * i + 4 set if tags[8 + i] == tag.
-    [[nodiscard]] std::uint64_t match_tag(std::uint8_t tag) const {
-      std::uint64_t low_tags = 0;
-      std::uint32_t high_tags = 0;
-      std::memcpy(&low_tags, tags.data(), sizeof(low_tags));
-      std::memcpy(&high_tags, tags.data() + sizeof(low_tags), sizeof(high_tags));
-      const std::uint64_t pattern = std::uint64_t{0x0101010101010101} * tag;
-      const auto high_mask = static_cast<std::uint32_t>(find_zero_bytes(high_tags ^ pattern));
-      return (find_zero_bytes(low_tags ^ pattern) >> 7) | (high_mask >> 3);
+    // Returns a mask with bit i set if tags[i] == tag.
+    [[nodiscard]] unsigned match_tag(std::uint8_t tag) const {
+#ifdef __SSE2__
+      __m128i bytes;
+      std::memcpy(&bytes, this, sizeof(bytes));
+      const int mask = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(tag))));
+      return static_cast<unsigned>(mask) % (1U << kSlotsPerBucket);
+#else
+      unsigned mask = 0;
+      for (std::size_t slot = 0; slot < kSlotsPerBucket; ++slot) mask |= static_cast<unsigned>(tags[slot] == tag) << slot;
+      return mask;
+#endif
     }
   };
   static_assert(sizeof(Bucket) == kCacheLineBytes);
 
-  // Returns the top bit of each zero byte of `word`.
-  static std::uint64_t find_zero_bytes(std::uint64_t word) {
-    constexpr std::uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
-    return ~(((word & kLowBits) + kLowBits) | word | kLowBits);
-  }
-  static std::size_t get_first_slot(std::uint64_t mask) {
-    const auto bit = static_cast<std::size_t>(std::countr_zero(mask));
-    return bit / 8 + (bit & 4) * 2;
-  }
+  static std::size_t get_first_slot(unsigned mask) { return static_cast<std::size_t>(std::countr_zero(mask)); }
   static std::uint8_t get_tag(std::uint64_t hash) { return std::max<std::uint8_t>(static_cast<std::uint8_t>(hash), 1); }
   static Position make_position(std::size_t bucket_index, std::size_t slot) {
     return static_cast<Position>(bucket_index << kSlotBits | slot);

@@ -12,37 +12,9 @@ HoldTable::HoldTable(const HoldCapacities& capacities, std::pmr::memory_resource
       closed_holds_(allocate_zeroed_array<ClosedHold>(memory, capacities.max_holds + capacities.max_early_releases)),
       index_(closed_holds_.size(), memory) {}
 
-void HoldTable::open_hold(HoldId id, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns) {
-  const auto slot = static_cast<HoldSlot>(open_count_++);
-  open_holds_[slot] = {.id = id,
-                       .amount = amount,
-                       .account_slot = account_slot,
-                       .index_position = index_.insert_entry(hasher_.compute_hash(id), slot)};
-  deadlines_.set_deadline(slot, deadline_ns);
-}
-
-void HoldTable::close_hold(HoldSlot slot, HoldState state, std::uint64_t time_ms) {
-  OpenHold& hold = open_holds_[slot];
-  index_.set_value(hold.index_position, append_closed_hold(hold.id, state, time_ms));
-
-  const std::size_t last_slot = --open_count_;
-  if (slot != last_slot) {
-    hold = open_holds_[last_slot];
-    index_.set_value(hold.index_position, slot);
-    deadlines_.set_deadline(slot, deadlines_.get_deadline(last_slot));
-  }
-  deadlines_.set_deadline(last_slot, kNoDeadline);
-}
-
 void HoldTable::record_early_release(HoldId id, std::uint64_t time_ms) {
   index_.insert_entry(hasher_.compute_hash(id), append_closed_hold(id, HoldState::kReleasedEarly, time_ms));
   ++early_release_count_;
-}
-
-HoldTable::Reference HoldTable::append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms) {
-  const std::size_t position = get_ring_position(closed_count_++);
-  closed_holds_[position] = {.id = id, .time_and_state = time_ms << kStateBits | static_cast<std::uint64_t>(state)};
-  return static_cast<Reference>(kFirstClosed + position);
 }
 
 // Prefetches the buckets of the next group to erase, and the records of the group after it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -124,5 +125,34 @@ class HoldTable {
   HashIndex index_;
   IdHasher hasher_;
 };
+
+inline void HoldTable::open_hold(HoldId id, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns) {
+  const auto slot = static_cast<HoldSlot>(open_count_++);
+  open_holds_[slot] = {.id = id,
+                       .amount = amount,
+                       .account_slot = account_slot,
+                       .index_position = index_.insert_entry(hasher_.compute_hash(id), slot)};
+  deadlines_.set_deadline(slot, deadline_ns);
+}
+
+inline void HoldTable::close_hold(HoldSlot slot, HoldState state, std::uint64_t time_ms) {
+  OpenHold& hold = open_holds_[slot];
+  index_.set_value(hold.index_position, append_closed_hold(hold.id, state, time_ms));
+
+  const std::size_t last_slot = --open_count_;
+  if (slot != last_slot) {
+    hold = open_holds_[last_slot];
+    index_.set_value(hold.index_position, slot);
+    deadlines_.set_deadline(slot, deadlines_.get_deadline(last_slot));
+  }
+  deadlines_.set_deadline(last_slot, kNoDeadline);
+}
+
+inline HoldTable::Reference HoldTable::append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms) {
+  const std::size_t position = get_ring_position(closed_count_++);
+  closed_holds_[position] = {.id = id, .time_and_state = time_ms << kStateBits | static_cast<std::uint64_t>(state)};
+  prefetch_line(&closed_holds_[std::min(position + kScanPrefetchDistance, closed_holds_.size() - 1)]);
+  return static_cast<Reference>(kFirstClosed + position);
+}
 
 }  // namespace flatlog::ledger
