@@ -39,7 +39,7 @@ class Collector {
   const EventLog& events_;
   std::optional<RunStatistics> statistics_;
   std::vector<Nanoseconds> last_due_times_ns_;  // By generator.
-  std::vector<Outcome> outcomes_;  // Of the current batch; a member so that it keeps its capacity.
+  std::vector<Outcome> outcomes_;               // Of the current batch; a member so that it keeps its capacity.
   std::deque<BatchBounds> batch_bounds_;
   Index min_future_index_ = 0;
   std::uint64_t request_count_ = 0;  // Both since the start of warmup.

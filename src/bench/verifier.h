@@ -64,7 +64,7 @@ class Verifier {
   std::deque<LogRecord> records_;  // From next_index_.
   std::vector<Outcome> ok_outcomes_;
   std::vector<Outcome> sorted_outcomes_;  // Those that check_records is checking.
-  Outcome last_sent_;  // Of the checked outcomes.
+  Outcome last_sent_;                     // Of the checked outcomes.
   std::unordered_set<std::uint64_t> unknown_command_ids_;
   std::unordered_map<std::uint64_t, Index> unacknowledged_commands_;
 };

@@ -113,11 +113,13 @@ class HashIndex {
 #ifdef __SSE2__
       __m128i bytes;
       std::memcpy(&bytes, this, sizeof(bytes));
-      const int mask = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(tag))));
+      const __m128i pattern = _mm_set1_epi32(static_cast<int>(tag * 0x01010101U));
+      const int mask = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, pattern));
       return static_cast<unsigned>(mask) % (1U << kSlotsPerBucket);
 #else
       unsigned mask = 0;
-      for (std::size_t slot = 0; slot < kSlotsPerBucket; ++slot) mask |= static_cast<unsigned>(tags[slot] == tag) << slot;
+      for (std::size_t slot = 0; slot < kSlotsPerBucket; ++slot)
+        mask |= static_cast<unsigned>(tags[slot] == tag) << slot;
       return mask;
 #endif
     }

@@ -81,7 +81,8 @@ bool Raft::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_by
   const EntryRing& ring = log_.get_ring();
   const std::size_t capacity_bytes = ring.get_capacity_bytes();
   return ring.get_bytes_after(log_.get_commit_index()) + preceding_bytes < capacity_bytes / kUncommittedDivisor &&
-         ring.get_free_bytes() >= preceding_bytes + get_entry_size(payload_size_bytes) + capacity_bytes / kReserveDivisor;
+         ring.get_free_bytes() >=
+             preceding_bytes + get_entry_size(payload_size_bytes) + capacity_bytes / kReserveDivisor;
 }
 
 [[gnu::flatten]] Index Raft::append_entry(const EntryHeader& fields, Bytes payload) {

@@ -1,5 +1,7 @@
 #include "protocol/entry.h"
 
+#include <numeric>
+
 #include "protocol/membership.h"
 #include "support/property.h"
 #include "test_entry.h"
@@ -33,6 +35,12 @@ TEST(EntryTest, WholeEntryIsTakenAndATruncatedOneIsLeft) {
     RC_ASSERT(std::ranges::equal(entry.payload, original.payload));
     RC_ASSERT(verify_entry(entry, kPrevious));
   });
+}
+
+TEST(EntryTest, EncodedHeaderHasTheBytesOfTheStruct) {
+  std::array<std::uint8_t, sizeof(EntryHeader)> bytes{};
+  std::iota(bytes.begin(), bytes.end(), std::uint8_t{150});
+  EXPECT_TRUE(std::ranges::equal(view_bytes(encode_header(std::bit_cast<EntryHeader>(bytes))), view_bytes(bytes)));
 }
 
 TEST(EntryTest, OversizedPayloadIsNotTaken) {
