@@ -56,8 +56,11 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     work_count += maintain_link(link);
     if (link.target.id == 0) continue;
     for (Stream* stream : {&link.dialed, &link.accepted}) {
-      work_count += send_frames(link, *stream);
+      const std::size_t send_count = send_frames(link, *stream);
+      work_count += send_count;
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
+      // A send takes microseconds, so acknowledgements that arrived meanwhile do not wait for the next one.
+      if (send_count > 0 && poller_ == nullptr) work_count += read_due_streams();
     }
   }
   work_count += poller_ == nullptr ? read_due_streams() : read_ready_streams();
@@ -228,7 +231,10 @@ std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
     if (faults_.is_partitioned == 0 && !inbound_.push_record(InboundRecord{link.target.id}, next.frame)) break;
     input = input.subspan(next.frame.size());
   }
-  if (frame_count > 0) std::memmove(stream.input.data(), input.data(), input.size());
+  if (frame_count > 0) {
+    inbound_.publish_records();
+    std::memmove(stream.input.data(), input.data(), input.size());
+  }
   stream.input_size_bytes = input.size();
   stream.has_undelivered_input = next.status == FrameStatus::kComplete;
   if (next.status == FrameStatus::kMalformed) close_stream(link, stream);

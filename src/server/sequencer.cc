@@ -6,6 +6,10 @@ namespace flatlog {
 namespace {
 
 constexpr Index kMaxAppliesPerPoll = Admission::kMaxRequestsPerCycle;
+// A poll applies this fraction of the committed entries, so that the first replies of a large commit, and a
+// follower's next frames, do not wait for all of it.
+constexpr Index kApplyDivisor = 8;
+constexpr Index kMinAppliesPerPoll = 16;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
@@ -180,9 +184,11 @@ std::size_t Sequencer::advance_install() {
 }
 
 std::size_t Sequencer::apply_entries() {
-  const Index last_index = std::min(log_.get_commit_index(), applied_index_ + kMaxAppliesPerPoll);
-  if (last_index == applied_index_) return 0;
-  const std::size_t entry_count = last_index - applied_index_;
+  const Index backlog_count = log_.get_commit_index() - applied_index_;
+  if (backlog_count == 0) return 0;
+  const Index entry_count =
+      std::min(backlog_count, std::clamp(backlog_count / kApplyDivisor, kMinAppliesPerPoll, kMaxAppliesPerPoll));
+  const Index last_index = applied_index_ + entry_count;
   const Nanoseconds commit_time_ns = leader_term_ == 0 ? 0 : parts_.replica.clock.get_monotonic_ns();
   ReplicatedState& state = parts_.state;
   while (applied_index_ < last_index) {
