@@ -6,6 +6,7 @@
 
 #include "base/arena.h"
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace flatlog {
 
@@ -24,18 +25,24 @@ class FixedQueue {
   // Appends an element for the caller to assign.
   T& emplace() {
     CHECK(size_ < slots_.size());
-    return slots_[(head_ + size_++) & (slots_.size() - 1)];
+    prefetch_for_write(&get_slot(size_ + kPrefetchDistance));
+    return get_slot(size_++);
   }
 
   T pop() {
     CHECK(size_ > 0);
     const T value = slots_[head_];
+    prefetch_for_read(&get_slot(kPrefetchDistance));
     // An empty queue restarts at the first slot, which is still in the cache.
     head_ = --size_ == 0 ? 0 : (head_ + 1) & (slots_.size() - 1);
     return value;
   }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 16;
+
+  [[nodiscard]] T& get_slot(std::size_t offset) const { return slots_[(head_ + offset) & (slots_.size() - 1)]; }
+
   std::span<T> slots_;
   std::size_t head_ = 0;
   std::size_t size_ = 0;

@@ -14,6 +14,11 @@ inline void prefetch_for_write(const void* address) {
   asm volatile("");
 }
 
+inline void prefetch_for_read(const void* address) {
+  __builtin_prefetch(address, 0);
+  asm volatile("");
+}
+
 // The values are those of __builtin_prefetch.
 enum class PrefetchIntent : std::uint8_t { kRead = 0, kWrite = 1 };
 

@@ -14,7 +14,6 @@ namespace {
 
 // Entries are evicted in steps of this fraction of the ring, so that most appends skip the search.
 constexpr std::size_t kEvictionStepCount = 256;
-constexpr std::size_t kPrefetchedPayloadBytes = 40;
 
 // Copies bytes that the owner may be overwriting. The caller discards the copy if it did, so ThreadSanitizer is
 // told to ignore the reads. A suppression would make it search its history for each overwritten address.

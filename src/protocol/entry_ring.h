@@ -54,6 +54,16 @@ class EntryRing {
   // Prefetches the header and the start of the payload of up to `entry_count` entries from `first_index`.
   void prefetch_entries(Index first_index, std::size_t entry_count) const;
 
+  // The same for the entry at `index`, if there is one, without waiting for it.
+  void prefetch_entry(Index index) const {
+    if (index > last_id_.index) return;
+    const std::byte* start = &buffer_[get_offset(get_position(index))];
+    prefetch_for_read(start);
+    prefetch_for_read(start + sizeof(EntryHeader));
+    prefetch_for_read(start + sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1);
+    prefetch_for_read(&get_position_slot(index + kPositionPrefetchDistance));
+  }
+
   // Returns the size of all entries above `index`. Precondition: as for get_entry_id.
   [[nodiscard]] std::size_t get_bytes_after(Index index) const { return end_position_ - get_position(index + 1); }
 
@@ -81,6 +91,7 @@ class EntryRing {
 
  private:
   static constexpr Index kPositionPrefetchDistance = 32;
+  static constexpr std::size_t kPrefetchedPayloadBytes = 40;
 
   [[nodiscard]] std::size_t get_offset(std::uint64_t position) const { return position & (capacity_bytes_ - 1); }
   [[nodiscard]] std::atomic<std::uint64_t>& get_position_slot(Index index) const {

@@ -193,6 +193,7 @@ std::size_t Sequencer::apply_entries() {
   ReplicatedState& state = parts_.state;
   while (applied_index_ < last_index) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
+    parts_.ring.prefetch_entry(applied_index_ + 1 + kMaxPrefetchCommands);
     const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, commit_time_ns);
   }
