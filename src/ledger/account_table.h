@@ -31,8 +31,10 @@ class AccountTable {
 
   // Returns kNoAccount for an unknown id.
   [[nodiscard]] AccountSlot find_account(AccountId id) const {
-    const HashIndex::Position position =
-        index_.find_entry(hasher_.compute_hash(id), [&](AccountSlot slot) { return accounts_[slot].id == id; });
+    const std::uint64_t hash = hasher_.compute_hash(id);
+    const AccountSlot predicted = index_.get_predicted_value(hash);
+    if (predicted < account_count_ && accounts_[predicted].id == id) return predicted;
+    const HashIndex::Position position = index_.find_entry(hash, [&](AccountSlot slot) { return accounts_[slot].id == id; });
     return position == HashIndex::kNotFound ? kNoAccount : index_.get_value(position);
   }
 
@@ -46,7 +48,7 @@ class AccountTable {
 
   // The two dependent cache misses of a lookup, in order. The first returns the hash for the second.
   std::uint64_t prefetch_bucket(AccountId id) const { return index_.prefetch_bucket(hasher_.compute_hash(id)); }
-  void prefetch_record(std::uint64_t hash) const { prefetch_slot(index_.predict_value(hash)); }
+  void prefetch_record(std::uint64_t hash) const { prefetch_slot(index_.record_prediction(hash)); }
   void prefetch_slot(AccountSlot slot) const {
     prefetch_line(&accounts_[slot].id);
     prefetch_line(&accounts_[slot].held);

@@ -95,6 +95,15 @@ class HashIndex {
     return bucket.values[get_first_slot(mask | kLastSlotBit)] * static_cast<std::uint32_t>(mask != 0);
   }
 
+  // As predict_value, and remembers the result for get_predicted_value.
+  [[nodiscard]] std::uint32_t record_prediction(std::uint64_t hash) const {
+    return predictions_[hash % predictions_.size()] = predict_value(hash);
+  }
+  // Returns any value that was ever inserted, or 0. The caller must validate it.
+  [[nodiscard]] std::uint32_t get_predicted_value(std::uint64_t hash) const {
+    return predictions_[hash % predictions_.size()];
+  }
+
  private:
   static constexpr std::size_t kSlotsPerBucket = 12;
   static constexpr std::size_t kEntriesPerBucket = 6;
@@ -139,6 +148,7 @@ class HashIndex {
   }
 
   std::span<Bucket> buckets_;
+  mutable std::array<std::uint32_t, 1024> predictions_{};
 };
 
 // How many records ahead a sequential scan prefetches the bucket.

@@ -53,6 +53,13 @@ class HoldTable {
     return HoldLookup{.state = closed_holds_[reference - kFirstClosed].get_state(), .slot = 0};
   }
 
+  // The same, and faster for a prefetched open hold.
+  [[nodiscard]] std::optional<HoldLookup> find_hold_to_close(HoldId id) const {
+    const HoldSlot slot = index_.get_predicted_value(hasher_.compute_hash(id));
+    if (slot < open_count_ && open_holds_[slot].id == id) return HoldLookup{.state = HoldState::kOpen, .slot = slot};
+    return find_hold(id);
+  }
+
   // Precondition: `id` is unknown and get_hold_count() < max_holds.
   void open_hold(HoldId id, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns);
   // Never fails for space.
@@ -69,7 +76,7 @@ class HoldTable {
   // The dependent cache misses of closing a hold, in order. Each takes the result of the one before.
   std::uint64_t prefetch_bucket(HoldId id) const { return index_.prefetch_bucket(hasher_.compute_hash(id)); }
   [[nodiscard]] HoldSlot prefetch_record(std::uint64_t hash) const {
-    const Reference reference = index_.predict_value(hash);
+    const Reference reference = index_.record_prediction(hash);
     const HoldSlot slot = reference * static_cast<HoldSlot>(reference < kFirstClosed);
     prefetch_slot(slot);
     deadlines_.prefetch_slot(slot);

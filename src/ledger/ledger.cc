@@ -190,7 +190,7 @@ class Ledger final : public StateMachine {
   }
 
   Result apply_release(const Request& request) {
-    if (const std::optional<HoldLookup> hold = holds_.find_hold(request.hold_id)) {
+    if (const std::optional<HoldLookup> hold = holds_.find_hold_to_close(request.hold_id)) {
       return try_close_hold(*hold, HoldState::kReleased, 0);
     }
     if (holds_.get_early_release_count() >= settings_.hold_capacities.max_early_releases) {
@@ -201,7 +201,7 @@ class Ledger final : public StateMachine {
   }
 
   Result apply_settle(const Request& request) {
-    const std::optional<HoldLookup> hold = holds_.find_hold(request.hold_id);
+    const std::optional<HoldLookup> hold = holds_.find_hold_to_close(request.hold_id);
     return hold ? try_close_hold(*hold, HoldState::kSettled, request.amount) : make_decline(ResultCode::kUnknownHold);
   }
 
