@@ -29,19 +29,27 @@ class SequentialPrefetcher {
  public:
   static constexpr std::size_t kDistanceBytes = 4 * kKibibyte;
 
-  // Prefetches up to kDistanceBytes from `position`, but nothing at or above `end_position`. Positions are
-  // taken modulo buffer.size(), which is a power of two.
+  // Prefetches the whole blocks within kDistanceBytes from `position` and below `end_position`. Positions are
+  // taken modulo buffer.size(), which is a power of two. Precondition: end_position <= position + buffer.size().
   void prefetch_range(Bytes buffer, std::uint64_t position, std::uint64_t end_position) {
     end_position = std::min(end_position, position + kDistanceBytes);
-    position = std::max(next_position_, position - position % kCacheLineBytes);
-    for (; position < end_position; position += kCacheLineBytes) {
-      __builtin_prefetch(&buffer[position & (buffer.size() - 1)], static_cast<int>(kIntent));
+    while (block_end_position_ <= end_position) {
+      if (block_end_position_ >= position + kBlockBytes) {
+        const std::byte* block = &buffer[(block_end_position_ - kBlockBytes) & (buffer.size() - 1)];
+#pragma GCC unroll 16
+        for (std::size_t offset = 0; offset < kBlockBytes; offset += kCacheLineBytes) {
+          __builtin_prefetch(block + offset, static_cast<int>(kIntent));
+        }
+      }
+      block_end_position_ += kBlockBytes;
     }
-    next_position_ = position;
   }
 
  private:
-  std::uint64_t next_position_ = 0;
+  // Larger than most records, because a loop over each record's lines mispredicts its exit.
+  static constexpr std::size_t kBlockBytes = kKibibyte;
+
+  std::uint64_t block_end_position_ = kBlockBytes;  // Of the next block.
 };
 
 }  // namespace flatlog
