@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -20,29 +21,19 @@ class RecordQueue {
 
   [[nodiscard]] std::size_t get_max_record_bytes() const { return buffer_.size() / 2 - kPrefixBytes; }
 
-  // Producer. Returns space for a record of up to `size_bytes` > 0, or an empty span if the queue is full.
-  MutableBytes reserve_record(std::size_t size_bytes) {
-    CHECK(size_bytes <= get_max_record_bytes());
+  // Producer. Appends a record of 1 to get_max_record_bytes() bytes for the caller to fill, or returns an
+  // empty span if the queue is full. The consumer sees it after publish_records.
+  MutableBytes append_record(std::size_t size_bytes) {
     const std::size_t stride = get_stride(size_bytes);
-    const std::size_t remaining = buffer_.size() - get_offset(write_position_);
-    const std::size_t skipped = remaining < stride ? remaining : 0;
-    if (write_position_ + skipped + stride - cached_head_ > buffer_.size()) {
-      cached_head_ = head_.load(std::memory_order_acquire);
-      if (write_position_ + skipped + stride - cached_head_ > buffer_.size()) return {};
-    }
-    reserved_position_ = write_position_ + skipped;
-    return buffer_.subspan(get_offset(reserved_position_) + kPrefixBytes, size_bytes);
-  }
-
-  // Producer. Completes the reserved record. The consumer sees it after publish_records.
-  void commit_record(std::size_t size_bytes) {
-    if (reserved_position_ != write_position_) store_struct(buffer_.subspan(get_offset(write_position_)), kWrapMarker);
-    store_struct(buffer_.subspan(get_offset(reserved_position_)), std::uint64_t{size_bytes});
-    write_position_ = reserved_position_ + get_stride(size_bytes);
+    if (write_position_ + stride > write_limit_ && !advance_write_limit(size_bytes)) return {};
+    const MutableBytes prefix = get_prefix(write_position_);
+    write_position_ += stride;
     write_prefetcher_.prefetch_range(buffer_, write_position_, cached_head_ + buffer_.size());
+    store_struct(prefix, std::uint64_t{size_bytes});
+    return {prefix.data() + kPrefixBytes, size_bytes};
   }
 
-  // Producer. Reserves and commits `header` followed by `payload`. Returns false if the queue is full.
+  // Producer. Appends `header` followed by `payload`. Returns false if the queue is full.
   template <FixedLayout Header>
   [[nodiscard]] bool push_record(const Header& header, Bytes payload = {}) {
     Header* stored = emplace_record<Header>(payload);
@@ -55,10 +46,9 @@ class RecordQueue {
   template <FixedLayout Header>
   [[nodiscard]] Header* emplace_record(Bytes payload) {
     static_assert(alignof(Header) <= kPrefixBytes);
-    const MutableBytes record = reserve_record(sizeof(Header) + payload.size());
+    const MutableBytes record = append_record(sizeof(Header) + payload.size());
     if (record.empty()) return nullptr;
     copy_bytes(record.subspan(sizeof(Header)), payload);
-    commit_record(record.size());
     return new (record.data()) Header{};
   }
 
@@ -76,7 +66,13 @@ class RecordQueue {
     }
     read_prefetcher_.prefetch_range(buffer_, read_position_, cached_tail_);
     if (load_size() == kWrapMarker) read_position_ += buffer_.size() - get_offset(read_position_);
-    return buffer_.subspan(get_offset(read_position_) + kPrefixBytes, load_size());
+    return {get_prefix(read_position_).data() + kPrefixBytes, load_size()};
+  }
+
+  // Returns the header of a record that push_record or emplace_record appended, without copying it.
+  template <FixedLayout Header>
+  static const Header& get_header(Bytes record) {
+    return *std::launder(reinterpret_cast<const Header*>(record.data()));
   }
 
   // Consumer. Moves past the record that peek_record returned.
@@ -106,15 +102,29 @@ class RecordQueue {
 
   static std::size_t get_stride(std::size_t size_bytes) { return kPrefixBytes + round_up(size_bytes, 8); }
   [[nodiscard]] std::size_t get_offset(std::uint64_t position) const { return position & (buffer_.size() - 1); }
-  [[nodiscard]] std::uint64_t load_size() const {
-    return load_struct<std::uint64_t>(buffer_.subspan(get_offset(read_position_)));
+  [[nodiscard]] MutableBytes get_prefix(std::uint64_t position) const {
+    return {&buffer_[get_offset(position)], kPrefixBytes};
+  }
+  [[nodiscard]] std::uint64_t load_size() const { return load_struct<std::uint64_t>(get_prefix(read_position_)); }
+
+  // Makes contiguous space for a record at write_position_. Returns false if the queue is full.
+  bool advance_write_limit(std::size_t size_bytes) {
+    CHECK(size_bytes <= get_max_record_bytes());
+    const std::size_t remaining = buffer_.size() - get_offset(write_position_);
+    const std::size_t skipped = remaining < get_stride(size_bytes) ? remaining : 0;
+    cached_head_ = head_.load(std::memory_order_acquire);
+    if (write_position_ + skipped + get_stride(size_bytes) - cached_head_ > buffer_.size()) return false;
+    if (skipped != 0) store_struct(get_prefix(write_position_), kWrapMarker);
+    write_position_ += skipped;
+    write_limit_ = std::min(cached_head_, write_position_ - get_offset(write_position_)) + buffer_.size();
+    return true;
   }
 
   MutableBytes buffer_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
   alignas(kCacheLineBytes) std::uint64_t write_position_ = 0;
-  std::uint64_t reserved_position_ = 0;
+  std::uint64_t write_limit_ = 0;  // The space up to here is free and contiguous.
   std::uint64_t published_position_ = 0;
   std::uint64_t cached_head_ = 0;
   SequentialPrefetcher<PrefetchIntent::kWrite> write_prefetcher_;

@@ -73,34 +73,12 @@ bool Raft::is_newly_elected() const {
   return is_leader() && now_ns_ < quorum_deadline_ns_ && is_verified() && !is_transferring() && !is_stopping_;
 }
 
-Nanoseconds Raft::get_log_time_ns() const {
-  return std::max(log_.get_last_timestamp_ns(), log_clock_.get_log_time_ns(monotonic_ns_));
-}
-
 bool Raft::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes) const {
   const EntryRing& ring = log_.get_ring();
   const std::size_t capacity_bytes = ring.get_capacity_bytes();
   return ring.get_bytes_after(log_.get_commit_index()) + preceding_bytes < capacity_bytes / kUncommittedDivisor &&
          ring.get_free_bytes() >=
              preceding_bytes + get_entry_size(payload_size_bytes) + capacity_bytes / kReserveDivisor;
-}
-
-[[gnu::flatten]] Index Raft::append_entry(const EntryHeader& fields, Bytes payload) {
-  CHECK(is_leader());
-  const Index index = log_.get_last_index() + 1;
-  EntryHeader header{.index = index,
-                     .term = state_.term,
-                     .timestamp_ns = get_log_time_ns(),
-                     .session_id = fields.session_id,
-                     .sequence = fields.sequence,
-                     .payload_checksum = fields.payload_checksum,
-                     .commit_distance = static_cast<std::uint32_t>(index - log_.get_commit_index()),
-                     .mark_distance = fields.mark_distance,
-                     .payload_size_bytes = static_cast<std::uint16_t>(payload.size()),
-                     .type = fields.type};
-  header.checksum = compute_entry_checksum(header, log_.get_last_id().checksum);
-  log_.append_entry(header, payload);
-  return header.index;
 }
 
 Index Raft::append_entry(EntryType type, Bytes payload) {

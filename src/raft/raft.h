@@ -1,6 +1,7 @@
 // Consensus, without I/O, clocks or threads. docs/consensus.md describes the protocol.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -266,5 +267,28 @@ class Raft {
   Nanoseconds next_timeout_now_ns_ = 0;
   Nanoseconds next_automatic_transfer_ns_ = 0;
 };
+
+// These two are inline because admission calls them for every command.
+inline Nanoseconds Raft::get_log_time_ns() const {
+  return std::max(log_.get_last_timestamp_ns(), log_clock_.get_log_time_ns(monotonic_ns_));
+}
+
+inline Index Raft::append_entry(const EntryHeader& fields, Bytes payload) {
+  CHECK(is_leader());
+  const Index index = log_.get_last_index() + 1;
+  EntryHeader header{.index = index,
+                     .term = state_.term,
+                     .timestamp_ns = get_log_time_ns(),
+                     .session_id = fields.session_id,
+                     .sequence = fields.sequence,
+                     .payload_checksum = fields.payload_checksum,
+                     .commit_distance = static_cast<std::uint32_t>(index - log_.get_commit_index()),
+                     .mark_distance = fields.mark_distance,
+                     .payload_size_bytes = static_cast<std::uint16_t>(payload.size()),
+                     .type = fields.type};
+  header.checksum = compute_entry_checksum(header, log_.get_last_id().checksum);
+  log_.append_entry(header, payload);
+  return header.index;
+}
 
 }  // namespace flatlog

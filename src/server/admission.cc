@@ -91,14 +91,14 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
   std::size_t count = 0;
   for (; count < kGroupSize && !(group[count] = queue.peek_record()).empty(); ++count) {
     queue.pop_record();
-    const Requester requester = load_struct<RequestRecord>(group[count]).requester;
+    const Requester& requester = RecordQueue::get_header<RequestRecord>(group[count]).requester;
     if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
   }
   has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
   // Only a request other than a command can end serving.
   bool admits_commands = is_serving();
   for (const Bytes bytes : std::span(group).first(count)) {
-    const auto record = load_struct<RequestRecord>(bytes);
+    const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
     if (admits_commands && record.requester.type == RequestType::kCommand) {
       admit_session_request(record, bytes.subspan(sizeof(RequestRecord)));
     } else {
@@ -176,7 +176,7 @@ void Admission::admit_command(const Requester& requester, Session& session, Sequ
   const SessionTable& sessions = state_.get_sessions();
   WindowSlot& slot = sessions.get_window_slot(session, sequence);
   if (!is_mutation_active("skip_deduplication")) {
-    if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester);
+    if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
     if (is_in_flight(requester, slot.admitted_index)) return replies_.defer_reply(requester, log_.get_last_index());
   }
   if (!reserve_space(requester, payload.size())) return;

@@ -36,16 +36,11 @@ void ReplyRouter::send_reply(const Requester& requester, Status status, Reason r
   commit_latency_.record_latency(header.commit_delay_ns);
 }
 
-void ReplyRouter::send_result(const Requester& requester) {
-  const SessionTable& sessions = state_.get_sessions();
-  const Session* session = sessions.find_session(requester.session_id);
-  if (session == nullptr) return send_reply(requester, Status::kSessionExpired);
-  const WindowSlot* slot = sessions.find_result(*session, requester.sequence);
-  if (slot == nullptr) return send_reply(requester, Status::kResultDiscarded);
-  if (slot->outcome.payload_checksum != requester.payload_checksum) {
+void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot) {
+  if (slot.outcome.payload_checksum != requester.payload_checksum) {
     return send_reply(requester, Status::kInvalidRequest, Reason::kSequenceReused);
   }
-  send_reply(requester, Status::kOk, Reason::kNone, slot->outcome.index, slot->get_result());
+  send_reply(requester, Status::kOk, Reason::kNone, slot.outcome.index, slot.get_result());
 }
 
 void ReplyRouter::publish_replies() {
@@ -58,22 +53,38 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
   return true;
 }
 
-void ReplyRouter::complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns) {
+[[gnu::flatten]] void ReplyRouter::complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns) {
   commit_time_ns_ = commit_time_ns;
-  while (!deferred_.empty() && deferred_.front().index <= state_.get_applied_id().index) {
-    const auto [index, requester] = deferred_.pop();
-    if (requester.type == RequestType::kCommand) {
-      send_result(requester);
-    } else if (requester.type == RequestType::kRegisterSession) {
-      const Session* session = state_.get_sessions().find_session(registered_id);
-      CHECK(session != nullptr);
-      const RegisterResult result{registered_id, session->replicated.window_size, session_timeout_ns_};
-      send_reply(requester, Status::kOk, Reason::kNone, index, view_bytes(result));
+  for (; !deferred_.empty() && deferred_.front().index <= state_.get_applied_id().index; deferred_.pop()) {
+    const Deferred& deferred = deferred_.front();
+    if (deferred.requester.type == RequestType::kCommand && deferred.requester.append_delay_ns != 0) {
+      CHECK(state_.get_last_result().outcome.index == deferred.index);
+      send_result(deferred.requester, state_.get_last_result());
     } else {
-      send_reply(requester, Status::kOk, Reason::kNone, index);
+      complete_other_request(deferred, registered_id);
     }
   }
   commit_time_ns_ = 0;
+}
+
+// Answers any request but a command that appended the entry.
+[[gnu::noinline]] void ReplyRouter::complete_other_request(const Deferred& deferred, SessionId registered_id) {
+  const Requester& requester = deferred.requester;
+  const SessionTable& sessions = state_.get_sessions();
+  if (requester.type == RequestType::kCommand) {
+    const Session* session = sessions.find_session(requester.session_id);
+    if (session == nullptr) return send_reply(requester, Status::kSessionExpired);
+    const WindowSlot* slot = sessions.find_result(*session, requester.sequence);
+    if (slot == nullptr) return send_reply(requester, Status::kResultDiscarded);
+    send_result(requester, *slot);
+  } else if (requester.type == RequestType::kRegisterSession) {
+    const Session* session = sessions.find_session(registered_id);
+    CHECK(session != nullptr);
+    const RegisterResult result{registered_id, session->replicated.window_size, session_timeout_ns_};
+    send_reply(requester, Status::kOk, Reason::kNone, deferred.index, view_bytes(result));
+  } else {
+    send_reply(requester, Status::kOk, Reason::kNone, deferred.index);
+  }
 }
 
 std::size_t ReplyRouter::complete_queries() {

@@ -21,8 +21,8 @@ class ReplyRouter {
 
   void send_reply(const Requester& requester, Status status, Reason reason = Reason::kNone, Index index = 0,
                   Bytes payload = {});
-  // Answers a command from its session's window.
-  void send_result(const Requester& requester);
+  // Answers a command with the result in `slot`, which has its sequence number.
+  void send_result(const Requester& requester, const WindowSlot& slot);
   void publish_replies();
 
   // Answers when the entry at `index` is applied. Successive indexes never decrease.
@@ -54,6 +54,8 @@ class ReplyRouter {
     Index index = 0;
     Requester requester;
   };
+
+  void complete_other_request(const Deferred& deferred, SessionId registered_id);
 
   std::vector<ClientChannel*> channels_;
   const Raft& raft_;

@@ -44,6 +44,8 @@ class ReplicatedState {
     if (last_result_slot_ == nullptr) return progress_.result_checksum;
     return compute_checksum(last_result_slot_->get_result(), progress_.result_checksum);
   }
+  // Precondition: the last applied entry is a command.
+  [[nodiscard]] const WindowSlot& get_last_result() const { return *last_result_slot_; }
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
   [[nodiscard]] const ClusterSettings& get_local_settings() const { return local_settings_; }
   [[nodiscard]] const Membership& get_membership() const { return membership_; }

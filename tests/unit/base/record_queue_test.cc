@@ -41,17 +41,16 @@ TEST(RecordQueuePropertyTest, DeliversRecordsInOrderAndAcceptsAnySizeWhenEmpty) 
     Arena arena(kMebibyte);
     RecordQueue queue(arena, generate_uniform<std::size_t>(32, 600));
     std::deque<Record> expected;
-    for (const auto& [reserved_choice, used_choice] :
+    for (const auto& [size_choice, other_choice] :
          *rc::gen::arbitrary<std::vector<std::pair<std::size_t, std::size_t>>>()) {
-      const MutableBytes space = queue.reserve_record(1 + reserved_choice % queue.get_max_record_bytes());
+      const MutableBytes space = queue.append_record(1 + size_choice % queue.get_max_record_bytes());
       RC_ASSERT(!(space.empty() && expected.empty()));
       if (!space.empty()) {
-        expected.emplace_back(1 + used_choice % space.size(), static_cast<std::byte>(used_choice));
+        expected.emplace_back(space.size(), static_cast<std::byte>(other_choice));
         copy_bytes(space, expected.back());
-        queue.commit_record(expected.back().size());
         queue.publish_records();
       }
-      for (std::size_t count = used_choice % 3; count > 0 && !expected.empty(); --count) {
+      for (std::size_t count = other_choice % 3; count > 0 && !expected.empty(); --count) {
         RC_ASSERT(std::ranges::equal(queue.peek_record(), expected.front()));
         queue.pop_record();
         expected.pop_front();
