@@ -26,6 +26,10 @@ void HoldTable::prefetch_oldest_holds() const {
   }
 }
 
+[[gnu::flatten]] void HoldTable::erase_oldest_holds(std::uint64_t time_ms, std::size_t max_count) {
+  for (std::size_t count = 0; count < max_count && has_hold_closed_before(time_ms); ++count) erase_oldest_hold();
+}
+
 void HoldTable::erase_oldest_hold() {
   if (closed_head_ % kScanPrefetchDistance == 0) prefetch_oldest_holds();
   const ClosedHold& hold = closed_holds_[closed_head_];

@@ -66,11 +66,9 @@ class HoldTable {
   void close_hold(HoldSlot slot, HoldState state, std::uint64_t time_ms);
   // Precondition: `id` is unknown and get_early_release_count() < max_early_releases.
   void record_early_release(HoldId id, std::uint64_t time_ms);
-  // Forgets the oldest closed hold and returns true, if it was closed before `time_ms`.
-  bool forget_oldest_hold(std::uint64_t time_ms) {
-    if (closed_count_ == 0 || closed_holds_[closed_head_].get_time_ms() >= time_ms) return false;
-    erase_oldest_hold();
-    return true;
+  // Forgets up to `max_count` of the oldest closed holds that were closed before `time_ms`.
+  void forget_holds(std::uint64_t time_ms, std::size_t max_count) {
+    if (has_hold_closed_before(time_ms)) erase_oldest_holds(time_ms, max_count);
   }
 
   // The dependent cache misses of closing a hold, in order. Each takes the result of the one before.
@@ -114,8 +112,13 @@ class HoldTable {
     return position < closed_holds_.size() ? position : position - closed_holds_.size();
   }
 
+  [[nodiscard]] bool has_hold_closed_before(std::uint64_t time_ms) const {
+    return closed_count_ != 0 && closed_holds_[closed_head_].get_time_ms() < time_ms;
+  }
+
   Reference append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms);
   void prefetch_oldest_holds() const;
+  void erase_oldest_holds(std::uint64_t time_ms, std::size_t max_count);
   void erase_oldest_hold();
   void clear_holds();
   void load_open_holds(SnapshotInput& input, std::size_t row_count, std::size_t account_count);

@@ -85,14 +85,9 @@ class Ledger final : public StateMachine {
   // An entry adds at most one timer of each kind, so any limit above 1 keeps up with every rate.
   void advance_time(Nanoseconds timestamp_ns) override {
     now_ns_ = timestamp_ns;
-    for (std::size_t count = 0; count < kMaxTimersPerEntry && has_overdue_hold(); ++count) {
-      expiry_prefetcher_.prefetch_holds(accounts_, holds_);
-      close_hold(static_cast<HoldSlot>(holds_.get_deadlines().find_earliest_slot()), HoldState::kExpired, 0);
-    }
+    if (has_overdue_hold()) expire_holds();
     const std::uint64_t cutoff_ms = get_now_ms() - std::min(get_now_ms(), settings_.closed_hold_retention_ms);
-    for (std::size_t count = 0; count < kMaxTimersPerEntry; ++count) {
-      if (!holds_.forget_oldest_hold(cutoff_ms)) break;
-    }
+    holds_.forget_holds(cutoff_ms, kMaxTimersPerEntry);
   }
 
   // Forgetting needs no entries of its own: it only makes room, and runs before each command.
@@ -136,6 +131,14 @@ class Ledger final : public StateMachine {
   }
 
  private:
+  // Not inlined, so that an entry without timer work saves no registers.
+  [[gnu::noinline]] void expire_holds() {
+    for (std::size_t count = 0; count < kMaxTimersPerEntry && has_overdue_hold(); ++count) {
+      expiry_prefetcher_.prefetch_holds(accounts_, holds_);
+      close_hold(static_cast<HoldSlot>(holds_.get_deadlines().find_earliest_slot()), HoldState::kExpired, 0);
+    }
+  }
+
   Result apply_request(const Request& request) {
     switch (request.operation) {
       case Operation::kDeposit:

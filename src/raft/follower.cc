@@ -65,12 +65,13 @@ InputStatus Raft::handle_append_request(Peer& peer, const AppendRequest& request
 // Makes the log contain `entry`, truncating it only at a real conflict.
 AppendStatus Raft::accept_entry(const Entry& entry) {
   const Index index = entry.header.index;
-  if (log_.contains_entry(entry.get_id())) return AppendStatus::kAccepted;
-  if (index <= log_.get_base_index() || index > log_.get_last_index() + 1 ||
-      !verify_entry(entry, log_.get_ring().get_entry_id(index - 1))) {
-    return AppendStatus::kMismatch;
-  }
-  if (index <= log_.get_last_index()) {
+  if (index > log_.get_last_index()) {
+    if (!verify_entry(entry, log_.get_last_id())) return AppendStatus::kMismatch;
+  } else {
+    if (log_.contains_entry(entry.get_id())) return AppendStatus::kAccepted;
+    if (index <= log_.get_base_index() || !verify_entry(entry, log_.get_ring().get_entry_id(index - 1))) {
+      return AppendStatus::kMismatch;
+    }
     if (index <= log_.get_commit_index()) throw_conflict(index);
     // With no write in flight, no completion can refer to a truncated entry.
     if (!is_writer_idle()) return AppendStatus::kBusy;

@@ -41,7 +41,7 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
       local_settings_{compute_checksum(std::as_bytes(std::span(type.name))) | 1, limits.max_sessions,
                       limits.max_window_slots, state_machine_->get_local_settings()} {}
 
-SessionId ReplicatedState::apply_entry(const Entry& entry) {
+[[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
   const EntryHeader& header = entry.header;
   CHECK(header.index == progress_.applied_id.index + 1 && header.timestamp_ns >= progress_.timestamp_ns);
   progress_.applied_id = entry.get_id();
@@ -72,17 +72,17 @@ SessionId ReplicatedState::apply_entry(const Entry& entry) {
   return 0;
 }
 
-[[gnu::flatten]] void ReplicatedState::apply_command(const Entry& entry) {
+void ReplicatedState::apply_command(const Entry& entry) {
   const EntryHeader& header = entry.header;
   // Admission guarantees that the session is open and that the number is new and within its window.
   Session* session = sessions_.find_session(header.session_id);
   CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
   CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
   CHECK(sessions_.find_result(*session, header.sequence) == nullptr || is_mutation_active("skip_deduplication"));
+  WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
   session->replicated.mark = header.sequence - header.mark_distance;
 
   progress_.result_checksum = get_result_checksum();
-  WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
   const std::size_t result_size_bytes = state_machine_->apply_command(
       {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
   CHECK(result_size_bytes <= kMaxResultBytes);
@@ -107,7 +107,7 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
   return entry_count;
 }
 
-void ReplicatedState::apply_settings(const ClusterSettings& settings) {
+[[gnu::noinline]] void ReplicatedState::apply_settings(const ClusterSettings& settings) {
   if (settings.state_machine_id != local_settings_.state_machine_id) {
     throw_error("the log belongs to a state machine other than \"{}\"; run the one that the cluster was created with",
                 type_.name);
