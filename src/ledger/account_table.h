@@ -34,7 +34,8 @@ class AccountTable {
     const std::uint64_t hash = hasher_.compute_hash(id);
     const AccountSlot predicted = index_.get_predicted_value(hash);
     if (predicted < account_count_ && accounts_[predicted].id == id) return predicted;
-    const HashIndex::Position position = index_.find_entry(hash, [&](AccountSlot slot) { return accounts_[slot].id == id; });
+    const HashIndex::Position position =
+        index_.find_entry(hash, [&](AccountSlot slot) { return accounts_[slot].id == id; });
     return position == HashIndex::kNotFound ? kNoAccount : index_.get_value(position);
   }
 

@@ -5,11 +5,15 @@
 namespace flatlog {
 namespace {
 
-constexpr Index kMaxAppliesPerPoll = Admission::kMaxRequestsPerCycle;
+constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
+// Lines that are prefetched further ahead of the apply cursor would be evicted again.
+constexpr Index kMaxPrefetchLead = 128;
 // A poll applies this fraction of the committed entries, so that the first replies of a large commit, and a
 // follower's next frames, do not wait for all of it.
 constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
+// But it leaves at most this many, because entries that wait longer leave the cache.
+constexpr Index kMaxPostponedCount = 256;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
@@ -186,14 +190,15 @@ std::size_t Sequencer::advance_install() {
 std::size_t Sequencer::apply_entries() {
   const Index backlog_count = log_.get_commit_index() - applied_index_;
   if (backlog_count == 0) return 0;
-  const Index entry_count =
-      std::min(backlog_count, std::clamp(backlog_count / kApplyDivisor, kMinAppliesPerPoll, kMaxAppliesPerPoll));
+  const Index due_count =
+      std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, kMaxPostponedCount));
+  const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));
   const Index last_index = applied_index_ + entry_count;
   const Nanoseconds commit_time_ns = leader_term_ == 0 ? 0 : parts_.replica.clock.get_monotonic_ns();
   ReplicatedState& state = parts_.state;
   while (applied_index_ < last_index) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
-    parts_.ring.prefetch_entry(applied_index_ + 1 + kMaxPrefetchCommands);
+    parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
     const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, commit_time_ns);
   }
@@ -201,13 +206,13 @@ std::size_t Sequencer::apply_entries() {
   return entry_count;
 }
 
-// Prefetches one group, unless kMaxAppliesPerPoll prefetched entries already wait.
+// Prefetches one group, unless kMaxPrefetchLead prefetched entries already wait.
 void Sequencer::prefetch_entries() {
   const Index last_index = log_.get_last_index();
   prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
-  if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxAppliesPerPoll) return;
+  if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxPrefetchLead) return;
   // Other cores have copied these entries, which can remove them from this core's cache.
-  parts_.ring.prefetch_entries(prefetched_index_ + 1, kMaxPrefetchCommands);
+  parts_.ring.prefetch_entries(prefetched_index_ + 1, ReplicatedState::kPrefetchGroupSize);
   Bytes entries = parts_.ring.get_entries(prefetched_index_ + 1);
   prefetched_index_ += parts_.state.prefetch_entries(entries);
 }

@@ -94,7 +94,7 @@ void ReplicatedState::apply_command(const Entry& entry) {
 std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
   std::size_t entry_count = 0;
   std::size_t command_count = 0;
-  for (; entry_count < kMaxPrefetchCommands; ++entry_count) {
+  for (; entry_count < kPrefetchGroupSize; ++entry_count) {
     const std::optional<Entry> entry = take_entry(entries);
     if (!entry) break;
     if (entry->header.type != EntryType::kCommand) continue;

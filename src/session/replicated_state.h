@@ -18,6 +18,10 @@ struct StateLimits {
 // Everything that is a function of the committed log, and therefore the content of a snapshot.
 class ReplicatedState {
  public:
+  // The lines of a larger group do not stay in the level 1 cache until they are used.
+  static constexpr std::size_t kPrefetchGroupSize = 32;
+  static_assert(kPrefetchGroupSize <= kMaxPrefetchCommands);
+
   // `options` overrides type.default_options. Throws Error for an unknown key.
   ReplicatedState(const StateMachineType& type, const StateMachineOptions& options, const StateLimits& limits,
                   Arena& arena);
@@ -26,7 +30,7 @@ class ReplicatedState {
   // Throws Error if the entry sets a capacity above this instance's, or names another state machine.
   SessionId apply_entry(const Entry& entry);
 
-  // Prefetches for the first kMaxPrefetchCommands of `entries`, and removes them. Returns their count.
+  // Prefetches for the first kPrefetchGroupSize of `entries`, and removes them. Returns their count.
   std::size_t prefetch_entries(Bytes& entries) const;
 
   void save_snapshot(SnapshotOutput& output) const;
@@ -74,7 +78,7 @@ class ReplicatedState {
   // stored it would stall store forwarding.
   const WindowSlot* last_result_slot_ = nullptr;
   Membership membership_;
-  mutable std::array<Bytes, kMaxPrefetchCommands> prefetch_group_;  // Scratch space of prefetch_entries.
+  mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.
 };
 
 }  // namespace flatlog
