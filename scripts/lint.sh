@@ -4,7 +4,8 @@ set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 install_test_packages
-install_packages clang-format-19 clang-tidy-19 flake8 git mypy shellcheck
+# clang-tidy reads the sanitizer headers from libclang-rt.
+install_packages clang-format-19 clang-tidy-19 flake8 git libclang-rt-19-dev mypy shellcheck
 
 # Runs the command after `--` on the tracked files that match the patterns before it, if there are any.
 check_files() {
