@@ -37,3 +37,31 @@ handshake or close was changed. Client p99 / p99.99 in µs on `emulated`, with p
 The first run meets the target, and the second misses it at p99. Three more had over 28 s of steal time and a p99 above
 13 ms in every phase. In those, the other sessions' p99.99 was also within the range of the other phases, or below it.
 A quiet host was not available, so a small effect on other clients is not ruled out.
+
+## Waking the network thread stalled the caller
+
+The remaining effect was real. To separate it from the host's drift, one run alternates twelve phases of 1 s without and with
+reconnections. A `perf` trace of such a run showed no extra preemption of the spinning threads: 91 and 92 sampling gaps over 1 ms.
+Timing each system call found the cause. Every dial and close wrote to an eventfd to wake the network thread on another virtual CPU:
+
+| Call in a generator thread | Count | Mean, µs | Over 200 µs | Over 1 ms |
+|---|---|---|---|---|
+| eventfd write | 21,302 | 17.4 | 291 | 45 |
+| `epoll_ctl`, add | 22,195 | 7.2 | 10 | 1 |
+| `epoll_ctl`, delete | 22,147 | 6.0 | 2 | 0 |
+
+Each of those stalls delays all connections of the calling thread. A client agent closes connections through the same code.
+With `RequestSignal` (197f238), the network thread polls every 250 µs while requests are frequent, and nobody wakes it. A single dial
+still wakes it at once, which leader-failure detection needs. Frequent dials wait up to 250 µs longer.
+
+Other sessions' p99 / p99.99 in µs, as the median of six phases; one run per row:
+
+| Variant | Profile | Without reconnections | With | Generator lag p99 | Steal, s |
+|---|---|---|---|---|---|
+| Wakeups, under `perf` | `emulated` | 719 / 3,949 | 1,159 / 4,710 | 162, 268 | 6.9 |
+| Wakeups | `emulated` | 590 / 3,170 | 1,331 / 4,604 | 215, 809 | 5.5 |
+| Polling | `emulated` | 393 / 2,392 | 408 / 2,818 | 118, 126 | 4.9 |
+| Wakeups | `disk` | 7,356 / 11,928 | 5,931 / 12,681 | 233, 521 | 6.3 |
+| Polling | `disk` | 1,229 / 3,572 | 1,679 / 3,490 | 136, 132 | 0.6 |
+
+The second and third rows differ only in this change, and in one to overloads. [overload.md](overload.md) has the final runs.

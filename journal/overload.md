@@ -40,7 +40,43 @@ a p99 of 8.6 ms and a goodput of 967,000/s. The second second after it was norma
 Buffering at once removed the 8% of the generator's samples that were in `copy_payload`: by the flush, the payloads had
 left the cache. Huge pages and one array of links for the request pool had lowered the pool's share from 25% to 19%.
 
-Three later runs with that setting and a 5 s overload had a `busy` p99 of 11.7, 10.9 and 10.9 ms, so the 10 ms is not met reliably.
+Three later runs with that setting and a 5 s overload had a `busy` p99 of 11.7, 10.9 and 10.9 ms, so the 10 ms was not met reliably.
+
+## The rest of the `busy` latency was the generator's
+
+Temporary timestamps split a refusal at the client's write and the server's read. A late generator thread built 2,048 requests,
+wrote to all its sockets, and only then read replies. At the median, that was 5.2 of 5.5 ms. Same setting plus `ring_size_mib=256`,
+3 or 4 s of overload, one run per row; the goodput was 943,000 to 962,000/s in all. Times are in ms.
+
+| Variant | `busy` p50 / p99 | p99 of submit to write | Write to read | Read to finish | Generator lag p99 | Steal, s |
+|---|---|---|---|---|---|---|
+| Before | 5.2 / 11.5 | | | | 440 | 3.1 |
+| | 5.5 / 9.9 | 4.4 | 4.2 | 5.9 | 663 | 5.1 |
+| | 5.5 / 9.1 | 4.5 | 1.9 | 6.0 | 667 | 6.5 |
+| The generator submits session by session, and polls after 16 writes (85d7c8e) | 0.35 / 5.9 | 0.08 | 5.6 | 0.6 | 12 | 0.2 |
+| | 0.38 / 3.5 | 0.12 | 3.2 | 1.3 | 58 | 1.1 |
+| Also: an overloaded agent with a read backlog makes 1 separate send per poll, not 8 (3e6ef8f) | 0.28 / 3.2 | 0.08 | 3.0 | 0.7 | 15 | 0.5 |
+| | 0.35 / 2.2 | 0.15 | 1.8 | 1.4 | 259 | 2.3 |
+
+The last four runs alternated, and also have the change of the next section. So most of the gain is a correction of the benchmark,
+and the server's change is worth 1.4 to 2.7 ms at p99. `busy_us` starts at the submission, as the target does. At 2,000,000/s the
+generator's lag before that has a median of 6 to 10 ms.
+
+The generator's change at the peak, in four alternating pairs of 3 s on `emulated`, client p99 / p99.99 in µs:
+
+| Old | 541 / 3,015 | 350 / 2,441 | 807 / 4,882 | 291 / 1,458 |
+|---|---|---|---|---|
+| New | 422 / 2,343 | 397 / 3,211 | 782 / 4,522 | 297 / 2,146 |
+
+In one pair with bursts of 300, and with 600,000 and 900,000/s, the client p99 differed by under 10%. The median `generator_lag`
+rose (47 to 230 µs with bursts), because a request now waits before its submission instead of after it.
+
+## An overload that did not end
+
+With 800,000/s before and after the overload, which that setting sustains, the second and third seconds afterwards still had 19,236
+and 19,290 refusals (2.4%). Near the capacity a busy connection always exceeds an equal share, and each such refusal prolonged the
+overload. The shares now apply only while the agent has a backlog (16082fd). Those two seconds then had no refusal, and the overload
+itself was unchanged: 952,000 and 956,000/s, with a `busy` p99 of 1.3 and 1.2 ms. One run each.
 
 ## Recovery on the shared disk
 
