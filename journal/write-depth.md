@@ -78,4 +78,50 @@ run with a client p99 of 4.4 ms, all lay between the issue of a request and its 
 | No `keep-awake` thread | 754, 1,212 | 618, 1,221 | The thread stays |
 | Four fewer spinning threads | 1,606, 790, 729 | 1,761, 1,819, 819 | Too noisy to decide |
 
-Write size, padding and staggering across replicas were not varied.
+## What the median is made of
+
+Separate runs could not resolve gains under 10%, because the host drifts. So a copy of the disk probe switched variants every
+0.5 s, and a scratch build of flatlog every 33 ms, with each request counted for the variant at its due time.
+
+| Probe, durable on 3 of 5 files; median of 7 slices | p50 |
+|---|---|
+| io_uring with `RWF_DSYNC` | 395 to 407 |
+| The same with `IORING_SETUP_COOP_TASKRUN` | 358 |
+| That, and registered buffers | 363 |
+| That, and files of 1 GiB with random data | 362 |
+| Only three of the five write | 359 |
+| Writes paced 250 µs apart | 378 |
+| A write, then a blocking `fdatasync` | 517 |
+| Blocking `pwrite`, with an idle-priority spinner | 535 |
+| Separate pipelines for writes and flushes | 888 to 1,004 |
+| Two runs each: alignment of 512 bytes; no huge pages; two of the writers delayed | 447 to 508; 471 to 542; 409 to 469 |
+| Two runs each: one writer; five writers without a sync | 222 to 247; 189 to 199 |
+
+Commands of 32 bytes had the latency of those of 320, so neither size nor padding matters. The serial resource is the one CPU that
+takes the device's interrupts and completes every write and flush, which spends 40% of its time in the kernel. Waking each writer's
+CPU from there was part of that, which is why the flag gains. This ext4 has no journal, so each change of a file's modification time
+also adds a synchronous inode write, for the probe too.
+
+| flatlog on `disk`, within one run | Client p50 | Verdict |
+|---|---|---|
+| With `COOP_TASKRUN`, which the rows below include | 505 | Kept: 1f91b92. The earlier verdict was wrong. |
+| Without it | 539 | |
+| Followers apply at most 16 entries per poll | 486 | Kept: 61d2590, as an eighth of the backlog, at least 16 |
+| The leader does | 494 | Kept, by the same rule |
+| Replies published before the rest of a commit is applied | 491 | Follows from the small steps |
+| A second, paced write | 532 | Rejected again |
+| Smaller client reads; larger sends; acknowledging before applying | No gain | |
+
+On `emulated`, reading acknowledgements between the sends to two followers lowered the client p50 from 121 to 112, and from 134
+to 125 in a second run (61d2590). No gain came from serving the second follower later, a minimum interval between sends, `poll`
+before `recv`, four writes in flight, other send batch sizes, interleaving replies with reads, or a generator that does not batch.
+
+The disk's tail follows the number of spinning virtual CPUs, whatever they run. The probe, in 15 slices each:
+
+| Spinning threads in all | 6 | 16 | 23 | 29 |
+|---|---|---|---|---|
+| p50 | 348 | 356 | 370 | 380 |
+| p99 | 707 | 705 | 1,262 | 2,551 |
+| p99.99 | 1,738 | 1,954 | 3,372 | 4,168 |
+
+With all 32 spinning, flatlog's p99.9 was 10 to 72 ms, against 6 to 9 with 29.
