@@ -35,8 +35,16 @@ bool Raft::has_live_leader() const {
 }
 
 void Raft::handle_peer_exit(ReplicaId id) {
-  if (id != leader_id_ || is_leader()) return;
+  handle_peer_disconnect(id);
+  if (id != disconnected_leader_id_) return;
   log_message(LogLevel::kInfo, "replica {} finds that leader {} has exited", options_.id, id);
+  disconnected_leader_id_ = 0;
+  vote_request_ns_ = now_ns_;  // Counts the pre-votes in this cycle.
+}
+
+void Raft::handle_peer_disconnect(ReplicaId id) {
+  if (id != leader_id_ || is_leader()) return;
+  disconnected_leader_id_ = id;
   leader_id_ = 0;
   // All followers notice at once. They campaign in the order of their ids, so that votes do not split.
   const auto rank = static_cast<Nanoseconds>(
@@ -46,6 +54,7 @@ void Raft::handle_peer_exit(ReplicaId id) {
 
 void Raft::run_election_timers() {
   if (now_ns_ >= election_deadline_ns_) {
+    if (now_ns_ - leader_contact_ns_ >= options_.election_timeout_ns) disconnected_leader_id_ = 0;
     become_follower(0);
     reset_election_deadline();
     if (can_campaign()) start_pre_vote();
@@ -154,6 +163,8 @@ void Raft::count_votes() {
   const bool has_normal_quorum =
       peers_.count_voters([](const Peer& peer) { return peer.vote.is_granted_verified; }) >= peers_.get_quorum_size();
   if (role_ == Role::kPreCandidate) {
+    // The connection may only have been reset.
+    if (disconnected_leader_id_ != 0) return;
     if (has_normal_quorum || has_recovery_quorum([&](const Peer& peer) { return belongs_in_recovery_set(peer); },
                                                  [](const Peer& peer) { return peer.vote.is_granted; })) {
       start_candidacy(/*is_transfer=*/false);

@@ -164,6 +164,8 @@ void Raft::become_follower(ReplicaId leader_id) {
     log_message(LogLevel::kInfo, "replica {} follows replica {} in term {}", options_.id, leader_id, state_.term);
     // Requests from before this leader say nothing about the replicas in the next election.
     for (Peer* peer : peers_.get_others()) peer->first_unanswered_ns = 0;
+    disconnected_leader_id_ = 0;
+    deferred_term_ = 0;
   }
   role_ = Role::kFollower;
   leader_id_ = leader_id;

@@ -87,6 +87,8 @@ class Raft {
 
   // ---- Election (election.cc) ----
 
+  // A connection to `id` was closed. If `id` leads, pre-votes start, but a candidacy waits for handle_peer_exit.
+  void handle_peer_disconnect(ReplicaId id);
   // A connection to `id` was closed and the next one refused, so its process is gone.
   void handle_peer_exit(ReplicaId id);
   // A leader also stops serving, and starts a transfer in this cycle.
@@ -227,6 +229,7 @@ class Raft {
   Nanoseconds election_deadline_ns_ = 0;
   Nanoseconds vote_request_ns_ = 0;  // When to send the requests again.
   Nanoseconds leader_contact_ns_ = 0;
+  ReplicaId disconnected_leader_id_ = 0;  // The leader whose connection closed, until it is known to be gone or back.
   int failed_candidacy_count_ = 0;
   Term deferred_term_ = 0;                       // The last term in which this replica deferred to a pre-candidate.
   std::optional<Term> outdated_candidate_term_;  // The last term in which it refused a pre-vote for an outdated log.

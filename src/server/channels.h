@@ -69,9 +69,15 @@ struct OutboundRecord {
   Index last_index = 0;  // 0 if the frame is complete.
 };
 
-// Followed by a frame, or by nothing if the peer's process has exited.
 struct InboundRecord {
-  std::uint64_t peer_id = 0;
+  enum class Event : std::uint32_t {
+    kFrame,       // The frame follows.
+    kDisconnect,  // The peer or the network closed a connection.
+    kExit,        // The peer's host refused a connection.
+  };
+
+  ReplicaId peer_id = 0;
+  Event event = Event::kFrame;
 };
 
 struct PeerTarget {

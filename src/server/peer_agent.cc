@@ -144,11 +144,13 @@ std::size_t PeerAgent::finish_dial(Link& link) {
                 "replica {} cannot connect to replica {}: {}", replica_.id, link.target.id, result.error);
   }
   link.last_dial_status = result.status;
-  if (result.status == DialStatus::kRefused && faults_.is_partitioned == 0) {
-    // If the queue is full, the next refusal reports it.
-    static_cast<void>(inbound_.push_record(InboundRecord{link.target.id}));
-  }
+  if (result.status == DialStatus::kRefused) report_event(link, InboundRecord::Event::kExit);
   return 1;
+}
+
+// If the queue is full, the event is lost, and the next refusal reports the exit.
+void PeerAgent::report_event(const Link& link, InboundRecord::Event event) {
+  if (faults_.is_partitioned == 0) static_cast<void>(inbound_.push_record(InboundRecord{link.target.id, event}));
 }
 
 void PeerAgent::attach_connection(Link& link, Stream& stream, ConnectionPointer connection) {
@@ -212,6 +214,7 @@ std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
   const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
   if (result.is_closed) {
     close_stream(link, stream);
+    report_event(link, InboundRecord::Event::kDisconnect);
     return 1;
   }
   if (result.size_bytes == 0) return 0;

@@ -62,6 +62,7 @@ class PeerAgent final : public Agent {
   std::size_t maintain_link(Link& link);
   std::size_t finish_dial(Link& link);
   void attach_connection(Link& link, Stream& stream, ConnectionPointer connection);
+  void report_event(const Link& link, InboundRecord::Event event);
   void close_stream(Link& link, Stream& stream) const;
   std::size_t send_frames(Link& link, Stream& stream);
   // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.

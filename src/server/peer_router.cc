@@ -24,9 +24,11 @@ std::size_t PeerRouter::receive_frames(Raft& raft, Nanoseconds now_ns) {
     for (std::size_t count = 0, size_bytes = 0; count < kMaxFramesPerQueue && size_bytes < kMaxBytesPerQueue; ++count) {
       const Bytes record = queue->peek_record();
       if (record.empty()) break;
-      const auto sender_id = static_cast<ReplicaId>(load_struct<InboundRecord>(record).peer_id);
+      const auto [sender_id, event] = load_struct<InboundRecord>(record);
       const Bytes frame = record.subspan(sizeof(InboundRecord));
-      if (frame.empty()) {
+      if (event == InboundRecord::Event::kDisconnect) {
+        raft.handle_peer_disconnect(sender_id);
+      } else if (event == InboundRecord::Event::kExit) {
         raft.handle_peer_exit(sender_id);
       } else if (raft.handle_frame(sender_id, frame) == InputStatus::kRetry) {
         break;

@@ -81,6 +81,42 @@ TEST_F(ElectionScenario, LeaderCrashOnASlowNetworkSplitsNoVote) {
   }
 }
 
+TEST_F(ElectionScenario, PreVoteOverlapsWithTheDialThatConfirmsTheLeadersExit) {
+  constexpr Nanoseconds kDelayNs = 10 * kMillisecond;
+  start_cluster();
+  get_network().get_conditions().min_delay_ns = kDelayNs;
+  get_network().get_conditions().max_delay_ns = kDelayNs;
+  advance_time(kSecond);
+  crash_nodes({1});
+  // Five messages are serial: the close, the pre-vote, the vote and their responses.
+  EXPECT_TRUE(get_cluster().get_scheduler().wait_until([&] { return get_node(2).is_leader(); }, 6 * kDelayNs));
+}
+
+TEST_F(ElectionScenario, ResetOfAllOfTheLeadersConnectionsCausesNoElection) {
+  start_cluster();
+  const Term term = get_status(1).term;
+  // The pre-votes succeed long before the followers hear the leader again.
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 1; });
+  get_network().reset_connections(1);
+  advance_time(50 * kMillisecond);
+  // The replica that holds the pre-votes must not use them after its election timeout.
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 1 && frame.destination == 2; });
+  advance_time(kSecond);
+  heal_network();
+  converge_cluster();
+  EXPECT_EQ(get_status(2).term, term);
+}
+
+TEST_F(ElectionScenario, LeaderThatIsUnreachableAfterAResetIsReplaced) {
+  start_cluster();
+  get_network().reset_connections(1);
+  advance_time(200 * kMicrosecond);
+  set_partition({1});
+  const Nanoseconds start_ns = get_now_ns();
+  wait_for_leader(1);
+  EXPECT_LT(get_now_ns() - start_ns, 2 * get_cluster().get_config().election_timeout_ns);
+}
+
 TEST_F(ElectionScenario, PreCandidateThatReceivesNoResponseDoesNotSuppressTheOthers) {
   start_cluster();
   set_drop_rule([](const PeerFrame& frame) { return frame.destination == 2; });
