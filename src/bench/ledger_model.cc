@@ -53,9 +53,10 @@ bool LedgerModel::forget_next_hold(Nanoseconds time_ns) {
 
 bool LedgerModel::forget_hold(const ledger::HoldId& hold_id, Nanoseconds time_ns) {
   const Hold* hold = find_hold(hold_id.low);
-  if (hold == nullptr || hold->state == HoldState::kOpen || !is_retention_over(hold->closing_time_ns, time_ns)) {
-    return false;
-  }
+  if (hold == nullptr || hold->state == HoldState::kOpen) return false;
+  // In a shared cluster the model can expire a hold later than the ledger, which did so at its deadline or after it.
+  const Nanoseconds closing_time_ns = hold->state == HoldState::kExpired ? hold->deadline_ns : hold->closing_time_ns;
+  if (!is_retention_over(closing_time_ns, time_ns)) return false;
   if (hold->state == HoldState::kReleasedEarly) --early_release_count_;
   holds_.erase_key(hold_id.low);
   return true;

@@ -224,6 +224,19 @@ TEST_F(VerifierTest, SharedClusterAllowsOldBalancesFullTablesAndDelayedExpiry) {
   EXPECT_THAT(find_errors(false), testing::Not(IsEmpty()));
 }
 
+TEST_F(VerifierTest, SharedClusterMayForgetAnExpiredHoldOnlyAfterItsRetention) {
+  execute_command({.operation = Operation::kDeposit, .account_id = 1, .amount = 100});
+  execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, {7}, 30});
+  time_ns_ += (kHoldTimeoutMs + 1) * kMillisecond;
+  execute_foreign_command({.operation = Operation::kDeposit, .account_id = 99});
+  time_ns_ += (kRetentionMs + 1) * kMillisecond;
+  execute_command({.operation = Operation::kSettle, .hold_id = {7}});
+  EXPECT_EQ(outcomes_.back().result.code, ledger::ResultCode::kUnknownHold);
+  EXPECT_THAT(find_errors(true), IsEmpty());
+  records_.back().timestamp_ns -= 2 * kMillisecond;
+  EXPECT_THAT(find_errors(true), Contains(HasSubstr("the settle at index 4")));
+}
+
 TEST_F(VerifierTest, SharedClusterDetectsEarlyExpiry) {
   execute_short_history();
   outcomes_[3].result = outcomes_[1].result;
