@@ -87,7 +87,7 @@ class Raft {
 
   // ---- Election (election.cc) ----
 
-  // A connection to `id` was closed. If `id` leads, pre-votes start, but a candidacy waits for handle_peer_exit.
+  // The connection from `id` was closed. If `id` leads, pre-votes start, but a candidacy waits for handle_peer_exit.
   void handle_peer_disconnect(ReplicaId id);
   // A connection to `id` was closed and the next one refused, so its process is gone.
   void handle_peer_exit(ReplicaId id);

@@ -72,7 +72,7 @@ struct OutboundRecord {
 struct InboundRecord {
   enum class Event : std::uint32_t {
     kFrame,       // The frame follows.
-    kDisconnect,  // The peer or the network closed a connection.
+    kDisconnect,  // The peer or the network closed the connection that carries the peer's requests.
     kExit,        // The peer's host refused a connection.
   };
 

@@ -165,6 +165,13 @@ void PeerAgent::close_stream(Link& link, Stream& stream) const {
   link.next_dial_ns = std::min(link.next_dial_ns, now_ns_ + replica_.config.heartbeat_interval_ns);
 }
 
+// Only the close of the stream that carries the peer's requests is reported, because it follows the last of them.
+// A later append would cancel a pre-vote to which the other followers have already deferred.
+void PeerAgent::handle_remote_close(Link& link, Stream& stream) {
+  close_stream(link, stream);
+  if (&stream == &link.accepted) report_event(link, InboundRecord::Event::kDisconnect);
+}
+
 std::size_t PeerAgent::send_frames(Link& link, Stream& stream) {
   std::size_t work_count = 0;
   if (stream.unsent.empty()) {
@@ -187,7 +194,7 @@ std::size_t PeerAgent::send_frames(Link& link, Stream& stream) {
   const TransferResult result = stream.connection->write_bytes(stream.unsent);
   stream.unsent = stream.unsent.subspan(result.size_bytes);
   if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
-  if (result.is_closed) close_stream(link, stream);
+  if (result.is_closed) handle_remote_close(link, stream);
   return work_count + (result.size_bytes > 0 ? 1 : 0);
 }
 
@@ -213,8 +220,7 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
 std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
   const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
   if (result.is_closed) {
-    close_stream(link, stream);
-    report_event(link, InboundRecord::Event::kDisconnect);
+    handle_remote_close(link, stream);
     return 1;
   }
   if (result.size_bytes == 0) return 0;
