@@ -65,8 +65,8 @@ void Sequencer::recover() {
   publish_notice();
   publish_status(now_ns);
   log_message(LogLevel::kInfo, "replica {} starts {} in term {}, with entries up to index {}", parts_.replica.id,
-              status_.role == Role::kObserver ? "as an observer" : get_name(hard_state_.recovery_state),
-              hard_state_.term, log_.get_last_index());
+              is_observer_ ? "as an observer" : get_name(hard_state_.recovery_state), hard_state_.term,
+              log_.get_last_index());
 }
 
 void Sequencer::load_snapshot(SnapshotReader& reader) {
@@ -190,8 +190,10 @@ std::size_t Sequencer::advance_install() {
 std::size_t Sequencer::apply_entries() {
   const Index backlog_count = log_.get_commit_index() - applied_index_;
   if (backlog_count == 0) return 0;
+  // A transferring leader must answer its committed commands before it steps down.
+  const Index max_postponed_count = raft_.is_transferring() ? 0 : kMaxPostponedCount;
   const Index due_count =
-      std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, kMaxPostponedCount));
+      std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, max_postponed_count));
   const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));
   const Index last_index = applied_index_ + entry_count;
   const Nanoseconds commit_time_ns = leader_term_ == 0 ? 0 : parts_.replica.clock.get_monotonic_ns();

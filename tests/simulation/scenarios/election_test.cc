@@ -1,3 +1,4 @@
+#include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -155,6 +156,30 @@ TEST_F(ElectionScenario, TransferUnderLoadElectsTheTargetAndLosesNothing) {
   advance_time(50 * kMillisecond);
   EXPECT_EQ(get_cluster().find_leader(), 4);
   for (const CommandId id : ids) EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+}
+
+TEST_F(ElectionScenario, TransferringLeaderAnswersALargeCommitBeforeItStepsDown) {
+  constexpr Sequence kCommandCount = 250;
+  ClusterOptions options{.replica_count = 3};
+  options.config.queue_size_bytes = 256 * kKibibyte;
+  options.config.segment_size_bytes = 256 * kKibibyte;
+  options.config.ring_size_bytes = kMebibyte;
+  options.network.min_delay_ns = options.network.max_delay_ns = kMicrosecond;
+  options.node.disk.min_latency_ns = options.node.disk.max_latency_ns = 5 * kMicrosecond;
+  start_cluster(options);
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session(kCommandCount);
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kAppendResponse; });
+  for (Sequence sequence = 1; sequence <= kCommandCount; ++sequence) {
+    client.send_command(session_id, sequence, get_history().create_command(64));
+  }
+  advance_time(5 * kMillisecond);
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+  heal_network();
+  for (Sequence sequence = 1; sequence <= kCommandCount; ++sequence) {
+    ASSERT_EQ(client.receive_reply().header.status, Status::kOk) << "sequence " << sequence;
+  }
+  EXPECT_EQ(wait_for_leader(1), 2);
 }
 
 TEST_F(ElectionScenario, LeaderResumesServiceIfTheTransferRequestIsLost) {
