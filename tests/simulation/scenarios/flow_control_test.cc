@@ -1,4 +1,4 @@
-// The limit on one connection's unanswered requests.
+// The limits on unanswered requests.
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -80,6 +80,27 @@ TEST_F(FlowControlScenario, ExcessOfAConnectionIsRefusedDuringOverload) {
   std::map<Reason, Sequence> counts = receive_flood_replies();
   EXPECT_GT(counts[Reason::kNone], 0);
   EXPECT_GT(counts[Reason::kQueueFull], 0);
+}
+
+using RingLimitScenario = Scenario;
+
+TEST_F(RingLimitScenario, RequestsOfOneGroupStopAtTheLimitOfUncommittedEntries) {
+  constexpr Sequence kCommandCount = 32;
+  ClusterOptions options{.replica_count = 3};
+  options.config.queue_size_bytes = kMebibyte;
+  options.config.segment_size_bytes = 256 * kKibibyte;
+  options.config.ring_size_bytes = 256 * kKibibyte;
+  start_cluster(options);
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  get_node(1).pause_process(10 * kMillisecond);  // It then reads all commands at once.
+  for (Sequence sequence = 1; sequence <= kCommandCount; ++sequence) {
+    client.send_command(session_id, sequence, get_history().create_command(2 * kKibibyte - sizeof(EntryHeader)));
+  }
+  std::map<Reason, Sequence> counts;
+  for (Sequence count = 0; count < kCommandCount; ++count) ++counts[client.receive_reply().header.reason];
+  EXPECT_EQ(counts[Reason::kNone], 16);  // 1/8 of the ring.
+  EXPECT_EQ(counts[Reason::kRingFull], 16);
 }
 
 }  // namespace

@@ -169,6 +169,27 @@ TEST(LedgerPropertyTest, AgreesWithAMapModel) {
   EXPECT_EQ(seen_codes.size(), 12) << "every code but malformed_request and balance_overflow";
 }
 
+// Replicas prefetch at different times, and also for entries that are truncated or replaced by a snapshot.
+TEST(LedgerPropertyTest, ResultsAndSnapshotsIgnorePrefetches) {
+  expect_property([] {
+    const StateMachineOptions options = generate_options();
+    TestLedger plain(options);
+    TestLedger prefetched(options);
+    const std::vector<Step> steps = generate_steps();
+    const auto lead_count = generate_uniform<std::size_t>(0, 20);
+    Nanoseconds offset_ns = 0;
+    for (std::size_t index = 0; index < steps.size(); ++index) {
+      offset_ns += steps[index].delay_ns;
+      plain.set_time(offset_ns);
+      prefetched.set_time(offset_ns);
+      if (index + lead_count < steps.size()) prefetched.prefetch_bytes(get_bytes(steps[index + lead_count].request));
+      const Bytes command = get_bytes(steps[index].request);
+      RC_ASSERT(plain.apply_without_prefetch(command) == prefetched.apply_without_prefetch(command));
+    }
+    RC_ASSERT(std::ranges::equal(plain.save_snapshot(), prefetched.save_snapshot()));
+  });
+}
+
 TEST(LedgerPropertyTest, ResultsAndSnapshotsIgnoreReservedCapacityAndReloading) {
   expect_property([] {
     TestLedger exact(generate_options());

@@ -61,8 +61,13 @@ class TestLedger {
   void set_time(Nanoseconds offset_ns) { time_ns_ = kStartTimeNs + offset_ns; }
   void apply_no_op() { machine_->advance_time(time_ns_); }
 
+  void prefetch_bytes(Bytes command) const { machine_->prefetch_commands({&command, 1}); }
+
   Result apply_bytes(Bytes command) {
-    machine_->prefetch_commands({&command, 1});
+    prefetch_bytes(command);
+    return apply_without_prefetch(command);
+  }
+  Result apply_without_prefetch(Bytes command) {
     machine_->advance_time(time_ns_);
     return decode_result(Bytes(buffer_).first(machine_->apply_command({.timestamp_ns = time_ns_}, command, buffer_)))
         .value();
