@@ -15,7 +15,7 @@ namespace {
 constexpr unsigned kSetupFlags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
 
 [[noreturn]] void throw_setup_error(int error_number, std::size_t depth) {
-  std::string cause = "the kernel lacks io_uring or rejects the depth";
+  std::string cause = "the kernel is older than Linux 5.19, lacks io_uring or rejects the depth";
   if (error_number == EPERM) cause = "a seccomp profile or kernel.io_uring_disabled forbids io_uring";
   if (rlimit limit{}; error_number == ENOMEM && getrlimit(RLIMIT_MEMLOCK, &limit) == 0) {
     cause = fmt::format("all rings of this user share RLIMIT_MEMLOCK={} bytes", limit.rlim_cur);

@@ -14,8 +14,8 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxThreadNameBytes = 15;
-// One poll of a client agent can read as many requests as this many polls of the sequencer admit. With
-// fewer, an overloaded thread spends its time on refusals, and the request queue never drains.
+// This many polls of the sequencer admit and apply what one poll of a client agent can read. With too few,
+// an overloaded thread spends its time on refusals, and the request queue never drains.
 constexpr std::size_t kMaxCompactSequencerPollCount = 64;
 constexpr std::size_t kManyConnectionCount = 1024;
 constexpr int kBatchNiceValue = 5;
