@@ -46,12 +46,16 @@ class AioBackend final : public WriteBackend {
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
     iocb control_block{};
     control_block.aio_data = request.slot_index;
-    control_block.aio_lio_opcode = IOCB_CMD_PWRITE;
-    control_block.aio_rw_flags = RWF_DSYNC;
     control_block.aio_fildes = static_cast<std::uint32_t>(request.descriptor);
-    control_block.aio_buf = std::bit_cast<std::uint64_t>(request.bytes.data());
-    control_block.aio_nbytes = request.bytes.size();
-    control_block.aio_offset = static_cast<std::int64_t>(request.offset);
+    if (request.operation == WriteOperation::kSync) {
+      control_block.aio_lio_opcode = IOCB_CMD_FDSYNC;
+    } else {
+      control_block.aio_lio_opcode = IOCB_CMD_PWRITE;
+      control_block.aio_rw_flags = request.operation == WriteOperation::kDurableWrite ? RWF_DSYNC : 0;
+      control_block.aio_buf = std::bit_cast<std::uint64_t>(request.bytes.data());
+      control_block.aio_nbytes = request.bytes.size();
+      control_block.aio_offset = static_cast<std::int64_t>(request.offset);
+    }
     if (semaphore_) {
       control_block.aio_flags = IOCB_FLAG_RESFD;
       control_block.aio_resfd = static_cast<std::uint32_t>(semaphore_->get_descriptor());

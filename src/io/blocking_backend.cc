@@ -1,4 +1,5 @@
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -10,8 +11,10 @@ namespace {
 class BlockingBackend final : public WriteBackend {
  public:
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
+    if (request.operation == WriteOperation::kSync) return fdatasync(request.descriptor) == 0 ? 0 : -errno;
+    const int flags = request.operation == WriteOperation::kDurableWrite ? RWF_DSYNC : 0;
     const iovec vector{const_cast<std::byte*>(request.bytes.data()), request.bytes.size()};
-    const ssize_t result = pwritev2(request.descriptor, &vector, 1, static_cast<off_t>(request.offset), RWF_DSYNC);
+    const ssize_t result = pwritev2(request.descriptor, &vector, 1, static_cast<off_t>(request.offset), flags);
     return result < 0 ? -errno : result;
   }
 

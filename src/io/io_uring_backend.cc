@@ -43,9 +43,13 @@ class IoUringBackend final : public WriteBackend {
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
     if (!std::exchange(are_workers_configured_, true)) configure_workers();
     io_uring_sqe* entry = acquire_entry();
-    io_uring_prep_write(entry, request.descriptor, request.bytes.data(), static_cast<unsigned>(request.bytes.size()),
-                        request.offset);
-    entry->rw_flags = RWF_DSYNC;
+    if (request.operation == WriteOperation::kSync) {
+      io_uring_prep_fsync(entry, request.descriptor, IORING_FSYNC_DATASYNC);
+    } else {
+      io_uring_prep_write(entry, request.descriptor, request.bytes.data(), static_cast<unsigned>(request.bytes.size()),
+                          request.offset);
+      entry->rw_flags = request.operation == WriteOperation::kDurableWrite ? RWF_DSYNC : 0;
+    }
     entry->user_data = request.slot_index;
     submit_entry();
     return std::nullopt;

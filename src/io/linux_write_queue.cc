@@ -59,6 +59,7 @@ class LinuxWriteQueue final : public WriteQueue {
       : emulated_latency_ns_(options.emulated_write_latency_ns),
         slots_(depth),
         backend_(create_backend(options, depth)) {
+    if (std::getenv("PART")) backend_ = create_splitting_backend(std::move(backend_), depth, std::atoi(std::getenv("PART")) * 1024);
     if (options.uses_wait_descriptor) waiter_.emplace(backend_->get_wait_descriptor());
   }
 

@@ -1,4 +1,4 @@
-// The kernel interfaces for durable writes. Each writes with RWF_DSYNC, the per-request form of O_DSYNC.
+// The kernel interfaces for durable writes.
 #pragma once
 
 #include <cstdint>
@@ -10,11 +10,18 @@
 
 namespace flatlog {
 
+enum class WriteOperation : std::uint8_t {
+  kDurableWrite,   // With RWF_DSYNC, the per-request form of O_DSYNC.
+  kVolatileWrite,  // Durable only after a kSync that starts after its completion.
+  kSync,           // fdatasync. `bytes` is empty, and the result is 0.
+};
+
 struct WriteRequest {
   int descriptor = -1;
   std::uint64_t offset = 0;
   Bytes bytes;
   std::size_t slot_index = 0;
+  WriteOperation operation = WriteOperation::kDurableWrite;
 };
 
 struct WriteCompletion {
@@ -38,5 +45,10 @@ enum class CompletionSignal : std::uint8_t { kNone, kDescriptor };
 std::unique_ptr<WriteBackend> create_aio_backend(std::size_t depth, CompletionSignal signal);
 std::unique_ptr<WriteBackend> create_io_uring_backend(std::size_t depth, std::span<const int> worker_cpus);
 std::unique_ptr<WriteBackend> create_blocking_backend();
+
+// Turns each durable write of over twice `part_size_bytes` into volatile writes of that size, one at a time, and a
+// sync. Other users of the device then wait for one part at most. See journal/follower-faults.md.
+std::unique_ptr<WriteBackend> create_splitting_backend(std::unique_ptr<WriteBackend> backend, std::size_t depth,
+                                                       std::size_t part_size_bytes);
 
 }  // namespace flatlog
