@@ -73,11 +73,11 @@ bool is_subset(const CpuList& cpus, const CpuList& allowed) {
   return std::ranges::all_of(cpus, [&](int cpu) { return std::ranges::binary_search(allowed, cpu); });
 }
 
+}  // namespace
+
 bool is_alone_on_host(const Config& config, const NodeConfig& node) {
   return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host) == 1;
 }
-
-}  // namespace
 
 HostCpus detect_host_cpus() {
   HostCpus host{.allowed = get_thread_affinity()};

@@ -51,4 +51,7 @@ CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& back
 // and so is a throttled host with ThreadMode::kAuto.
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host = detect_host_cpus());
 
+// Returns whether no other node of `config` has the host of `node`.
+bool is_alone_on_host(const Config& config, const NodeConfig& node);
+
 }  // namespace flatlog

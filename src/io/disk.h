@@ -30,12 +30,16 @@ class File {
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
 };
 
-// Asynchronous durable overwrites, for one agent. Neither method allocates.
+// Asynchronous durable overwrites, for one agent. No method allocates.
 class WriteQueue {
  public:
   virtual ~WriteQueue() = default;
   // Starts a write. `bytes` stays unchanged until its completion. At most `depth` writes are in flight.
   virtual void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) = 0;
+  // Like submit_write, for bytes that no commit waits for. It may take longer, so that other writes take less time.
+  virtual void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) {
+    submit_write(file, offset, bytes, token);
+  }
   // Returns the token of a write that is now durable, in any order. Throws if a write failed or was short.
   virtual std::optional<std::uint64_t> poll_completion() = 0;
   // Readable when poll_completion has a result, or -1.

@@ -30,6 +30,8 @@ struct LinuxDiskOptions {
   const InjectedFaults* faults = nullptr;  // Must outlive the disk and its files.
   bool is_read_only = false;               // Nothing is created or written, and tmpfs is accepted.
   std::vector<int> worker_cpus;            // For the kernel workers of kIoUring. Empty: the kernel chooses.
+  // A large background write reaches the device in parts of this size, one at a time. 0 leaves it whole.
+  std::size_t background_part_size_bytes = 0;
 };
 
 // Creates `path` with mode 0700 if it is missing, and locks it until the Disk is destroyed: shared

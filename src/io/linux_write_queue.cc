@@ -59,24 +59,19 @@ class LinuxWriteQueue final : public WriteQueue {
       : emulated_latency_ns_(options.emulated_write_latency_ns),
         slots_(depth),
         backend_(create_backend(options, depth)) {
-    if (std::getenv("PART")) backend_ = create_splitting_backend(std::move(backend_), depth, std::atoi(std::getenv("PART")) * 1024);
+    if (options.background_part_size_bytes != 0) {
+      const std::size_t part_size_bytes = round_up(options.background_part_size_bytes, kDiskBufferAlignment);
+      backend_ = create_splitting_backend(std::move(backend_), depth, part_size_bytes);
+    }
     if (options.uses_wait_descriptor) waiter_.emplace(backend_->get_wait_descriptor());
   }
 
   void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) override {
-    const auto slot = std::ranges::find(slots_, nullptr, &Slot::file);
-    CHECK(slot != slots_.end());
-    const auto& linux_file = dynamic_cast<LinuxFile&>(file);
-    const FaultSettings faults = linux_file.load_faults();
-    const Nanoseconds delay_ns = emulated_latency_ns_ + std::clamp<Nanoseconds>(faults.disk_delay_ns, 0, kMaxDelayNs);
-    *slot = {&linux_file, offset, bytes.size(), token, read_monotonic_ns() + delay_ns};
-    if (faults.disk_error_number != 0) {
-      slot->result = -static_cast<std::int64_t>(faults.disk_error_number);
-    } else {
-      const auto slot_index = static_cast<std::size_t>(slot - slots_.begin());
-      slot->result = backend_->start_write({linux_file.get_descriptor(), offset, bytes, slot_index});
-    }
-    update_waiter();
+    start_write(file, offset, bytes, token, /*is_background=*/false);
+  }
+
+  void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) override {
+    start_write(file, offset, bytes, token, /*is_background=*/true);
   }
 
   std::optional<std::uint64_t> poll_completion() override {
@@ -107,6 +102,22 @@ class LinuxWriteQueue final : public WriteQueue {
     Nanoseconds due_ns = 0;
     std::optional<std::int64_t> result;  // Set once the kernel has finished.
   };
+
+  void start_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token, bool is_background) {
+    const auto slot = std::ranges::find(slots_, nullptr, &Slot::file);
+    CHECK(slot != slots_.end());
+    const auto& linux_file = dynamic_cast<LinuxFile&>(file);
+    const FaultSettings faults = linux_file.load_faults();
+    const Nanoseconds delay_ns = emulated_latency_ns_ + std::clamp<Nanoseconds>(faults.disk_delay_ns, 0, kMaxDelayNs);
+    *slot = {&linux_file, offset, bytes.size(), token, read_monotonic_ns() + delay_ns};
+    if (faults.disk_error_number != 0) {
+      slot->result = -static_cast<std::int64_t>(faults.disk_error_number);
+    } else {
+      const auto slot_index = static_cast<std::size_t>(slot - slots_.begin());
+      slot->result = backend_->start_write({linux_file.get_descriptor(), offset, bytes, slot_index, is_background});
+    }
+    update_waiter();
+  }
 
   Slot* find_earliest_finished_slot() {
     Slot* earliest = nullptr;

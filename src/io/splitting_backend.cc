@@ -1,9 +1,7 @@
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 #include <vector>
 
-#include "io/linux_clock.h"
 #include "io/write_backend.h"
 
 namespace flatlog {
@@ -15,18 +13,12 @@ class SplittingBackend final : public WriteBackend {
       : backend_(std::move(backend)), part_size_bytes_(part_size_bytes), writes_(depth) {}
 
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
-    if (request.bytes.size() <= 2 * part_size_bytes_) return backend_->start_write(request);
+    if (!request.is_background || request.bytes.size() <= 2 * part_size_bytes_) return backend_->start_write(request);
     SplitWrite& write = writes_[request.slot_index].emplace(request);
     return continue_write(write, start_step(write));
   }
 
   std::optional<WriteCompletion> reap_completion() override {
-    for (auto& write : writes_) {
-      if (write && write->due_ns != 0 && read_monotonic_ns() >= write->due_ns) {
-        write->due_ns = 0;
-        (void)start_step(*write);
-      }
-    }
     while (const std::optional<WriteCompletion> completion = backend_->reap_completion()) {
       std::optional<SplitWrite>& write = writes_[completion->slot_index];
       if (!write) return completion;
@@ -41,8 +33,6 @@ class SplittingBackend final : public WriteBackend {
   struct SplitWrite {
     WriteRequest request;
     std::size_t written_bytes = 0;
-    Nanoseconds start_ns = 0;
-    Nanoseconds due_ns = 0;
   };
 
   [[nodiscard]] Bytes get_next_part(const SplitWrite& write) const {
@@ -55,10 +45,10 @@ class SplittingBackend final : public WriteBackend {
     step.offset += write.written_bytes;
     step.bytes = get_next_part(write);
     step.operation = step.bytes.empty() ? WriteOperation::kSync : WriteOperation::kVolatileWrite;
-    write.start_ns = read_monotonic_ns();
     return backend_->start_write(step);
   }
 
+  // Takes the result of the current step. Returns that of the whole write, or nullopt while a step is in flight.
   std::optional<std::int64_t> continue_write(SplitWrite& write, std::optional<std::int64_t> result) {
     for (; result; result = start_step(write)) {
       const std::size_t expected_bytes = get_next_part(write).size();
@@ -68,18 +58,13 @@ class SplittingBackend final : public WriteBackend {
         break;
       }
       write.written_bytes += expected_bytes;
-      if (gap_ > 0) {
-        write.due_ns = read_monotonic_ns() + (read_monotonic_ns() - write.start_ns) * gap_ / 100;
-        return std::nullopt;
-      }
     }
     return result;
   }
 
   std::unique_ptr<WriteBackend> backend_;
   std::size_t part_size_bytes_;
-  std::vector<std::optional<SplitWrite>> writes_;
-  int gap_ = std::getenv("GAP") ? std::atoi(std::getenv("GAP")) : 0;
+  std::vector<std::optional<SplitWrite>> writes_;  // By slot index.
 };
 
 }  // namespace

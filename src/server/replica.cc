@@ -34,9 +34,13 @@ StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint
 namespace {
 
 // A starting replica may share its disk with the majority, so it creates segments at the catch-up rate.
-StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed, Clock& clock) {
+// One that is behind the majority writes its log in the background.
+StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed,
+                                         const ReplicaEnvironment& environment) {
   StorageOptions options = get_storage_options(config, id, random_seed);
-  options.pace_preparation = [&config, &clock, last_ns = Nanoseconds{0}](std::size_t size_bytes) mutable {
+  options.commit_index = &environment.published.commit_index;
+  options.pace_preparation = [&config, &clock = environment.devices.clock,
+                              last_ns = Nanoseconds{0}](std::size_t size_bytes) mutable {
     const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / config.catch_up_bytes_per_s);
     const Nanoseconds remaining_ns = last_ns + interval_ns - clock.get_monotonic_ns();
     if (remaining_ns > 0) clock.sleep_for(remaining_ns);
@@ -51,8 +55,8 @@ struct Replica::Parts {
   Parts(const Config& config, ReplicaId id, const StateMachineType& type, const ReplicaEnvironment& environment)
       : random(environment.random_seed),
         ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
-        storage(create_storage(get_paced_storage_options(config, id, random(), environment.devices.clock),
-                               environment.devices, ring, select_category(environment.arena, "log writer"))),
+        storage(create_storage(get_paced_storage_options(config, id, random(), environment), environment.devices, ring,
+                               select_category(environment.arena, "log writer"))),
         view{config, id, environment.published, ring, *storage, environment.network, environment.devices.clock},
         serving_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
                       select_category(environment.arena, "state and sessions")),

@@ -54,13 +54,15 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const StopSignals signals;
 
   const auto published = std::make_unique<PublishedState>();
+  const bool may_share_disk = !is_alone_on_host(config, node) && !config.allow_volatile_storage;
   const LinuxDiskOptions disk_options{
       .backend = config.disk_backend,
       .emulated_write_latency_ns = config.emulated_write_latency_ns,
       .allow_volatile_storage = config.allow_volatile_storage,
       .uses_wait_descriptor = !cpu_map.is_dedicated,
       .faults = &published->faults,
-      .worker_cpus = cpu_map.disk_cpus.empty() ? cpu_map.background_cpus : cpu_map.disk_cpus};
+      .worker_cpus = cpu_map.disk_cpus.empty() ? cpu_map.background_cpus : cpu_map.disk_cpus,
+      .background_part_size_bytes = may_share_disk ? config.transfer_size_bytes : 0};
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
   const std::unique_ptr<Disk> snapshot_disk =
       node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "base/mutation.h"
 
@@ -201,11 +202,21 @@ std::size_t SegmentLogWriter::submit_batch(Nanoseconds now_ns) {
   const std::uint64_t token = submitted_count_++;
   // Published first, because a blocking submission can stall.
   publish_oldest_write_time();
-  queue_->submit_write(*segment_file_, offset, batch, token);
+  if (is_background_batch(last_batch_)) {
+    queue_->submit_background_write(*segment_file_, offset, batch, token);
+  } else {
+    queue_->submit_write(*segment_file_, offset, batch, token);
+  }
   if (is_mutation_active("durable_before_sync")) durable_index_.store(copy.last_index, std::memory_order_release);
   log_state_.statistics.written_bytes.add(batch.size());
   publish_free_bytes();
   return 1;
+}
+
+// If half of the batch is committed already, the majority is ahead of this replica and does not wait for it.
+bool SegmentLogWriter::is_background_batch(const BatchHeader& header) const {
+  return header.size_bytes > options_.transfer_size_bytes && options_.commit_index != nullptr &&
+         options_.commit_index->load(std::memory_order_relaxed) >= std::midpoint(header.first_index, header.last_index);
 }
 
 // Adds the header and padding to the entries in `buffer`, and makes the result the last batch.

@@ -31,6 +31,8 @@ struct StorageOptions {
   bool is_observer = false;
   // If set, new segments are written in transfers, and this is called after each with its size. It may sleep.
   std::function<void(std::size_t)> pace_preparation;
+  // If set, a batch that is larger than a transfer and mostly at or below this index is a background write.
+  const std::atomic<Index>* commit_index = nullptr;
 };
 
 // The part of the metadata record that consensus changes.
