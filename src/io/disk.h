@@ -36,8 +36,10 @@ class WriteQueue {
   virtual ~WriteQueue() = default;
   // Starts a write. `bytes` stays unchanged until its completion. At most `depth` writes are in flight.
   virtual void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) = 0;
-  // Like submit_write, for bytes that no commit waits for. It may take longer, so that other writes take less time.
-  virtual void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) {
+  // Like submit_write, for bytes that no commit waits for. For up to `yield_timeout_ns` it may give way to other
+  // writes.
+  virtual void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
+                                       Nanoseconds /*yield_timeout_ns*/) {
     submit_write(file, offset, bytes, token);
   }
   // Returns the token of a write that is now durable, in any order. Throws if a write failed or was short.

@@ -67,11 +67,24 @@ class LinuxWriteQueue final : public WriteQueue {
   }
 
   void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) override {
-    start_write(file, offset, bytes, token, /*is_background=*/false);
+    submit_background_write(file, offset, bytes, token, 0);
   }
 
-  void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) override {
-    start_write(file, offset, bytes, token, /*is_background=*/true);
+  void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
+                               Nanoseconds yield_timeout_ns) override {
+    const auto slot = std::ranges::find(slots_, nullptr, &Slot::file);
+    CHECK(slot != slots_.end());
+    const auto& linux_file = dynamic_cast<LinuxFile&>(file);
+    const FaultSettings faults = linux_file.load_faults();
+    const Nanoseconds delay_ns = emulated_latency_ns_ + std::clamp<Nanoseconds>(faults.disk_delay_ns, 0, kMaxDelayNs);
+    *slot = {&linux_file, offset, bytes.size(), token, read_monotonic_ns() + delay_ns};
+    if (faults.disk_error_number != 0) {
+      slot->result = -static_cast<std::int64_t>(faults.disk_error_number);
+    } else {
+      const auto slot_index = static_cast<std::size_t>(slot - slots_.begin());
+      slot->result = backend_->start_write({linux_file.get_descriptor(), offset, bytes, slot_index, yield_timeout_ns});
+    }
+    update_waiter();
   }
 
   std::optional<std::uint64_t> poll_completion() override {
@@ -102,22 +115,6 @@ class LinuxWriteQueue final : public WriteQueue {
     Nanoseconds due_ns = 0;
     std::optional<std::int64_t> result;  // Set once the kernel has finished.
   };
-
-  void start_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token, bool is_background) {
-    const auto slot = std::ranges::find(slots_, nullptr, &Slot::file);
-    CHECK(slot != slots_.end());
-    const auto& linux_file = dynamic_cast<LinuxFile&>(file);
-    const FaultSettings faults = linux_file.load_faults();
-    const Nanoseconds delay_ns = emulated_latency_ns_ + std::clamp<Nanoseconds>(faults.disk_delay_ns, 0, kMaxDelayNs);
-    *slot = {&linux_file, offset, bytes.size(), token, read_monotonic_ns() + delay_ns};
-    if (faults.disk_error_number != 0) {
-      slot->result = -static_cast<std::int64_t>(faults.disk_error_number);
-    } else {
-      const auto slot_index = static_cast<std::size_t>(slot - slots_.begin());
-      slot->result = backend_->start_write({linux_file.get_descriptor(), offset, bytes, slot_index, is_background});
-    }
-    update_waiter();
-  }
 
   Slot* find_earliest_finished_slot() {
     Slot* earliest = nullptr;

@@ -2,6 +2,7 @@
 #include <utility>
 #include <vector>
 
+#include "io/linux_clock.h"
 #include "io/write_backend.h"
 
 namespace flatlog {
@@ -13,8 +14,10 @@ class SplittingBackend final : public WriteBackend {
       : backend_(std::move(backend)), part_size_bytes_(part_size_bytes), writes_(depth) {}
 
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
-    if (!request.is_background || request.bytes.size() <= 2 * part_size_bytes_) return backend_->start_write(request);
-    SplitWrite& write = writes_[request.slot_index].emplace(request);
+    if (request.yield_timeout_ns == 0 || request.bytes.size() <= 2 * part_size_bytes_) {
+      return backend_->start_write(request);
+    }
+    SplitWrite& write = writes_[request.slot_index].emplace(SplitWrite{request, read_monotonic_ns()});
     return continue_write(write, start_step(write));
   }
 
@@ -32,32 +35,32 @@ class SplittingBackend final : public WriteBackend {
  private:
   struct SplitWrite {
     WriteRequest request;
+    Nanoseconds start_time_ns = 0;
     std::size_t written_bytes = 0;
+    std::size_t step_size_bytes = 0;  // 0 during the sync.
   };
-
-  [[nodiscard]] Bytes get_next_part(const SplitWrite& write) const {
-    const Bytes remainder = write.request.bytes.subspan(write.written_bytes);
-    return remainder.first(std::min(part_size_bytes_, remainder.size()));
-  }
 
   std::optional<std::int64_t> start_step(SplitWrite& write) {
     WriteRequest step = write.request;
     step.offset += write.written_bytes;
-    step.bytes = get_next_part(write);
+    step.bytes = step.bytes.subspan(write.written_bytes);
+    if (read_monotonic_ns() - write.start_time_ns < step.yield_timeout_ns) {
+      step.bytes = step.bytes.first(std::min(part_size_bytes_, step.bytes.size()));
+    }
     step.operation = step.bytes.empty() ? WriteOperation::kSync : WriteOperation::kVolatileWrite;
+    write.step_size_bytes = step.bytes.size();
     return backend_->start_write(step);
   }
 
   // Takes the result of the current step. Returns that of the whole write, or nullopt while a step is in flight.
   std::optional<std::int64_t> continue_write(SplitWrite& write, std::optional<std::int64_t> result) {
     for (; result; result = start_step(write)) {
-      const std::size_t expected_bytes = get_next_part(write).size();
-      if (expected_bytes == 0 || std::cmp_not_equal(*result, expected_bytes)) {
+      if (write.step_size_bytes == 0 || std::cmp_not_equal(*result, write.step_size_bytes)) {
         if (*result >= 0) *result += static_cast<std::int64_t>(write.written_bytes);
         writes_[write.request.slot_index].reset();
         break;
       }
-      write.written_bytes += expected_bytes;
+      write.written_bytes += write.step_size_bytes;
     }
     return result;
   }

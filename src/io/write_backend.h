@@ -21,7 +21,7 @@ struct WriteRequest {
   std::uint64_t offset = 0;
   Bytes bytes;
   std::size_t slot_index = 0;
-  bool is_background = false;
+  Nanoseconds yield_timeout_ns = 0;  // For the splitting back end.
   WriteOperation operation = WriteOperation::kDurableWrite;
 };
 
@@ -47,8 +47,9 @@ std::unique_ptr<WriteBackend> create_aio_backend(std::size_t depth, CompletionSi
 std::unique_ptr<WriteBackend> create_io_uring_backend(std::size_t depth, std::span<const int> worker_cpus);
 std::unique_ptr<WriteBackend> create_blocking_backend();
 
-// Turns each background write of over twice `part_size_bytes` into volatile writes of that size, one at a time, and a
-// sync. Other users of the device then wait for one part at most. See journal/follower-faults.md.
+// Turns a write of over twice `part_size_bytes` that has a yield_timeout_ns into volatile writes of that size, one at a
+// time, and a sync. Other users of the device then wait for one part at most. After the timeout, the remainder is one
+// part. See journal/follower-faults.md.
 std::unique_ptr<WriteBackend> create_splitting_backend(std::unique_ptr<WriteBackend> backend, std::size_t depth,
                                                        std::size_t part_size_bytes);
 

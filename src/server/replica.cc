@@ -5,6 +5,7 @@
 #include "server/fetch_receiver.h"
 #include "server/peer_agent.h"
 #include "server/sequencer.h"
+#include "server/write_priority.h"
 #include "stream/fetcher.h"
 #include "stream/stream_server.h"
 
@@ -34,11 +35,12 @@ StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint
 namespace {
 
 // A starting replica may share its disk with the majority, so it creates segments at the catch-up rate.
-// One that is behind the majority writes its log in the background.
 StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed,
                                          const ReplicaEnvironment& environment) {
   StorageOptions options = get_storage_options(config, id, random_seed);
-  options.commit_index = &environment.published.commit_index;
+  options.get_yield_timeout_ns = [&config, id, &published = environment.published](Index middle_index) {
+    return get_yield_timeout_ns(config, id, published, middle_index);
+  };
   options.pace_preparation = [&config, &clock = environment.devices.clock,
                               last_ns = Nanoseconds{0}](std::size_t size_bytes) mutable {
     const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / config.catch_up_bytes_per_s);

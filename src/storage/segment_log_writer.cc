@@ -202,8 +202,9 @@ std::size_t SegmentLogWriter::submit_batch(Nanoseconds now_ns) {
   const std::uint64_t token = submitted_count_++;
   // Published first, because a blocking submission can stall.
   publish_oldest_write_time();
-  if (is_background_batch(last_batch_)) {
-    queue_->submit_background_write(*segment_file_, offset, batch, token);
+  if (batch.size() > options_.transfer_size_bytes && options_.get_yield_timeout_ns) {
+    const Index middle_index = std::midpoint(last_batch_.first_index, last_batch_.last_index);
+    queue_->submit_background_write(*segment_file_, offset, batch, token, options_.get_yield_timeout_ns(middle_index));
   } else {
     queue_->submit_write(*segment_file_, offset, batch, token);
   }
@@ -211,12 +212,6 @@ std::size_t SegmentLogWriter::submit_batch(Nanoseconds now_ns) {
   log_state_.statistics.written_bytes.add(batch.size());
   publish_free_bytes();
   return 1;
-}
-
-// If half of the batch is committed already, the majority is ahead of this replica and does not wait for it.
-bool SegmentLogWriter::is_background_batch(const BatchHeader& header) const {
-  return header.size_bytes > options_.transfer_size_bytes && options_.commit_index != nullptr &&
-         options_.commit_index->load(std::memory_order_relaxed) >= std::midpoint(header.first_index, header.last_index);
 }
 
 // Adds the header and padding to the entries in `buffer`, and makes the result the last batch.

@@ -55,7 +55,6 @@ class SegmentLogWriter final : public LogWriter {
   void advance_durable_prefix();
   std::size_t submit_hard_state(Nanoseconds now_ns);
   std::size_t submit_batch(Nanoseconds now_ns);
-  [[nodiscard]] bool is_background_batch(const BatchHeader& header) const;
   Bytes encode_batch(MutableBytes buffer, const EntryRing::Copy& copy);
 
   [[nodiscard]] Segment* find_free_segment() const;

@@ -31,8 +31,9 @@ struct StorageOptions {
   bool is_observer = false;
   // If set, new segments are written in transfers, and this is called after each with its size. It may sleep.
   std::function<void(std::size_t)> pace_preparation;
-  // If set, a batch that is larger than a transfer and mostly at or below this index is a background write.
-  const std::atomic<Index>* commit_index = nullptr;
+  // If set, this is called on the disk thread with the middle index of each batch that is larger than a transfer. It
+  // returns the yield_timeout_ns of WriteQueue::submit_background_write, and neither blocks nor allocates.
+  std::function<Nanoseconds(Index)> get_yield_timeout_ns;
 };
 
 // The part of the metadata record that consensus changes.
