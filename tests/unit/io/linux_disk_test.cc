@@ -260,6 +260,22 @@ TEST_P(WriteQueueTest, CompletesEachWriteOnceWithItsData) {
   }
 }
 
+TEST_P(WriteQueueTest, SplitWriteCompletesOnceWithItsData) {
+  options_.background_part_size_bytes = kBlockBytes;
+  options_.uses_wait_descriptor = true;
+  open_queue();
+  const std::array blocks{Block(1), Block(2), Block(3)};
+  queue_->submit_background_write(*file_, kBlockBytes, std::as_bytes(std::span(blocks)), 7, 3600 * kSecond);
+  std::optional<std::uint64_t> token;
+  while (!token && is_readable(queue_->get_wait_descriptor(), 30'000)) token = queue_->poll_completion();
+  EXPECT_EQ(token, 7);
+  EXPECT_EQ(queue_->poll_completion(), std::nullopt);
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    ASSERT_EQ(file_->read_at((index + 1) * kBlockBytes, block_.bytes), kBlockBytes);
+    EXPECT_EQ(block_.bytes, blocks[index].bytes);
+  }
+}
+
 TEST_P(WriteQueueTest, WrapsTheCompletionRingWithoutAllocatingOrFaulting) {
   const TestDirectory directory(kVolatileParent);
   path_ = directory.get_path();

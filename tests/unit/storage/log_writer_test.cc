@@ -74,6 +74,23 @@ TEST(LogWriterTest, AutomaticDepthOverlapsWritesOnlyWhileTheyAreFast) {
   EXPECT_EQ(measure_depth(200 * kMicrosecond), 1);
 }
 
+TEST(LogWriterTest, RequestsAYieldTimeoutOnlyForBatchesLargerThanATransfer) {
+  std::vector<Index> middle_indices;
+  StorageOptions options = kSmallStorageOptions;
+  options.max_write_bytes = 2 * options.transfer_size_bytes;
+  options.get_yield_timeout_ns = [&](Index middle_index) {
+    middle_indices.push_back(middle_index);
+    return kSecond;
+  };
+  StorageHarness harness(options);
+  harness.start_verified();
+  harness.commit_batches(1);
+  harness.append_entries(9, 1000);
+  harness.drain_writer();
+  EXPECT_EQ(middle_indices, std::vector<Index>{6});
+  EXPECT_EQ(harness.get_writer().get_durable_index(), 10);
+}
+
 TEST(LogWriterTest, TruncationLowersTheDurableIndexUntilTheReplacementIsWritten) {
   StorageHarness harness;
   harness.start_verified();
