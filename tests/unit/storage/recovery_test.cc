@@ -192,6 +192,36 @@ TEST_F(RecoveryTest, TornWritesInRecycledSegmentsNeverMeanDamaged) {
   }
 }
 
+// A kill ends a write in parts early, while the marker survives and a later write can complete.
+TEST_F(RecoveryTest, KillBetweenThePartsOfAWriteKeepsTheReplicaVerified) {
+  const std::size_t block_size_bytes = disk.get_block_size_bytes();
+  for (std::size_t round = 0; round < 200; ++round) {
+    commit_batches(2, 900);
+    const Index durable_index = get_last_index();
+    save_snapshot(appended_ids[durable_index - 1], 100);
+    const DiskImage old_image = disk.copy_image();
+    disk.set_extra_latency(kSecond);
+    append_entries(1, 3000);
+    poll_writer();
+    disk.set_extra_latency(0);
+    const BatchLocation location = find_batch(durable_index + 1);
+    append_entries(round % 2);
+    poll_writer();
+    poll_writer();
+    kill_process();
+
+    DiskImage image = disk.copy_image();
+    const std::size_t written_bytes = (1 + round % 5) * block_size_bytes;
+    const std::size_t offset = location.offset + written_bytes;
+    copy_bytes(MutableBytes(image.at(location.file_name)).subspan(offset),
+               Bytes(old_image.at(location.file_name)).subspan(offset, location.header.size_bytes - written_bytes));
+    disk.restore_image(image);
+    ASSERT_EQ(start_process(), kVerified) << "round " << round;
+    ASSERT_EQ(get_last_index(), durable_index) << "round " << round;
+    ++term;
+  }
+}
+
 TEST_F(RecoveryTest, EntryReadFromTheCacheAfterAKillSurvivesPowerLoss) {
   submit_slow_batch();
   start_process();
