@@ -47,13 +47,50 @@ it delivered only 430 to 600 MiB/s, and its mean write latency rose from 0.13 ms
 write about 530 MiB/s. The floor probe degrades too, though less: with four writers on files of 4.9 GiB, beside a paced
 writer of a new file, its p50 rose from 400 to 3,179 and its p99 from 700 to 41,001, and both fell back when that writer
 ended. Deleting the old directory was therefore not the only cause, as [large-state.md](large-state.md) had assumed.
-Slowing the rebuild when the disk is slow was not tried.
+
+Later runs, one each on one machine, had [split writes](#large-writes-of-a-lagging-replica) with a yield timeout of 2 s on followers:
+
+| Case | Fault window | Outside | Misses | Recovered after | Steal |
+|---|---|---|---|---|---|
+| `emulated` | 114 / 272 / 2,064 | 111 / 266 / 971 | 0 | 36 s | 0.4 s |
+| `disk` | 2,982 / 93,848 / 165,675 | 606 / 2,621 / 5,046 | 0 | 65 s | 14 s |
+| `disk`, `catch_up_mib_per_s=128` | 1,475 / 92,275 / 186,646 | 1,802 / 11,665 / 33,030 | 0 | 87 s | 23 s |
+| Disk floor in the same condition | 1,009 / 234,532 / 309,259 | p99 3,700 to 4,500 before it | | | |
+
+The floor has five files of 4.8 GiB. One writer stops, a new file of that size is written at 256 MiB/s, and the writer then
+catches up at that rate. With no flatlog code and no snapshots, its p99 is worse than flatlog's. On `disk` the load ended before the
+rebuild did. The device took about 2 GiB/s for the first 6 s after an idle period, then 450 to 510 MiB/s, and 600 to 740 during
+the rebuild. That fits a cache of about 12 GiB in the hypervisor, which is a guess. **Halving the pace did not help**: the load alone
+needs about 510 MiB/s, so no pace leaves enough. The default stays.
 
 The 104 page faults of the earlier run did not recur in these runs, nor in the 66 below. One run of the peak had 2 and was
 not traced. `kcompactd` did migrate pages during both `disk` rebuilds, and a thread that touches a page under migration both
 faults and blocks, which fits the 90 blocking switches. This is unproven: an attempt to provoke it by fragmenting memory
 did not finish in time. As a precaution a replica now locks its code and stacks, and `flatlog doctor` checks
 `vm.compact_unevictable_allowed` (d5d554f). Neither has a measured gain.
+
+## Large writes of a lagging replica
+
+A replica whose writes take 40 ms writes 4.4 MB at once, and the majority's writes to the same device queue behind it. Now, on a shared
+host, a batch of over 256 KiB whose middle entry is committed goes out as unsynced parts of 128 KiB, one at a time, and one
+`fdatasync` (4a54819). It counts as durable only after that sync. A crash in between leaves a torn batch, as before, and recovery
+syncs before it reads.
+
+The machine was noisy, with a p99 of 2.7 to 6.6 ms outside the faults, so a figure is the median over the 100 ms intervals of their p99.
+The runs alternated.
+
+| `disk`, in the window (outside) | Whole writes | Split writes |
+|---|---|---|
+| Two followers' disks slow | 5,030 (4,227), 3,809 (1,552), 5,915 (3,547) | 1,614 (2,695), 1,704 (3,359), 2,011 (2,118) |
+| One follower's disk slow | 3,596, 2,605, 7,750 | 3,809, 3,269, 1,765 |
+| Leader's disk slow for 5 s | 2,458 (2,245), 2,703 (2,531), 5,767 (4,555) | 1,204 (1,241), 1,323 (1,503), 3,793 (3,809) |
+
+Only the first row's gain exceeds the noise. Two variants lost, and their figures were not kept:
+
+- Splitting every large write, with or without a pause between parts (75d4bbb, replaced by 4a54819), lowered the majority's own throughput
+  when the device was slow.
+- Without a timeout, a lagging leader's split write could exceed `disk_stall_timeout_ms` on a saturated device. After 1/50 of that timeout
+  on a leader, and half of it on a follower, the remainder is now one part (78dc5fe, 35f612c).
 
 ## Rollovers and snapshots
 
