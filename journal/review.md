@@ -107,3 +107,27 @@ finding. The `tsan` preset reported no race. Three of its 681 tests fail, and fa
 
 Commit e9e72c3 was reviewed by someone other than its author. It drops only commands whose outcome is final and not `ok`, right
 after the check for an `ok` one, so the wait ends on the same condition. It is as strict as before.
+
+## Version 0.1.2
+
+A model that wrote none of the changes since 0.1.1 read all of them.
+
+| Finding | Proof | Fix |
+|---|---|---|
+| Applying a commit in small steps let a transfer finish first, so committed commands got `outcome_unknown`. | With 1 µs links and 5 µs writes, command 138 of 250 did. With 5 µs and 20 µs, none. | A transferring leader applies up to 1,024 entries per poll. |
+| No test noticed a group's space check that ignores the group's earlier entries. | That mutation passed all other scenarios. | A scenario. |
+| The simulated disk leaves a killed process's writes whole, so nothing tested a torn batch with a surviving marker, which split writes cause. | Reading | A test; recovery was correct. |
+| The ledger's tests prefetched each command just before they applied it, unlike a replica. | Reading | A property test; results were correct. |
+| The compatibility test lacked the files of 0.1.1. | Reading | Added. |
+| The io_uring flags need Linux 5.19, which the error did not say. | The kernel's source | It does. `auto` falls back to AIO. |
+
+**Checked without a finding.** The checksum, protocol and session tests pass on emulated processors without AVX2, and the
+ledger's tests with the tag match that needs no SSE2. No other architecture was built. With `IORING_SETUP_COOP_TASKRUN` the kernel
+still wakes a sleeping submitter, and one thread both submits and reaps.
+
+**Suspected and left.**
+
+- The kernel sets `IORING_SQ_TASKRUN` before it queues the work, so an earlier completion could clear the flag in between.
+  The spinning writer would then see the completion at its next system call or interrupt, at most 20 ms later.
+- With commands below about 70 bytes, postponed requests start an overload before they fill half of a queue, so some get
+  `busy` instead of `not_leader`. The same burst caused an overload in 0.1.1, once the leader served.
