@@ -40,7 +40,7 @@ A quiet host was not available, so a small effect on other clients is not ruled 
 
 ## Waking the network thread stalled the caller
 
-The remaining effect was real. To separate it from the host's drift, one run alternates twelve phases of 1 s without and with
+To separate the remaining effect from the host's drift, one run alternates twelve phases of 1 s without and with
 reconnections. A `perf` trace of such a run showed no extra preemption of the spinning threads: 91 and 92 sampling gaps over 1 ms.
 Timing each system call found the cause. Every dial and close wrote to an eventfd to wake the network thread on another virtual CPU:
 
@@ -65,3 +65,7 @@ Other sessions' p99 / p99.99 in µs, as the median of six phases; one run per ro
 | Polling | `disk` | 1,229 / 3,572 | 1,679 / 3,490 | 136, 132 | 0.6 |
 
 The second and third rows differ only in this change, and in one to overloads. [overload.md](overload.md) has the final runs.
+
+The reconnecting sessions themselves still wait: with them, the phase's p99.99 was 3 to 27 ms on `emulated` and 40 to 133 ms on `disk`.
+Their dials run on three background CPUs that five replicas and the benchmark share. In the one traced stall, of 33 ms, no network thread
+was scheduled for the first 20 ms. The cause of that was not found.

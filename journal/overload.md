@@ -80,6 +80,8 @@ itself was unchanged: 952,000 and 956,000/s, with a `busy` p99 of 1.3 and 1.2 ms
 
 ## Recovery on the shared disk
 
+This section predates the [final runs](#final-runs), in which the slow recovery did not occur.
+
 Two of three runs on `disk` still had a p99 above 50 ms four seconds after the overload. Two more runs sampled `/proc/diskstats`.
 Nothing was read. In one, the device took 2,400 MiB/s for three seconds and then 450 to 530 MiB/s, at 11 to 48 ms per write, for four
 seconds. The peak alone writes about 510. In both, the same drop occurred during `format`, after about 10 GiB and before any
@@ -98,3 +100,68 @@ The second run also had [connection balancing](connection-balancing.md). `max_in
 A stall of the whole cluster now causes refusals after about 120,000 requests, which is 0.4 s of the peak with eight
 agents. The default ring already refused at about 90,000. With more than eight equal bulk clients on one agent, none is
 paused, and they get `busy`.
+
+## Final runs
+
+Commit 5238ffb, three runs of each workload and profile at full length, with 0.3 to 5.1 s of steal time (19 s in the third overload
+on `emulated`). All 18 verified. None had an election, a miss other than an overload's `busy`, an allocation or page fault on a hot
+or generator thread, or a blocking switch on a hot thread. The flood workload's one phase was divided into five equal ones, so
+that the three without a fault serve as controls.
+
+### For docs/performance.md
+
+Three runs each. A pair is the other clients' p99 / p99.99 in µs, with the rest of the run in brackets; for reconnections that is
+the mean of the phases before and after. Bold values exceed 1.5 times the rest.
+
+| Event | Target | `disk` | `emulated` |
+|---|---|---|---|
+| A client floods | Unaffected | 3,326 / 7,963 (4,555 / 8,159); 2,589 / 6,095 (4,981 / 13,369); **7,537** / 16,450 (4,620 / 11,928) | 322 / **3,015** (281 / 1,942); 303 / 2,687 (232 / 5,440); 782 / 3,473 (832 / 7,012) |
+| A client stops reading, in the same runs | Unaffected | 5,243 / 9,241; 1,548 / 6,095; 3,523 / 7,209 | 309 / 2,458; 211 / 477; 856 / 2,654 |
+| 2,000 reconnects/s | Unaffected | 1,548 / 4,588 (5,424 / 13,255); 5,046 / 9,962 (4,784 / 9,847); 2,916 / 5,636 (3,851 / 9,519) | 313 / 1,499 (368 / 2,749); 326 / 2,326 (268 / 2,016); 453 / 3,981 (860 / 2,867) |
+| Overload: `busy` p99, and maximum | 10 ms | 1.8 to 3.3 ms; 12 ms | 1.5 to 5.1 ms; 15 ms |
+| Overload: goodput | 600,000/s | 1,201,000 to 1,582,000 | 941,000 to 976,000 |
+| Overload: normal again | 1 s | 0.1 to 0.4 s | 0.1 s |
+
+The two misses, at 1.63 and 1.55, are within the host's noise. Fault-free phases of one run differ by up to 4.7 times at p99 on
+`disk` and 22 times at p99.99 on `emulated`, and the floor probes vary as much. That noise can also hide a small effect. A flood
+does raise the median, by 29 to 57% on `emulated`. At 2,000,000/s the generator submits a request 7 to 15 ms late at the median,
+which the `busy` latency does not include.
+
+### Controls and floors
+
+Consecutive intervals of 3 s, p99 / p99.99 in µs. Each probe ran just before the flood run of its row. "Normal again" above is the first
+100 ms whose p99 is at most 1.5 times that of the worst 100 ms before the overload.
+
+| Run | Fault-free phases of the flood run | Floor probe |
+|---|---|---|
+| `disk` 1 | 4,358 / 6,488; 4,686 / 8,454; 4,620 / 7,766 | Disk quorum: 799 / 1,917; 1,135 / 4,486; 808 / 2,625 |
+| `disk` 2 | 3,621 / 11,534; 1,778 / 4,325; 8,389 / 13,435 | 1,978 / 6,856; 1,049 / 11,541; 901 / 4,614 |
+| `disk` 3 | 3,834 / 6,750; 5,407 / 8,782; 5,046 / 12,255 | 1,208 / 2,961; 966 / 2,767; 3,703 / 18,110 |
+| `emulated` 1 | 283 / 2,376; 264 / 1,900; 299 / 1,892 | TCP echo, with 2,000 reconnections/s in the second interval: 154 / 3,337; 171 / 1,355; 199 / 1,519 |
+| `emulated` 2 | 221 / 424; 234 / 1,376; 242 / 9,306 | 120 / 1,207; 120 / 824; 107 / 1,028 |
+| `emulated` 3 | 336 / 1,778; 807 / 2,867; 1,368 / 10,748 | 129 / 6,208; 255 / 2,157; 146 / 954 |
+
+In the miss on `disk`, the commit p99 was 5,931 of the 7,537. The flood's own writes go to the shared device, so they may contribute.
+
+An unfinished series on slightly older code, which had all the changes above, was worse:
+
+- Reconnections on `emulated` missed at p99.99 twice: 4,751 between 2,490 and 3,375, and 7,012 between 733 and 3,277. `disk` met the target.
+- A flood on `emulated` missed at p99, with 2,228 against 995. The generator's lag p99 was 1,450 there, and 1,966 in a later phase
+  without a fault. `disk` met the target, and so did `stop_reading` in both.
+- The overloads met their targets, with a `busy` p99 of 1.8 and 2.1 ms. In the one on `disk`, single seconds had a p99 of 46 ms before
+  the overload and 37 ms after it.
+
+### Does a flood stall its client agent?
+
+In the second run on `emulated`, five of the flood phase's stalls over 1 ms were in a client agent's stages, against one in the other 12 s.
+
+- **Wrong guess: the wakeup.** The flooding thread sleeps in epoll on this host, so an agent's send wakes it, as in
+  [connection-setup.md](connection-setup.md#waking-the-network-thread-stalled-the-caller). One run alternated twelve floods between
+  epoll and a 100 µs timer, and timed each send. With epoll, 1 of 275,000 sends to that client took over 1 ms; with the timer, 2 of
+  262,000. Sends to other clients did so 8 times in 6.6 million during floods, and 4 times in 2.7 million outside.
+- **Not TCP's queue collapsing:** `TCPRcvCollapsed` stayed 0.
+- **Clock samples every 400 µs** on the leader's CPUs had 2.3 gaps over 1 ms per second during floods, and 1.9 outside. No timer
+  interrupt arrives in such a gap, which points to the hypervisor. Of that run's 20 longest stalls, 16 were in the generator. In the
+  other four, no function dominated a client agent's samples; two coincide with a gap.
+
+No cause in the server was found, and nothing was changed. An effect at p99.99 below this host's noise is not ruled out.
