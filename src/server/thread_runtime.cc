@@ -117,21 +117,15 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   std::vector<SharedAgent*> sequencer_agents;
   SharedAgent* sequencer = share_agents({agents.sequencer}).front();
   for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
-  const bool is_inline = getenv("INLINE_WRITER") != nullptr;
-  SharedAgent* writer = share_agents({agents.log_writer}).front();
-  if (is_inline) append_agents(sequencer_agents, {writer});
   PollingThread& main = add_poller(
       {.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents, .guard_index = 0});
   CpuList guarded_cpus = {cpu_map.own_cpus[0]};
   guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
   guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
-  std::vector<SharedAgent*> writer_agents = {writer};
-  if (config_.threads.uses_preemption_guard) append_agents(writer_agents, share_agents({guard_agent_.get()}));
-  main.wake_after_role_change(add_poller({.name = "disk-log",
-                                          .cpus = {cpu_map.own_cpus[1]},
-                                          .agents = writer_agents,
-                                          .activation = is_inline ? Activation::kWhileLeader : Activation::kAlways,
-                                          .may_block = true}));
+  std::vector<Agent*> writer_agents = {agents.log_writer};
+  if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
+  add_poller(
+      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});
   std::size_t guard_index = 0;
   for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
     for (std::size_t index = 0; index < group->size(); ++index) {
