@@ -18,6 +18,9 @@ constexpr Nanoseconds kRequestTimeoutNs = 10 * kSecond;
 constexpr Nanoseconds kSetupTimeoutNs = 120 * kSecond;
 constexpr Nanoseconds kCloseTimeoutNs = 5 * kSecond;
 constexpr Nanoseconds kIdleWaitNs = kMillisecond;
+// A batch with more requests per session would save few writes, and leave the cache before its replies arrive.
+constexpr std::size_t kBatchSizePerSession = 32;
+constexpr std::size_t kMinBatchSize = 256;
 constexpr std::size_t kMaxBatchSize = 4096;
 // Sessions stand for independent gateways, so no reply waits for the whole batch of the others.
 constexpr std::size_t kMaxWritesPerPoll = 16;
@@ -42,7 +45,8 @@ Generator::Generator(const GeneratorContext& context, ThreadPlan plan)
       plan_(std::move(plan)),
       arena_(64 * kGibibyte),
       requests_(arena_, compute_ring_capacity(arena_, plan_)),
-      batch_(kMaxBatchSize, plan_.window_sizes.size()),
+      batch_(std::clamp(kBatchSizePerSession * plan_.window_sizes.size(), kMinBatchSize, kMaxBatchSize),
+             plan_.window_sizes.size()),
       factory_(context.workload, plan_, context.identity, arena_),
       schedule_(context.workload, plan_),
       random_(derive_seed(context.workload.seed, plan_.thread_index, 0)) {}
@@ -221,6 +225,7 @@ void Generator::receive_replies(std::size_t sent_count, Nanoseconds timeout_ns) 
     const std::span<const Completion> completions = loop_->poll(std::exchange(timeout_ns, 0));
     if (completions.empty()) return;
     const Nanoseconds now_ns = read_monotonic_ns();
+    for (const Completion& completion : completions) requests_.prefetch_slot(completion.token);
     for (const Completion& completion : completions) finish_request(completion, now_ns);
     count += completions.size();
   } while (count + 1 < 2 * sent_count);

@@ -43,12 +43,16 @@ class RequestRing {
     slot.sample = {.due_time_ns = due_time_ns};
     slot.is_finished.store(false, std::memory_order_relaxed);
     tail_.store(number + 1, std::memory_order_release);
-    prefetch_for_write(&get_slot(number + 1).sample);
-    prefetch_for_write(&get_slot(number + 1).is_finished);
+    prefetch_slot(number + kPrefetchDistance);
     return number;
   }
 
   [[nodiscard]] RequestSlot& get_slot(std::uint64_t number) const { return slots_[number & (slots_.size() - 1)]; }
+
+  void prefetch_slot(std::uint64_t number) const {
+    prefetch_for_write(&get_slot(number).sample);
+    prefetch_for_write(&get_slot(number).is_finished);
+  }
 
   // Consumer. Passes each finished request that was due before `limit_ns` to `consume`, up to the first other
   // one, which it returns; only its due time may be read. Returns null if the ring was emptied.
@@ -66,6 +70,8 @@ class RequestRing {
   }
 
  private:
+  static constexpr std::uint64_t kPrefetchDistance = 8;
+
   std::span<RequestSlot> slots_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;

@@ -250,6 +250,8 @@ bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload) {
 void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payload) {
   const bool is_query = static_cast<RequestType>(header.frame.type) == RequestType::kQuery;
   Request* request = get_window(is_query).find_request(header.sequence);
+  // Replies mostly arrive in order.
+  if (const Request* later_request = commands_.find_request(header.sequence + 2)) prefetch_request(*later_request);
   // The request may have timed out.
   if (request == nullptr || request->attempts.unanswered_count == 0) return;
   if (request->completion.session_id != header.session_id) return;

@@ -40,6 +40,9 @@ Request* RequestPool::allocate_request(Bytes payload) {
     copy_bytes(blocks_[first_free_block_], payload.first(size_bytes));
     payload = payload.subspan(size_bytes);
   }
+  // With thousands of requests in flight, the free ones have left the cache.
+  if (const Request* next_request = free_requests_.get_first()) prefetch_request(*next_request);
+  if (free_block_count_ > 0) prefetch_for_write(&next_blocks_[first_free_block_]);
   return request;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/arena.h"
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "client/intrusive_list.h"
 #include "client/timer_heap.h"
 #include "flatlog/client.h"
@@ -31,6 +32,12 @@ struct Request : ListNode, TimerNode {
   AttemptState attempts;
   Completion completion;  // Its status is that of the latest reply, and stays kOk once it is.
 };
+
+inline void prefetch_request(const Request& request) {
+  const Bytes bytes = std::as_bytes(std::span(&request, 1));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) prefetch_for_write(&bytes[offset]);
+  prefetch_for_write(&bytes.back());
+}
 
 // Payloads are chains of equal blocks, so that no mix of sizes fragments the pool. The links are in a
 // separate array, so that following a chain does not wait for the cache miss of each block.
