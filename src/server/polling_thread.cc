@@ -89,7 +89,7 @@ std::size_t PollingThread::poll_agents() {
   const bool needs_locks = !plan_.is_leader_only();
   std::size_t work_count = 0;
   for (SharedAgent* shared : plan_.agents) {
-    if (needs_locks && !shared->try_lock()) continue;
+    if (needs_locks && (shared->is_reserved(now_ns_) || !shared->try_lock())) continue;
     for (std::size_t count = 0; count < shared->max_poll_count; ++count) {
       now_ns_ = read_monotonic_ns();
       const std::size_t poll_work_count = shared->agent->poll(now_ns_);

@@ -23,11 +23,16 @@ struct alignas(kCacheLineBytes) SharedAgent {
   bool try_lock() {
     return !is_locked.load(std::memory_order_relaxed) && !is_locked.exchange(true, std::memory_order_acquire);
   }
+  // Returns whether an OffloadAgent polls the agent instead.
+  [[nodiscard]] bool is_reserved(Nanoseconds now_ns) const {
+    return now_ns < reservation_end_ns.load(std::memory_order_relaxed);
+  }
   void unlock() { is_locked.store(false, std::memory_order_release); }
 
   Agent* agent;
   std::size_t max_poll_count = 1;  // In a row, while the agent has work.
   std::atomic<bool> is_locked = false;
+  std::atomic<Nanoseconds> reservation_end_ns = 0;
 };
 
 struct ThreadPlan {

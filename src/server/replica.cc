@@ -147,6 +147,8 @@ bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
 
 bool Replica::has_follower_quorum() const { return parts_->sequencer->has_follower_quorum(); }
 
+bool Replica::has_append_backlog(Nanoseconds now_ns) const { return parts_->sequencer->has_append_backlog(now_ns); }
+
 ReplicaStatus Replica::get_status() const { return parts_->status.load(); }
 
 ReplicaMetrics Replica::get_metrics() const {

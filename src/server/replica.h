@@ -84,6 +84,8 @@ class Replica {
   [[nodiscard]] bool is_leader() const;
   // Raft::has_follower_quorum, at most one heartbeat interval old.
   [[nodiscard]] bool has_follower_quorum() const;
+  // Returns whether this follower recently found many of the leader's entries waiting for it.
+  [[nodiscard]] bool has_append_backlog(Nanoseconds now_ns) const;
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] ReplicaMetrics get_metrics() const;
 

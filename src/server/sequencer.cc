@@ -14,6 +14,9 @@ constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
+// A follower that receives this many entries in one poll counts as having a backlog for kBacklogDurationNs.
+constexpr Index kMinBacklogCount = 128;
+constexpr Nanoseconds kBacklogDurationNs = kMillisecond;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
@@ -93,7 +96,7 @@ void Sequencer::replay_entry(const Entry& entry) {
 std::size_t Sequencer::poll(Nanoseconds now_ns) {
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
-  work_count += parts_.peers.receive_frames(raft_, now_ns);
+  work_count += receive_frames(now_ns);
   work_count += receive_fetched_entries();
   work_count += advance_install();
   track_leadership();
@@ -148,6 +151,15 @@ void Sequencer::track_leadership() {
   leader_term_ = term;
   replies_.abort_deferred();
   is_leader_.store(term != 0, std::memory_order_relaxed);
+}
+
+std::size_t Sequencer::receive_frames(Nanoseconds now_ns) {
+  const Index previous_index = log_.get_last_index();
+  const std::size_t frame_count = parts_.peers.receive_frames(raft_, now_ns);
+  if (log_.get_last_index() >= previous_index + kMinBacklogCount) {
+    backlog_end_ns_.store(now_ns + kBacklogDurationNs, std::memory_order_relaxed);
+  }
+  return frame_count;
 }
 
 std::size_t Sequencer::receive_fetched_entries() {

@@ -39,6 +39,9 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   // ---- Any thread ----
   [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_follower_quorum() const { return has_follower_quorum_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_append_backlog(Nanoseconds now_ns) const {
+    return now_ns < backlog_end_ns_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
   void request_shutdown() { is_shutdown_requested_ = true; }
   [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
@@ -54,6 +57,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   DiskState read_disk_state(Nanoseconds now_ns);
   std::size_t synchronize_hard_state();
   void track_leadership();
+  std::size_t receive_frames(Nanoseconds now_ns);
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   std::size_t apply_entries();
@@ -90,6 +94,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
 
   alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
   std::atomic<bool> has_follower_quorum_ = false;
+  std::atomic<Nanoseconds> backlog_end_ns_ = 0;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;
 };

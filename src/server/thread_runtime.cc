@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "io/cpu_set.h"
 #include "server/log_queue.h"
+#include "server/offload_agent.h"
 
 namespace flatlog {
 namespace {
@@ -107,7 +108,7 @@ PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
   return pollers_.emplace_back(std::move(plan), replica_, statistics_);
 }
 
-// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O, and a
+// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O unless it has a backlog, and a
 // background thread redirects clients. A leader adds one spinning thread per peer and client agent.
 void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   using Activation = ThreadPlan::Activation;
@@ -122,7 +123,9 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   CpuList guarded_cpus = {cpu_map.own_cpus[0]};
   guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
   guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
-  std::vector<Agent*> writer_agents = {agents.log_writer};
+  offload_agent_ =
+      std::make_unique<OffloadAgent>(peers, [this](Nanoseconds now_ns) { return replica_.has_append_backlog(now_ns); });
+  std::vector<Agent*> writer_agents = {agents.log_writer, offload_agent_.get()};
   if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
   add_poller(
       {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});

@@ -47,6 +47,7 @@ class ThreadRuntime {
   ProcessStatistics& statistics_;
   std::optional<PreemptionGuard> guard_;
   std::unique_ptr<Agent> guard_agent_;
+  std::unique_ptr<Agent> offload_agent_;
   std::deque<SharedAgent> shared_agents_;
   std::deque<PollingThread> pollers_;
   std::atomic<bool> is_stop_requested_ = false;
