@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <fstream>
+#include <thread>
 
 #include "base/check.h"
 #include "bench/progress.h"
@@ -46,6 +48,23 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
                        .state_machine_types = {get_ledger_type()}});
 }
 
+// The second access to a tmpfs page activates it, under a lock that all replicas share. This reads each file, so
+// that the first pass over the log costs no more than the later ones.
+void activate_file_pages(const Config& config) {
+  std::vector<std::jthread> threads;
+  for (const NodeConfig& node : config.nodes) {
+    threads.emplace_back([&node] {
+      std::vector<char> buffer(256 * kKibibyte);
+      std::error_code error;
+      for (const auto& entry : std::filesystem::recursive_directory_iterator(node.data_directory, error)) {
+        std::ifstream file(entry.path(), std::ios::binary);
+        while (file.read(buffer.data(), std::ssize(buffer))) {
+        }
+      }
+    });
+  }
+}
+
 }  // namespace
 
 BenchCluster::BenchCluster(const Workload& workload, BenchClusterOptions options)
@@ -61,6 +80,7 @@ BenchCluster::BenchCluster(const Workload& workload, BenchClusterOptions options
                                          options_.shape.replica_count, config.segment_count,
                                          config.segment_size_bytes / kMebibyte));
   cluster_.format_replicas();
+  if (!disk_directory_) activate_file_pages(config);
   cluster_.start_nodes();
 }
 

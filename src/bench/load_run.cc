@@ -52,7 +52,7 @@ LoadRun::LoadRun(const Workload& workload, ClusterAccess& access, const LoadOpti
       generator_cpus_(options.generator_cpus),
       guard_cpu_(options.guard_cpu),
       pipeline_(access.config, *access.subscriber_network, options.verifier, options.identity.run_id,
-                estimate_request_count(workload)),
+                estimate_request_count(workload), workload.get_peak_rate()),
       context_{.workload = workload,
                .identity = options.identity,
                .client = access.client,

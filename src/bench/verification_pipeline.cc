@@ -1,5 +1,6 @@
 #include "bench/verification_pipeline.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -9,9 +10,14 @@
 namespace flatlog::bench {
 namespace {
 
-constexpr std::size_t kRecordBatchSize = 16'384;
+// Memory for this much of the peak rate is pre-touched. Page faults would make the collector too slow for high rates.
+constexpr double kPreTouchedSeconds = 4;
 constexpr double kMaxDeferredBytes = 6 * kGibibyte;
 constexpr Nanoseconds kIdleSleepNs = 50 * kMillisecond;
+
+std::size_t count_pre_touched_requests(double expected_request_count, double peak_rate) {
+  return static_cast<std::size_t>(std::min(expected_request_count, peak_rate * kPreTouchedSeconds));
+}
 
 template <typename T>
 std::optional<T> take_front(std::mutex& mutex, std::deque<T>& queue) {
@@ -25,8 +31,11 @@ std::optional<T> take_front(std::mutex& mutex, std::deque<T>& queue) {
 }  // namespace
 
 VerificationPipeline::VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options,
-                                           std::uint64_t run_id, double expected_request_count)
-    : verifier_(options),
+                                           std::uint64_t run_id, double expected_request_count, double peak_rate)
+    : record_pool_(count_pre_touched_requests(expected_request_count, peak_rate)),
+      outcome_pool_(count_pre_touched_requests(expected_request_count, peak_rate)),
+      unpublished_records_(record_pool_.take_batch()),
+      verifier_(options),
       added_end_index_(options.first_index),
       follower_(config, network, {options.first_index, 0, [this, run_id](const Entry& entry, Nanoseconds /*time_ns*/) {
                                     add_record(make_log_record(entry, run_id));
@@ -41,33 +50,41 @@ VerificationPipeline::VerificationPipeline(const Config& config, Network& networ
 }
 
 void VerificationPipeline::add_record(const LogRecord& record) {
-  if (unpublished_records_.empty()) unpublished_records_.reserve(kRecordBatchSize);
-  unpublished_records_.push_back(record);
-  if (unpublished_records_.size() == kRecordBatchSize) publish_records();
+  unpublished_records_[unpublished_count_++] = record;
+  if (unpublished_count_ == unpublished_records_.size()) publish_records();
 }
 
 void VerificationPipeline::publish_records() {
+  const std::span<LogRecord> batch = std::exchange(unpublished_records_, record_pool_.take_batch());
   const std::scoped_lock lock(mutex_);
-  record_batches_.push_back(std::exchange(unpublished_records_, {}));
+  record_batches_.push_back(batch.first(std::exchange(unpublished_count_, 0)));
 }
 
-void VerificationPipeline::add_outcomes(std::vector<Outcome> outcomes, Index min_future_index) {
-  const std::scoped_lock lock(mutex_);
-  outcome_batches_.push_back({std::move(outcomes), min_future_index});
+void VerificationPipeline::add_outcomes(std::span<const Outcome> outcomes, Index min_future_index) {
+  while (!outcomes.empty()) {
+    std::span<Outcome> batch = outcome_pool_.take_batch();
+    batch = batch.first(std::min(batch.size(), outcomes.size()));
+    std::ranges::copy(outcomes.first(batch.size()), batch.begin());
+    outcomes = outcomes.subspan(batch.size());
+    const std::scoped_lock lock(mutex_);
+    outcome_batches_.push_back({batch, outcomes.empty() ? min_future_index : 0});
+  }
 }
 
 // Takes input from the side that is behind, so that the verifier holds little. Returns false if it has none.
 bool VerificationPipeline::verify_next_batch() {
   if (added_end_index_ < min_future_index_) {
-    const std::optional<std::vector<LogRecord>> records = take_front(mutex_, record_batches_);
+    const std::optional<std::span<LogRecord>> records = take_front(mutex_, record_batches_);
     if (!records) return false;
     verifier_.add_records(*records);
     added_end_index_ += records->size();
+    record_pool_.release_batch(*records);
   } else {
     const std::optional<OutcomeBatch> batch = take_front(mutex_, outcome_batches_);
     if (!batch) return false;
     verifier_.add_outcomes(batch->outcomes);
-    min_future_index_ = batch->min_future_index;
+    min_future_index_ = std::max(min_future_index_, batch->min_future_index);
+    outcome_pool_.release_batch(batch->outcomes);
   }
   if (added_end_index_ >= min_future_index_) verifier_.check_records(min_future_index_);
   return true;
@@ -88,7 +105,7 @@ Verification VerificationPipeline::finish_verification() {
     throw_if_interrupted();
     progress.show_progress(1 - (static_cast<double>(outcome_batches_.size()) / static_cast<double>(batch_count + 1)));
   }
-  for (const std::vector<LogRecord>& records : record_batches_) verifier_.add_records(records);
+  for (const std::span<LogRecord> records : record_batches_) verifier_.add_records(records);
   for (const OutcomeBatch& batch : outcome_batches_) verifier_.add_outcomes(batch.outcomes);
   return verifier_.finish_verification();
 }

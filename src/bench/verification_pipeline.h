@@ -2,8 +2,9 @@
 
 #include <deque>
 #include <mutex>
-#include <vector>
+#include <span>
 
+#include "bench/batch_pool.h"
 #include "bench/log_readers.h"
 #include "bench/thread_group.h"
 #include "bench/verifier.h"
@@ -17,10 +18,10 @@ class VerificationPipeline {
  public:
   // `config` and `network` outlive the pipeline.
   VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options, std::uint64_t run_id,
-                       double expected_request_count);
+                       double expected_request_count, double peak_rate);
 
   // No `ok` outcome of a later batch has an index below `min_future_index`.
-  void add_outcomes(std::vector<Outcome> outcomes, Index min_future_index);
+  void add_outcomes(std::span<const Outcome> outcomes, Index min_future_index);
 
   [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }
 
@@ -29,7 +30,7 @@ class VerificationPipeline {
 
  private:
   struct OutcomeBatch {
-    std::vector<Outcome> outcomes;
+    std::span<Outcome> outcomes;
     Index min_future_index = 0;
   };
 
@@ -37,10 +38,13 @@ class VerificationPipeline {
   void publish_records();
   bool verify_next_batch();
 
-  std::vector<LogRecord> unpublished_records_;  // The log follower's.
+  BatchPool<LogRecord> record_pool_;
+  BatchPool<Outcome> outcome_pool_;
+  std::span<LogRecord> unpublished_records_;  // The log follower's.
+  std::size_t unpublished_count_ = 0;
 
   std::mutex mutex_;
-  std::deque<std::vector<LogRecord>> record_batches_;
+  std::deque<std::span<LogRecord>> record_batches_;
   std::deque<OutcomeBatch> outcome_batches_;
 
   Verifier verifier_;
