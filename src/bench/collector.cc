@@ -20,6 +20,11 @@ void Collector::collect_requests(Nanoseconds limit_ns) {
           last_due_times_ns_[index] = slot.sample.due_time_ns;
           const Status status = slot.sample.status;
           if (status == Status::kOk || status == Status::kOutcomeUnknown) outcomes_.push_back(slot.outcome);
+          // A late collection would otherwise grow the vector, and its page faults would make the next one later.
+          if (outcomes_.size() == BatchPool<Outcome>::kBatchSize) {
+            pipeline_.add_outcomes(outcomes_, min_future_index_);
+            outcomes_.clear();
+          }
           bounds = {std::max(bounds.max_finish_time_ns, slot.sample.finish_time_ns),
                     std::max(bounds.max_index, slot.outcome.index)};
           if (!statistics_) return;

@@ -1,5 +1,6 @@
 // Receiving entries: from the leader, as committed entries from any node, or as a snapshot.
 #include "base/mutation.h"
+#include "base/prefetch.h"
 #include "raft/raft.h"
 
 namespace flatlog {
@@ -10,6 +11,16 @@ namespace {
       "the cluster's log conflicts with this replica's committed entry {}, so the cluster recovered from old disks and "
       "lost commands; this replica stops and preserves its data directory: examine it with `flatlog inspect`",
       index);
+}
+
+// Prefetches and removes whole blocks of `unprefetched` until it starts 2 KiB after `unread`. Both end together.
+void prefetch_ahead(Bytes& unprefetched, Bytes unread) {
+  while (unprefetched.size() >= kKibibyte && unprefetched.size() + 2 * kKibibyte > unread.size()) {
+#pragma GCC unroll 16
+    for (std::size_t offset = 0; offset < kKibibyte; offset += kCacheLineBytes)
+      prefetch_for_read(&unprefetched[offset]);
+    unprefetched = unprefetched.subspan(kKibibyte);
+  }
 }
 
 }  // namespace
@@ -53,7 +64,10 @@ InputStatus Raft::handle_append_request(Peer& peer, const AppendRequest& request
     }
     session_.matched_index = std::max(session_.matched_index, previous_id.index);
   }
+  // Another core may have received the frame.
+  Bytes unprefetched = entries;
   while (const std::optional<Entry> entry = take_entry(entries)) {
+    prefetch_ahead(unprefetched, entries);
     if (entry->header.index < log_.get_base_index()) continue;
     const AppendStatus status = accept_entry(*entry);
     if (status != AppendStatus::kAccepted) return status;
