@@ -84,10 +84,43 @@ serial thread on every command's path at the peak.
 
 Measured on the busy machine: a dependent chain of multiplications ran at an effective 2.35 GHz, a dependent random load
 took 250 to 390 ns, and independent prefetches 4 to 7 ns each. A command has about five random lines, so memory allows
-about 30 ns. The remainder is instructions and mispredicted branches. Not tried: SSE2 tag matching, reusing the
-prefetch's hashes, and a result checksum that does not stall on store forwarding (about 8% of the samples).
+about 30 ns. The remainder is instructions and mispredicted branches.
 
 ## Snapshots
 
 Unchanged. With 1 million accounts and 1.8 million holds the snapshot is 21.9 MB: about 4 bytes per account and 10 per
 hold, with the benchmark's sequential ids. It is encoded in 35 to 58 ms. Random 128-bit ids would need 16 bytes each.
+
+## Version 0.1.2: the sequencer's instructions
+
+A scratch program loads each variant of the real `Sequencer` as a shared library, and polls them in turn on one CPU, while
+another CPU produces requests or frames and copies the ring. It has no sockets and no disk. Times are relative to the first
+row, from the interquartile mean of 40 paired rounds; differences under 3% are noise. Instructions per command are from
+callgrind, which has no noise. Each row includes the rows above it. All variants gave the same state checksum.
+
+| Commit | Change | Leader: time | instructions | Follower: time | instructions |
+|---|---|---|---|---|---|
+| | Before: medians of 296 and 258 ns | 1 | 1,979 | 1 | 2,308 |
+| 68fcf2f | AVX2 for long checksums | 1.01 | 1,979 | 0.82 | 2,193 |
+| 89d8d70 | Append and verify without store forwarding stalls | 0.99 | 1,939 | 0.80 | 2,129 |
+| 4794355 | One space check per group of requests | 0.90 | 1,754 | 0.83 | 2,130 |
+| 5b93628 | Hash each result one command later | 0.92 | 1,765 | 0.85 | 2,140 |
+| 856c88b | SSE2 tag matching, inlined hold table | 0.88 | 1,674 | 0.80 | 2,050 |
+| d4c5a79 | Prefetch the next group's entries and the deferred replies | 0.84 | 1,705 | 0.84 | 2,070 |
+| 1d299bc | Apply reuses the slots that the prefetch found | 0.82 | 1,676 | 0.79 | 2,042 |
+| f8720f8 | Prefetch queues and the ring in blocks of 1 KiB | 0.79 | 1,619 | 0.79 | 2,014 |
+| 12c1e4b | Inline the leader's append, queue and reply paths | 0.72 | 1,431 | 0.77 | 2,013 |
+| 92b8f24 | Inline accept and apply | 0.71 | 1,388 | 0.74 | 1,933 |
+| 62a9f6e | Groups of 32, at most 128 entries ahead (with 61d2590, which applies in small steps) | 0.73 | 1,414 | 0.76 | 1,957 |
+
+Variants that were not committed, as leader and follower times after and before:
+
+| Variant | Leader | Follower |
+|---|---|---|
+| Consecutive hold ids share one hash, at a fixed stride between buckets | 0.81 against 0.84 | 0.78 against 0.84 |
+| No loads of the ring's entries before the ledger's prefetch | 0.82 against 0.71 | 0.96 against 0.74 |
+| Read instead of write prefetches for the ledger | 0.69 against 0.71 | 0.73 against 0.74 |
+| `-flto` | 0.76 against 0.71 | 0.83 against 0.74 |
+| Prefetch the next group of requests while one is admitted | 0.72 against 0.73 | 0.76 against 0.76 |
+
+The first of these helps only clients whose ids are sequential, as the benchmark's are.
