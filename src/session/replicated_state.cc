@@ -82,12 +82,12 @@ void ReplicatedState::apply_command(const Entry& entry) {
   WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
   session->replicated.mark = header.sequence - header.mark_distance;
 
-  progress_.result_checksum = get_result_checksum();
   const std::size_t result_size_bytes = state_machine_->apply_command(
       {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
   CHECK(result_size_bytes <= kMaxResultBytes);
   slot.outcome = {header.sequence, header.index, header.payload_checksum,
                   static_cast<std::uint32_t>(result_size_bytes)};
+  progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
   last_result_slot_ = &slot;
 }
 
@@ -129,9 +129,7 @@ void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
 }
 
 void ReplicatedState::save_state(SnapshotOutput& output) const {
-  Progress progress = progress_;
-  progress.result_checksum = get_result_checksum();
-  output.write_bytes(view_bytes(progress));
+  output.write_bytes(view_bytes(progress_));
   sessions_.save_snapshot(output);
   if (progress_.settings.state_machine_id != 0) state_machine_->save_snapshot(output);
 }
@@ -145,7 +143,6 @@ void ReplicatedState::load_snapshot(SnapshotInput& input) {
   }
   input.read_bytes(view_mutable_bytes(membership_));
   input.read_bytes(view_mutable_bytes(progress_));
-  last_result_slot_ = nullptr;
   const bool has_settings = progress_.settings.state_machine_id != 0;
   if (has_settings) apply_settings(progress_.settings);
   sessions_.load_snapshot(input);

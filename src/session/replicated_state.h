@@ -44,10 +44,7 @@ class ReplicatedState {
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
-  [[nodiscard]] std::uint64_t get_result_checksum() const {
-    if (last_result_slot_ == nullptr) return progress_.result_checksum;
-    return compute_checksum(last_result_slot_->get_result(), progress_.result_checksum);
-  }
+  [[nodiscard]] std::uint64_t get_result_checksum() const { return progress_.result_checksum; }
   // Precondition: the last applied entry is a command.
   [[nodiscard]] const WindowSlot& get_last_result() const { return *last_result_slot_; }
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
@@ -74,8 +71,6 @@ class ReplicatedState {
   SessionTable sessions_;
   ClusterSettings local_settings_;
   Progress progress_;
-  // The result that progress_.result_checksum lacks, or null. Hashing it right after the state machine has
-  // stored it would stall store forwarding.
   const WindowSlot* last_result_slot_ = nullptr;
   Membership membership_;
   mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.
