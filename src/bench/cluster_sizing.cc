@@ -22,6 +22,8 @@ constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindo
 constexpr std::size_t kMaxPipelinedConnectionCount = 256;
 constexpr std::size_t kMaxBackgroundSubscriberCount = 64;
 constexpr std::size_t kMinPipelinedCpuCount = 7;
+constexpr std::size_t kMaxReservedGeneratorCpuCount = 9;
+constexpr double kPipelinedRatePerGenerator = 375'000;
 constexpr std::size_t kMinLeaderCpuCount = 8;
 constexpr std::size_t kAccountsPerLoadFactor = 10'000'000;
 constexpr double kRatePerBackgroundCpu = 150'000;
@@ -129,7 +131,13 @@ std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica
     }
   };
   const bool is_pipelined = workload.connection_count <= kMaxPipelinedConnectionCount;
-  if (is_pipelined) move_cpus(threads.generator_cpus, kMinPipelinedCpuCount);
+  if (is_pipelined) {
+    // One more CPU is the preemption guard's.
+    const auto thread_count =
+        static_cast<std::size_t>(std::ceil(workload.get_peak_rate() / kPipelinedRatePerGenerator));
+    move_cpus(threads.generator_cpus,
+              std::clamp(thread_count + 1, kMinPipelinedCpuCount, kMaxReservedGeneratorCpuCount));
+  }
   move_cpus(threads.leader_cpus, is_pipelined ? kMinPipelinedCpuCount : kMinLeaderCpuCount);
   return {fmt::format("leader_cpus=[{}]", fmt::join(threads.leader_cpus, ",")),
           fmt::format("generator_cpus=[{}]", fmt::join(threads.generator_cpus, ",")),

@@ -172,6 +172,16 @@ TEST(ClusterSizingTest, PeakHasTwoSecondsOfRingAndALogThatWraps) {
   EXPECT_GT(find_override(overrides, "max_sessions"), 2000);
 }
 
+TEST(ClusterSizingTest, HighPipelinedRateKeepsMoreGeneratorCpus) {
+  HostCpus host{.allowed = CpuList(32)};
+  std::iota(host.allowed.begin(), host.allowed.end(), 0);
+  Workload workload = load_example("capacity");
+  const auto count_generator_cpus = [&] { return std::ranges::count(plan_cpus(workload, 5, host).at(1), ',') + 1; };
+  EXPECT_EQ(count_generator_cpus(), 9);
+  workload.phases.front().rate = 2'000'000;
+  EXPECT_EQ(count_generator_cpus(), 7);
+}
+
 TEST(ClusterSizingTest, RingAndEmulatedLogShrinkToFitMemory) {
   const auto overrides =
       size_cluster(load_example("capacity"), {Profile::kEmulated, 5}, {24 * kGibibyte, 64 * kGibibyte});
