@@ -52,6 +52,7 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
 // that the first pass over the log costs no more than the later ones.
 void activate_file_pages(const Config& config) {
   std::vector<std::jthread> threads;
+  threads.reserve(config.nodes.size());
   for (const NodeConfig& node : config.nodes) {
     threads.emplace_back([&node] {
       std::vector<char> buffer(256 * kKibibyte);
