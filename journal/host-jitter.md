@@ -46,3 +46,45 @@ for the same purpose.
 
 First comparison, 12 s each on a quiet host: client p99.9 and p99.99 of 397 and 696 µs with the guard, and 442 and
 950 µs without. No long intruder ran during either.
+
+## Where the tail on `disk` comes from
+
+The peak on `disk` often has a p99 of several times the disk probe's. A trace recorded three kinds of event beside the report's 20
+longest stalls: gaps between 1 kHz timer samples on a CPU, with the steal time that the kernel then accounted; preemptions of a
+spinning thread; and block requests with a long time from issue to interrupt. Three runs of 22 s, with 5 to 9 s stolen, had a
+client p99 of 4.4 to 4.8 ms. Of the 42 stalls that were listed:
+
+- 33 were mostly between append and commit. 32 of those overlapped 1 to 13 block requests of 1 to 3.7 ms, and a commit waits for
+  up to two writes and their flushes in series.
+- 24 overlapped a gap of 1.8 to 7.9 ms in a virtual CPU's timer samples. For 16, the kernel accounted steal time.
+- None overlapped a preemption of over 0.4 ms by another thread of the guest. One overlapped no event.
+
+The kinds do not add up to each stall's length, because shorter events were not recorded.
+
+**Wrong guess: the size of the logs.** The probe rewrites 640 MiB, and the benchmark 7 GiB or more. With files of 1.5 GiB the probe's
+p99 was 745 to 808, against 761 to 910. With logs of 512 MiB, flatlog's was still 3,768 to 4,162.
+
+**Fewer spinning threads.** With 22 instead of 30, the generator saturated, but the commit p99 was 790 to 1,065 against 889 to 3,506.
+Two short local series with 25 and 27 also looked better. So seven layouts ran in random order, three times for 7 s. A cell is the
+client p99, and the steal time in ms.
+
+| Leader CPUs, generator CPUs | Spinning | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| 10, 9: the default | 30 | 7,832 (3,840) | 1,622 (150) | 1,311 (80) |
+| 8, 8 | 27 | 6,816 (5,870) | 1,548 (250) | 1,270 (90) |
+| 7, 8 | 26 | 3,834 (1,590) | 1,081 (60) | 3,932 (1,380) |
+| 6, 8 | 25 | 5,964 (8,810) | 1,466 (40) | 1,139 (40) |
+| 10, 9, inline writer | 26 | 3,818 (1,020) | 963 (30) | 926 (20) |
+| 8, 8, inline writer | 23 | 3,916 (1,450) | 1,130 (20) | 1,982 (260) |
+| 7, 8, inline writer | 22 | 1,925 (310) | 1,028 (10) | 3,604 (1,280) |
+
+The p99 follows the steal time in every layout: at most 1,622 with up to 150 ms stolen, and at least 3,604 with over 1 s. No layout
+avoids the noisy periods. On `emulated`, 8 and 8 cost 8 to 17 µs at p50. The inline writer (52ffa1a, removed by 62e9703) polls a
+follower's log writer on its sequencer's thread. It won all three pairs at p99, but its submissions blocked that thread 2 to 54 times
+per run, which lets a slow disk delay heartbeat responses. It would also gain nothing where a replica has its own host. The
+default stays.
+
+**A control without flatlog.** The disk probe has no network and five spinning threads, so it is not exposed to this. The pipeline
+probe, with its followers writing to the real disk through a polled io_uring, has 26. It has no checksum, session, ledger or
+snapshot, and it has the same tail: 557 / 2,647 / 14,756 and 632 / 2,688 / 8,190, alternating with flatlog's 545 / 1,720 / 16,908 and
+504 / 1,909 / 8,520, in runs of 4 s. [baseline.md](baseline.md) has longer runs.
