@@ -63,10 +63,16 @@ class RecordQueue {
     if (read_position_ == cached_tail_) {
       cached_tail_ = tail_.load(std::memory_order_acquire);
       if (read_position_ == cached_tail_) return {};
+      prefetch_first_lines();
     }
-    read_prefetcher_.prefetch_range(buffer_, read_position_, cached_tail_);
+    prefetch_records(0);
     if (load_size() == kWrapMarker) read_position_ += buffer_.size() - get_offset(read_position_);
     return {get_prefix(read_position_).data() + kPrefixBytes, load_size()};
+  }
+
+  // Consumer. Prefetches what peek_record will need after `distance_bytes` more have been popped.
+  void prefetch_records(std::size_t distance_bytes) {
+    read_prefetcher_.prefetch_range(buffer_, read_position_ + distance_bytes, cached_tail_);
   }
 
   // Returns the header of a record that push_record or emplace_record appended, without copying it.
@@ -106,6 +112,14 @@ class RecordQueue {
     return {&buffer_[get_offset(position)], kPrefixBytes};
   }
   [[nodiscard]] std::uint64_t load_size() const { return load_struct<std::uint64_t>(get_prefix(read_position_)); }
+
+  // A few new records fill no whole block of read_prefetcher_.
+  void prefetch_first_lines() const {
+    const std::uint64_t end_position = std::min(cached_tail_, read_position_ + 2 * kKibibyte);
+    for (std::uint64_t position = read_position_; position < end_position; position += kCacheLineBytes) {
+      prefetch_for_read(&buffer_[get_offset(position)]);
+    }
+  }
 
   // Makes contiguous space for a record at write_position_. Returns false if the queue is full.
   bool advance_write_limit(std::size_t size_bytes) {

@@ -97,7 +97,10 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
   has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
   // Only a request other than a command can end serving.
   bool admits_commands = is_serving();
+  std::size_t admitted_bytes = 0;
   for (const Bytes bytes : std::span(group).first(count)) {
+    // The next group's cache misses overlap with this one's work.
+    queue.prefetch_records(admitted_bytes += bytes.size());
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
     if (admits_commands && record.requester.type == RequestType::kCommand) {
       admit_session_request(record, bytes.subspan(sizeof(RequestRecord)));
