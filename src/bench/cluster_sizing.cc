@@ -22,8 +22,8 @@ constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindo
 constexpr std::size_t kMaxPipelinedConnectionCount = 256;
 constexpr std::size_t kMaxBackgroundSubscriberCount = 64;
 constexpr std::size_t kMinPipelinedCpuCount = 7;
-constexpr std::size_t kMaxReservedGeneratorCpuCount = 9;
-constexpr double kPipelinedRatePerGenerator = 375'000;
+// Above this rate, the generator and the leader's client agents each need one more CPU.
+constexpr double kHighPipelinedRate = 2'250'000;
 constexpr std::size_t kMinLeaderCpuCount = 8;
 constexpr std::size_t kAccountsPerLoadFactor = 10'000'000;
 constexpr double kRatePerBackgroundCpu = 150'000;
@@ -131,14 +131,9 @@ std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica
     }
   };
   const bool is_pipelined = workload.connection_count <= kMaxPipelinedConnectionCount;
-  if (is_pipelined) {
-    // One more CPU is the preemption guard's.
-    const auto thread_count =
-        static_cast<std::size_t>(std::ceil(workload.get_peak_rate() / kPipelinedRatePerGenerator));
-    move_cpus(threads.generator_cpus,
-              std::clamp(thread_count + 1, kMinPipelinedCpuCount, kMaxReservedGeneratorCpuCount));
-  }
-  move_cpus(threads.leader_cpus, is_pipelined ? kMinPipelinedCpuCount : kMinLeaderCpuCount);
+  const std::size_t pipelined_count = kMinPipelinedCpuCount + (workload.get_peak_rate() > kHighPipelinedRate ? 1 : 0);
+  if (is_pipelined) move_cpus(threads.generator_cpus, pipelined_count);
+  move_cpus(threads.leader_cpus, is_pipelined ? pipelined_count : kMinLeaderCpuCount);
   return {fmt::format("leader_cpus=[{}]", fmt::join(threads.leader_cpus, ",")),
           fmt::format("generator_cpus=[{}]", fmt::join(threads.generator_cpus, ",")),
           fmt::format("background_cpus=[{}]", fmt::join(threads.background_cpus, ","))};

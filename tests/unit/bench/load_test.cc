@@ -177,7 +177,7 @@ TEST(ClusterSizingTest, HighPipelinedRateKeepsMoreGeneratorCpus) {
   std::iota(host.allowed.begin(), host.allowed.end(), 0);
   Workload workload = load_example("capacity");
   const auto count_generator_cpus = [&] { return std::ranges::count(plan_cpus(workload, 5, host).at(1), ',') + 1; };
-  EXPECT_EQ(count_generator_cpus(), 9);
+  EXPECT_EQ(count_generator_cpus(), 8);
   workload.phases.front().rate = 2'000'000;
   EXPECT_EQ(count_generator_cpus(), 7);
 }
