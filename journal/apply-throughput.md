@@ -96,7 +96,7 @@ hold, with the benchmark's sequential ids. It is encoded in 35 to 58 ms. Random 
 A scratch program loads each variant of the real `Sequencer` as a shared library, and polls them in turn on one CPU, while
 another CPU produces requests or frames and copies the ring. It has no sockets and no disk. Times are relative to the first
 row, from the interquartile mean of 40 paired rounds; differences under 3% are noise. Instructions per command are from
-callgrind, which has no noise. Each row includes the rows above it. All variants gave the same state checksum.
+callgrind, which has no noise. Each row includes the rows above it. All followers had the same state checksum.
 
 | Commit | Change | Leader: time | instructions | Follower: time | instructions |
 |---|---|---|---|---|---|
@@ -121,6 +121,39 @@ Variants that were not committed, as leader and follower times after and before:
 | No loads of the ring's entries before the ledger's prefetch | 0.82 against 0.71 | 0.96 against 0.74 |
 | Read instead of write prefetches for the ledger | 0.69 against 0.71 | 0.73 against 0.74 |
 | `-flto` | 0.76 against 0.71 | 0.83 against 0.74 |
-| Prefetch the next group of requests while one is admitted | 0.72 against 0.73 | 0.76 against 0.76 |
 
 The first of these helps only clients whose ids are sequential, as the benchmark's are.
+
+Several rows are within the noise, so each of those was then taken out of the last row alone (60 rounds, while the host was slow:
+the unchanged library took 341 and 309 ns). A second copy of the unchanged library measured 1.01 and 1.00.
+
+| Change to the last row | Leader | Follower | Decision |
+|---|---|---|---|
+| Without 5b93628 | 0.97 | 0.99 | Removed by c3e5b71. |
+| Without d4c5a79 | 1.08 | 1.04 | Kept. |
+| Without 1d299bc | 1.06 | 1.05 | Kept. |
+| Groups of 64, 512 entries ahead, as before 62a9f6e | 1.55 | 1.64 | Kept. The first table shows no such gain, so it may depend on the host's load. |
+| With 276cd92, which prefetches the next group of requests | 0.98 | 1.01 | Kept on weak evidence: `admit_group` had 6 and 12% of a cluster's leader with it, and 12, 15 and 18% without. |
+
+## Version 0.1.2: following the bottleneck
+
+Each row is one run of `capacity.toml` on `emulated`, 4 to 6 s long, so the profiles are better evidence than the rates.
+
+| Bottleneck | Evidence | Change | Result |
+|---|---|---|---|
+| The benchmark's model | A run of 5 s took 80 s to finish. | c1f9d92: paged maps and a counting sort. | 37 s, with a smaller ring and log too. |
+| A late generator thread | Median lag 407 ms at 3,000,000/s. | 56958fa: smaller batches, and prefetches of request slots. | Median lag 0.24 ms. |
+| The followers' sequencer threads | Median append to commit 3.8 ms, while the leader had no queue. The kernel's receive path had 30% of their samples. | ce3bbdc: `disk-log` polls the peer agents during a backlog. | The kernel has 1 to 7%. At 2,700,000/s, 0.4% refused instead of 7.4%, and median append to commit 278 instead of 680 µs (both with fa1ea2c). |
+| The same threads, now reading another core's frames | Checksums had 19% of their samples. | fa1ea2c: prefetch 2 KiB ahead in a frame. | About 5%, at a 9% lower rate; over a quarter of the samples are idle polls. |
+| The log writers | Activating tmpfs pages had 20 to 25% of their samples, in the first pass over the log. | ac557fa: the benchmark reads the files once. | No such samples. |
+| The collector | Page faults had 60% of its CPU. It fell 2 s behind, which stopped the generator. | ac557fa: pre-touched batches. | No change: the wrong guess. |
+| The same | A late collection grew its vector, which made the next one later. | fa1ea2c: at most 4,096 outcomes at once. | 0.44 CPUs instead of 1, and 4% in the kernel. The batches of ac557fa were not measured apart from this. |
+| Six generator threads | Lag p99 43 ms at 2,700,000/s. | ceaeecb: eight threads. | Lag p99 0.3 to 1.1 ms, but the three client agents fell 110 and 150 ms behind in two of three runs. |
+| Three client agents | The row above. | ebd1ba3: seven generator threads and four agents above 2,250,000/s. | Lag p99 0.4 to 1.0 ms, send to read p99 0.5 to 0.8 ms. |
+
+Not kept: building the client's `Completion` in place. One stalled load had 11% of the generator's samples, but most of them moved
+to the next function that waits for the same stores.
+
+The 5 to 20 ms delays before the append are mostly queues, not pauses. Three profiles of 2 to 3 s had no gap over 2.5 ms in the leader's
+sequencer, except while `perf` itself took its CPU in an overload. One had a 9 ms pause of five other leader threads at once, with no other task
+on their CPUs, which is the host.
