@@ -49,6 +49,7 @@ class RunOptions:
     previous_executable: Path | None = None
     is_overloaded: bool = False
     settings: dict[str, object] = field(default_factory=dict)
+    fault_names: list[str] = field(default_factory=list)  # Empty: all kinds.
 
 
 def build_command(program: str, *arguments: str) -> list[str]:
@@ -76,6 +77,7 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     arguments = (f"--config={config_path}", f"--seed={seed}")
     history_path = directory / "history.pickle"
     nemesis_options = [f"--executable={options.executable}", f"--fault-count={options.fault_count}"]
+    nemesis_options += [f"--fault={name}" for name in options.fault_names]
     if options.previous_executable:
         nemesis_options.append(f"--previous-executable={options.previous_executable}")
     nemesis_command = build_command("nemesis.py", *arguments, *nemesis_options)
@@ -110,7 +112,8 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--runs", type=int, default=16)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; each uses about 3 cores")
-    parser.add_argument("--fault-count", type=int, default=42, help="per run")
+    parser.add_argument("--fault-count", type=int, default=46, help="per run")
+    parser.add_argument("--fault", action="append", default=[], help="inject only this kind; may be repeated")
     parser.add_argument("--rate", type=int, default=5000, help="the callers' commands per second, at most")
     parser.add_argument("--previous-executable", type=Path, help="each run starts with a rolling upgrade from this one")
     parser.add_argument("--overload", action="store_true", help="dedicated threads and a query flood; needs 24 CPUs")
@@ -118,7 +121,7 @@ def main() -> None:
     arguments = parser.parse_args()
     options = RunOptions(
         arguments.executable, arguments.fault_count, arguments.rate, arguments.previous_executable, arguments.overload,
-        dict(assignment.split("=", 1) for assignment in arguments.set),
+        dict(assignment.split("=", 1) for assignment in arguments.set), arguments.fault,
     )
 
     def check_seed(seed: int) -> bool:

@@ -82,7 +82,7 @@ class LocalCluster:
 
         return {status.node_id: status for status in asyncio.run(fetch_all()) if status}
 
-    def wait_until(self, get_value: Callable[[], T | None], description: str) -> T:
+    def wait_until(self, get_value: Callable[[], T | None], description: str, poll_interval_s: float = 0.03) -> T:
         """Returns the first true result of `get_value`. Raises if a node exits or the wait times out."""
         deadline_s = time.monotonic() + LIVENESS_TIMEOUT_S
         while not (value := get_value()):
@@ -91,7 +91,7 @@ class LocalCluster:
                     raise RuntimeError(f"node_id={node_id} exited with status {process.returncode}")
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"timed out waiting until {description}:\n{self.run_command('status').stdout}")
-            time.sleep(0.03)
+            time.sleep(poll_interval_s)
         return value
 
     def wait_for_leader(self, condition: Callable[[NodeStatus], bool] = lambda _: True) -> NodeStatus:

@@ -44,6 +44,8 @@ class Nemesis:
             "forget_in_stale_majority": self.forget_in_stale_majority,
             "transfer": lambda: cluster.retry_admin_command("transfer-leadership"),
             "replace_member": self.replace_member,
+            "fail_new_leader": self.fail_new_leader,
+            "kill_during_catch_up": self.kill_during_catch_up,
         }
 
     def run_fault(self, name: str) -> None:
@@ -154,6 +156,41 @@ class Nemesis:
         self.sleep_through_election()
         self.set_faults(node_ids)
 
+    def fail_new_leader(self) -> None:
+        """Slow disks delay a new leader's first commit. It fails while the requests that it accepted wait for that."""
+        old_leader = self.cluster.wait_for_leader()
+        self.set_faults(self.cluster.voter_ids, f"--disk-delay-us={self.random.choice((20_000, 40_000, 150_000))}")
+        self.cluster.stop_nodes([old_leader.node_id], self.random.choice((signal.SIGKILL, signal.SIGTERM)))
+
+        def find_new_leaders() -> list[int]:
+            return [each.node_id for each in self.cluster.fetch_statuses().values() if each.is_leader]
+
+        node_ids = self.cluster.wait_until(find_new_leaders, "a new leader is elected", poll_interval_s=0)[:1]
+        time.sleep(self.random.uniform(0, 0.02))
+        if self.random.random() < 0.5:
+            self.cluster.stop_nodes(node_ids)
+        else:
+            self.cluster.send_signal(node_ids, signal.SIGSTOP)
+            self.sleep_through_election()
+            self.cluster.send_signal(node_ids, signal.SIGCONT)
+        self.set_faults([each for each in self.cluster.voter_ids if each in self.cluster.processes])
+
+    def kill_during_catch_up(self) -> None:
+        """Two followers write a backlog in parts while the majority depends on them. They or all voters then crash."""
+        leader_id = self.cluster.wait_for_leader().node_id
+        follower_ids = [each for each in self.choose_voters(5) if each != leader_id][:4]
+        lagging_ids, current_ids = follower_ids[:2], follower_ids[2:]
+        self.cluster.send_signal(lagging_ids, signal.SIGSTOP)
+        time.sleep(self.random.uniform(0.02, 0.3))
+        self.cluster.send_signal(current_ids, signal.SIGSTOP)
+        self.cluster.send_signal(lagging_ids, signal.SIGCONT)
+        time.sleep(self.random.uniform(0, 0.005))
+        node_ids = self.random.choice((lagging_ids, [*follower_ids, leader_id]))
+        self.cluster.stop_nodes(node_ids)
+        self.cluster.send_signal(self.cluster.processes, signal.SIGCONT)
+        if self.random.random() < 0.5:
+            self.remove_markers(node_ids)
+
     def inject_fault(self, *options: str) -> None:
         node_ids = self.choose_voters(self.random.randint(1, 3))
         self.set_faults(node_ids, *options)
@@ -244,7 +281,8 @@ def main() -> None:
     parser.add_argument("--previous-executable", type=Path, help="starts with this one, and upgrades before the faults")
     parser.add_argument("--config", type=Path, required=True, help="a cluster.toml with fault_injection = true")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--fault-count", type=int, default=21, help="every 21 faults include each kind once")
+    parser.add_argument("--fault-count", type=int, default=23, help="every 23 faults include each kind once")
+    parser.add_argument("--fault", action="append", help="inject only this kind; may be repeated")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with LocalCluster(arguments.previous_executable or arguments.executable, arguments.config) as cluster:
@@ -253,9 +291,10 @@ def main() -> None:
         cluster.wait_until_recovered()
         if arguments.previous_executable:
             nemesis.upgrade_nodes(arguments.executable)
+        kinds = arguments.fault or list(nemesis.faults)
         names: list[str] = []
         for _ in range(arguments.fault_count):
-            names = names or nemesis.random.sample(list(nemesis.faults), len(nemesis.faults))
+            names = names or nemesis.random.sample(kinds, len(kinds))
             print(time.strftime("%H:%M:%S", time.gmtime()), names[-1], flush=True)
             nemesis.run_fault(names.pop())
         cluster.retry_admin_command("checksum")

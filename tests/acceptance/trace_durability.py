@@ -3,6 +3,9 @@
 It starts a cluster and sends commands from concurrent callers, so that log writes can overlap. `perf` records the
 completion of each direct write, which for a synchronous write follows the cache flush. The batch headers on disk say
 which entries each write held. It needs root, `perf`, and a file system that uses iomap, such as ext4 or XFS.
+
+With --split-writes, which needs ext4, pairs of followers are paused in turn. Replies then depend on followers that
+write their backlog in parts, and such a batch counts from the end of an fdatasync that started after its last part.
 """
 
 import argparse
@@ -19,6 +22,7 @@ import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from history import History
 from local_cluster import LocalCluster, create_cluster
@@ -26,23 +30,55 @@ from recording_client import Gateway, Workload
 from wire import RequestType, Status
 
 COMPLETION = re.compile(r"(\d+\.\d+): .* ino (0x\w+) .* offset (0x\w+) flags (\S+) .* error 0 ret (\d+)")
+FILE_SYNC = re.compile(r"(\d+) +(\d+\.\d+): +ext4:ext4_sync_file_(enter|exit): dev \S+ ino (\d+) (.*)")
 MAJORITY = 3
 CALLER_COUNT = 4
+PAUSE_DURATION_S = 0.06
 
 
-def read_batches(path: Path) -> Iterator[tuple[int, range]]:
-    """Yields the end offset and the entry indexes of each batch of a segment that was written once."""
+class Batch(NamedTuple):
+    offset: int
+    end_offset: int
+    indexes: range
+
+
+class Write(NamedTuple):
+    time_ns: int
+    size_bytes: int
+    is_synchronous: bool
+
+
+class Sync(NamedTuple):
+    time_ns: int
+    is_split: bool
+
+
+def read_batches(path: Path) -> Iterator[Batch]:
+    """Yields the batches of a segment that was written once."""
     content, offset = path.read_bytes(), 0
     while content[offset + 8 : offset + 12] == b"FLBA":
         size_bytes, first_index, last_index = struct.unpack_from("<I36xQQ", content, offset + 24)
         if size_bytes == 0:
             return
+        yield Batch(offset, offset + size_bytes, range(first_index, last_index + 1))
         offset += size_bytes
-        yield offset, range(first_index, last_index + 1)
 
 
-async def send_commands(cluster: LocalCluster, command_count: int) -> dict[int, int]:
-    """Returns the arrival time of each reply, by index."""
+async def pause_followers_in_turn(cluster: LocalCluster, leader_id: int) -> None:
+    follower_ids = [each for each in cluster.voter_ids if each != leader_id]
+    try:
+        while True:
+            cluster.send_signal(follower_ids[:2], signal.SIGSTOP)
+            await asyncio.sleep(0.005)  # The commands that are sent meanwhile need the resumed pair.
+            cluster.send_signal(follower_ids[2:], signal.SIGCONT)
+            await asyncio.sleep(PAUSE_DURATION_S)
+            follower_ids.reverse()
+    finally:
+        cluster.send_signal(follower_ids, signal.SIGCONT)
+
+
+async def send_commands(cluster: LocalCluster, command_count: int, leader_id: int | None) -> dict[int, int]:
+    """Returns the arrival time of each reply, by index. With `leader_id`, its followers are paused in turn."""
     history, workload = History(), Workload(seed=1)
     gateway = Gateway(cluster.file, history)
 
@@ -52,7 +88,10 @@ async def send_commands(cluster: LocalCluster, command_count: int) -> dict[int, 
         for sequence in range(1, command_count // CALLER_COUNT + 1):
             await gateway.call_leader(RequestType.COMMAND, workload.create_command(), session_id, sequence, sequence)
 
+    pause_task = asyncio.create_task(pause_followers_in_turn(cluster, leader_id)) if leader_id else None
     await asyncio.gather(*(run_caller() for _ in range(CALLER_COUNT)))
+    if pause_task:
+        pause_task.cancel()
     return {
         attempt.reply.log_index: attempt.reply_time_ns
         for attempt in history.attempts
@@ -60,32 +99,71 @@ async def send_commands(cluster: LocalCluster, command_count: int) -> dict[int, 
     }
 
 
-def trace_commands(cluster: LocalCluster, inodes: list[int], command_count: int) -> tuple[dict[int, int], str]:
+def trace_commands(
+    cluster: LocalCluster, inodes: list[int], command_count: int, splits_writes: bool
+) -> tuple[dict[int, int], str]:
     """Returns the reply times and the text of the trace."""
     trace_path = cluster.file.path.with_name("perf.data")
     event_filter = " || ".join(f"ino == {inode}" for inode in inodes)
     command = ["perf", "record", "-qa", "-k", "CLOCK_MONOTONIC", "-o", str(trace_path)]
+    file_sync_events = ["ext4:ext4_sync_file_enter", "ext4:ext4_sync_file_exit"] if splits_writes else []
+    for event in ["iomap:iomap_dio_complete", *file_sync_events]:
+        command += ["-e", event, "--filter", event_filter]
     # perf starts its child once it records. The child prints a line, and exits at the end of its input.
-    command += ["-e", "iomap:iomap_dio_complete", "--filter", event_filter, "--", "sh", "-c", "echo; cat"]
+    command += ["--", "sh", "-c", "echo; cat"]
+    leader_id = cluster.wait_for_leader().node_id if splits_writes else None
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as perf:
         if not (perf.stdout and perf.stdout.readline()):
             raise RuntimeError("perf record failed")
-        reply_times_ns = asyncio.run(send_commands(cluster, command_count))
+        reply_times_ns = asyncio.run(send_commands(cluster, command_count, leader_id))
         cluster.wait_until_recovered()
-    command = ["perf", "script", "--ns", "-F", "time,event,trace", "-i", str(trace_path)]
+    command = ["perf", "script", "--ns", "-F", "tid,time,event,trace", "-i", str(trace_path)]
     return reply_times_ns, subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
 
-def find_sync_times(trace: str, paths_by_inode: dict[int, Path]) -> dict[int, list[int]]:
-    """Returns, by index, the sorted times at which a replica completed a synchronous write of that entry."""
-    batches = {inode: dict(read_batches(path)) for inode, path in paths_by_inode.items()}
-    times_by_index: dict[int, dict[Path, int]] = defaultdict(dict)
-    for time_s, inode, offset, flags, size_bytes in COMPLETION.findall(trace):
-        if "DSYNC" in flags.split("|") and int(size_bytes) > 0:
-            # The tracepoint reports the file position after the write.
-            for index in batches[int(inode, 16)].get(int(offset, 16), []):
-                times_by_index[index][paths_by_inode[int(inode, 16)].parent] = int(time_s.replace(".", ""))
-    return defaultdict(list, {index: sorted(times.values()) for index, times in times_by_index.items()})
+def parse_time_ns(time_s: str) -> int:
+    return int(time_s.replace(".", ""))
+
+
+def find_file_syncs(trace: str) -> dict[int, list[tuple[int, int]]]:
+    """Returns, by inode, the start and end time of each successful fdatasync."""
+    start_times_ns: dict[str, int] = {}
+    syncs = defaultdict(list)
+    for thread_id, time_s, phase, inode, details in FILE_SYNC.findall(trace):
+        if phase == "enter":
+            start_times_ns[thread_id] = parse_time_ns(time_s)
+        elif details == "ret 0" and thread_id in start_times_ns:
+            syncs[int(inode)].append((start_times_ns.pop(thread_id), parse_time_ns(time_s)))
+    return syncs
+
+
+def find_batch_sync(batch: Batch, writes: list[Write], file_syncs: list[tuple[int, int]]) -> Sync | None:
+    """`writes` are those that end within `batch`. A volatile write needs an fdatasync that starts after it."""
+    if sum(write.size_bytes for write in writes) < batch.end_offset - batch.offset:
+        return None
+    last_write_time_ns = max(write.time_ns for write in writes)
+    if all(write.is_synchronous for write in writes):
+        return Sync(last_write_time_ns, is_split=False)
+    return min((Sync(end, is_split=True) for start, end in file_syncs if start > last_write_time_ns), default=None)
+
+
+def find_entry_syncs(trace: str, paths_by_inode: dict[int, Path]) -> dict[int, list[Sync]]:
+    """Returns, by index, when the entry became durable on each replica, in order of time."""
+    batches = {inode: list(read_batches(path)) for inode, path in paths_by_inode.items()}
+    writes: dict[tuple[int, int], list[Write]] = defaultdict(list)  # By inode and batch number.
+    for time_s, inode_text, end_offset, flags, size_bytes in COMPLETION.findall(trace):
+        # The tracepoint reports the file position after the write.
+        inode = int(inode_text, 16)
+        number = bisect.bisect_left(batches[inode], int(end_offset, 16), key=lambda batch: batch.end_offset)
+        writes[inode, number].append(Write(parse_time_ns(time_s), int(size_bytes), "DSYNC" in flags.split("|")))
+    file_syncs = find_file_syncs(trace)
+    syncs_by_index: dict[int, dict[Path, Sync]] = defaultdict(dict)
+    for inode, path in paths_by_inode.items():
+        for number, batch in enumerate(batches[inode]):
+            if sync := find_batch_sync(batch, writes[inode, number], file_syncs[inode]):
+                for index in batch.indexes:
+                    syncs_by_index[index][path.parent] = sync
+    return defaultdict(list, {index: sorted(syncs.values()) for index, syncs in syncs_by_index.items()})
 
 
 def main() -> None:
@@ -94,26 +172,36 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="the parent of the data directories; not on tmpfs")
     parser.add_argument("--disk-backend", default="aio")
     parser.add_argument("--write-depth", type=int, default=0)
+    parser.add_argument("--split-writes", action="store_true", help="replies depend on log writes in parts")
     parser.add_argument("--commands", type=int, default=3000, help="at most 4000, so that no segment is reused")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     executable = arguments.executable
     settings = {"thread_mode": "compact", "segment_size_mib": 8}
     settings |= {"disk_backend": arguments.disk_backend, "write_depth": arguments.write_depth}
+    if arguments.split_writes:
+        settings["transfer_size_kib"] = 8
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
         LocalCluster(executable, create_cluster(executable, Path(directory), [], settings)) as cluster,
     ):
         cluster.wait_until_recovered()
         paths_by_inode = {path.stat().st_ino: path for path in Path(directory).glob("replica-*/segment-*")}
-        reply_times_ns, trace = trace_commands(cluster, list(paths_by_inode), arguments.commands)
-        sync_times_ns = find_sync_times(trace, paths_by_inode)
-    counts = Counter(bisect.bisect(sync_times_ns[index], time_ns) for index, time_ns in reply_times_ns.items())
+        inodes = list(paths_by_inode)
+        reply_times_ns, trace = trace_commands(cluster, inodes, arguments.commands, arguments.split_writes)
+        syncs = find_entry_syncs(trace, paths_by_inode)
+    counts = Counter(sum(sync.time_ns <= time_ns for sync in syncs[index]) for index, time_ns in reply_times_ns.items())
     print("Replies by the number of replicas that had synced the command:", json.dumps(counts, sort_keys=True))
     if not counts or min(counts) < MAJORITY:
         sys.exit("a reply preceded the sync on a majority")
-    margins_us = [(time_ns - sync_times_ns[index][MAJORITY - 1]) // 1000 for index, time_ns in reply_times_ns.items()]
+    third_syncs = {index: syncs[index][MAJORITY - 1] for index in reply_times_ns}
+    margins_us = [(time_ns - third_syncs[index].time_ns) // 1000 for index, time_ns in reply_times_ns.items()]
     print(f"From the third sync to the reply: minimum {min(margins_us)} µs, median {statistics.median(margins_us)} µs")
+    if arguments.split_writes:
+        split_count = sum(sync.is_split for sync in third_syncs.values())
+        print(f"Replies whose third sync ended a write in parts: {split_count}")
+        if not split_count:
+            sys.exit("no reply depended on a write in parts, so the trace proves nothing about them")
 
 
 if __name__ == "__main__":
