@@ -118,6 +118,7 @@ A model that wrote none of the changes since 0.1.1 read all of them.
 | No test noticed a group's space check that ignores the group's earlier entries. | That mutation passed all other scenarios. | A scenario. |
 | The simulated disk leaves a killed process's writes whole, so nothing tested a torn batch with a surviving marker, which split writes cause. | Reading | A test; recovery was correct. |
 | The ledger's tests prefetched each command just before they applied it, unlike a replica. | Reading | A property test; results were correct. |
+| Two new kinds of fault changed what the acceptance test's seeds draw, and dropped six kinds, among them `kill_all` and `wipe`. | Drawing both sequences | The test names its kinds; the new ones have their own case. |
 | The compatibility test lacked the files of 0.1.1. | Reading | Added. |
 | The io_uring flags need Linux 5.19, which the error did not say. | The kernel's source | It does. `auto` falls back to AIO. |
 

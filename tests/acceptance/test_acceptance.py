@@ -16,15 +16,26 @@ from wire import ENTRY_HEADER, Entry, EntryType, RequestType, Status
 
 EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
 RATE_PER_S = 1000
+# A change to this list changes which faults each seed draws. Give a new kind its own case.
+SAMPLED_FAULT_NAMES = [
+    "kill_minority", "kill_all", "terminate", "outlast_retention", "pause", "partition", "isolate_paused_leader",
+    "lossy_network", "slow_disk", "disk_error", "wipe", "corrupt_segments", "corrupt_snapshots", "corrupt_metadata",
+    "roll_back", "roll_back_and_reboot", "reboot", "reboot_all_with_old_and_empty_disk", "forget_in_stale_majority",
+    "transfer", "replace_member",
+]
 
 
 def find_rules(history: History) -> set[str]:
     return {rule for rule, _ in Checker(history).find_violations()}
 
 
-@pytest.mark.parametrize("seed", [1, 2], ids=["plaintext", "tls"])
-def test_promises_hold_under_faults(tmp_path: Path, seed: int) -> None:
-    options = RunOptions(EXECUTABLE, fault_count=10, rate_per_s=RATE_PER_S)
+@pytest.mark.parametrize(
+    ("seed", "fault_names", "fault_count"),
+    [(1, SAMPLED_FAULT_NAMES, 10), (2, SAMPLED_FAULT_NAMES, 10), (3, ["fail_new_leader", "kill_during_catch_up"], 4)],
+    ids=["plaintext", "tls", "new_leader_and_catch_up"],
+)
+def test_promises_hold_under_faults(tmp_path: Path, seed: int, fault_names: list[str], fault_count: int) -> None:
+    options = RunOptions(EXECUTABLE, fault_count=fault_count, rate_per_s=RATE_PER_S, fault_names=fault_names)
     checker = Checker(load_history(record_run(options, tmp_path, seed)))
     assert list(checker.find_violations()) == []
     assert len(checker.acknowledged) > 500
