@@ -157,3 +157,34 @@ to the next function that waits for the same stores.
 The 5 to 20 ms delays before the append are mostly queues, not pauses. Three profiles of 2 to 3 s had no gap over 2.5 ms in the leader's
 sequencer, except while `perf` itself took its CPU in an overload. One had a 9 ms pause of five other leader threads at once, with no other task
 on their CPUs, which is the host.
+
+Two alternating pairs of 3 s at 2,700,000/s, with a 512 MiB ring, confirmed the layout: p99 was 1.5 and 6.2 ms with four client agents, and 59 and 12 ms
+with three agents and eight generator threads.
+
+## Version 0.1.2: the result
+
+**3,000,000/s is missed.** `capacity.toml` with default settings and only the rate changed; 0.1.1 ran for 5 s instead of 10. All runs were verified.
+The host was slow and noisy: 0.1.1 missed the limits at 2,000,000/s in every run.
+
+| Offered | Version | Achieved, million/s | p99, ms | Refused, % | Steal, s |
+|---|---|---|---|---|---|
+| 3,000,000/s | 0.1.2 | 2.57, 2.02, 2.92 | 20, 241, 13 | 14, 32, 2.7 | 0.6, 2.2, 0.9 |
+| 2,400,000/s | 0.1.2 | 2.25, 2.28, 2.06 | 21, 25, 25 | 6.1, 5.1, 14 | 1.2, 6.0, 0.8 |
+| 2,400,000/s | 0.1.1 | 1.71, 1.69, 1.44 | 709, 15, 14 | 20, 23, 40 | 3.7, 2.3, 0.2 |
+| 2,000,000/s | 0.1.2 | 2.00, 1.99, 2.00 | 2.1, 6.9, 13 | 0, 0.35, 0.08 | 3.0, 1.3, 3.0 |
+| 2,000,000/s | 0.1.1 | 1.97, 1.98, 1.93 | 16, 19, 21 | 1.3, 1.1, 3.5 | 3.3, 3.2, 3.8 |
+| 600,000/s on `disk` | 0.1.2 | 0.60 | 5.3 | 0 | 1.4 |
+
+No rate that was tried met both limits in all three runs. Single runs in faster minutes met the limits at higher rates: 2,400,000/s for 10 s (p99 7.9 ms, before the last two changes), and, with a 512 MiB ring, 2,500,000/s for 5 s
+(7.6 ms) and 2,700,000/s for 3 s (1.5 ms).
+
+The limit is the leader's sequencer: in each run above that refused requests at 2,400,000/s or more, read to append had a p99 of 11 to 27 ms.
+
+- **The sockets and the storage allow the rate.** The bare pipeline probe, changed to batch its replies and to write on the leader too, held 3,000,000/s over 64
+  connections with a client p99 of 2.1 and 1.5 ms in two runs of 3 s. It has no ledger, sessions, checksums or snapshots.
+- **The serial work is ours, and its speed is the host's.** The same library of the leader's sequencer, without sockets or other load, took a median of 209 ns per command,
+  and 341 ns half an hour later. The budget is 333 ns. In a saturated cluster it took 340 to 490 ns.
+- A loop of independent additions took 1.7 to 2.1 ns per iteration on an idle machine, and 2.9 ns on some CPUs while all others spun, with or without `pause`. So virtual CPUs
+  probably share cores at times, contrary to the earlier probe. The guest sees no topology, and cannot avoid it.
+
+About half of the leader's samples are in apply and replies, so moving those to a second thread is the remaining option. It was not built.
