@@ -188,3 +188,10 @@ The limit is the leader's sequencer: in each run above that refused requests at 
   probably share cores at times, contrary to the earlier probe. The guest sees no topology, and cannot avoid it.
 
 About half of the leader's samples are in apply and replies, so moving those to a second thread is the remaining option. It was not built.
+
+The peak, in three alternating pairs of 3 s on `emulated`, in µs. The client's p99 followed the generator's lag in each run, so it decides nothing.
+
+| Pair | Commit p50 | Commit p99 | Client p99 |
+|---|---|---|---|
+| Without and with ce3bbdc | 61, 60, 69 → 55, 64, 68 | 123, 148, 167 → 110, 129, 133 | 258, 293, 729 → 1,024, 303, 328 |
+| 0.1.1 and 0.1.2 | 76, 72, 77 → 61, 69, 63 | 154, 135, 148 → 130, 142, 126 | 1,196, 285, 379 → 655, 387, 1,507 |
