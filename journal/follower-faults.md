@@ -112,7 +112,7 @@ The stalls of 18 and 40 ms in the slow-follower runs did not recur: the highest 
 below. The device has such stalls without flatlog. The probe's maximum was 17,324 in run 1, and a block trace had one flush of
 15,633.
 
-## All runs
+## All runs before split writes
 
 Commit cf4cb01 before its rebase, so on top of d5d554f, with 6 client and 4 peer threads. Each workload was shortened to between
 3 and 13 s by moving its faults earlier. The leader was paused three times and killed once. All runs verified, with no miss,
@@ -170,3 +170,92 @@ On `disk` these misses of the p99 remain, and **their cause is not proven**:
   without one on that machine, and 4.5 to 6.8 ms with it.
 - **Followers killed**, one run, and **partitioned**, two. In timelines of kills, the p50 rose by about half while the two followers read
   their logs and caught up on the shared device. The 18.6 ms of one partition was not traced.
+
+## All runs with split writes
+
+Commit 7d56e5a. Each workload was shortened to between 3 and 13 s by moving its faults earlier. The leader was paused three times and
+killed once. All 66 runs verified, with **no miss, hot allocation or hot page fault**, and no election beyond one per leader change. The
+hypervisor stole 0.9 to 10.9 s from each "unaffected" row of run 1, at most 0.6 s in run 2, and under 0.1 s in run 3. A paused follower caught up in
+1.1 to 1.3 s.
+
+A cell has the highest client p99 / p99.99 of any fault window, the rest of the run in brackets, and the longest gap in ms. Bold
+exceeds 1.5 times the rest in an "unaffected" row. Every gap meets its target.
+
+| `emulated` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Followers killed | **2,179** / **25,690** (676 / 3,178), 4.0 | 266 / 1,450 (221 / 1,008), 1.0 | 208 / 700 (197 / 1,098), 0.2 |
+| Followers partitioned | 305 / 1,393 (272 / 1,401), 0.9 | 232 / 774 (221 / 1,122), 0.3 | 218 / 463 (200 / 354), 0.3 |
+| Followers' disks slow | 344 / 2,228 (261 / 2,130), 0.3 | 264 / 733 (229 / 762), 0.2 | 229 / **790** (202 / 383), 0.2 |
+| Followers' links slow | **4,620** / 15,073 (2,900 / 25,952), 4.9 | 276 / **1,081** (236 / 647), 0.8 | 239 / 692 (226 / 2,408), 0.4 |
+| Follower paused 2 s | 565 / 3,031 (905 / 4,588), 2.2 | 209 / 430 (212 / 958), 0.1 | 204 / 375 (201 / 424), 0.1 |
+| Leader's fsync takes 40 ms | 326 / 1,712 (285 / 3,375), 1.5 | 234 / 1,147 (226 / 975), 0.2 | 225 / **1,597** (209 / 557), 0.3 |
+| Leader paused 40 ms | 43,516 / 45,351 (1,409 / 5,308), 40.5 | 41,943 / 42,977 (213 / 5,308), 40.3 | 41,681 / 42,442 (189 / 301), 40.2 |
+| Leader killed | 285 / 10,944 (253 / 1,065), 9.8 | 289 / 11,731 (219 / 424), 10.7 | 270 / 13,369 (204 / 660), 12.2 |
+| Leader partitioned | 108,003 / 135,266 (246 / 1,188), 126.6 | 100,663 / 126,878 (199 / 1,049), 120.0 | 119,538 / 146,801 (198 / 586), 138.1 |
+| Transfer | 746 / 1,583 (248 / 918), 0.7 | 506 / 1,130 (194 / 786), 0.5 | 573 / 1,565 (332 / 1,327), 0.6 |
+| Rolling restart | 255 / 1,688 (227 / 897), 0.5 | 229 / 889 (208 / 1,770), 0.6 | 205 / 930 (192 / 975), 0.5 |
+
+| `disk` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Followers killed | 6,783 / 12,517 (6,980 / 26,476), 3.1 | 2,621 / **8,258** (2,081 / 4,489), 0.8 | **1,302** / **8,651** (799 / 1,540), 0.8 |
+| Followers partitioned | 7,799 / 11,010 (5,407 / 9,241), 2.0 | 1,130 / 2,212 (1,302 / 3,883), 0.5 | 971 / 2,359 (811 / 3,506), 0.7 |
+| Followers' disks slow | 10,158 / 25,428 (9,962 / 39,322), 3.4 | 2,589 / 5,145 (3,654 / 9,830), 0.8 | **1,532** / 1,933 (946 / 10,682), 0.7 |
+| Followers' links slow | **14,156** / 17,170 (9,175 / 28,574), 7.4 | 1,155 / 1,712 (1,032 / 7,111), 0.5 | 913 / 1,401 (819 / 5,407), 0.4 |
+| Follower paused 2 s | 5,407 / **13,042** (4,751 / 7,668), 1.5 | 918 / 1,745 (1,278 / 3,899), 0.5 | 938 / **3,260** (807 / 1,761), 1.0 |
+| Leader's fsync takes 40 ms | 2,900 / 6,226 (3,621 / 8,356), 1.4 | 1,262 / 3,785 (983 / 3,244), 1.0 | 934 / 1,384 (836 / 3,604), 0.4 |
+| Leader paused 40 ms | 49,545 / 50,419 (4,948 / 7,602), 40.3 | 47,448 / 49,283 (1,130 / 3,277), 40.5 | 47,448 / 50,070 (836 / 1,524), 40.4 |
+| Leader killed | 4,424 / 11,993 (2,490 / 4,325), 10.7 | 3,883 / 18,350 (905 / 1,172), 10.5 | 975 / 10,486 (876 / 1,081), 8.9 |
+| Leader partitioned | 95,945 / 123,208 (1,843 / 3,867), 111.4 | 93,848 / 121,110 (889 / 3,654), 108.8 | 96,469 / 124,780 (954 / 2,056), 106.6 |
+| Transfer | 3,490 / 4,620 (3,441 / 13,566), 1.4 | 1,868 / 2,526 (876 / 2,867), 1.1 | 2,073 / 2,601 (774 / 2,392), 1.1 |
+| Rolling restart | 1,835 / 4,194 (1,458 / 3,703), 1.4 | 1,245 / 3,424 (807 / 2,245), 1.1 | 1,024 / 2,654 (836 / 1,417), 1.3 |
+
+The disk floor ran once per round, with five writers on files of 512 MiB, 25 other CPUs spinning, split writes, and catch-up at
+256 MiB/s. It has no network and no flatlog code.
+
+| Floor, p99 / p99.99 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Disk, outside the windows | 8,027 / 16,001 | 2,388 / 5,123 | 657 / 1,141 |
+| Disk, a window of 1 s with no fault | 4,312 / 6,766 | 1,429 / 5,187 | 597 / 2,026 |
+| Disk, one writer takes 40 ms | 12,985 / 15,435 | 2,986 / 5,476 | 715 / 1,848 |
+| Disk, two writers take 40 ms | 8,422 / 12,063 | 5,407 / 8,372 | 4,268 / 8,224 |
+| Disk, two stop for 1 s and catch up | 5,600 / 7,809 | 5,242 / 8,537 | 678 / 6,349 |
+| Disk, two stop for 3 s, read 500 MiB each and catch up | 23,219 / 42,200 | 11,888 / 24,389 | 51,709 / 92,902 |
+| Pipeline, for `emulated` | 213 / 1,321 | 179 / 362 | 156 / 2,060 |
+
+As a control, each "unaffected" run began with a window of 1 s in which a follower's writes were delayed by 1 µs. The whole seconds
+between the faults are a second control, but a lenient one, because each is a large part of the rest that it is compared with.
+
+| Above 1.5 times the rest, at p99 and at p99.99 | `emulated` | `disk` |
+|---|---|---|
+| Fault windows | 3 and 4 of 33 | 3 and 5 of 33 |
+| Control windows | 0 and 2 of 18 | 0 and 0 of 18 |
+| Seconds with no fault | 1 and 1 of 34 | 1 and 0 of 30 |
+
+On `emulated`, 5 of 18 runs missed. Both misses of the p99 had 7 s or more of steal time, and the p99.99 misses as often without a fault.
+On `disk`, 6 of 18 runs missed, 3 of them at p99, and the control does not explain that:
+
+- **Followers killed** (two runs) and **their disks slow** (one): the floor in the same condition is worse than flatlog in each of these runs,
+  at both percentiles. The cause is the shared device.
+- **Follower paused** (two runs, p99.99 only): the floor's catch-up has the same effect, 1.7 and 5.6 times in runs 2 and 3, but that is with two
+  writers stopped for 1 s. The exact condition was not probed.
+- **Links slow** (one run, 1.54 times): it had 8.5 s of steal time.
+
+## Recovery after an overload on `disk`
+
+The floor writes the same offered load to five files of 2.2 GiB, and discards its backlog when the overload ends, as flatlog's refusals do.
+These are adjacent single runs of commit 7d56e5a, with 0.3 s of steal time.
+
+| p99 of each second, ms | Before | Overload | After |
+|---|---|---|---|
+| flatlog | 0.8 to 0.9 | 48, 44, 185, 198, 225 | 121, 16, 10, 43, 45, 1.8, 2.0, 1.5 |
+| Floor | 0.7 to 2.7 | 65, 80, 192, 235, discarded | 21, 1.3, 1.0, 2.9, 1.3, 2.8, 1.6, 1.2 |
+
+After about 7 GiB, the device fell from 2,880 MiB/s to between 500 and 600 for 5 s, and the peak alone needs 530. The floor's p99 triples at the
+same moment, so that limit is not flatlog's. But **the floor recovered in 1 s and flatlog in 5 s, so the miss is only partly traced**. Unlike the floor, flatlog
+also writes snapshots, and its lagging followers catch up: the two seconds above 40 ms coincide with writes of 780 to 1,480 MiB/s. Catch-up is
+paced relative to the rate at which the entries were logged, here that of the overload. Pacing it by the current commit rate was not tried.
+Goodput was 1,215,000/s, with no election, but with 100 page faults on hot threads, which were not traced.
+
+On a machine with 15 and 31 s of steal time, one run with whole writes and one with split writes each took 5 s or more, and the device fell to about
+500 MiB/s in both. The floor there, without the discard, needed 7 s. On a device that did not slow down, but with a p99 of 1 to 4 ms before the
+overload, the seconds after it had 10, 6, 9, 11, 7, 7 and 5 ms.
