@@ -2,7 +2,8 @@
 
 It starts a cluster in dedicated mode, so it needs 16 idle CPUs, and root for `perf`. Page faults and voluntary
 context switches come from /proc. Hardware breakpoints count the calls of the allocator's entry points. The other
-threads are the positive control: each counter must be above zero for them.
+threads are the positive control: each counter must be above zero for them. A `disk-log` thread may block in a write
+submission, so only its other two counters must be zero.
 """
 
 import argparse
@@ -65,7 +66,7 @@ def measure_threads(cluster: LocalCluster, duration_s: int) -> dict[str, Counter
             name = Path(f"/proc/{process_id}/task/{thread_id}/comm").read_text().strip()
             # A follower's hot-peer and hot-client threads sleep until it leads.
             is_hot = name.startswith("hot-") if node_id == leader_id else name == "hot-sequencer"
-            label = f"replica {node_id} {name}" if is_hot else "other threads"
+            label = f"replica {node_id} {name}" if is_hot or name == "disk-log" else "other threads"
             results.setdefault(label, Counter())[counter_name] += count
     return results
 
@@ -77,10 +78,11 @@ def main() -> None:
     parser.add_argument("--workload", type=Path, default=Path("workloads/peak.toml"))
     parser.add_argument("--duration-s", type=int, default=8, help="shorter than the workload")
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--slow-follower", action="store_true", help="one follower lags, and writes its log in parts")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     executable, options = arguments.executable, ["--tls"] * arguments.tls
-    settings = {"thread_mode": "dedicated", "max_holds": 5_000_000}
+    settings = {"thread_mode": "dedicated", "max_holds": 5_000_000, "fault_injection": "true"}
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
         LocalCluster(executable, create_cluster(executable, Path(directory), options, settings)) as cluster,
@@ -90,6 +92,9 @@ def main() -> None:
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as load:
             try:
                 cluster.wait_for_commits(1_200_000)  # The warmup: connections, sessions and accounts.
+                if arguments.slow_follower:
+                    follower_id = min(set(cluster.voter_ids) - {cluster.wait_for_leader().node_id})
+                    cluster.retry_admin_command("inject-fault", f"--replica={follower_id}", "--disk-delay-us=20000")
                 first_index = cluster.wait_for_leader().commit_index
                 results = measure_threads(cluster, arguments.duration_s)
                 print(f"Entries committed while measuring: {cluster.wait_for_leader().commit_index - first_index}")
@@ -100,6 +105,9 @@ def main() -> None:
     control = results.pop("other threads")
     if not results or not all(control[name] for name in COUNTER_NAMES):
         sys.exit("no hot thread was found, or a counter of the other threads is 0, so the measurement proves nothing")
+    for label, counters in results.items():
+        if label.endswith("disk-log"):
+            del counters["blocking_switches"]
     if any(counters.total() for counters in results.values()):
         sys.exit("a hot thread allocated, faulted or blocked")
 
