@@ -140,6 +140,61 @@ explains every change of leader. Both TLS clusters elected their first leader in
 | Hot threads at the peak for 5 s, plaintext and TLS, 2,000 sessions | 0 allocations, page faults and blocking switches on all 15 threads. |
 | A fresh clone, an ordinary user, 2 cores, packages installed beforehand | `scripts/demo.sh`, the README's cluster, the lost-disk procedure and `scripts/test.sh` passed. |
 
+## Version 0.1.2
+
+Another model that wrote none of the product repeated the check. `src/` was that of e72c8f5. The new mechanisms were
+leaders that accept requests before their first commit, pre-votes on a closed connection, log writes in parts, io_uring
+task-run flags, and peer agents on a follower's `disk-log` thread. The additions aim at them:
+
+- **`fail_new_leader`** slows all disks, so that the first commit takes 20 to 150 ms, and kills or pauses the new leader.
+- **`kill_during_catch_up`** makes the majority depend on two followers that write a backlog, and kills them or all five.
+  Adding these two changed the faults that the short test's seeds draw, which was a mistake. 740325b restored them.
+- **`trace_durability.py --split-writes`.** With all followers running, no reply waits for a write in parts, so the old
+  trace could not see a missing sync. Pairs of followers are now paused in turn. A build without the final `fdatasync`
+  fails: 138 (io_uring) and 45 (AIO) of 3,000 replies preceded the third sync.
+- **`trace_hot_path.py`** counted `disk-log` among the other threads, and so never checked it.
+
+No run had a violation, and the checker rejects all 27 mutated records. Half of the runs in each row use TLS.
+
+| One host | Runs | Faults | Acknowledged commands | Reads |
+|---|---|---|---|---|
+| All 23 kinds, compact threads | 16 | 736 | 1,453,614 | 147,511 |
+| The two new kinds, parts of 8 KiB; half with AIO and `write_depth = 2` | 12 | 360 | 519,789 | 56,279 |
+| `--overload`, dedicated threads: all kinds, and the two new ones | 2 + 2 | 86 | 287,852 | 30,030 |
+| `--overload`, the two new kinds and `pause`, a ring of 16 MiB; bpftrace counted 11,378 socket reads on `disk-log` | 2 | 40 | 126,314 | 12,983 |
+| Rolling upgrade from 0.1.1: compact, and with `--overload` | 6 + 2 | 60 | 376,831 | 37,770 |
+
+On separate machines, replicas 2 and 4 of the shared hosts had 60 ms added to each write, and parts of 8 KiB. After each
+power loss, a script checked the body checksum of the last batch on disk. The first round caught only 2 torn batches,
+so the second capped the disks at 100 to 500 IOPS for the second before each loss. In 9 of the 35 losses the markers
+were kept, so that a marker ahead of the disk would show: no replica started as damaged, except one that was wiped.
+
+| Cluster | Power losses (of all five) | Torn batches | Acknowledged commands | Reads |
+|---|---|---|---|---|
+| Five machines of 8 cores, TLS, dedicated threads, default sizes; also three partitions, two of them one-way, 10 ms of delay with 1% loss, a leader's disk at 10 IOPS and a wiped leader | 6 (3) | | 686,518 | 67,930 |
+| 2 + 2 + 1 replicas on three machines, plaintext; the same partitions in round 1 | 7 (3), 7 (5) | 0, 8 | 833,821 | 89,906 |
+| Five replicas on one machine, TLS, `write_depth = 2` | 8 (8), 7 (7) | 2, 9 | 653,781 | 65,471 |
+
+| Other check | Result |
+|---|---|
+| Sync before reply: three back ends, `write_depth` 0 and 2, with and without `--split-writes` | Each of 12 × 3,000 replies followed at least 3 syncs, by at least 59 µs. For 261, the third ended a write in parts. |
+| Hot threads at the peak for 5 s: plaintext, and TLS with a lagging follower | 0 allocations and page faults on all 20 threads, and 0 blocking switches on the 15 other than `disk-log`. |
+| `ss -K` on the leader's connections to 1 to 4 followers, under the recorder, at afebf97 | 297 resets in 120 rounds, no election and no violation. |
+| Delay of `not_leader` | At most 1.7 ms with two of five replicas, and 3.7 ms after a leader kill. With writes of 150 or 300 ms, a new leader held requests for up to 101 ms. |
+| `flatlog bench` on `disk`: `fault-leader-kill`, `fault-follower-pause` and `overload` | All verified. The first two had no miss. Of 14,492,028 requests in the third, 2,245,380 got `queue_full`. |
+| Simulator, seeds 20,000,000 to 20,049,999 | None failed. |
+| The code against liburing 2.3 and the kernel's source | `io_uring_peek_cqe` enters the kernel on `IORING_SQ_TASKRUN`. An AIO sync has the zero fields that the kernel requires, and an io_uring sync of length 0 covers the file. A short or failed part fails the whole write. |
+| A fresh clone, as root, packages installed beforehand | The README's cluster and `scripts/test.sh` passed. So did the runbook's rolling restart, full table, lost disk, member replacement, bare majority and restore, with TLS. `scripts/demo.sh` verified both times. It had no miss on an idle machine. At 7d56e5a, with other jobs allowed on the machine, it had 8 elections and 987,496 typed refusals; contention is the likely cause, but was not traced. |
+
+### Faults found
+
+Both were in docs/guarantees.md.
+
+8. **It omitted that a new leader holds requests** for up to one election timeout.
+9. **It said that no hot thread blocks, but `disk-log` does**, 0 to 63 times per replica in 5 s. In a trace of 6 s, 111
+   of 134 switches were in a sync that ran on the submitting thread, and 23 in the preemption guard's
+   `sched_setaffinity`. 119 lasted under 1 ms, and 6 lasted 4 to 8 ms. docs/architecture.md already had the exception.
+
 ## Not shown
 
 - The machines' power loss keeps O_DIRECT writes and tears no block, so it tests the buffered files and the recovery
@@ -147,4 +202,5 @@ explains every change of leader. Both TLS clusters elected their first leader in
 - A reply is timed at its arrival in Python, so the trace would miss one that is sent some tens of microseconds early.
 - The campaign sets no limit on the delay of a refusal. It uses dedicated threads only with `--overload`.
 - No run sent the 128 GiB after which a TLS connection updates its keys.
+- The recorder sends at most 5,000 commands/s. At the peak, only the product's own verifier checks the replies.
 - The ledger model has no capacities or retention. Backup, restore and TLS roles rely on their own tests.
