@@ -85,3 +85,49 @@ With 4.8 and 1.0 s stolen, `emulated` had 133/545/8782/20840/26281 and 111/346/3
 
 At 2,000,000/s on `emulated`, release 0.1.0 had a p99 of 709, 15.6 and 14.4 ms, with 4.8% misses in the first run. Commit 30c5ad3,
 alternating with it, had 17.0, 11.9 and 2.3 ms, and refused 5.1, 0.1 and 0%.
+
+## Commit a05dbee
+
+Five rounds of `peak.toml`, 30 s per run, alternating with the baseline and the probes. All verified, with no miss, election or
+hot-path count. A tracer of page faults and page migrations ran throughout, and saw no fault on a hot thread after startup.
+
+| Commit | Profile | Round | Client | Commit latency | Worst second | Steal, ms |
+|---|---|---|---|---|---|---|
+| baseline | emulated | 1 | 154/13828/44302/90178/109169 | 88/3097/36438/43516/45678 | 108528 | |
+| baseline | emulated | 2 | 123/291/819/17433/26713 | 80/156/274/901/1492 | 25690 | |
+| baseline | emulated | 3 | 116/248/442/2359/5432 | 75/136/160/201/434 | 5374 | |
+| baseline | emulated | 4 | 125/270/553/1917/5123 | 79/150/181/807/2217 | 4653 | |
+| baseline | emulated | 5 | 131/303/668/1663/4218 | 81/146/176/234/399 | 4145 | |
+| a05dbee | emulated | 1 | 121/268/651/5210/7279 | 76/141/170/4784/7234 | 7242 | 1180 |
+| a05dbee | emulated | 2 | 99/208/404/1589/6144 | 61/123/152/444/1361 | 5145 | 160 |
+| a05dbee | emulated | 3 | 96/211/360/4325/9880 | 63/129/174/299/1623 | 9437 | 90 |
+| a05dbee | emulated | 4 | 109/234/391/1483/3960 | 70/138/165/231/398 | 3686 | 130 |
+| a05dbee | emulated | 5 | 112/220/354/1278/6832 | 72/134/161/236/1457 | 6422 | 140 |
+| baseline | disk | 1 | 782/4325/8782/25166/33767 | 610/3604/6947/10289/11941 | 32899 | |
+| baseline | disk | 2 | 655/1606/4112/7864/10214 | 537/1270/3342/6947/8712 | 9372 | |
+| baseline | disk | 3 | 598/2818/14484/19661/30312 | 490/2146/13435/18350/20566 | 29622 | |
+| baseline | disk | 4 | 676/2441/6160/11272/12167 | 541/1794/5407/10617/11668 | 11928 | |
+| baseline | disk | 5 | 643/1696/4325/7930/10436 | 528/1393/3588/7209/8274 | 9699 | |
+| a05dbee | disk | 1 | 553/1294/2785/4981/8738 | 473/1098/2359/3916/5344 | 7602 | 710 |
+| a05dbee | disk | 2 | 664/5112/10617/18350/20206 | 565/4489/9503/17302/18802 | 19136 | 8140 |
+| a05dbee | disk | 3 | 545/1483/3326/6029/7285 | 463/1294/2949/5472/6738 | 7045 | 590 |
+| a05dbee | disk | 4 | 594/1425/2884/7569/9472 | 510/1245/2490/6586/9136 | 9372 | 740 |
+| a05dbee | disk | 5 | 569/1516/3162/4686/7662 | 487/1335/2785/4112/5574 | 7373 | 590 |
+
+| Round | Disk, 3 of 5 | TCP echo | Pipeline, commit | Pipeline, client | Pipeline on the disk, client |
+|---|---|---|---|---|---|
+| 1 | 339/683/1041/1740/2553 | 19/86/167/1686/6153 | 69/126/172/538/3205 | 96/192/344/2825/6233 | 513/851/1489/3610/6068 |
+| 2 | 366/766/1281/3860/5587 | 18/81/161/1670/6176 | 64/121/164/202/492 | 88/184/254/485/1816 | 566/3201/9268/18856/20063 |
+| 3 | 347/718/952/1549/2038 | 17/67/197/1625/6077 | 62/110/137/221/1848 | 83/151/202/835/5838 | 535/979/1786/2475/3006 |
+| 4 | 380/805/1016/1588/3155 | 18/85/246/1957/10182 | 64/120/151/196/714 | 89/178/244/540/3888 | 588/949/2079/5718/9389 |
+| 5 | 386/824/1286/2643/3496 | 17/61/118/380/4990 | 64/116/152/209/1296 | 87/166/234/779/1901 | 463/762/946/1587/6990 |
+
+**The gains in the median that were measured within one run do not show here.** The ratios to the baseline at p50 are 0.87 in both
+profiles, against 0.83 and 0.85 for ba06709 on another machine. The p99 on `disk` is 1,483 against 999, and the baseline's is
+2,441 against 1,900. Five alternating pairs of 10 s on `disk` could neither show nor exclude a regression, because each run lost
+3.4 to 9.1 s to the hypervisor: p99 was 7,078, 7,700, 9,044, 8,258 and 7,569 for 0.1.1, and 7,406, 8,323, 12,780, 8,290 and 6,980
+for this commit. That comparison needs repeating on a quiet machine.
+
+A copy of the pipeline probe with the workloads' arrivals and connection skew ran once per case, for a few seconds on a noisy host.
+flatlog against the probe, as client p50 / p99 / p99.99: the peak 131/1696/8356 and 109/438/3262; `bursts` 490/1860/5407 and
+462/1409/4377; `low-rate` 123/245/364 and 116/244/336.

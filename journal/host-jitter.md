@@ -86,5 +86,6 @@ default stays.
 
 **A control without flatlog.** The disk probe has no network and five spinning threads, so it is not exposed to this. The pipeline
 probe, with its followers writing to the real disk through a polled io_uring, has 26. It has no checksum, session, ledger or
-snapshot, and it has the same tail: 557 / 2,647 / 14,756 and 632 / 2,688 / 8,190, alternating with flatlog's 545 / 1,720 / 16,908 and
-504 / 1,909 / 8,520, in runs of 4 s. [baseline.md](baseline.md) has longer runs.
+snapshot, and in short runs it had the same tail: 557 / 2,647 / 14,756 and 632 / 2,688 / 8,190, alternating with flatlog's 545 / 1,720 / 16,908 and
+504 / 1,909 / 8,520, in runs of 4 s. In [five runs of 30 s](baseline.md#commit-a05dbee) that held only
+for the median: flatlog's p99 was the higher one in all five, so the control does not explain the whole tail.

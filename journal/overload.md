@@ -108,7 +108,7 @@ on `emulated`). All 18 verified. None had an election, a miss other than an over
 or generator thread, or a blocking switch on a hot thread. The flood workload's one phase was divided into five equal ones, so
 that the three without a fault serve as controls.
 
-### For docs/performance.md
+### All runs
 
 Three runs each. A pair is the other clients' p99 / p99.99 in µs, with the rest of the run in brackets; for reconnections that is
 the mean of the phases before and after. Bold values exceed 1.5 times the rest.
