@@ -22,6 +22,18 @@ inline void prefetch_for_read(const void* address) {
 // The values are those of __builtin_prefetch.
 enum class PrefetchIntent : std::uint8_t { kRead = 0, kWrite = 1 };
 
+// Larger than most records, because a loop over each record's lines mispredicts its exit.
+inline constexpr std::size_t kPrefetchBlockBytes = kKibibyte;
+
+template <PrefetchIntent kIntent>
+[[gnu::always_inline]] inline void prefetch_block(const std::byte* block) {
+#pragma GCC unroll 16
+  for (std::size_t offset = 0; offset < kPrefetchBlockBytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(block + offset, static_cast<int>(kIntent));
+  }
+  asm volatile("");
+}
+
 // Prefetches a circular buffer ahead of a cursor, each cache line once. Lines that another core used last
 // are slow to obtain, and a chain of variable-size records would otherwise miss on them one at a time.
 template <PrefetchIntent kIntent>
@@ -34,22 +46,15 @@ class SequentialPrefetcher {
   void prefetch_range(Bytes buffer, std::uint64_t position, std::uint64_t end_position) {
     end_position = std::min(end_position, position + kDistanceBytes);
     while (block_end_position_ <= end_position) {
-      if (block_end_position_ >= position + kBlockBytes) {
-        const std::byte* block = &buffer[(block_end_position_ - kBlockBytes) & (buffer.size() - 1)];
-#pragma GCC unroll 16
-        for (std::size_t offset = 0; offset < kBlockBytes; offset += kCacheLineBytes) {
-          __builtin_prefetch(block + offset, static_cast<int>(kIntent));
-        }
+      if (block_end_position_ >= position + kPrefetchBlockBytes) {
+        prefetch_block<kIntent>(&buffer[(block_end_position_ - kPrefetchBlockBytes) & (buffer.size() - 1)]);
       }
-      block_end_position_ += kBlockBytes;
+      block_end_position_ += kPrefetchBlockBytes;
     }
   }
 
  private:
-  // Larger than most records, because a loop over each record's lines mispredicts its exit.
-  static constexpr std::size_t kBlockBytes = kKibibyte;
-
-  std::uint64_t block_end_position_ = kBlockBytes;  // Of the next block.
+  std::uint64_t block_end_position_ = kPrefetchBlockBytes;  // Of the next block.
 };
 
 }  // namespace flatlog

@@ -61,14 +61,12 @@ void VerificationPipeline::publish_records() {
 }
 
 void VerificationPipeline::add_outcomes(std::span<const Outcome> outcomes, Index min_future_index) {
-  while (!outcomes.empty()) {
-    std::span<Outcome> batch = outcome_pool_.take_batch();
-    batch = batch.first(std::min(batch.size(), outcomes.size()));
-    std::ranges::copy(outcomes.first(batch.size()), batch.begin());
-    outcomes = outcomes.subspan(batch.size());
-    const std::scoped_lock lock(mutex_);
-    outcome_batches_.push_back({batch, outcomes.empty() ? min_future_index : 0});
-  }
+  CHECK(outcomes.size() <= BatchPool<Outcome>::kBatchSize);
+  if (outcomes.empty()) return;
+  const std::span<Outcome> batch = outcome_pool_.take_batch().first(outcomes.size());
+  std::ranges::copy(outcomes, batch.begin());
+  const std::scoped_lock lock(mutex_);
+  outcome_batches_.push_back({batch, min_future_index});
 }
 
 // Takes input from the side that is behind, so that the verifier holds little. Returns false if it has none.
@@ -83,7 +81,7 @@ bool VerificationPipeline::verify_next_batch() {
     const std::optional<OutcomeBatch> batch = take_front(mutex_, outcome_batches_);
     if (!batch) return false;
     verifier_.add_outcomes(batch->outcomes);
-    min_future_index_ = std::max(min_future_index_, batch->min_future_index);
+    min_future_index_ = batch->min_future_index;
     outcome_pool_.release_batch(batch->outcomes);
   }
   if (added_end_index_ >= min_future_index_) verifier_.check_records(min_future_index_);

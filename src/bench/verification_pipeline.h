@@ -20,7 +20,8 @@ class VerificationPipeline {
   VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options, std::uint64_t run_id,
                        double expected_request_count, double peak_rate);
 
-  // No `ok` outcome of a later batch has an index below `min_future_index`.
+  // Takes at most BatchPool::kBatchSize outcomes. No `ok` outcome of a later batch has an index below
+  // `min_future_index`.
   void add_outcomes(std::span<const Outcome> outcomes, Index min_future_index);
 
   [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }

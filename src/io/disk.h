@@ -35,13 +35,9 @@ class WriteQueue {
  public:
   virtual ~WriteQueue() = default;
   // Starts a write. `bytes` stays unchanged until its completion. At most `depth` writes are in flight.
-  virtual void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) = 0;
-  // Like submit_write, for bytes that no commit waits for. For up to `yield_timeout_ns` it may give way to other
-  // writes.
-  virtual void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
-                                       Nanoseconds /*yield_timeout_ns*/) {
-    submit_write(file, offset, bytes, token);
-  }
+  // For up to `yield_timeout_ns` it may give way to other writes, which suits bytes that no commit waits for.
+  virtual void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
+                            Nanoseconds yield_timeout_ns = 0) = 0;
   // Returns the token of a write that is now durable, in any order. Throws if a write failed or was short.
   virtual std::optional<std::uint64_t> poll_completion() = 0;
   // Readable when poll_completion has a result, or -1.

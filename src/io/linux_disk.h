@@ -30,7 +30,7 @@ struct LinuxDiskOptions {
   const InjectedFaults* faults = nullptr;  // Must outlive the disk and its files.
   bool is_read_only = false;               // Nothing is created or written, and tmpfs is accepted.
   std::vector<int> worker_cpus;            // For the kernel workers of kIoUring. Empty: the kernel chooses.
-  // A large background write reaches the device in parts of this size, one at a time. 0 leaves it whole.
+  // A large write with a yield timeout reaches the device in parts of this size, one at a time. 0 leaves it whole.
   std::size_t background_part_size_bytes = 0;
 };
 

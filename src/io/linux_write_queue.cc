@@ -66,12 +66,8 @@ class LinuxWriteQueue final : public WriteQueue {
     if (options.uses_wait_descriptor) waiter_.emplace(backend_->get_wait_descriptor());
   }
 
-  void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) override {
-    submit_background_write(file, offset, bytes, token, 0);
-  }
-
-  void submit_background_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
-                               Nanoseconds yield_timeout_ns) override {
+  void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
+                    Nanoseconds yield_timeout_ns) override {
     const auto slot = std::ranges::find(slots_, nullptr, &Slot::file);
     CHECK(slot != slots_.end());
     const auto& linux_file = dynamic_cast<LinuxFile&>(file);

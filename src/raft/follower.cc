@@ -15,11 +15,9 @@ namespace {
 
 // Prefetches and removes whole blocks of `unprefetched` until it starts 2 KiB after `unread`. Both end together.
 void prefetch_ahead(Bytes& unprefetched, Bytes unread) {
-  while (unprefetched.size() >= kKibibyte && unprefetched.size() + 2 * kKibibyte > unread.size()) {
-#pragma GCC unroll 16
-    for (std::size_t offset = 0; offset < kKibibyte; offset += kCacheLineBytes)
-      prefetch_for_read(&unprefetched[offset]);
-    unprefetched = unprefetched.subspan(kKibibyte);
+  while (unprefetched.size() >= kPrefetchBlockBytes && unprefetched.size() + 2 * kKibibyte > unread.size()) {
+    prefetch_block<PrefetchIntent::kRead>(unprefetched.data());
+    unprefetched = unprefetched.subspan(kPrefetchBlockBytes);
   }
 }
 

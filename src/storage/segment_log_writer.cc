@@ -202,12 +202,11 @@ std::size_t SegmentLogWriter::submit_batch(Nanoseconds now_ns) {
   const std::uint64_t token = submitted_count_++;
   // Published first, because a blocking submission can stall.
   publish_oldest_write_time();
+  Nanoseconds yield_timeout_ns = 0;
   if (batch.size() > options_.transfer_size_bytes && options_.get_yield_timeout_ns) {
-    const Index middle_index = std::midpoint(last_batch_.first_index, last_batch_.last_index);
-    queue_->submit_background_write(*segment_file_, offset, batch, token, options_.get_yield_timeout_ns(middle_index));
-  } else {
-    queue_->submit_write(*segment_file_, offset, batch, token);
+    yield_timeout_ns = options_.get_yield_timeout_ns(std::midpoint(last_batch_.first_index, last_batch_.last_index));
   }
+  queue_->submit_write(*segment_file_, offset, batch, token, yield_timeout_ns);
   if (is_mutation_active("durable_before_sync")) durable_index_.store(copy.last_index, std::memory_order_release);
   log_state_.statistics.written_bytes.add(batch.size());
   publish_free_bytes();

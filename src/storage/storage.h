@@ -32,7 +32,7 @@ struct StorageOptions {
   // If set, new segments are written in transfers, and this is called after each with its size. It may sleep.
   std::function<void(std::size_t)> pace_preparation;
   // If set, this is called on the disk thread with the middle index of each batch that is larger than a transfer. It
-  // returns the yield_timeout_ns of WriteQueue::submit_background_write, and neither blocks nor allocates.
+  // returns the yield_timeout_ns of WriteQueue::submit_write, and neither blocks nor allocates.
   std::function<Nanoseconds(Index)> get_yield_timeout_ns;
 };
 

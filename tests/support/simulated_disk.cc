@@ -60,7 +60,8 @@ class SimulatedDisk::SimulatedWriteQueue final : public WriteQueue {
     std::erase_if(disk_.queued_writes_, [this](const QueuedWrite& write) { return write.queue == this; });
   }
 
-  void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token) override {
+  void submit_write(File& file, std::uint64_t offset, Bytes bytes, std::uint64_t token,
+                    Nanoseconds /*yield_timeout_ns*/) override {
     const auto& inode = dynamic_cast<SimulatedFile&>(file).get_inode();
     CHECK(offset + bytes.size() <= inode->cached.size());
     std::size_t in_flight_count = 0;

@@ -265,7 +265,7 @@ TEST_P(WriteQueueTest, SplitWriteCompletesOnceWithItsData) {
   options_.uses_wait_descriptor = true;
   open_queue();
   const std::array blocks{Block(1), Block(2), Block(3)};
-  queue_->submit_background_write(*file_, kBlockBytes, std::as_bytes(std::span(blocks)), 7, 3600 * kSecond);
+  queue_->submit_write(*file_, kBlockBytes, std::as_bytes(std::span(blocks)), 7, 3600 * kSecond);
   std::optional<std::uint64_t> token;
   while (!token && is_readable(queue_->get_wait_descriptor(), 30'000)) token = queue_->poll_completion();
   EXPECT_EQ(token, 7);
