@@ -128,6 +128,6 @@ profiles, against 0.83 and 0.85 for ba06709 on another machine. The p99 on `disk
 3.4 to 9.1 s to the hypervisor: p99 was 7,078, 7,700, 9,044, 8,258 and 7,569 for 0.1.1, and 7,406, 8,323, 12,780, 8,290 and 6,980
 for this commit. That comparison needs repeating on a quiet machine.
 
-A copy of the pipeline probe with the workloads' arrivals and connection skew ran once per case, for a few seconds on a noisy host.
+A copy of the pipeline probe with the workloads' arrivals and connection skew ran once per case on `emulated`, for a few seconds on a noisy host.
 flatlog against the probe, as client p50 / p99 / p99.99: the peak 131/1696/8356 and 109/438/3262; `bursts` 490/1860/5407 and
 462/1409/4377; `low-rate` 123/245/364 and 116/244/336.

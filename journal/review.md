@@ -132,3 +132,11 @@ still wakes a sleeping submitter, and one thread both submits and reaps.
   The spinning writer would then see the completion at its next system call or interrupt, at most 20 ms later.
 - With commands below about 70 bytes, postponed requests start an overload before they fill half of a queue, so some get
   `busy` instead of `not_leader`. The same burst caused an overload in 0.1.1, once the leader served.
+
+### Open: `admin promote` can refuse a learner that keeps up
+
+`AdministrationTest.NewReplicaReplacesTheLeaderUnderLoad` failed once under ASan: `promote` answered `replica_not_caught_up` for a
+verified learner. The leader evaluates `is_caught_up` at one instant, and the command does not retry. With 16 copies of the test at
+once under ASan, it failed this way in 8 of 96 runs of 0.1.1, 8 of 96 of 77d9f32, and 7 of 96 after the simplifications that follow
+that commit. Which condition of `is_caught_up` is false was not traced. The test is unchanged. The likely fix is that `promote`
+retries until `--timeout-ms`.
