@@ -26,7 +26,7 @@ function(flatlog_add_module name)
   flatlog_set_compile_options(flatlog_${name})
   target_include_directories(flatlog_${name} PUBLIC $<BUILD_INTERFACE:${include_directory}>
                                                     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-  list(TRANSFORM ARGN PREPEND flatlog_)
+  list(TRANSFORM ARGN PREPEND flatlog_ REGEX "^[a-z]")
   target_link_libraries(flatlog_${name} PUBLIC ${ARGN})
   include(${source_directory}/module.cmake OPTIONAL)
 endfunction()

@@ -7,7 +7,7 @@ file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_library(flatlog_test_support STATIC ${support_sources})
 flatlog_set_compile_options(flatlog_test_support)
 target_include_directories(flatlog_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(flatlog_test_support PUBLIC flatlog_io flatlog_allocation_counter)
+target_link_libraries(flatlog_test_support PUBLIC flatlog_os flatlog_allocation_counter)
 include(support/module.cmake OPTIONAL)
 
 # unit/<module>/*.cc becomes the executable <module>_test.

@@ -5,8 +5,8 @@
 #include "base/logging.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
-#include "io/private_directory.h"
-#include "io/scoped_directory.h"
+#include "os/private_directory.h"
+#include "os/scoped_directory.h"
 #include "stream/remote_log.h"
 
 namespace flatlog {

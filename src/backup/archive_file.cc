@@ -9,7 +9,7 @@
 #include <charconv>
 #include <system_error>
 
-#include "io/private_directory.h"
+#include "os/private_directory.h"
 
 namespace flatlog {
 namespace {

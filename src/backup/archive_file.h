@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 #include "protocol/entry.h"
 
 namespace flatlog {

@@ -2,7 +2,7 @@
 #include "backup/archive_reader.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
-#include "server/format_replica.h"
+#include "provision/format_replica.h"
 #include "stream/local_state.h"
 
 namespace flatlog {

@@ -8,11 +8,11 @@
 
 #include "base/check.h"
 #include "bench/progress.h"
-#include "config/cluster_init.h"
+#include "disk/linux_disk.h"
 #include "flatlog/ledger.h"
-#include "io/host_resources.h"
-#include "io/linux_clock.h"
-#include "io/linux_disk.h"
+#include "os/host_resources.h"
+#include "os/linux_clock.h"
+#include "provision/cluster_init.h"
 
 namespace flatlog::bench {
 namespace {

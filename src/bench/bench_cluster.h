@@ -9,7 +9,7 @@
 
 #include "bench/cluster_sizing.h"
 #include "bench/temporary_directory.h"
-#include "config/local_cluster.h"
+#include "provision/local_cluster.h"
 
 namespace flatlog::bench {
 

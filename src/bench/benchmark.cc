@@ -12,9 +12,9 @@
 #include "bench/load_run.h"
 #include "bench/progress.h"
 #include "config/config_file.h"
-#include "config/cpu_map.h"
-#include "io/cpu_set.h"
-#include "io/linux_network.h"
+#include "net/linux_network.h"
+#include "os/cpu_set.h"
+#include "provision/cpu_map.h"
 
 namespace flatlog::bench {
 namespace {

@@ -8,7 +8,7 @@
 #include "client/admin_client.h"
 #include "client/endpoint.h"
 #include "config/config_file.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bench/workload.h"
-#include "config/cpu_map.h"
+#include "provision/cpu_map.h"
 
 namespace flatlog::bench {
 

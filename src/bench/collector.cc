@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 

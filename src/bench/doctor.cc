@@ -10,7 +10,7 @@
 #include "bench/host_settings.h"
 #include "bench/temporary_directory.h"
 #include "bench/text_report.h"
-#include "io/linux_network.h"
+#include "net/linux_network.h"
 
 namespace flatlog::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include "bench/status_monitor.h"
 #include "bench/thread_group.h"
 #include "flatlog/client.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 

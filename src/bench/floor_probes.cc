@@ -11,9 +11,9 @@
 #include "bench/progress.h"
 #include "bench/sampling.h"
 #include "bench/thread_group.h"
-#include "io/cpu_set.h"
-#include "io/linux_clock.h"
-#include "io/linux_disk.h"
+#include "disk/linux_disk.h"
+#include "os/cpu_set.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {

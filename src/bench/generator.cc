@@ -9,7 +9,7 @@
 
 #include "bench/events.h"
 #include "bench/progress.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {

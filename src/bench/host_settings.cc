@@ -7,8 +7,8 @@
 #include <fstream>
 
 #include "base/check.h"
-#include "io/host_resources.h"
-#include "io/linux_disk.h"
+#include "disk/linux_disk.h"
+#include "os/host_resources.h"
 
 namespace flatlog::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "config/cpu_map.h"
+#include "provision/cpu_map.h"
 
 namespace flatlog::bench {
 

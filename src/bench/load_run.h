@@ -8,7 +8,7 @@
 #include "bench/fault_runner.h"
 #include "bench/generator.h"
 #include "bench/verification_pipeline.h"
-#include "io/preemption_guard.h"
+#include "os/preemption_guard.h"
 
 namespace flatlog::bench {
 

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/verifier.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 #include "stream/entry_stream.h"
 
 namespace flatlog::bench {

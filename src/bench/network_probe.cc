@@ -17,7 +17,7 @@
 #include "bench/floor_probes.h"
 #include "bench/probe_threads.h"
 #include "bench/sampling.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {

@@ -8,7 +8,7 @@
 #include "bench/events.h"
 #include "bench/progress.h"
 #include "bench/thread_group.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 

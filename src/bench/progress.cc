@@ -11,7 +11,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "bench/polled_connection.h"
 #include "bench/progress.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {

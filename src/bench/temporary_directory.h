@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "io/scoped_directory.h"
+#include "os/scoped_directory.h"
 
 namespace flatlog::bench {
 

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include "io/cpu_set.h"
+#include "os/cpu_set.h"
 
 namespace flatlog::bench {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "bench/progress.h"
-#include "io/cpu_set.h"
+#include "os/cpu_set.h"
 
 namespace flatlog::bench {
 namespace {

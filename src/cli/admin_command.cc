@@ -9,7 +9,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "io/certificates.h"
+#include "tls/certificates.h"
 
 namespace flatlog {
 namespace {

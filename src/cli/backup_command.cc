@@ -7,7 +7,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "flatlog/backup.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 #include "stream/command_reader.h"
 
 namespace flatlog {

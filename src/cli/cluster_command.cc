@@ -9,8 +9,9 @@
 #include "cli/commands.h"
 #include "cli/data_directory.h"
 #include "cli/init_options.h"
-#include "config/local_cluster.h"
-#include "io/stop_signals.h"
+#include "disk/linux_disk.h"
+#include "os/stop_signals.h"
+#include "provision/local_cluster.h"
 
 namespace flatlog {
 namespace {

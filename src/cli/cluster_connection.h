@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/admin_client.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 

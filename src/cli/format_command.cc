@@ -6,9 +6,9 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
-#include "io/certificates.h"
-#include "io/linux_disk.h"
-#include "server/format_replica.h"
+#include "disk/linux_disk.h"
+#include "provision/format_replica.h"
+#include "tls/certificates.h"
 
 namespace flatlog {
 namespace {

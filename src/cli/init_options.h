@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/common_options.h"
-#include "config/cluster_init.h"
+#include "provision/cluster_init.h"
 
 namespace flatlog {
 

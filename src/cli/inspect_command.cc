@@ -5,7 +5,7 @@
 #include "cli/command_json.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "io/linux_disk.h"
+#include "disk/linux_disk.h"
 #include "storage/inspect.h"
 
 namespace flatlog {

@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "flatlog/server.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {

@@ -3,7 +3,7 @@
 #include "client/endpoint.h"
 #include "client/event_loop.h"
 #include "config/config_file.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "config/config.h"
-#include "io/linux_network.h"
+#include "net/linux_network.h"
 
 namespace flatlog {
 

@@ -9,7 +9,7 @@
 
 #include "base/units.h"
 #include "flatlog/state_machine.h"
-#include "io/linux_disk.h"
+#include "io/disk.h"
 #include "protocol/membership.h"
 
 namespace flatlog {

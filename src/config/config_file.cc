@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "config/config_keys.h"
 #include "config/config_validation.h"
-#include "io/linux_network.h"
+#include "os/socket.h"
 
 namespace flatlog {
 namespace {

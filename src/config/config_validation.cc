@@ -8,7 +8,7 @@
 #include <set>
 
 #include "config/config_file.h"
-#include "io/linux_network.h"
+#include "os/socket.h"
 
 namespace flatlog {
 namespace {

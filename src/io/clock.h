@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/wake_signal.h"
 #include "flatlog/types.h"
-#include "io/wake_signal.h"
 
 namespace flatlog {
 

@@ -12,6 +12,14 @@
 
 namespace flatlog {
 
+// How a WriteQueue submits writes. All three are equally durable.
+enum class DiskBackend : std::uint8_t {
+  kAio,  // Linux takes over 60 ms to end a process that uses it, which delays the detection of a killed leader.
+  kIoUring,
+  kBlocking,  // Waits for two wake-ups per write: about 170 us more at the median (journal/disk-backend.md).
+  kAuto,      // kIoUring, or kAio where io_uring is forbidden.
+};
+
 // Buffers passed to File and WriteQueue start at a multiple of this. Offsets and sizes are multiples
 // of Disk::get_block_size_bytes.
 inline constexpr std::size_t kDiskBufferAlignment = 4096;

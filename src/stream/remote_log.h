@@ -4,7 +4,7 @@
 #include <random>
 
 #include "client/endpoint.h"
-#include "io/linux_clock.h"
+#include "os/linux_clock.h"
 #include "stream/entry_stream.h"
 
 namespace flatlog {

@@ -1,3 +1,3 @@
 add_executable(subscriber_benchmark subscriber_benchmark.cc)
 flatlog_set_compile_options(subscriber_benchmark)
-target_link_libraries(subscriber_benchmark PRIVATE flatlog_stream CLI11::CLI11)
+target_link_libraries(subscriber_benchmark PRIVATE flatlog_stream flatlog_client CLI11::CLI11)

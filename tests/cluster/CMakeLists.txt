@@ -4,7 +4,7 @@ flatlog_set_compile_options(flatlog_cluster_harness)
 target_include_directories(flatlog_cluster_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(flatlog_cluster_harness PRIVATE FLATLOG_EXECUTABLE="$<TARGET_FILE:flatlog>"
                                                            FLATLOG_TEST_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
-target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_stream flatlog_ledger nlohmann_json::nlohmann_json
+target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_provision flatlog_client flatlog_ledger nlohmann_json::nlohmann_json
                                                      GTest::gmock)
 
 file(GLOB sources CONFIGURE_DEPENDS *_test.cc)

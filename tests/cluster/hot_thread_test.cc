@@ -7,7 +7,7 @@
 #include "base/arena.h"
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
-#include "io/cpu_set.h"
+#include "os/cpu_set.h"
 #include "protocol/client_messages.h"
 
 namespace flatlog::cluster_test {

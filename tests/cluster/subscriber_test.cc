@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/bytes.h"
 #include "base/checksum.h"
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"

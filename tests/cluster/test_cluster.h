@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "config/cluster_init.h"
-#include "config/local_cluster.h"
-#include "io/scoped_directory.h"
+#include "os/scoped_directory.h"
+#include "provision/cluster_init.h"
+#include "provision/local_cluster.h"
 
 namespace flatlog::cluster_test {
 

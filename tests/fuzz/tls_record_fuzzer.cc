@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "io/socket.h"
-#include "io/tls_stream.h"
+#include "os/socket.h"
+#include "tls/tls_stream.h"
 
 namespace flatlog {
 namespace {

@@ -8,9 +8,9 @@
 
 #include "base/allocation_counter.h"
 #include "client/endpoint.h"
-#include "config/cluster_init.h"
 #include "config/config_file.h"
 #include "flatlog/client.h"
+#include "provision/cluster_init.h"
 #include "scripted_replica.h"
 
 namespace flatlog {

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "config/config_keys.h"
-#include "config/config_writer.h"
+#include "provision/config_writer.h"
 
 namespace flatlog {
 namespace {

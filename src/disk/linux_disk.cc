@@ -1,0 +1,130 @@
+#include "disk/linux_disk.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+
+#include "disk/linux_file.h"
+#include "disk/linux_write_queue.h"
+#include "os/host_resources.h"
+#include "os/private_directory.h"
+
+namespace flatlog {
+namespace {
+
+struct statfs get_filesystem_status(const std::filesystem::path& path) {
+  struct statfs status{};
+  if (statfs(path.c_str(), &status) != 0) throw_system_error("cannot inspect the filesystem of {}", path.native());
+  return status;
+}
+
+class LinuxDisk final : public Disk {
+ public:
+  LinuxDisk(std::filesystem::path path, LinuxDiskOptions options)
+      : path_(std::move(path)), options_(std::move(options)), directory_(open_directory(path_)) {
+    if (flock(directory_.get(), (options_.is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) {
+      if (!options_.is_read_only) wait_for_earlier_writes();
+      return;
+    }
+    if (errno != EWOULDBLOCK) throw_system_error("cannot lock directory {}", path_.native());
+    throw_error("directory {} is locked by another process; stop that process or use another directory",
+                path_.native());
+  }
+
+  [[nodiscard]] std::string get_path() const override { return path_; }
+  [[nodiscard]] std::size_t get_block_size_bytes() const override { return kDiskBufferAlignment; }
+
+  [[nodiscard]] std::uint64_t get_free_bytes() const override {
+    const struct statfs status = get_filesystem_status(path_);
+    return status.f_bavail * static_cast<std::uint64_t>(status.f_frsize);
+  }
+
+  [[nodiscard]] std::vector<std::string> list_files() const override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(path_, error)) {
+      if (!entry.is_directory()) names.push_back(entry.path().filename());
+    }
+    if (error) throw_error("cannot list directory {}: {}", path_.native(), error.message());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  std::unique_ptr<File> open_file(const std::string& name) override {
+    std::string path = path_ / name;
+    // tmpfs never waits, but only O_NONBLOCK tells io_uring so. Without it, each write needs a worker thread.
+    const int flags = O_DIRECT | O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT) |
+                      (is_volatile_storage(path_) ? O_NONBLOCK : 0);
+    FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
+    if (!descriptor.is_open()) {
+      if (errno != EINVAL) throw_system_error("cannot open {}", path);
+      throw_error("cannot open {}: its filesystem lacks O_DIRECT; use ext4 or XFS, or tmpfs on Linux 6.6 or later",
+                  path);
+    }
+    if (flock(descriptor.get(), LOCK_SH) != 0) throw_system_error("cannot lock {}", path);
+    return std::make_unique<LinuxFile>(std::move(descriptor), std::move(path), options_.faults);
+  }
+
+  void rename_file(const std::string& old_name, const std::string& new_name) override {
+    CHECK(!options_.is_read_only);
+    if (renameat(directory_.get(), old_name.c_str(), directory_.get(), new_name.c_str()) != 0) {
+      throw_system_error("cannot rename {} to {} in {}", old_name, new_name, path_.native());
+    }
+  }
+
+  void sync_directory() override { sync_directory_entries(path_); }
+
+  std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override {
+    return create_linux_write_queue(options_, depth);
+  }
+
+ private:
+  // An io_uring write can outlive its process and the directory's lock, but keeps its file's lock.
+  void wait_for_earlier_writes() const {
+    for (const std::string& name : list_files()) {
+      const FileDescriptor file(openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+      if (file.is_open() && flock(file.get(), LOCK_EX) != 0) throw_system_error("cannot lock {}", name);
+    }
+  }
+
+  std::filesystem::path path_;
+  LinuxDiskOptions options_;
+  FileDescriptor directory_;  // Holds the lock.
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_linux_disk(const std::filesystem::path& path, const LinuxDiskOptions& options) {
+  if (!options.is_read_only) {
+    create_private_directory(path);
+    if (!options.allow_volatile_storage && is_volatile_storage(path)) {
+      throw_error(
+          "directory {} is on tmpfs or ramfs, which loses its data at reboot; use a disk, or set "
+          "allow_volatile_storage = true for tests",
+          path.native());
+    }
+  }
+  return std::make_unique<LinuxDisk>(path, options);
+}
+
+bool is_volatile_storage(const std::filesystem::path& path) {
+  const auto type = get_filesystem_status(path).f_type;
+  return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
+}
+
+std::string describe_disk(const std::filesystem::path& path) {
+  if (is_volatile_storage(path)) return "volatile memory, not durable";
+  const std::filesystem::path device = find_block_device(path);
+  if (device.empty()) return "unknown device, unknown write cache, unknown FUA support";
+  const std::string cache_mode = read_first_line(device / "queue/write_cache");
+  const bool has_fua = read_first_line(device / "queue/fua") == "1";
+  return fmt::format("device {}, write cache \"{}\", FUA {}{}", device.filename().native(), cache_mode,
+                     has_fua ? "supported" : "not supported",
+                     cache_mode == "write back" && !has_fua ? " (each durable write needs a cache flush)" : "");
+}
+
+}  // namespace flatlog

@@ -1,0 +1,97 @@
+#include "disk/linux_file.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+namespace flatlog {
+namespace {
+
+// Runs reads in order. One thread serves the process, which limits what read-ahead takes from the log
+// writer's disk. It inherits the CPUs and the priority of the first caller.
+class ReadThread {
+ public:
+  using Read = std::packaged_task<std::size_t()>;
+
+  std::future<std::size_t> queue_read(Read read) {
+    const std::scoped_lock lock(mutex_);
+    has_reads_.notify_one();
+    return reads_.emplace_back(std::move(read)).get_future();
+  }
+
+ private:
+  void run_reads(const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "read-ahead");
+    for (std::unique_lock lock(mutex_); has_reads_.wait(lock, stop_token, [&] { return !reads_.empty(); });) {
+      Read read = std::move(reads_.front());
+      reads_.pop_front();
+      lock.unlock();
+      read();
+      lock.lock();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any has_reads_;
+  std::deque<Read> reads_;
+  std::jthread thread_{[this](const std::stop_token& stop_token) { run_reads(stop_token); }};
+};
+
+}  // namespace
+
+std::future<std::size_t> LinuxFile::start_read(std::uint64_t offset, MutableBytes buffer) {
+  static ReadThread thread;
+  return thread.queue_read(ReadThread::Read([this, offset, buffer] { return read_at(offset, buffer); }));
+}
+
+std::size_t LinuxFile::read_at(std::uint64_t offset, MutableBytes buffer) {
+  std::size_t total_bytes = 0;
+  while (total_bytes < buffer.size()) {
+    const MutableBytes remainder = buffer.subspan(total_bytes);
+    const ssize_t result = TEMP_FAILURE_RETRY(
+        pread(descriptor_.get(), remainder.data(), remainder.size(), static_cast<off_t>(offset + total_bytes)));
+    if (result < 0) throw_system_error("cannot read {} bytes at offset {} of {}", buffer.size(), offset, path_);
+    total_bytes += static_cast<std::size_t>(result);
+    // An unaligned count means the end of the file, and direct I/O rejects a read at that offset.
+    if (result == 0 || total_bytes % kDiskBufferAlignment != 0) break;
+  }
+  return total_bytes;
+}
+
+void LinuxFile::write_at(std::uint64_t offset, Bytes bytes) {
+  if (const auto error_number = static_cast<std::int64_t>(load_faults().disk_error_number); error_number != 0) {
+    throw_write_error(offset, bytes.size(), -error_number);
+  }
+  while (!bytes.empty()) {
+    const ssize_t result =
+        TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (result <= 0) throw_write_error(offset, bytes.size(), result < 0 ? -errno : 0);
+    offset += static_cast<std::size_t>(result);
+    bytes = bytes.subspan(static_cast<std::size_t>(result));
+  }
+}
+
+void LinuxFile::sync_data() {
+  if (fdatasync(descriptor_.get()) != 0) throw_system_error("cannot sync {}", path_);
+}
+
+std::uint64_t LinuxFile::get_size_bytes() const {
+  struct stat status{};
+  if (fstat(descriptor_.get(), &status) != 0) throw_system_error("cannot read the size of {}", path_);
+  return static_cast<std::uint64_t>(status.st_size);
+}
+
+void LinuxFile::throw_write_error(std::uint64_t offset, std::size_t size_bytes, std::int64_t result) const {
+  std::string cause =
+      result < 0 ? describe_errno(static_cast<int>(-result)) : fmt::format("short write of {} bytes", result);
+  if (result == -EINVAL) {
+    cause += fmt::format("; direct I/O needs a device with logical blocks of at most {} bytes", kDiskBufferAlignment);
+  }
+  throw_error("cannot write {} bytes at offset {} of {}: {}", size_bytes, offset, path_, cause);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "io/disk.h"
+#include "io/faults.h"
+#include "os/file_descriptor.h"
+
+namespace flatlog {
+
+class LinuxFile final : public File {
+ public:
+  // `faults` may be null.
+  LinuxFile(FileDescriptor descriptor, std::string path, const InjectedFaults* faults)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), faults_(faults) {}
+
+  std::size_t read_at(std::uint64_t offset, MutableBytes buffer) override;
+  std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) override;
+  void write_at(std::uint64_t offset, Bytes bytes) override;
+  void sync_data() override;
+  [[nodiscard]] std::uint64_t get_size_bytes() const override;
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] FaultSettings load_faults() const { return faults_ == nullptr ? FaultSettings{} : faults_->load(); }
+  // `result` is the number of bytes written, or a negated errno.
+  [[noreturn]] void throw_write_error(std::uint64_t offset, std::size_t size_bytes, std::int64_t result) const;
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+  const InjectedFaults* faults_;
+};
+
+}  // namespace flatlog

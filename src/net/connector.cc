@@ -1,0 +1,151 @@
+#include "net/connector.h"
+
+#include <algorithm>
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxActivePerDestination = 16;
+constexpr Nanoseconds kResolverPollIntervalNs = kMillisecond;
+
+}  // namespace
+
+struct Connector::Outgoing final : EventHandler {
+  Outgoing(Connector& owner, DialRequest& dial_attempt, Destination& target, Nanoseconds now_ns)
+      : connector(owner),
+        attempt(dial_attempt),
+        destination(target),
+        deadline_ns(now_ns + owner.state_.options.handshake_timeout_ns),
+        handshake(owner.state_, dial_attempt.channel, dial_attempt.recipient_id) {}
+
+  void handle_event() override { connector.advance_attempt(*this); }
+
+  // A refusal outranks other errors, because a name may also have addresses that have no route.
+  void record_connect_error(int error_number) {
+    if (failure.status == DialStatus::kRefused) return;
+    failure = {error_number == ECONNREFUSED ? DialStatus::kRefused : DialStatus::kFailed, describe_errno(error_number)};
+  }
+
+  Connector& connector;
+  DialRequest& attempt;
+  Destination& destination;
+  Nanoseconds deadline_ns;
+  bool is_active = false;
+  bool is_connected = false;
+  std::vector<SocketAddress> addresses;
+  std::size_t next_address_index = 0;
+  HandshakeResult failure;                      // The result if no address accepts the connection.
+  std::unique_ptr<LinuxConnection> connection;  // In the epoll unless null.
+  DialingHandshake handshake;
+  std::list<Outgoing>::iterator position;
+};
+
+Connector::Connector(NetworkState& state, const Epoll& epoll, Closer& closer, RequestSignal& signal)
+    : state_(state), epoll_(epoll), closer_(closer), requests_(signal) {}
+
+Connector::~Connector() {
+  while (DialRequest* attempt = requests_.pop_request()) enqueue_attempt(*attempt, 0);
+  while (!pending_.empty()) finish_attempt(pending_.front(), {DialStatus::kFailed, "the network stopped"});
+}
+
+Nanoseconds Connector::run_due_work(Nanoseconds now_ns) {
+  while (DialRequest* attempt = requests_.pop_request()) enqueue_attempt(*attempt, now_ns);
+  while (!pending_.empty() && pending_.front().deadline_ns <= now_ns) {
+    finish_attempt(pending_.front(),
+                   {DialStatus::kFailed, fmt::format("the connection timed out after {} ms",
+                                                     state_.options.handshake_timeout_ns / kMillisecond)});
+  }
+  Nanoseconds next_ns = kNoDeadline;
+  for (auto& [key, destination] : destinations_)
+    next_ns = std::min(next_ns, start_waiting_attempt(destination, now_ns));
+  std::erase_if(destinations_,
+                [](const auto& entry) { return entry.second.active_count == 0 && entry.second.waiting.empty(); });
+  return pending_.empty() ? next_ns : std::min(next_ns, pending_.front().deadline_ns);
+}
+
+void Connector::enqueue_attempt(DialRequest& attempt, Nanoseconds now_ns) {
+  Destination& destination =
+      destinations_[{std::string(attempt.address.get_host()), attempt.address.port, attempt.channel}];
+  const auto position = pending_.emplace(pending_.end(), *this, attempt, destination, now_ns);
+  position->position = position;
+  destination.waiting.push_back(&*position);
+}
+
+Nanoseconds Connector::start_waiting_attempt(Destination& destination, Nanoseconds now_ns) {
+  if (destination.waiting.empty() || destination.active_count == kMaxActivePerDestination) return kNoDeadline;
+  Outgoing& outgoing = *destination.waiting.front();
+  if (std::string cause = state_.check_transport(outgoing.attempt.address.get_host()); !cause.empty()) {
+    finish_attempt(outgoing, {DialStatus::kRejected, std::move(cause)});
+    return now_ns;
+  }
+  std::optional<Resolution> resolution = state_.resolver.poll_resolution(outgoing.attempt.address);
+  if (!resolution) return now_ns + kResolverPollIntervalNs;
+  destination.waiting.pop_front();
+  ++destination.active_count;
+  outgoing.is_active = true;
+  outgoing.addresses = std::move(resolution->addresses);
+  outgoing.failure = {DialStatus::kFailed, std::move(resolution->error)};
+  connect_next_address(outgoing);
+  return now_ns;
+}
+
+void Connector::connect_next_address(Outgoing& outgoing) {
+  while (outgoing.next_address_index < outgoing.addresses.size()) {
+    const SocketAddress& address = outgoing.addresses[outgoing.next_address_index++];
+    FileDescriptor socket = create_socket(address.storage.ss_family);
+    if (!socket.is_open() ||
+        (connect(socket.get(), address.get_pointer(), address.size_bytes) != 0 && errno != EINPROGRESS)) {
+      outgoing.record_connect_error(errno);
+      continue;
+    }
+    try {
+      epoll_.add_descriptor(socket.get(), kHandshakeEvents, static_cast<EventHandler*>(&outgoing));
+      outgoing.connection = closer_.create_connection(std::move(socket));
+      return;
+    } catch (const Error& error) {
+      outgoing.failure = {DialStatus::kFailed, error.what()};
+    }
+  }
+  finish_attempt(outgoing, outgoing.failure);
+}
+
+void Connector::advance_attempt(Outgoing& outgoing) {
+  if (!outgoing.is_connected) {
+    if (const int error_number = get_connect_error(outgoing.connection->get_socket()); error_number != 0) {
+      outgoing.record_connect_error(error_number);
+      detach_connection(outgoing);
+      connect_next_address(outgoing);
+      return;
+    }
+    outgoing.is_connected = true;
+  }
+  const HandshakeResult result = advance_safely(outgoing.handshake, *outgoing.connection);
+  if (result.status != DialStatus::kPending) finish_attempt(outgoing, result);
+}
+
+void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result) {
+  std::unique_ptr<LinuxConnection> connection = detach_connection(outgoing);
+  if (result.status == DialStatus::kConnected) {
+    connection->prioritize_if_peer();
+    outgoing.attempt.finish_attempt(result.status, std::move(connection), {});
+  } else {
+    outgoing.attempt.finish_attempt(result.status, nullptr, result.error);
+    if (connection != nullptr && result.status == DialStatus::kRejected)
+      closer_.close_connection(std::move(connection));
+  }
+  Destination& destination = outgoing.destination;
+  if (outgoing.is_active) {
+    --destination.active_count;
+  } else {
+    CHECK(destination.waiting.front() == &outgoing);
+    destination.waiting.pop_front();
+  }
+  pending_.erase(outgoing.position);
+}
+
+std::unique_ptr<LinuxConnection> Connector::detach_connection(Outgoing& outgoing) {
+  if (outgoing.connection != nullptr) epoll_.remove_descriptor(outgoing.connection->get_socket());
+  return std::move(outgoing.connection);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,76 @@
+#include "net/linux_connection.h"
+
+#include <algorithm>
+
+#include "os/socket.h"
+
+namespace flatlog {
+
+TransferResult LinuxConnection::read_bytes(MutableBytes buffer) {
+  if (tls_ == nullptr) return receive_from_socket(socket_.get(), buffer);
+  const TransferResult result = tls_->read_bytes(buffer);
+  if (poller_ != nullptr) poller_->set_buffered_input(*this, tls_->has_buffered_input());
+  return result;
+}
+
+TransferResult LinuxConnection::write_bytes(Bytes bytes) {
+  return tls_ == nullptr ? send_to_socket(socket_.get(), bytes) : tls_->write_bytes(bytes);
+}
+
+void LinuxConnection::release_connection() {
+  if (poller_ != nullptr) poller_->remove_connection(*this);
+  release_queue_.push_request(this);
+}
+
+LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr); }
+
+void LinuxPoller::add_connection(Connection& connection, std::uint64_t token) {
+  auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
+  CHECK(linux_connection.poller_ == nullptr);
+  epoll_.add_descriptor(linux_connection.get_socket(), EPOLLIN, &linux_connection);
+  linux_connection.poller_ = this;
+  linux_connection.token_ = token;
+  set_buffered_input(linux_connection, linux_connection.tls_ != nullptr && linux_connection.tls_->has_buffered_input());
+}
+
+void LinuxPoller::remove_connection(Connection& connection) {
+  auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
+  CHECK(linux_connection.poller_ == this);
+  set_buffered_input(linux_connection, false);
+  epoll_.remove_descriptor(linux_connection.get_socket());
+  linux_connection.poller_ = nullptr;
+}
+
+std::size_t LinuxPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
+  if (tokens.empty()) return 0;
+  const std::span<epoll_event> events = std::span(events_).first(std::min(tokens.size(), events_.size()));
+  std::size_t count = 0;
+  for (const epoll_event& event : events.first(epoll_.wait_events(events, timeout_ns))) {
+    const auto* connection = static_cast<const LinuxConnection*>(event.data.ptr);
+    // The event of buffered_signal_ stores no token, which leaves room for a buffered connection.
+    if (connection != nullptr && !connection->spare_node_.empty()) tokens[count++] = connection->token_;
+  }
+  return count + report_buffered_connections(tokens.subspan(count));
+}
+
+std::size_t LinuxPoller::report_buffered_connections(std::span<std::uint64_t> tokens) {
+  const std::size_t count = std::min(tokens.size(), buffered_connections_.size());
+  for (std::uint64_t& token : tokens.first(count)) {
+    token = buffered_connections_.front()->token_;
+    buffered_connections_.splice(buffered_connections_.end(), buffered_connections_, buffered_connections_.begin());
+  }
+  return count;
+}
+
+void LinuxPoller::set_buffered_input(LinuxConnection& connection, bool has_buffered_input) {
+  if (has_buffered_input == connection.spare_node_.empty()) return;
+  if (has_buffered_input) {
+    if (buffered_connections_.empty()) buffered_signal_.increment();
+    buffered_connections_.splice(buffered_connections_.end(), connection.spare_node_);
+  } else {
+    connection.spare_node_.splice(connection.spare_node_.end(), buffered_connections_, connection.node_);
+    if (buffered_connections_.empty()) CHECK(buffered_signal_.try_decrement());
+  }
+}
+
+}  // namespace flatlog

@@ -1,0 +1,99 @@
+// The hot-path objects of the Linux network.
+#pragma once
+
+#include <array>
+#include <list>
+#include <memory>
+
+#include "io/network.h"
+#include "net/intrusive_queue.h"
+#include "os/file_descriptor.h"
+#include "os/request_signal.h"
+#include "tls/tls_stream.h"
+
+namespace flatlog {
+
+// Requests from any thread to one background thread, which waits for `signal`.
+template <typename Node>
+class RequestQueue {
+ public:
+  explicit RequestQueue(RequestSignal& signal) : signal_(signal) {}
+
+  void push_request(Node* node) {
+    if (queue_.push_node(node)) signal_.notify_consumer();
+  }
+  Node* pop_request() { return queue_.pop_node(); }
+
+ private:
+  RequestSignal& signal_;
+  IntrusiveQueue<Node> queue_;
+};
+
+class LinuxPoller;
+
+class LinuxConnection final : public Connection {
+ public:
+  LinuxConnection(FileDescriptor socket, RequestQueue<LinuxConnection>& release_queue)
+      : socket_(std::move(socket)), release_queue_(release_queue) {}
+  ~LinuxConnection() override = default;
+  LinuxConnection(const LinuxConnection&) = delete;
+  LinuxConnection& operator=(const LinuxConnection&) = delete;
+
+  TransferResult read_bytes(MutableBytes buffer) override;
+  TransferResult write_bytes(Bytes bytes) override;
+  [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
+  void release_connection() override;
+
+  // Do not store the number: prioritize_if_peer changes it.
+  [[nodiscard]] int get_socket() const { return socket_.get(); }
+  [[nodiscard]] const FileDescriptor& get_descriptor() const { return socket_; }
+  // Null in plaintext.
+  [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
+  void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
+  void set_info(const ConnectionInfo& info) { info_ = info; }
+  // Call after the handshake, while the socket is in no epoll set.
+  void prioritize_if_peer() {
+    if (info_.channel == Channel::kPeer) move_to_top(socket_);
+  }
+
+  LinuxConnection* next_in_queue = nullptr;
+
+ private:
+  friend class LinuxPoller;
+  using List = std::list<LinuxConnection*>;
+
+  FileDescriptor socket_;
+  std::unique_ptr<TlsStream> tls_;
+  LinuxPoller* poller_ = nullptr;
+  std::uint64_t token_ = 0;
+  ConnectionInfo info_;
+  RequestQueue<LinuxConnection>& release_queue_;
+  // One list node, which is spliced into the poller's list while TLS holds input. Splicing does not allocate.
+  List spare_node_{this};
+  List::iterator node_ = spare_node_.begin();
+};
+
+class LinuxPoller final : public Poller {
+ public:
+  LinuxPoller();
+
+  void add_connection(Connection& connection, std::uint64_t token) override;
+  void remove_connection(Connection& connection) override;
+  std::size_t wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) override;
+  [[nodiscard]] int get_wait_descriptor() const override { return epoll_.get_descriptor(); }
+
+  // Records whether `connection` has input in user space, which epoll cannot see.
+  void set_buffered_input(LinuxConnection& connection, bool has_buffered_input);
+
+ private:
+  static constexpr std::size_t kMaxEventCount = 512;
+
+  std::size_t report_buffered_connections(std::span<std::uint64_t> tokens);
+
+  Epoll epoll_;
+  LinuxConnection::List buffered_connections_;
+  EventSemaphore buffered_signal_;  // In epoll_. Positive while buffered_connections_ is not empty.
+  std::array<epoll_event, kMaxEventCount> events_{};
+};
+
+}  // namespace flatlog

@@ -1,0 +1,34 @@
+#include "os/linux_clock.h"
+
+#include <chrono>
+
+namespace flatlog {
+
+Nanoseconds read_monotonic_ns() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+Nanoseconds LinuxClock::get_wall_ns() const {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+void LinuxClock::sleep_for(Nanoseconds duration_ns) {
+  std::unique_lock lock(mutex_);
+  if (stop_condition_.wait_for(lock, std::chrono::nanoseconds(duration_ns), [this] { return is_stop_requested_; })) {
+    throw TaskStopped{};
+  }
+}
+
+void LinuxClock::sleep_until_notified(WakeSignal& signal, Nanoseconds timeout_ns) {
+  signal.wait_for(timeout_ns);
+  const std::scoped_lock lock(mutex_);
+  if (is_stop_requested_) throw TaskStopped{};
+}
+
+void LinuxClock::request_stop() {
+  const std::scoped_lock lock(mutex_);
+  is_stop_requested_ = true;
+  stop_condition_.notify_all();
+}
+
+}  // namespace flatlog

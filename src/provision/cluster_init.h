@@ -1,0 +1,46 @@
+// Creates the files of a new cluster.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "os/file_descriptor.h"
+
+namespace flatlog {
+
+inline constexpr std::size_t kClusterPortCount = 100;
+
+struct ClusterInitOptions {
+  std::filesystem::path directory;  // Created if missing.
+  std::size_t replica_count = 5;
+  std::uint16_t base_port = 7400;  // 0 selects kClusterPortCount ports that are free on loopback now.
+  // Empty: loopback. Otherwise node N, replica or observer, runs on hosts[(N - 1) % hosts.size()].
+  std::vector<std::string> hosts;
+  std::vector<std::string> overrides;  // KEY=VALUE, or replica.ID.KEY=VALUE. The last value of a key wins.
+  std::size_t observer_count = 0;      // Their ids follow the replicas'.
+  std::size_t observer_fan_out = 4;    // Observers that one node feeds.
+  bool use_tls = false;                // Implied by `hosts`, unless insecure=true is set.
+  // Supplies the keys and defaults of the selected state machine's table, if it is among these.
+  std::vector<StateMachineType> state_machine_types;
+};
+
+// Writes the commented cluster.toml, and the CA and certificates if TLS is used, and returns the file's
+// path. Throws Error, before writing anything, if the file exists or an option is invalid.
+std::filesystem::path init_cluster(const ClusterInitOptions& options);
+
+// Returns the lower bound of net.ipv4.ip_local_port_range, or 0 if it is unreadable.
+int read_first_ephemeral_port();
+
+struct PortRange {
+  std::uint16_t base_port = 0;
+  FileDescriptor claim;  // While it is open, claim_port_range returns other ranges in every process.
+};
+
+// Returns kClusterPortCount ports that are free on loopback now. They are below
+// `first_ephemeral_port` if that is at least 10100, so no outgoing connection takes a stopped node's port.
+PortRange claim_port_range(int first_ephemeral_port = read_first_ephemeral_port());
+
+}  // namespace flatlog

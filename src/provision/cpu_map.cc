@@ -1,0 +1,177 @@
+#include "provision/cpu_map.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <map>
+#include <sstream>
+
+#include "base/check.h"
+#include "config/config_file.h"
+#include "os/cpu_set.h"
+#include "os/host_resources.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kOwnCpuCount = 2;
+constexpr std::size_t kMinSharedCpuCount = 2;  // Background CPUs that remain after take_disk_cpus.
+constexpr std::size_t kMinLeaderCpuCount = 2;
+constexpr std::size_t kMinGeneratorCpuCount = 2;
+constexpr std::size_t kMaxGeneratorCpuCount = 9;
+constexpr std::size_t kMinDedicatedHostCpuCount = 8;
+constexpr std::size_t kLargeHostCpuCount = 24;
+
+// Hands out a host's CPUs in ascending order, except those that it keeps for the kernel.
+class CpuPool {
+ public:
+  explicit CpuPool(const HostCpus& host) : free_(host.allowed) {
+    const std::size_t reserved_count = host.allowed.size() >= kLargeHostCpuCount ? 3 : 2;
+    // Kernel housekeeping prefers the first CPU.
+    CpuList candidates = {0};
+    candidates.insert(candidates.end(), host.disk_interrupt.begin(), host.disk_interrupt.end());
+    candidates.insert(candidates.end(), host.allowed.begin(), host.allowed.end());
+    for (const int cpu : candidates) {
+      if (reserved_.size() < reserved_count && std::erase(free_, cpu) > 0) reserved_.push_back(cpu);
+    }
+  }
+
+  [[nodiscard]] std::size_t get_free_count() const { return free_.size(); }
+
+  // Returns up to `count` CPUs.
+  CpuList take_cpus(std::size_t count) {
+    const auto end = free_.begin() + static_cast<std::ptrdiff_t>(std::min(count, free_.size()));
+    CpuList cpus(free_.begin(), end);
+    free_.erase(free_.begin(), end);
+    return cpus;
+  }
+
+  // Returns all CPUs that were not taken.
+  [[nodiscard]] CpuList get_background_cpus() const {
+    CpuList cpus = free_;
+    cpus.insert(cpus.end(), reserved_.begin(), reserved_.end());
+    std::ranges::sort(cpus);
+    return cpus;
+  }
+
+ private:
+  CpuList free_;
+  CpuList reserved_;
+};
+
+std::size_t get_max_leader_cpu_count(std::size_t replica_count) { return replica_count - 1 + kMaxClientCpuCount; }
+
+bool is_disk_interrupt(std::string_view line) {
+  constexpr std::array<std::string_view, 5> kDriverNames = {"nvme", "-req", "ahci", "mpt3sas", "megasas"};
+  return std::ranges::any_of(kDriverNames,
+                             [line](std::string_view name) { return line.find(name) != std::string_view::npos; });
+}
+
+bool is_subset(const CpuList& cpus, const CpuList& allowed) {
+  return std::ranges::all_of(cpus, [&](int cpu) { return std::ranges::binary_search(allowed, cpu); });
+}
+
+}  // namespace
+
+bool is_alone_on_host(const Config& config, const NodeConfig& node) {
+  return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host) == 1;
+}
+
+HostCpus detect_host_cpus() {
+  HostCpus host{.allowed = get_thread_affinity()};
+  std::ostringstream interrupts;
+  interrupts << std::ifstream("/proc/interrupts").rdbuf();
+  host.disk_interrupt = find_disk_interrupt_cpus(interrupts.str());
+  const std::optional<double> quota_cpu_count = read_cpu_quota();
+  host.is_throttled = quota_cpu_count && *quota_cpu_count < static_cast<double>(host.allowed.size());
+  return host;
+}
+
+CpuList find_disk_interrupt_cpus(std::string_view interrupts) {
+  std::istringstream lines{std::string(interrupts)};
+  std::string line;
+  std::getline(lines, line);
+  std::istringstream header(line);
+  CpuList column_cpus;
+  for (std::string name; header >> name;) column_cpus.push_back(std::stoi(name.substr(std::string_view("CPU").size())));
+
+  std::map<int, std::uint64_t> counts;
+  std::uint64_t total_count = 0;
+  while (std::getline(lines, line)) {
+    if (!is_disk_interrupt(line)) continue;
+    std::istringstream fields(line.substr(line.find(':') + 1));
+    for (const int cpu : column_cpus) {
+      std::uint64_t count = 0;
+      fields >> count;
+      counts[cpu] += count;
+      total_count += count;
+    }
+  }
+  // A drive with one queue per CPU spreads its interrupts, and then no CPU has over a quarter.
+  std::erase_if(column_cpus, [&](int cpu) { return counts[cpu] <= total_count / 4; });
+  std::ranges::stable_sort(column_cpus, std::greater(), [&](int cpu) { return counts[cpu]; });
+  return column_cpus;
+}
+
+std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count) {
+  CpuPool pool(host);
+  if (host.is_throttled ||
+      pool.get_free_count() < (replica_count * kOwnCpuCount) + kMinLeaderCpuCount + kMinGeneratorCpuCount) {
+    return std::nullopt;
+  }
+  HostCpuPlan plan;
+  for (std::size_t index = 0; index < replica_count; ++index) plan.replica_cpus.push_back(pool.take_cpus(kOwnCpuCount));
+  plan.threads.leader_cpus =
+      pool.take_cpus(std::min((pool.get_free_count() + 1) / 2, get_max_leader_cpu_count(replica_count)));
+  plan.threads.generator_cpus = pool.take_cpus(kMaxGeneratorCpuCount);
+  plan.threads.background_cpus = pool.get_background_cpus();
+  return plan;
+}
+
+CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& background_cpus) {
+  CpuList disk_cpus;
+  if (config.allow_volatile_storage) return disk_cpus;
+  for (const int cpu : host.disk_interrupt) {
+    if (background_cpus.size() > kMinSharedCpuCount && std::erase(background_cpus, cpu) > 0) disk_cpus.push_back(cpu);
+  }
+  return disk_cpus;
+}
+
+CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host) {
+  const NodeConfig& node = config.get_node(id);
+  const ThreadConfig& threads = config.threads;
+  if (threads.mode == ThreadMode::kCompact || (threads.mode == ThreadMode::kAuto && host.is_throttled)) return {};
+  if (node.is_observer && node.cpus.empty()) {
+    // On a host that it shares with replicas, it must stay off their CPUs.
+    CpuMap map{.background_cpus =
+                   is_subset(threads.background_cpus, host.allowed) ? threads.background_cpus : CpuList{}};
+    take_disk_cpus(config, host, map.background_cpus);
+    return map;
+  }
+
+  if (!node.cpus.empty() && is_subset(node.cpus, host.allowed) && is_subset(threads.leader_cpus, host.allowed) &&
+      is_subset(threads.background_cpus, host.allowed)) {
+    CpuMap map{true, node.cpus, threads.leader_cpus, threads.background_cpus};
+    map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
+    return map;
+  }
+  if (is_alone_on_host(config, node) && host.allowed.size() >= kMinDedicatedHostCpuCount) {
+    CpuPool pool(host);
+    CpuMap map{.is_dedicated = true, .own_cpus = pool.take_cpus(kOwnCpuCount)};
+    map.leader_cpus = pool.take_cpus(get_max_leader_cpu_count(config.get_founding_membership().member_count));
+    map.background_cpus = pool.get_background_cpus();
+    map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
+    return map;
+  }
+  if (threads.mode == ThreadMode::kAuto) return {};
+  throw_error(
+      "thread_mode = \"dedicated\" needs cpus = [{}], leader_cpus = [{}] and background_cpus = [{}] of replica {} to "
+      "be non-empty and among the allowed CPUs [{}], or a host of its own with {} CPUs; correct the lists, or set "
+      "thread_mode = \"auto\"",
+      fmt::join(node.cpus, ", "), fmt::join(threads.leader_cpus, ", "), fmt::join(threads.background_cpus, ", "), id,
+      fmt::join(host.allowed, ", "), kMinDedicatedHostCpuCount);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,324 @@
+#include "replica/admission.h"
+
+#include "base/mutation.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
+// This fraction of the log is reserved for the entries that elections need.
+constexpr std::size_t kLogReserveDivisor = 8;
+// No-ops per heartbeat interval while the state machine has overdue timer work.
+constexpr int kOverdueNoOpCount = 256;
+constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
+
+}  // namespace
+
+Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels,
+                     Raft& raft, const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies)
+    : replica_(replica),
+      faults_(faults),
+      channels_(channels.begin(), channels.end()),
+      groups_per_channel_(std::max<std::size_t>(kMaxRequestsPerCycle / kGroupSize / channels.size(), 1)),
+      raft_(raft),
+      log_(log),
+      state_(state),
+      replies_(replies),
+      storage_statistics_(replica.storage.get_statistics()) {}
+
+bool Admission::has_applied_term_start() const {
+  return raft_.can_serve() &&
+         (state_.get_applied_id().index >= raft_.get_term_start_index() || is_mutation_active("serve_before_no_op"));
+}
+
+bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
+
+bool Admission::is_postponing_requests() const {
+  return raft_.is_newly_elected() && !has_applied_term_start() && state_.get_settings().state_machine_id != 0 &&
+         overflow_term_ != raft_.get_vote_state().term;
+}
+
+bool Admission::is_log_full(std::size_t unwritten_bytes) const {
+  const std::size_t reserve_bytes = storage_statistics_.capacity_bytes.load() / kLogReserveDivisor;
+  return storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
+}
+
+// No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
+// they filled its log, it could never store the no-op that commits them.
+bool Admission::is_uncommitted_tail_too_long(std::size_t added_entry_count) const {
+  if (is_mutation_active("unbounded_uncommitted_tail")) return false;
+  const Index commit_index = log_.get_commit_index();
+  const std::size_t padding_bytes =
+      (log_.get_last_index() + added_entry_count - commit_index) * storage_statistics_.block_size_bytes.load();
+  return replica_.ring.get_bytes_after(commit_index) + added_entry_count * kMaxEntryBytes + padding_bytes >
+         storage_statistics_.capacity_bytes.load() / 2;
+}
+
+// Returns why an entry does not fit after `preceding_count` more entries of any size, or kNone.
+Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const {
+  const std::size_t preceding_bytes = preceding_count * kMaxEntryBytes;
+  if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
+  const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
+                       is_uncommitted_tail_too_long(preceding_count) ||
+                       (!raft_.has_quorum_log_space() && !is_mutation_active("ignore_follower_log_space"));
+  return is_full ? Reason::kLogFull : Reason::kNone;
+}
+
+std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
+  now_ns_ = now_ns;
+  durable_index_ = durable_index;
+  if (is_postponing_requests()) {
+    const auto is_half_full = [](const ClientChannel* channel) { return channel->requests.is_half_full(); };
+    if (std::ranges::none_of(channels_, is_half_full)) return 0;
+    // Clients retry after kNotLeader, but not after the kBusy that a full queue would cause.
+    overflow_term_ = raft_.get_vote_state().term;
+  }
+  std::size_t request_count = 0;
+  for (ClientChannel* channel : channels_) {
+    for (std::size_t round = 0; round < groups_per_channel_; ++round) {
+      const std::size_t count = admit_group(channel->requests);
+      request_count += count;
+      if (count < kGroupSize) break;
+    }
+    channel->requests.release_records();
+  }
+  return request_count;
+}
+
+std::size_t Admission::admit_group(RecordQueue& queue) {
+  if (queue.peek_record().empty()) return 0;
+  std::array<Bytes, kGroupSize> group;
+  std::size_t count = 0;
+  for (; count < kGroupSize && !(group[count] = queue.peek_record()).empty(); ++count) {
+    queue.pop_record();
+    const Requester& requester = RecordQueue::get_header<RequestRecord>(group[count]).requester;
+    if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
+  }
+  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
+  // Only a request other than a command can end serving.
+  bool admits_commands = is_serving();
+  std::size_t admitted_bytes = 0;
+  for (const Bytes bytes : std::span(group).first(count)) {
+    // The next group's cache misses overlap with this one's work.
+    queue.prefetch_records(admitted_bytes += bytes.size());
+    const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
+    if (admits_commands && record.requester.type == RequestType::kCommand) {
+      admit_session_request(record, bytes.subspan(sizeof(RequestRecord)));
+    } else {
+      admit_request(record, bytes.subspan(sizeof(RequestRecord)));
+      admits_commands = is_serving();
+    }
+  }
+  return count;
+}
+
+void Admission::admit_request(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
+  if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kSetFaults) {
+    return admit_local_request(requester, payload);
+  }
+  if (!is_serving()) return replies_.send_reply(requester, Status::kNotLeader);
+  switch (requester.type) {
+    case RequestType::kCommand:
+    case RequestType::kKeepAlive:
+    case RequestType::kCloseSession:
+      return admit_session_request(record, payload);
+    case RequestType::kQuery:
+      if (!replies_.defer_query(requester, payload, raft_.request_read_round(), log_.get_commit_index())) {
+        replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
+      }
+      return;
+    case RequestType::kRegisterSession:
+      return admit_registration(requester, record.identity, load_struct<RegisterRequest>(payload));
+    case RequestType::kCheckpoint:
+      if (!reserve_space(requester, payload.size())) return;
+      return defer_appended(requester, raft_.append_entry(EntryType::kCheckpoint, payload));
+    default:
+      return admit_member_request(requester, load_struct<MemberRequest>(payload));
+  }
+}
+
+void Admission::adopt_session(Session& session) const {
+  const Term term = raft_.get_vote_state().term;
+  if (session.admission_term == term) return;
+  session.admission_term = term;
+  session.admitted_mark = session.replicated.mark;
+  session.last_request_ns = raft_.get_running_time_ns();
+}
+
+[[gnu::flatten]] void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
+  Session* session = state_.get_sessions().find_session(requester.session_id);
+  if (session != nullptr) adopt_session(*session);
+  if (session == nullptr || session->admitted_mark == Session::kClosingMark) {
+    return replies_.send_reply(requester, Status::kSessionExpired);
+  }
+  if (session->replicated.identity != record.identity) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kSessionOfOtherIdentity);
+  }
+  session->last_request_ns = raft_.get_running_time_ns();
+  if (requester.type == RequestType::kCommand) {
+    admit_command(requester, *session, record.mark, payload);
+  } else if (requester.type == RequestType::kKeepAlive) {
+    replies_.send_reply(requester, Status::kOk);
+  } else if (reserve_space(requester, 0)) {
+    defer_appended(requester, close_session(*session));
+  }
+}
+
+void Admission::admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload) {
+  const Sequence sequence = requester.sequence;
+  if (mark == 0 || mark > sequence || sequence >= Session::kClosingMark - kMaxWindowSize) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
+  }
+  mark = std::max(mark, session.admitted_mark);
+  if (sequence < mark) return replies_.send_reply(requester, Status::kResultDiscarded);
+  if (sequence - mark >= session.replicated.window_size) {
+    return replies_.send_reply(requester, Status::kBusy, Reason::kWindowFull);
+  }
+  const SessionTable& sessions = state_.get_sessions();
+  WindowSlot& slot = sessions.get_window_slot(session, sequence);
+  if (!is_mutation_active("skip_deduplication")) {
+    if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
+    if (is_in_flight(requester, slot.admitted_index)) return replies_.defer_reply(requester, log_.get_last_index());
+  }
+  if (!reserve_space(requester, payload.size())) return;
+  session.admitted_mark = mark;
+  slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
+                                            .sequence = sequence,
+                                            .payload_checksum = requester.payload_checksum,
+                                            .mark_distance = static_cast<std::uint16_t>(sequence - mark),
+                                            .type = EntryType::kCommand},
+                                           payload);
+  defer_appended(requester, slot.admitted_index);
+}
+
+// Returns whether the entry at `index` is the requester's command, and not yet applied.
+bool Admission::is_in_flight(const Requester& requester, Index index) const {
+  if (index <= state_.get_applied_id().index || index > log_.get_last_index()) return false;
+  const EntryHeader header = replica_.ring.get_entry(index).header;
+  return header.session_id == requester.session_id && header.sequence == requester.sequence;
+}
+
+void Admission::admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request) {
+  const ClusterSettings& settings = state_.get_settings();
+  if (request.window_size == 0 || request.window_size > kMaxWindowSize ||
+      SessionTable::round_window_size(request.window_size) > settings.max_window_slots) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kWindowSizeOutOfRange);
+  }
+  const Term term = raft_.get_vote_state().term;
+  if (registrations_.term != term || registrations_.last_index <= state_.get_applied_id().index) {
+    const SessionTable& sessions = state_.get_sessions();
+    registrations_ = {term, 0, sessions.get_session_count(), sessions.get_window_slot_count()};
+  }
+  const SessionRegistration registration{identity, SessionTable::round_window_size(request.window_size)};
+  if (registrations_.session_count >= settings.max_sessions ||
+      registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
+    return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
+  }
+  if (!reserve_space(requester, sizeof(registration))) return;
+  registrations_.last_index = raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
+  ++registrations_.session_count;
+  registrations_.window_slot_count += registration.window_size;
+  defer_appended(requester, registrations_.last_index);
+}
+
+void Admission::admit_member_request(const Requester& requester, const MemberRequest& request) {
+  Reason reason = Reason::kNone;
+  if (requester.type == RequestType::kTransferLeadership) {
+    reason = raft_.start_transfer(request.id);
+  } else if (requester.type == RequestType::kAddLearner) {
+    const bool has_address = request.address.port != 0 && !request.address.get_host().empty();
+    reason = has_address ? raft_.add_learner(request.id, request.address) : Reason::kMalformedFrame;
+  } else if (requester.type == RequestType::kPromoteLearner) {
+    reason = raft_.promote_learner(request.id);
+  } else {
+    reason = raft_.remove_member(request.id);
+  }
+  if (reason != Reason::kNone) {
+    replies_.send_reply(requester, reason < Reason::kMalformedFrame ? Status::kBusy : Status::kInvalidRequest, reason);
+  } else if (requester.type != RequestType::kTransferLeadership && log_.has_uncommitted_membership()) {
+    replies_.defer_reply(requester, log_.get_last_index());
+  } else {
+    replies_.send_reply(requester, Status::kOk, Reason::kNone, log_.get_commit_index());
+  }
+}
+
+void Admission::admit_local_request(const Requester& requester, Bytes payload) {
+  if (requester.type == RequestType::kAllowBareMajority) {
+    const Nanoseconds duration_ns = load_struct<BareMajorityRequest>(payload).duration_ns;
+    raft_.allow_bare_majority(std::clamp<Nanoseconds>(duration_ns, 0, kMaxBareMajorityDurationNs));
+  } else if (replica_.config.fault_injection) {
+    faults_.store(load_struct<FaultSettings>(payload));
+  } else {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kFaultInjectionDisabled);
+  }
+  replies_.send_reply(requester, Status::kOk);
+}
+
+bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
+  const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes, 0);
+  if (reason != Reason::kNone) replies_.send_reply(requester, Status::kBusy, reason);
+  return reason == Reason::kNone;
+}
+
+void Admission::defer_appended(const Requester& requester, Index index) {
+  replies_.defer_reply(requester, index, get_delay_ns(requester.read_time_ns, now_ns_));
+}
+
+Index Admission::close_session(Session& session) {
+  session.admitted_mark = Session::kClosingMark;
+  return raft_.append_entry({.session_id = session.replicated.id,
+                             .payload_checksum = compute_payload_checksum({}),
+                             .type = EntryType::kCloseSession},
+                            {});
+}
+
+void Admission::run_timers() {
+  if (is_log_full(0)) return;
+  update_settings();
+  if (!is_serving()) return;
+  expire_sessions();
+  advance_log_time();
+}
+
+void Admission::update_settings() {
+  const Term term = raft_.get_vote_state().term;
+  if (!has_applied_term_start() || !raft_.has_room_for(sizeof(ClusterSettings)) ||
+      (settings_id_.term == term && settings_id_.index > state_.get_applied_id().index)) {
+    return;
+  }
+  if (const std::optional<ClusterSettings> settings = raft_.find_new_settings(state_.get_settings())) {
+    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(*settings)), term};
+  }
+}
+
+// Visits the whole table about eight times per timeout.
+void Admission::expire_sessions() {
+  const Config& config = replica_.config;
+  const std::span<Session> table = state_.get_sessions().get_table_slots();
+  const std::size_t visit_count =
+      std::min(table.size(), 1 + table.size() * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
+  for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
+    Session& session = table[expiry_cursor_++ % table.size()];
+    if (session.replicated.id == 0) continue;
+    adopt_session(session);
+    if (session.admitted_mark != Session::kClosingMark &&
+        raft_.get_running_time_ns() - session.last_request_ns > config.session_timeout_ns) {
+      close_session(session);
+    }
+  }
+}
+
+// Commands advance log time too, so no-ops are appended only after a heartbeat interval without any.
+void Admission::advance_log_time() {
+  const bool is_idle = timer_last_index_ == log_.get_last_index() && timer_last_index_ == state_.get_applied_id().index;
+  const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
+  if (is_idle && deadline_ns <= raft_.get_log_time_ns()) {
+    const int no_op_count = deadline_ns <= state_.get_timestamp_ns() ? kOverdueNoOpCount : 1;
+    for (int count = 0; count < no_op_count && raft_.has_room_for(0); ++count) raft_.append_entry(EntryType::kNoOp);
+  }
+  timer_last_index_ = log_.get_last_index();
+}
+
+}  // namespace flatlog

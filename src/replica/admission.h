@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "raft/raft.h"
+#include "replica/replica_view.h"
+#include "replica/reply_router.h"
+
+namespace flatlog {
+
+// Decides which entries a leader appends: those that clients and operators request, and those that
+// expire sessions, change settings and advance log time. It judges a request against the applied state
+// plus the entries in flight, so the log never holds one (session, sequence) twice.
+class Admission {
+ public:
+  // A cycle has a fixed cost of several microseconds, in cache lines that other threads write.
+  static constexpr std::size_t kMaxRequestsPerCycle = 512;
+
+  Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels, Raft& raft,
+            const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies);
+
+  [[nodiscard]] bool is_serving() const;
+  // Returns whether requests wait in their queues until this new leader serves. It announces itself meanwhile, so
+  // that the clients' round trip overlaps with the commit of its first entry. See journal/scale.md.
+  [[nodiscard]] bool is_postponing_requests() const;
+  // Returns whether the log has so little free space that commands are refused.
+  [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
+
+  std::size_t admit_requests(Nanoseconds now_ns, Index durable_index);
+  // Appends the leader's own entries. Call about once per heartbeat interval.
+  void run_timers();
+  // Appends a settings entry if one is due.
+  void update_settings();
+
+ private:
+  std::size_t admit_group(RecordQueue& queue);
+  void admit_request(const RequestRecord& record, Bytes payload);
+  void admit_session_request(const RequestRecord& record, Bytes payload);
+  void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
+  [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
+  void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
+  void admit_member_request(const Requester& requester, const MemberRequest& request);
+  void admit_local_request(const Requester& requester, Bytes payload);
+  // Returns false, after answering busy, if an entry of this size does not fit.
+  bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
+  void defer_appended(const Requester& requester, Index index);
+
+  // Starts this leader's view of `session`, which includes a full timeout after an election.
+  void adopt_session(Session& session) const;
+  Index close_session(Session& session);
+  void expire_sessions();
+  void advance_log_time();
+  [[nodiscard]] bool has_applied_term_start() const;
+  [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
+  [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;
+
+  ReplicaView replica_;
+  InjectedFaults& faults_;
+  std::vector<ClientChannel*> channels_;
+  const std::size_t groups_per_channel_;  // In one cycle.
+  Raft& raft_;
+  const ReplicatedLog& log_;
+  ReplicatedState& state_;
+  ReplyRouter& replies_;
+  const StorageStatistics& storage_statistics_;
+  Nanoseconds now_ns_ = 0;
+  Index durable_index_ = 0;
+  bool has_group_space_ = false;  // Every request of the current group may append an entry.
+
+  // The session table's occupancy once the registrations up to last_index are applied, ignoring closes.
+  struct Registrations {
+    Term term = 0;
+    Index last_index = 0;
+    std::size_t session_count = 0;
+    std::size_t window_slot_count = 0;
+  } registrations_;
+  EntryId settings_id_;     // Of the last settings entry appended, without its checksum.
+  Term overflow_term_ = 0;  // The last term in which postponed requests filled half of a queue.
+  Index timer_last_index_ = 0;
+  std::size_t expiry_cursor_ = 0;
+};
+
+}  // namespace flatlog

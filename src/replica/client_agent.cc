@@ -1,0 +1,333 @@
+#include "replica/client_agent.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+// Reads and sends alternate in small groups, so that neither waits long for the other.
+constexpr std::size_t kMaxReadsPerPoll = 8;
+constexpr std::size_t kMaxSendsPerPoll = 8;
+// In an overload each read also sends its connection's replies, so other sends would only delay the refusals.
+constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
+constexpr std::size_t kMaxRepliesPerPoll = 4096;
+constexpr std::size_t kAdminSlotCount = 8;  // Beyond max_connections.
+constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
+constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
+// A client with more unsent replies than two full windows has stopped reading.
+constexpr std::size_t kMaxUnsentBytes = 2 * (sizeof(ReplyHeader) + kMaxResultBytes) * kMaxWindowSize;
+
+struct RequestRule {
+  bool is_known = true;
+  bool needs_admin = false;
+  bool needs_leader = true;
+  std::optional<std::size_t> payload_size_bytes;  // Any size if empty.
+};
+
+RequestRule get_request_rule(RequestType type) {
+  switch (type) {
+    case RequestType::kCommand:
+    case RequestType::kQuery:
+      return {};
+    case RequestType::kRegisterSession:
+      return {.payload_size_bytes = sizeof(RegisterRequest)};
+    case RequestType::kKeepAlive:
+    case RequestType::kCloseSession:
+      return {.payload_size_bytes = 0};
+    case RequestType::kWatchLeader:
+    case RequestType::kGetStatus:
+      return {.needs_leader = false, .payload_size_bytes = 0};
+    case RequestType::kTransferLeadership:
+    case RequestType::kAddLearner:
+    case RequestType::kPromoteLearner:
+    case RequestType::kRemoveMember:
+      return {.needs_admin = true, .payload_size_bytes = sizeof(MemberRequest)};
+    case RequestType::kCheckpoint:
+      return {.needs_admin = true, .payload_size_bytes = sizeof(CheckpointRequest)};
+    case RequestType::kAllowBareMajority:
+      return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(BareMajorityRequest)};
+    case RequestType::kSetFaults:
+      return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(FaultSettings)};
+  }
+  return {.is_known = false};
+}
+
+}  // namespace
+
+ClientAgent::ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
+                         std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena)
+    : replica_(replica),
+      status_(status),
+      max_connections_(max_connections),
+      channel_(arena, replica.config.queue_size_bytes, agent_index),
+      flow_control_(replica.config, channel_.get_max_outstanding()),
+      balancer_(shares, agent_index, max_connections),
+      output_pool_(arena, 2 * (max_connections + kAdminSlotCount) +
+                              2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
+      listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
+      poller_(replica.network.create_poller()),
+      slots_(max_connections + kAdminSlotCount),
+      partial_frames_(arena.allocate_array<std::array<std::byte, kMaxRequestBytes>>(slots_.size())),
+      free_slots_(arena, slots_.size()),
+      ready_slots_(arena, slots_.size()),
+      blocked_slots_(arena, slots_.size()),
+      input_buffer_(arena.allocate_array<std::byte>(kMaxRequestBytes +
+                                                    std::min(kMaxTransferBytes, replica.config.queue_size_bytes / 8))),
+      output_buffer_(arena.allocate_array<std::byte>(kMaxTransferBytes)) {
+  for (const Slot& slot : slots_) free_slots_.push(get_index(slot));
+}
+
+std::size_t ClientAgent::poll(Nanoseconds now_ns) {
+  flow_control_.advance_time(now_ns);
+  std::size_t work_count = collect_replies();
+  work_count += refresh_notice();
+  work_count += send_replies(now_ns);
+  work_count += read_requests();
+  work_count += accept_connection(now_ns);
+  balancer_.record_poll(now_ns, work_count);
+  return work_count;
+}
+
+ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
+  Slot& slot = slots_[static_cast<std::uint32_t>(token)];
+  return slot.connection != nullptr && get_token(slot) == token ? &slot : nullptr;
+}
+
+std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
+  ConnectionPointer connection = balancer_.take_connection();
+  // This agent may have become full while the connection was in transit, so that one may use an admin slot.
+  const bool is_moved = connection != nullptr;
+  if (!is_moved) connection = listener_->accept_connection();
+  if (connection == nullptr) return 0;
+  const bool is_admin = connection->get_info().channel == Channel::kAdmin;
+  if (get_connection_count() >= (is_admin || is_moved ? slots_.size() : max_connections_)) {
+    if (now_ns >= next_warning_ns_) {
+      log_message(LogLevel::kWarning, "replica {} closes a new client connection; raise max_connections={}",
+                  replica_.id, replica_.config.max_connections);
+      next_warning_ns_ = now_ns + kSecond;
+    }
+    return 1;
+  }
+  Slot& slot = slots_[free_slots_.pop()];
+  slot.identity = connection->get_info().identity;
+  slot.is_admin = is_admin;
+  slot.connection = std::move(connection);
+  poller_->add_connection(*slot.connection, get_token(slot));
+  balancer_.set_connection_count(get_connection_count() + 1);
+  return 1;
+}
+
+void ClientAgent::close_connection(Slot& slot) {
+  output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
+  slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
+  free_slots_.push(get_index(slot));
+  balancer_.set_connection_count(get_connection_count() - 1);
+}
+
+// Gives the connection to a less busy agent, if there is one and the slot holds no state.
+void ClientAgent::offer_connection(Slot& slot) {
+  if (slot.connection == nullptr || slot.load.request_count > 0 || slot.partial_size_bytes > 0 || slot.is_watching ||
+      !balancer_.reserve_move()) {
+    return;
+  }
+  poller_->remove_connection(*slot.connection);
+  balancer_.move_connection(std::move(slot.connection));
+  close_connection(slot);
+}
+
+std::size_t ClientAgent::refresh_notice() {
+  const std::uint64_t version = replica_.published.leader_notice.get_version();
+  if (version == notice_version_) return 0;
+  notice_version_ = version;
+  notice_ = replica_.published.leader_notice.load();
+  read_time_ns_ = replica_.clock.get_monotonic_ns();
+  for (Slot& slot : slots_) {
+    if (!slot.is_watching) continue;
+    const RequestHeader request{.frame = make_frame_header(RequestType::kWatchLeader, 0),
+                                .sequence = slot.watch_sequence};
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+  }
+  return 1;
+}
+
+std::size_t ClientAgent::read_requests() {
+  std::array<std::uint64_t, kMaxReadsPerPoll> tokens;
+  const std::size_t ready_count = poller_->wait_readable(tokens, 0);
+  for (const std::uint64_t token : std::span(tokens).first(ready_count)) {
+    Slot* slot = find_slot(token);
+    if (slot == nullptr || slot->is_paused) continue;
+    read_connection(*slot);
+    channel_.requests.publish_records();
+    // Refusals do not wait behind the replies of all other connections.
+    if (flow_control_.is_overloaded() && slot->output.size_bytes > 0) send_output(*slot);
+  }
+  has_read_backlog_ = ready_count == tokens.size();
+  return ready_count;
+}
+
+void ClientAgent::read_connection(Slot& slot) {
+  const MutableBytes partial_frame = partial_frames_[get_index(slot)];
+  copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
+  const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
+  const std::size_t allowed_bytes = std::min(free_space.size(), flow_control_.get_allowance_bytes(slot.load));
+  const TransferResult result =
+      slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes + kMaxRequestBytes)));
+  if (result.is_closed) return close_connection(slot);
+  read_time_ns_ = replica_.clock.get_monotonic_ns();
+  Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
+  while (slot.connection != nullptr) {
+    const FrameResult next = peek_frame(input, sizeof(RequestHeader), kMaxRequestBytes);
+    if (next.status == FrameStatus::kComplete) {
+      handle_request(slot, next.frame);
+      input = input.subspan(next.frame.size());
+    } else if (next.status == FrameStatus::kIncomplete) {
+      copy_bytes(partial_frame, input);
+      slot.partial_size_bytes = input.size();
+      slot.is_paused = flow_control_.must_pause(slot.load);
+      if (slot.is_paused) poller_->remove_connection(*slot.connection);
+      return;
+    } else {
+      // The next frame cannot be found, so the connection ends after the reply.
+      const RequestHeader request = input.size() >= sizeof(RequestHeader)
+                                        ? load_struct<RequestHeader>(input)
+                                        : RequestHeader{load_struct<FrameHeader>(input)};
+      answer_request(slot, request, Status::kInvalidRequest,
+                     request.frame.size_bytes > kMaxRequestBytes ? Reason::kCommandTooLarge : Reason::kMalformedFrame);
+      if (slot.connection != nullptr) send_output(slot);
+      if (slot.connection != nullptr) close_connection(slot);
+    }
+  }
+}
+
+void ClientAgent::handle_request(Slot& slot, Bytes frame) {
+  const auto request = load_struct<RequestHeader>(frame);
+  const Bytes payload = frame.subspan(sizeof(RequestHeader));
+  const RequestType type{request.frame.type};
+  const RequestRule rule = get_request_rule(type);
+  if (!rule.is_known || payload.size() != rule.payload_size_bytes.value_or(payload.size())) {
+    answer_request(slot, request, Status::kInvalidRequest, Reason::kMalformedFrame);
+  } else if (rule.needs_admin && !slot.is_admin) {
+    answer_request(slot, request, Status::kInvalidRequest, Reason::kPermissionDenied);
+  } else if (rule.needs_leader && notice_.is_serving == 0) {
+    answer_request(slot, request, Status::kNotLeader, Reason::kNone);
+  } else if (type == RequestType::kWatchLeader) {
+    slot.is_watching = true;
+    slot.watch_sequence = request.sequence;
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+  } else if (type == RequestType::kGetStatus) {
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status_.load()));
+  } else {
+    forward_request(slot, request, payload);
+  }
+}
+
+void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
+  if (flow_control_.refuse_excess(slot.load)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  const RequestRecord record{{.connection_token = get_token(slot),
+                              .session_id = request.session_id,
+                              .sequence = request.sequence,
+                              .read_time_ns = read_time_ns_,
+                              .payload_checksum = compute_payload_checksum(payload),
+                              .channel_index = channel_.index,
+                              .type = RequestType{request.frame.type}},
+                             slot.identity,
+                             request.mark};
+  if (!flow_control_.is_full() && channel_.requests.push_record(record, payload)) {
+    flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
+  } else {
+    flow_control_.report_overload();
+    answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  }
+}
+
+void ClientAgent::answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason,
+                                 Bytes payload) {
+  queue_reply(slot,
+              {.frame = make_frame_header(request.frame.type, sizeof(ReplyHeader) + payload.size()),
+               .session_id = request.session_id,
+               .sequence = request.sequence,
+               .read_time_ns = read_time_ns_,
+               .leader_id = notice_.leader_id,
+               .status = status,
+               .reason = reason},
+              payload);
+}
+
+std::size_t ClientAgent::collect_replies() {
+  std::size_t count = 0;
+  Nanoseconds now_ns = 0;
+  for (; count < kMaxRepliesPerPoll; ++count) {
+    const Bytes bytes = channel_.replies.peek_record();
+    if (bytes.empty()) break;
+    if (count == 0) now_ns = replica_.clock.get_monotonic_ns();
+    auto record = load_struct<ReplyRecord>(bytes);
+    record.header.send_delay_ns = get_delay_ns(record.header.read_time_ns, now_ns);
+    if (record.header.reason == Reason::kRingFull || record.header.reason == Reason::kLogFull) {
+      flow_control_.report_overload();
+    }
+    Slot* slot = find_slot(record.connection_token);
+    flow_control_.remove_request(slot == nullptr ? nullptr : &slot->load);
+    if (slot != nullptr) {
+      if (slot->is_paused && flow_control_.may_resume(slot->load)) {
+        slot->is_paused = false;
+        poller_->add_connection(*slot->connection, get_token(*slot));
+      }
+      queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
+    }
+    channel_.replies.pop_record();
+  }
+  channel_.replies.release_records();
+  return count;
+}
+
+void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload) {
+  if (RequestType{header.frame.type} < RequestType::kWatchLeader) {
+    reply_counters_[static_cast<std::size_t>(header.status)][static_cast<std::size_t>(header.reason)].add();
+  }
+  while (slot.output.size_bytes > kMaxUnsentBytes || !output_pool_.has_room_for(header.frame.size_bytes)) {
+    Slot& slowest = *std::ranges::max_element(slots_, {}, [](const Slot& other) { return other.output.size_bytes; });
+    log_message(LogLevel::kWarning, "replica {} disconnects a client that has not read {} bytes of replies",
+                replica_.id, slowest.output.size_bytes);
+    close_connection(slowest);
+    if (&slowest == &slot) return;
+  }
+  output_pool_.append_bytes(slot.output, view_bytes(header));
+  output_pool_.append_bytes(slot.output, payload);
+  if (!std::exchange(slot.is_queued, true)) ready_slots_.push(get_index(slot));
+}
+
+std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
+  if (ready_slots_.size() < kMaxSendsPerPoll && !blocked_slots_.empty() && now_ns >= next_retry_ns_) {
+    next_retry_ns_ = now_ns + kSendRetryIntervalNs;
+    for (std::size_t count = 0; count < kMaxSendsPerPoll && !blocked_slots_.empty(); ++count) {
+      ready_slots_.push(blocked_slots_.pop());
+    }
+  }
+  const bool prefers_reads = has_read_backlog_ && flow_control_.is_overloaded();
+  const std::size_t send_count =
+      std::min(ready_slots_.size(), prefers_reads ? kMaxSendsPerOverloadedPoll : kMaxSendsPerPoll);
+  for (std::size_t count = 0; count < send_count; ++count) {
+    Slot& slot = slots_[ready_slots_.pop()];
+    const bool is_writable = slot.output.size_bytes == 0 || send_output(slot);
+    slot.is_queued = slot.output.size_bytes > 0;
+    if (slot.is_queued) {
+      (is_writable ? ready_slots_ : blocked_slots_).push(get_index(slot));
+    } else {
+      offer_connection(slot);
+    }
+  }
+  return send_count;
+}
+
+bool ClientAgent::send_output(Slot& slot) {
+  const Bytes bytes = output_pool_.peek_bytes(slot.output, output_buffer_);
+  const TransferResult result = slot.connection->write_bytes(bytes);
+  output_pool_.consume_bytes(slot.output, result.size_bytes);
+  if (result.is_closed) close_connection(slot);
+  return result.size_bytes == bytes.size();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/agent.h"
+#include "base/counter.h"
+#include "base/fixed_queue.h"
+#include "replica/channels.h"
+#include "replica/connection_balancer.h"
+#include "replica/flow_control.h"
+#include "replica/output_pool.h"
+#include "replica/replica_view.h"
+
+namespace flatlog {
+
+// Reads and validates the requests of a share of the client and admin connections, and sends their
+// replies. It answers by itself whatever needs no sequencer.
+class ClientAgent final : public Agent {
+ public:
+  using ReplyCounters = std::array<std::array<Counter, 32>, 8>;  // By Status, then by Reason.
+
+  ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
+              std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena);
+
+  std::size_t poll(Nanoseconds now_ns) override;
+  [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }
+
+  [[nodiscard]] ClientChannel& get_channel() { return channel_; }
+  [[nodiscard]] const ReplyCounters& get_reply_counters() const { return reply_counters_; }
+  [[nodiscard]] std::size_t get_connection_count() const { return balancer_.get_connection_count(); }
+
+ private:
+  struct Slot {
+    ConnectionPointer connection;
+    std::uint64_t identity = 0;
+    OutputPool::Buffer output;
+    std::uint32_t generation = 0;  // Increases at each close, so that a late reply reaches nobody.
+    std::uint32_t partial_size_bytes = 0;
+    ConnectionLoad load;
+    bool is_paused = false;  // Not in the poller, because of flow control.
+    bool is_admin = false;
+    bool is_queued = false;  // In ready_slots_ or blocked_slots_.
+    bool is_watching = false;
+    Sequence watch_sequence = 0;
+  };
+
+  [[nodiscard]] std::uint32_t get_index(const Slot& slot) const { return &slot - slots_.data(); }
+  [[nodiscard]] std::uint64_t get_token(const Slot& slot) const {
+    return std::uint64_t{slot.generation} << 32 | get_index(slot);
+  }
+  Slot* find_slot(std::uint64_t token);
+
+  std::size_t accept_connection(Nanoseconds now_ns);
+  void close_connection(Slot& slot);
+  void offer_connection(Slot& slot);
+  std::size_t refresh_notice();
+
+  std::size_t read_requests();
+  void read_connection(Slot& slot);
+  void handle_request(Slot& slot, Bytes frame);
+  void forward_request(Slot& slot, const RequestHeader& request, Bytes payload);
+  void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});
+
+  std::size_t collect_replies();
+  void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
+  std::size_t send_replies(Nanoseconds now_ns);
+  // Returns false if the connection did not accept everything that it was offered.
+  bool send_output(Slot& slot);
+
+  ReplicaView replica_;
+  const Seqlock<ReplicaStatus>& status_;
+  const std::size_t max_connections_;
+  ClientChannel channel_;
+  FlowControl flow_control_;
+  ConnectionBalancer balancer_;
+  OutputPool output_pool_;
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Poller> poller_;
+  std::vector<Slot> slots_;
+  std::span<std::array<std::byte, kMaxRequestBytes>> partial_frames_;
+  FixedQueue<std::uint32_t> free_slots_;
+  FixedQueue<std::uint32_t> ready_slots_;    // Have output.
+  FixedQueue<std::uint32_t> blocked_slots_;  // Have output that the socket did not accept.
+  MutableBytes input_buffer_;
+  MutableBytes output_buffer_;
+  LeaderNotice notice_;
+  std::uint64_t notice_version_ = 0;
+  bool has_read_backlog_ = false;  // The last poll read kMaxReadsPerPoll connections.
+  Nanoseconds read_time_ns_ = 0;
+  Nanoseconds next_retry_ns_ = 0;
+  Nanoseconds next_warning_ns_ = 0;
+  ReplyCounters reply_counters_;
+};
+
+}  // namespace flatlog

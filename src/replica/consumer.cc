@@ -1,0 +1,132 @@
+#include "replica/consumer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+// A finished consumer has this many times subscriber_timeout_ns to read its last frame.
+constexpr Nanoseconds kLingerTimeoutFactor = 360;
+// A blocked connection is retried after this fraction of the time for which it has been blocked.
+constexpr Nanoseconds kRetryDelayDivisor = 4;
+constexpr Nanoseconds kDrainingDurationNs = 2 * kMillisecond;
+
+}  // namespace
+
+Consumer::Consumer(ConnectionPointer connection, const Config& config, std::atomic<std::uint64_t>& active_count,
+                   Nanoseconds now_ns)
+    : connection_(std::move(connection)),
+      active_count_(active_count),
+      timeout_ns_(config.subscriber_timeout_ns),
+      heartbeat_interval_ns_(StreamTiming(config).heartbeat_interval_ns),
+      progress_time_ns_(now_ns) {
+  ++active_count_;
+}
+
+bool Consumer::poll_connection(const StreamRound& round) {
+  if (is_closed() || round.now_ns < retry_time_ns_) return false;
+  if (state_ == State::kAwaitingRequest) read_request(round);
+  if (state_ == State::kStreaming && request_.avoids_leader != 0 && round.is_leader &&
+      cursor_.snapshot_reader == nullptr) {
+    finish_with_error(round, DisconnectReason::kNodeIsLeader);
+  }
+  if (!output_.empty()) flush_output(round);
+  if (state_ == State::kStreaming && output_.empty()) return true;
+
+  if (state_ != State::kAwaitingRequest) discard_input();
+  const Nanoseconds blocked_ns = round.now_ns - progress_time_ns_;
+  if (state_ == State::kStreaming && blocked_ns >= timeout_ns_) {
+    log_message(LogLevel::kWarning, "disconnecting a stream consumer that read nothing for {} ms: next_index={}",
+                blocked_ns / kMillisecond, cursor_.next_index);
+    finish_with_error(round, DisconnectReason::kTooSlow);
+  } else if (state_ == State::kAwaitingRequest && blocked_ns >= timeout_ns_) {
+    finish_with_error(round, DisconnectReason::kInvalidRequest);
+  } else if (blocked_ns / kLingerTimeoutFactor >= timeout_ns_) {
+    close_connection();
+  }
+  retry_time_ns_ = round.now_ns + std::min(blocked_ns / kRetryDelayDivisor, heartbeat_interval_ns_);
+  return false;
+}
+
+void Consumer::read_request(const StreamRound& round) {
+  const TransferResult result = connection_->read_bytes(view_mutable_bytes(request_).subspan(request_size_bytes_));
+  request_size_bytes_ += result.size_bytes;
+  const bool is_complete = request_size_bytes_ == sizeof(StreamRequest);
+  const bool has_wrong_size =
+      request_size_bytes_ >= sizeof(FrameHeader) && request_.frame.size_bytes != sizeof(StreamRequest);
+  if (result.is_closed) {
+    close_connection();
+  } else if (has_wrong_size || (is_complete && !is_valid_request(request_))) {
+    finish_with_error(round, DisconnectReason::kInvalidRequest);
+  } else if (is_complete) {
+    state_ = State::kStreaming;
+    cursor_.next_index = request_.first_index;
+    progress_time_ns_ = round.now_ns;
+  }
+}
+
+// Closing a socket with unread input would reset it, and discard the error frame.
+void Consumer::discard_input() {
+  std::array<std::byte, 256> buffer{};
+  if (connection_->read_bytes(buffer).is_closed) close_connection();
+}
+
+void Consumer::send_frame(const StreamRound& round, Bytes frame) {
+  const Bytes remaining = frame.subspan(write_bytes(round, frame));
+  output_.reserve(remaining.size());
+  output_.assign(remaining.begin(), remaining.end());
+  heartbeat_time_ns_ = round.now_ns + heartbeat_interval_ns_;
+}
+
+void Consumer::send_heartbeat_if_due(const StreamRound& round) {
+  if (round.now_ns < heartbeat_time_ns_) return;
+  send_frame(round, view_bytes(round.make_header(StreamFrameType::kHeartbeat, 0)));
+}
+
+void Consumer::flush_output(const StreamRound& round) {
+  const auto size_bytes = static_cast<std::ptrdiff_t>(write_bytes(round, output_));
+  output_.erase(output_.begin(), output_.begin() + size_bytes);
+}
+
+std::size_t Consumer::write_bytes(const StreamRound& round, Bytes bytes) {
+  if (round.is_partitioned && is_node()) return 0;
+  const TransferResult result = connection_->write_bytes(bytes);
+  if (result.is_closed) close_connection();
+  if (result.size_bytes > 0) progress_time_ns_ = round.now_ns;
+  return result.size_bytes;
+}
+
+void Consumer::finish_stream() {
+  if (is_finished()) return;
+  state_ = State::kFinished;
+  cursor_ = {};
+  --active_count_;
+}
+
+void Consumer::finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index) {
+  const StreamHeader header = round.make_header(StreamFrameType::kError, sizeof(StreamError));
+  const StreamError error{first_available_index, reason};
+  output_.reserve(output_.size() + header.frame.size_bytes);
+  for (const Bytes part : {view_bytes(header), view_bytes(error)})
+    output_.insert(output_.end(), part.begin(), part.end());
+  finish_stream();
+  flush_output(round);
+}
+
+void Consumer::close_connection() {
+  finish_stream();
+  state_ = State::kClosed;
+}
+
+bool Consumer::is_draining(Nanoseconds now_ns) const {
+  return !output_.empty() && now_ns - progress_time_ns_ < kDrainingDurationNs;
+}
+
+bool Consumer::is_snapshot_download() const {
+  return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kDownloadSnapshot;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,93 @@
+// The node's side of one stream connection.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "protocol/stream_messages.h"
+#include "replica/replica_view.h"
+#include "stream/stream_timing.h"
+
+namespace flatlog {
+
+// What a Task samples once for each round over its consumers.
+struct StreamRound {
+  Nanoseconds now_ns = 0;
+  Term term = 0;
+  Index commit_index = 0;
+  Nanoseconds staleness_ns = 0;
+  bool is_leader = false;
+  bool is_partitioned = false;
+
+  [[nodiscard]] StreamHeader make_header(StreamFrameType type, std::size_t payload_size_bytes) const {
+    return {make_frame_header(type, sizeof(StreamHeader) + payload_size_bytes), term, commit_index, staleness_ns};
+  }
+};
+
+// What remains to be sent to a consumer.
+struct ConsumerCursor {
+  Index next_index = 0;
+  std::unique_ptr<LogReader> log_reader;
+  Bytes log_entries;  // From next_index; read by log_reader and not yet sent.
+  std::unique_ptr<SnapshotReader> snapshot_reader;
+  std::uint64_t remaining_snapshot_bytes = 0;
+};
+
+// Holds at most one frame that the connection did not accept, and an error frame behind it. After its
+// last frame it keeps the connection until the consumer closes it, so that a consumer that stalled
+// still receives the reason when it reads again.
+class Consumer {
+ public:
+  // Counts itself in `active_count` until it finishes.
+  Consumer(ConnectionPointer connection, const Config& config, std::atomic<std::uint64_t>& active_count,
+           Nanoseconds now_ns);
+  ~Consumer() { finish_stream(); }
+  Consumer(const Consumer&) = delete;
+  Consumer& operator=(const Consumer&) = delete;
+
+  // Reads the request, sends pending output and applies the timeouts. Returns whether the consumer
+  // takes another frame.
+  bool poll_connection(const StreamRound& round);
+
+  // Preconditions: poll_connection returned true in this round.
+  void send_frame(const StreamRound& round, Bytes frame);
+  void send_heartbeat_if_due(const StreamRound& round);
+
+  void finish_stream();
+  void finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index = 0);
+
+  [[nodiscard]] bool is_finished() const { return state_ >= State::kFinished; }
+  [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
+  // True if output is pending and the connection accepted bytes recently.
+  [[nodiscard]] bool is_draining(Nanoseconds now_ns) const;
+  // True for a replica or an observer, and false for a subscriber.
+  [[nodiscard]] bool is_node() const { return connection_->get_info().remote_id != 0; }
+  [[nodiscard]] bool is_snapshot_download() const;
+  [[nodiscard]] const StreamRequest& get_request() const { return request_; }
+  [[nodiscard]] ConsumerCursor& get_cursor() { return cursor_; }
+
+ private:
+  enum class State : std::uint8_t { kAwaitingRequest, kStreaming, kFinished, kClosed };
+
+  void read_request(const StreamRound& round);
+  void discard_input();
+  void flush_output(const StreamRound& round);
+  std::size_t write_bytes(const StreamRound& round, Bytes bytes);
+  void close_connection();
+
+  ConnectionPointer connection_;
+  std::atomic<std::uint64_t>& active_count_;
+  Nanoseconds timeout_ns_;
+  Nanoseconds heartbeat_interval_ns_;
+  State state_ = State::kAwaitingRequest;
+  StreamRequest request_;
+  std::size_t request_size_bytes_ = 0;
+  ConsumerCursor cursor_;
+  std::vector<std::byte> output_;
+  Nanoseconds progress_time_ns_;  // When bytes were last accepted.
+  Nanoseconds retry_time_ns_ = 0;
+  Nanoseconds heartbeat_time_ns_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,61 @@
+#include "replica/fetch_receiver.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+
+using Stage = FetchChannel::InstallStage;
+
+void FetchReceiver::sleep_briefly() { replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns / 10); }
+
+Index FetchReceiver::wait_for_next_index() {
+  while (channel_.entries.has_records()) sleep_briefly();
+  channel_.has_rejected_entries = false;
+  return replica_.published.commit_index + 1;
+}
+
+std::size_t FetchReceiver::get_max_submit_bytes() const {
+  return std::min(channel_.entries.get_max_record_bytes() - sizeof(Term), kMaxPeerFrameBytes);
+}
+
+bool FetchReceiver::submit_entries(Term term, Bytes entries) {
+  while (!entries.empty() && !channel_.entries.push_record(term, entries)) sleep_briefly();
+  channel_.entries.publish_records();
+  return !channel_.has_rejected_entries;
+}
+
+Stage FetchReceiver::exchange_stage(Stage stage) {
+  channel_.install_stage = stage;
+  while (channel_.install_stage == stage) sleep_briefly();
+  return channel_.install_stage;
+}
+
+bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
+                                     const std::function<void(SnapshotOutput&)>& download) {
+  if (info.last_id.index < wait_for_next_index()) return true;
+  // The unwritten entries may need log space, which only the snapshotter can free.
+  while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index()) sleep_briefly();
+  SnapshotStore& store = replica_.storage.get_snapshot_store();
+  std::unique_ptr<SnapshotReader> reader;
+  {
+    const Snapshotter::WriterLock lock(snapshotter_);
+    const std::unique_ptr<SnapshotWriter> writer = store.create_writer([](std::size_t /*size_bytes*/) {});
+    download(*writer);
+    const SnapshotInfo stored = writer->finish_content(info.last_id);
+    if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;
+    channel_.install_term = term;
+    channel_.install_id = info.last_id;
+    if (exchange_stage(Stage::kRequested) != Stage::kGranted) return true;
+    writer->publish_snapshot();
+    reader = store.open_newest();
+  }
+  // The snapshotter loads its own instance meanwhile.
+  serving_state_.load_snapshot(*reader);
+  CHECK(serving_state_.get_applied_id() == info.last_id);
+  exchange_stage(Stage::kLoaded);
+  log_message(LogLevel::kInfo, "replica {} installed a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,
+              info.last_id.index);
+  return true;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "base/agent.h"
+#include "replica/replica_view.h"
+#include "stream/entry_stream.h"
+
+namespace flatlog {
+
+// While FetchTarget::is_fetch_needed, copies committed entries from other nodes into the target, or a
+// snapshot if none retains them. It is paced, because the disk may be shared with the majority.
+class Fetcher final : public Task {
+ public:
+  // Does no I/O.
+  Fetcher(const ReplicaView& replica, FetchTarget& target);
+
+  void run_step() override;
+
+ private:
+  [[nodiscard]] bool is_partitioned() const { return replica_.published.faults.load().is_partitioned != 0; }
+  void open_stream();
+  void fetch_entries();
+  void fetch_snapshot();
+  void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);
+  void log_disconnect(const Disconnect& disconnect);
+  // Sleeps as needed for the work so far to have taken the sum of its `duration_ns`.
+  void pace_work(Nanoseconds duration_ns);
+
+  ReplicaView replica_;
+  FetchTarget& target_;
+  bool is_observer_;
+  std::optional<EntryStream> stream_;
+  Membership stream_membership_;  // From which stream_ took its sources.
+  Nanoseconds paced_time_ns_ = 0;
+  Nanoseconds last_timestamp_ns_ = 0;
+  std::size_t snapshot_attempt_count_ = 0;  // Since the replica last caught up.
+  Nanoseconds log_time_ns_ = 0;
+};
+
+}  // namespace flatlog

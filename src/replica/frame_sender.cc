@@ -1,0 +1,124 @@
+#include "replica/frame_sender.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace flatlog {
+
+FrameSender::FrameSender(const ReplicaView& replica)
+    : replica_(replica), buffer_(sizeof(StreamHeader) + std::max(replica.config.transfer_size_bytes, kMaxEntryBytes)) {}
+
+MutableBytes FrameSender::get_payload_buffer(const Consumer& consumer) {
+  ring_copy_ = {};
+  const MutableBytes payload = MutableBytes(buffer_).subspan(sizeof(StreamHeader));
+  return payload.first(std::min<std::size_t>(payload.size(), consumer.get_request().max_payload_bytes));
+}
+
+void FrameSender::send_buffer(const StreamRound& round, Consumer& consumer, StreamFrameType type,
+                              std::size_t payload_size_bytes) {
+  store_struct(buffer_, round.make_header(type, payload_size_bytes));
+  consumer.send_frame(round, Bytes(buffer_).first(sizeof(StreamHeader) + payload_size_bytes));
+}
+
+void FrameSender::send_entries(const StreamRound& round, Consumer& consumer, const EntryRing::Copy& copy) {
+  consumer.get_cursor().next_index = copy.last_index + 1;
+  send_buffer(round, consumer, StreamFrameType::kEntries, copy.size_bytes);
+  if (copy.last_index == consumer.get_request().last_index) consumer.finish_stream();
+}
+
+FrameSender::RingResult FrameSender::send_from_ring(const StreamRound& round, Consumer& consumer) {
+  const Index first_index = consumer.get_cursor().next_index;
+  const Index last_index = std::min(round.commit_index, consumer.get_request().last_index);
+  if (first_index > last_index) return RingResult::kNothingToSend;
+  const bool is_copy_reusable = ring_copy_.first_index == first_index &&
+                                ring_copy_.commit_index == round.commit_index && ring_copy_.copy.size_bytes > 0 &&
+                                ring_copy_.copy.last_index <= last_index &&
+                                ring_copy_.copy.size_bytes <= consumer.get_request().max_payload_bytes;
+  if (!is_copy_reusable) {
+    const EntryRing::Copy copy = replica_.ring.copy_entries(first_index, last_index, get_payload_buffer(consumer));
+    ring_copy_ = {first_index, round.commit_index, copy};
+  }
+  if (ring_copy_.copy.size_bytes == 0) {
+    return first_index < replica_.ring.get_first_index() ? RingResult::kEvicted : RingResult::kNothingToSend;
+  }
+  send_entries(round, consumer, ring_copy_.copy);
+  return RingResult::kSent;
+}
+
+void FrameSender::send_from_log(const StreamRound& round, Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
+  if (cursor.log_entries.empty() && !read_log(round, consumer)) return;
+  const MutableBytes payload = get_payload_buffer(consumer);
+  EntryRing::Copy copy;
+  for (Bytes remaining = cursor.log_entries.first(std::min(payload.size(), cursor.log_entries.size()));
+       const std::optional<Entry> entry = take_entry(remaining);) {
+    copy = {copy.size_bytes + get_entry_size(entry->payload.size()), entry->header.index};
+  }
+  CHECK(copy.size_bytes > 0 && copy.last_index <= round.commit_index);
+  copy_bytes(payload, cursor.log_entries.first(copy.size_bytes));
+  cursor.log_entries = cursor.log_entries.subspan(copy.size_bytes);
+  send_entries(round, consumer, copy);
+}
+
+bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
+  Storage& storage = replica_.storage;
+  const Index last_index =
+      std::min({round.commit_index, storage.get_log_writer().get_durable_index(), consumer.get_request().last_index});
+  LogReader::Result result{.status = ReadStatus::kNotRetained};
+  if (cursor.next_index <= last_index) {
+    const ReadMode mode = consumer.is_node() ? ReadMode::kSynchronous : ReadMode::kReadAhead;
+    if (!cursor.log_reader) cursor.log_reader = storage.create_log_reader(mode);
+    result = cursor.log_reader->read_entries(cursor.next_index, last_index);
+  }
+  if (result.status == ReadStatus::kCorrupt) {
+    log_message(LogLevel::kWarning, "replica {} cannot serve entry {}: its log is corrupt there", replica_.id,
+                cursor.next_index);
+    consumer.finish_with_error(round, DisconnectReason::kUnreadable);
+  } else if (result.status == ReadStatus::kNotRetained) {
+    const Index ring_index = replica_.ring.get_first_index();
+    const Index log_index = storage.get_statistics().first_retained_index;
+    consumer.finish_with_error(round, DisconnectReason::kNotRetained,
+                               log_index > cursor.next_index ? std::min(log_index, ring_index) : ring_index);
+  } else {
+    cursor.log_entries = result.entries;
+  }
+  return result.status == ReadStatus::kOk;
+}
+
+void FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
+  try {
+    if (!cursor.snapshot_reader) {
+      open_snapshot(round, consumer);
+      return;
+    }
+    MutableBytes payload = get_payload_buffer(consumer);
+    payload = payload.first(std::min<std::uint64_t>(payload.size(), cursor.remaining_snapshot_bytes));
+    cursor.snapshot_reader->read_bytes(payload);
+    cursor.remaining_snapshot_bytes -= payload.size();
+    send_buffer(round, consumer, StreamFrameType::kSnapshotData, payload.size());
+    if (cursor.remaining_snapshot_bytes == 0) consumer.finish_stream();
+  } catch (const SnapshotUnreadable& error) {
+    log_message(LogLevel::kWarning, "replica {} cannot serve its snapshot: {}", replica_.id, error.what());
+    consumer.finish_with_error(round, DisconnectReason::kUnreadable);
+  }
+}
+
+void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
+  std::unique_ptr<SnapshotReader> reader = replica_.storage.get_snapshot_store().open_newest();
+  const SnapshotInfo info = reader ? reader->get_info() : SnapshotInfo{};
+  // round.term is valid only for indexes up to round.commit_index.
+  if (info.last_id.index < consumer.get_request().first_index ||
+      info.last_id.index > std::min(consumer.get_request().last_index, round.commit_index)) {
+    consumer.finish_with_error(round, DisconnectReason::kNoSnapshot);
+    return;
+  }
+  consumer.get_cursor().snapshot_reader = std::move(reader);
+  consumer.get_cursor().remaining_snapshot_bytes = info.size_bytes;
+  store_struct(get_payload_buffer(consumer), info);
+  send_buffer(round, consumer, StreamFrameType::kSnapshotInfo, sizeof(SnapshotInfo));
+}
+
+}  // namespace flatlog

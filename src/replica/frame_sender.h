@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "replica/consumer.h"
+
+namespace flatlog {
+
+// Builds a consumer's next frame from the ring, the log or the snapshot, and sends it. For one Task.
+// Precondition of each send: Consumer::poll_connection returned true in this round.
+class FrameSender {
+ public:
+  enum class RingResult : std::uint8_t { kSent, kNothingToSend, kEvicted };
+
+  explicit FrameSender(const ReplicaView& replica);
+
+  // Does not block. Consumers at the same index in the same round share one copy.
+  RingResult send_from_ring(const StreamRound& round, Consumer& consumer);
+
+  // These block in disk reads.
+  void send_from_log(const StreamRound& round, Consumer& consumer);
+  void send_from_snapshot(const StreamRound& round, Consumer& consumer);
+
+ private:
+  // The entries in buffer_.
+  struct RingCopy {
+    Index first_index = 0;
+    Index commit_index = 0;
+    EntryRing::Copy copy;
+  };
+
+  MutableBytes get_payload_buffer(const Consumer& consumer);
+  void send_buffer(const StreamRound& round, Consumer& consumer, StreamFrameType type, std::size_t payload_size_bytes);
+  void send_entries(const StreamRound& round, Consumer& consumer, const EntryRing::Copy& copy);
+  bool read_log(const StreamRound& round, Consumer& consumer);
+  void open_snapshot(const StreamRound& round, Consumer& consumer);
+
+  ReplicaView replica_;
+  std::vector<std::byte> buffer_;
+  RingCopy ring_copy_;
+};
+
+}  // namespace flatlog

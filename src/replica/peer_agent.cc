@@ -1,0 +1,253 @@
+#include "replica/peer_agent.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kBufferBytes = 2 * kMaxPeerFrameBytes;
+// Small enough to stay in the cache. The socket buffers hold any backlog.
+constexpr std::size_t kInboundQueueBytes = 4 * kMaxPeerFrameBytes;
+// The interval between failed dials doubles within these multiples of the heartbeat interval.
+constexpr int kMinDialIntervalDivisor = 16;
+constexpr int kMaxDialIntervalFactor = 10;
+// Without a Poller, a stream is read in every poll until it has had no input for this many heartbeat
+// intervals, and from then on once per kIdleReadIntervalNs.
+constexpr int kActiveHeartbeatCount = 4;
+constexpr Nanoseconds kIdleReadIntervalNs = 100 * kMicrosecond;
+
+}  // namespace
+
+PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
+                     std::uint64_t random_seed, Arena& arena)
+    : replica_(replica),
+      inbound_(arena, kInboundQueueBytes),
+      poller_(is_spinning ? nullptr : replica.network.create_poller()),
+      random_(random_seed) {
+  const auto make_stream = [&](RecordQueue& queue) {
+    return Stream{.queue = &queue,
+                  .input = arena.allocate_array<std::byte>(kBufferBytes),
+                  .output = arena.allocate_array<std::byte>(kBufferBytes)};
+  };
+  for (PeerChannel* channel : channels) {
+    links_.push_back({.channel = channel,
+                      .dialer = replica.network.create_dialer(),
+                      .dialed = make_stream(channel->requests),
+                      .accepted = make_stream(channel->responses)});
+  }
+}
+
+PeerAgent::~PeerAgent() {
+  for (const Link& link : links_) ConnectionPointer{link.channel->accepted.exchange(nullptr)}.reset();
+}
+
+std::size_t PeerAgent::poll(Nanoseconds now_ns) {
+  now_ns_ = now_ns;
+  const InjectedFaults& faults = replica_.published.faults;
+  if (const std::uint64_t version = faults.get_version(); version != faults_version_) {
+    faults_version_ = version;
+    faults_ = faults.load();
+  }
+  std::size_t work_count = 0;
+  for (Link& link : links_) {
+    work_count += maintain_link(link);
+    if (link.target.id == 0) continue;
+    for (Stream* stream : {&link.dialed, &link.accepted}) {
+      const std::size_t send_count = send_frames(link, *stream);
+      work_count += send_count;
+      if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
+      // A send takes microseconds, so acknowledgements that arrived meanwhile do not wait for the next one.
+      if (send_count > 0 && poller_ == nullptr) work_count += read_due_streams();
+    }
+  }
+  work_count += poller_ == nullptr ? read_due_streams() : read_ready_streams();
+  inbound_.publish_records();
+  return work_count;
+}
+
+std::size_t PeerAgent::read_ready_streams() {
+  std::size_t work_count = 0;
+  std::array<std::uint64_t, 8> tokens;
+  for (const std::uint64_t token : std::span(tokens).first(poller_->wait_readable(tokens, 0))) {
+    Link& link = links_[token / 2];
+    Stream& stream = token % 2 == 0 ? link.dialed : link.accepted;
+    if (stream.connection == nullptr || stream.has_undelivered_input) continue;
+    receive_frames(link, stream);
+    ++work_count;
+  }
+  return work_count;
+}
+
+std::size_t PeerAgent::read_due_streams() {
+  std::size_t work_count = 0;
+  for (Link& link : links_) {
+    for (Stream* stream : {&link.dialed, &link.accepted}) {
+      if (stream->connection == nullptr || stream->has_undelivered_input || now_ns_ < stream->next_read_ns) continue;
+      if (receive_frames(link, *stream) > 0) {
+        stream->active_until_ns = now_ns_ + kActiveHeartbeatCount * replica_.config.heartbeat_interval_ns;
+        ++work_count;
+      } else if (now_ns_ >= stream->active_until_ns) {
+        stream->next_read_ns = now_ns_ + kIdleReadIntervalNs;
+      }
+    }
+  }
+  return work_count;
+}
+
+std::size_t PeerAgent::maintain_link(Link& link) {
+  PeerChannel& channel = *link.channel;
+  ConnectionPointer accepted;
+  if (channel.accepted.load(std::memory_order_relaxed) != nullptr) accepted.reset(channel.accepted.exchange(nullptr));
+  if (const std::uint64_t version = channel.target.get_version(); version != link.target_version) {
+    link.target_version = version;
+    const PeerTarget target = channel.target.load();
+    close_stream(link, link.dialed);
+    if (target.id != link.target.id) close_stream(link, link.accepted);
+    link.target = target;
+  }
+  std::size_t work_count = 0;
+  if (accepted != nullptr && accepted->get_info().remote_id == link.target.id) {
+    attach_connection(link, link.accepted, std::move(accepted));
+    link.next_dial_ns = now_ns_;
+    ++work_count;
+  }
+  // After a long partition, a new connection works sooner than TCP's next retransmission.
+  if (link.dialed.first_unanswered_ns != 0 &&
+      now_ns_ - link.dialed.first_unanswered_ns > replica_.config.recovery_timeout_ns) {
+    close_stream(link, link.dialed);
+  }
+  if (link.dialed_id != 0) return work_count + finish_dial(link);
+  if (link.dialed.connection == nullptr && link.target.is_dialed != 0 && now_ns_ >= link.next_dial_ns) {
+    const Nanoseconds heartbeat_ns = replica_.config.heartbeat_interval_ns;
+    link.dial_interval_ns = std::clamp(2 * link.dial_interval_ns, heartbeat_ns / kMinDialIntervalDivisor,
+                                       heartbeat_ns * kMaxDialIntervalFactor);
+    link.next_dial_ns = now_ns_ + link.dial_interval_ns;
+    link.dialed_id = link.target.id;
+    link.dialer->start_dial(link.target.address, Channel::kPeer, link.target.id);
+    ++work_count;
+  }
+  return work_count;
+}
+
+std::size_t PeerAgent::finish_dial(Link& link) {
+  DialResult result = link.dialer->poll_dial();
+  if (result.status == DialStatus::kPending) return 0;
+  if (std::exchange(link.dialed_id, 0) != link.target.id) return 1;
+  if (result.status == DialStatus::kConnected) {
+    attach_connection(link, link.dialed, std::move(result.connection));
+    link.dial_interval_ns = 0;
+  } else if (result.status != link.last_dial_status) {
+    log_message(result.status == DialStatus::kRejected ? LogLevel::kError : LogLevel::kInfo,
+                "replica {} cannot connect to replica {}: {}", replica_.id, link.target.id, result.error);
+  }
+  link.last_dial_status = result.status;
+  if (result.status == DialStatus::kRefused) report_event(link, InboundRecord::Event::kExit);
+  return 1;
+}
+
+// If the queue is full, the event is lost, and the next refusal reports the exit.
+void PeerAgent::report_event(const Link& link, InboundRecord::Event event) {
+  if (faults_.is_partitioned == 0) static_cast<void>(inbound_.push_record(InboundRecord{link.target.id, event}));
+}
+
+void PeerAgent::attach_connection(Link& link, Stream& stream, ConnectionPointer connection) {
+  close_stream(link, stream);
+  stream.connection = std::move(connection);
+  if (poller_ == nullptr) return;
+  poller_->add_connection(*stream.connection, 2 * (&link - links_.data()) + (&stream == &link.dialed ? 0 : 1));
+}
+
+void PeerAgent::close_stream(Link& link, Stream& stream) const {
+  stream = {.queue = stream.queue, .input = stream.input, .output = stream.output};
+  link.next_dial_ns = std::min(link.next_dial_ns, now_ns_ + replica_.config.heartbeat_interval_ns);
+}
+
+// Only the close of the stream that carries the peer's requests is reported, because it follows the last of them.
+// A later append would cancel a pre-vote to which the other followers have already deferred.
+void PeerAgent::handle_remote_close(Link& link, Stream& stream) {
+  close_stream(link, stream);
+  if (&stream == &link.accepted) report_event(link, InboundRecord::Event::kDisconnect);
+}
+
+std::size_t PeerAgent::send_frames(Link& link, Stream& stream) {
+  std::size_t work_count = 0;
+  if (stream.unsent.empty()) {
+    std::size_t size_bytes = 0;
+    while (size_bytes + kMaxPeerFrameBytes <= stream.output.size()) {
+      const Bytes record = stream.queue->peek_record();
+      if (record.empty()) break;
+      const auto outbound = load_struct<OutboundRecord>(record);
+      if (faults_.network_delay_ns > 0 && now_ns_ < outbound.queued_ns + faults_.network_delay_ns) break;
+      if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
+        size_bytes += encode_record(record, stream.output.subspan(size_bytes, kMaxPeerFrameBytes));
+      }
+      stream.queue->pop_record();
+      ++work_count;
+    }
+    stream.queue->release_records();
+    stream.unsent = stream.output.first(size_bytes);
+    if (size_bytes == 0) return work_count;
+  }
+  const TransferResult result = stream.connection->write_bytes(stream.unsent);
+  stream.unsent = stream.unsent.subspan(result.size_bytes);
+  if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
+  if (result.is_closed) handle_remote_close(link, stream);
+  return work_count + (result.size_bytes > 0 ? 1 : 0);
+}
+
+std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
+  if (faults_.is_partitioned != 0 ||
+      (faults_.network_loss_ppm > 0 && draw_uniform(random_, 0U, 999'999U) < faults_.network_loss_ppm)) {
+    return 0;
+  }
+  const auto outbound = load_struct<OutboundRecord>(record);
+  const Bytes frame = record.subspan(sizeof(OutboundRecord));
+  copy_bytes(output, frame);
+  if (outbound.last_index == 0) return frame.size();
+  const Index first_index = load_struct<AppendRequest>(frame).previous_id.index + 1;
+  const EntryRing::Copy copy =
+      replica_.ring.copy_entries(first_index, outbound.last_index, output.subspan(frame.size()));
+  // The entries were evicted, or replaced after this replica stopped leading.
+  if (copy.last_index != outbound.last_index || replica_.ring.get_generation() != outbound.ring_generation) return 0;
+  const std::size_t size_bytes = frame.size() + copy.size_bytes;
+  store_struct(output, make_frame_header(PeerMessageType::kAppendRequest, size_bytes));
+  return size_bytes;
+}
+
+std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
+  const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
+  if (result.is_closed) {
+    handle_remote_close(link, stream);
+    return 1;
+  }
+  if (result.size_bytes == 0) return 0;
+  stream.input_size_bytes += result.size_bytes;
+  stream.first_unanswered_ns = 0;
+  deliver_frames(link, stream);
+  return 1;
+}
+
+std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
+  Bytes input = stream.input.first(stream.input_size_bytes);
+  std::size_t frame_count = 0;
+  FrameResult next;
+  for (;; ++frame_count) {
+    next = peek_frame(input, sizeof(PeerHeader), kMaxPeerFrameBytes);
+    if (next.status != FrameStatus::kComplete) break;
+    if (faults_.is_partitioned == 0 && !inbound_.push_record(InboundRecord{link.target.id}, next.frame)) break;
+    input = input.subspan(next.frame.size());
+  }
+  if (frame_count > 0) {
+    inbound_.publish_records();
+    std::memmove(stream.input.data(), input.data(), input.size());
+  }
+  stream.input_size_bytes = input.size();
+  stream.has_undelivered_input = next.status == FrameStatus::kComplete;
+  if (next.status == FrameStatus::kMalformed) close_stream(link, stream);
+  return frame_count;
+}
+
+}  // namespace flatlog

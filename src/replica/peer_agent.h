@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/agent.h"
+#include "base/random.h"
+#include "replica/channels.h"
+#include "replica/replica_view.h"
+
+namespace flatlog {
+
+// Moves frames between the sequencer and some of the peers. It keeps their connections up, copies
+// entries out of the ring, and drops whatever cannot be delivered.
+class PeerAgent final : public Agent {
+ public:
+  // With `is_spinning`, it reads its sockets directly, which is faster than a Poller, and has no wait descriptor.
+  PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
+            std::uint64_t random_seed, Arena& arena);
+  ~PeerAgent() override;
+  PeerAgent(const PeerAgent&) = delete;
+  PeerAgent& operator=(const PeerAgent&) = delete;
+
+  std::size_t poll(Nanoseconds now_ns) override;
+  [[nodiscard]] int get_wait_descriptor() const override {
+    return poller_ == nullptr ? -1 : poller_->get_wait_descriptor();
+  }
+
+  // InboundRecords for the sequencer.
+  [[nodiscard]] RecordQueue& get_inbound_queue() { return inbound_; }
+
+ private:
+  // One connection, and the queue of frames to send on it.
+  struct Stream {
+    RecordQueue* queue = nullptr;
+    ConnectionPointer connection;
+    MutableBytes input;
+    MutableBytes output;
+    std::size_t input_size_bytes = 0;
+    Bytes unsent;
+    bool has_undelivered_input = false;
+    Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
+    Nanoseconds next_read_ns = 0;         // Without a Poller.
+    Nanoseconds active_until_ns = 0;
+  };
+
+  struct Link {
+    PeerChannel* channel = nullptr;
+    PeerTarget target;
+    std::uint64_t target_version = 0;
+    std::unique_ptr<Dialer> dialer;
+    ReplicaId dialed_id = 0;  // Of the pending attempt, or 0.
+    Nanoseconds next_dial_ns = 0;
+    Nanoseconds dial_interval_ns = 0;
+    DialStatus last_dial_status = DialStatus::kIdle;
+    Stream dialed;    // Sends requests.
+    Stream accepted;  // Sends responses.
+  };
+
+  std::size_t maintain_link(Link& link);
+  std::size_t finish_dial(Link& link);
+  void attach_connection(Link& link, Stream& stream, ConnectionPointer connection);
+  void report_event(const Link& link, InboundRecord::Event event);
+  void close_stream(Link& link, Stream& stream) const;
+  void handle_remote_close(Link& link, Stream& stream);
+  std::size_t send_frames(Link& link, Stream& stream);
+  // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.
+  std::size_t encode_record(Bytes record, MutableBytes output);
+  std::size_t read_ready_streams();
+  std::size_t read_due_streams();
+  std::size_t receive_frames(Link& link, Stream& stream);
+  std::size_t deliver_frames(Link& link, Stream& stream);
+
+  ReplicaView replica_;
+  RecordQueue inbound_;
+  std::unique_ptr<Poller> poller_;  // Null if the agent spins.
+  std::vector<Link> links_;
+  Random random_;
+  FaultSettings faults_;
+  std::uint64_t faults_version_ = 0;
+  Nanoseconds now_ns_ = 0;
+};
+
+}  // namespace flatlog

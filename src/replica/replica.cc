@@ -1,0 +1,174 @@
+#include "replica/replica.h"
+
+#include "base/random.h"
+#include "replica/client_agent.h"
+#include "replica/fetch_receiver.h"
+#include "replica/fetcher.h"
+#include "replica/peer_agent.h"
+#include "replica/sequencer.h"
+#include "replica/stream_server.h"
+#include "replica/write_priority.h"
+
+namespace flatlog {
+namespace {
+
+Arena& select_category(Arena& arena, const char* name) {
+  arena.set_category(name);
+  return arena;
+}
+
+}  // namespace
+
+StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed) {
+  return {.cluster_id = config.cluster_id,
+          .replica_id = id,
+          .segment_size_bytes = config.segment_size_bytes,
+          .segment_count = config.segment_count,
+          .max_write_bytes = config.max_write_bytes,
+          .write_depth = config.write_depth,
+          .min_write_interval_ns = config.min_write_interval_ns,
+          .transfer_size_bytes = config.transfer_size_bytes,
+          .random_seed = random_seed,
+          .is_observer = config.get_node(id).is_observer};
+}
+
+namespace {
+
+// A starting replica may share its disk with the majority, so it creates segments at the catch-up rate.
+StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed,
+                                         const ReplicaEnvironment& environment) {
+  StorageOptions options = get_storage_options(config, id, random_seed);
+  options.get_yield_timeout_ns = [&config, id, &published = environment.published](Index middle_index) {
+    return get_yield_timeout_ns(config, id, published, middle_index);
+  };
+  options.pace_preparation = [&config, &clock = environment.devices.clock,
+                              last_ns = Nanoseconds{0}](std::size_t size_bytes) mutable {
+    const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / config.catch_up_bytes_per_s);
+    const Nanoseconds remaining_ns = last_ns + interval_ns - clock.get_monotonic_ns();
+    if (remaining_ns > 0) clock.sleep_for(remaining_ns);
+    last_ns = clock.get_monotonic_ns();
+  };
+  return options;
+}
+
+}  // namespace
+
+struct Replica::Parts {
+  Parts(const Config& config, ReplicaId id, const StateMachineType& type, const ReplicaEnvironment& environment)
+      : random(environment.random_seed),
+        ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
+        storage(create_storage(get_paced_storage_options(config, id, random(), environment), environment.devices, ring,
+                               select_category(environment.arena, "log writer"))),
+        view{config, id, environment.published, ring, *storage, environment.network, environment.devices.clock},
+        serving_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
+                      select_category(environment.arena, "state and sessions")),
+        background_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
+                         environment.arena),
+        peer_router(view, select_category(environment.arena, "connections and queues")),
+        fetch_channel(environment.arena, config.queue_size_bytes),
+        snapshotter(view, background_state),
+        fetch_receiver(view, fetch_channel, snapshotter, serving_state),
+        fetcher(view, fetch_receiver),
+        stream_server(view) {
+    create_client_agents(environment);
+    create_peer_agents(environment);
+    sequencer = std::make_unique<Sequencer>(
+        SequencerParts{view, environment.published, ring, serving_state, client_channels, peer_router, fetch_channel,
+                       snapshotter, environment.process, status},
+        random(), environment.arena);
+    agents.sequencer = sequencer.get();
+    agents.log_writer = &storage->get_log_writer();
+    agents.tasks = {{"snapshotter", &snapshotter, true},
+                    {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
+    for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
+  }
+
+  void create_client_agents(const ReplicaEnvironment& environment) {
+    // Connections go to the agents in turn, but do not close in turn, so each has twice its share.
+    const std::size_t total = view.config.max_connections;
+    const std::size_t max_connections = std::min(total, 2 * total / environment.client_agent_count + 1);
+    const std::span<AgentShare> shares = environment.arena.allocate_array<AgentShare>(environment.client_agent_count);
+    for (std::size_t index = 0; index < environment.client_agent_count; ++index) {
+      client_agents.push_back(
+          std::make_unique<ClientAgent>(view, status, max_connections, shares, index, environment.arena));
+      client_channels.push_back(&client_agents.back()->get_channel());
+      agents.client_agents.push_back(client_agents.back().get());
+    }
+  }
+
+  void create_peer_agents(const ReplicaEnvironment& environment) {
+    const auto& all_channels = peer_router.get_channels();
+    for (std::size_t index = 0; index < environment.peer_agent_count; ++index) {
+      std::vector<PeerChannel*> channels;
+      for (std::size_t slot = index; slot < all_channels.size(); slot += environment.peer_agent_count) {
+        channels.push_back(all_channels[slot].get());
+      }
+      peer_agents.push_back(
+          std::make_unique<PeerAgent>(view, channels, environment.is_spinning, random(), environment.arena));
+      peer_router.add_inbound_queue(peer_agents.back()->get_inbound_queue());
+      agents.peer_agents.push_back(peer_agents.back().get());
+    }
+  }
+
+  Random random;
+  EntryRing ring;
+  std::unique_ptr<Storage> storage;
+  ReplicaView view;
+  Seqlock<ReplicaStatus> status;
+  ReplicatedState serving_state;
+  ReplicatedState background_state;
+  PeerRouter peer_router;
+  FetchChannel fetch_channel;
+  Snapshotter snapshotter;
+  FetchReceiver fetch_receiver;
+  Fetcher fetcher;
+  StreamServer stream_server;
+  std::vector<std::unique_ptr<ClientAgent>> client_agents;
+  std::vector<ClientChannel*> client_channels;
+  std::vector<std::unique_ptr<PeerAgent>> peer_agents;
+  std::unique_ptr<Sequencer> sequencer;
+  ReplicaAgents agents;
+};
+
+Replica::Replica(const Config& config, ReplicaId id, const StateMachineType& type,
+                 const ReplicaEnvironment& environment)
+    : parts_(std::make_unique<Parts>(config, id, type, environment)) {}
+
+Replica::~Replica() = default;
+
+void Replica::recover() {
+  parts_->sequencer->recover();
+  parts_->view.network.start_listening();
+}
+
+const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
+
+bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
+
+bool Replica::has_follower_quorum() const { return parts_->sequencer->has_follower_quorum(); }
+
+bool Replica::has_append_backlog(Nanoseconds now_ns) const { return parts_->sequencer->has_append_backlog(now_ns); }
+
+ReplicaStatus Replica::get_status() const { return parts_->status.load(); }
+
+ReplicaMetrics Replica::get_metrics() const {
+  ReplicaMetrics metrics{.status = get_status(),
+                         .commit_latency = &parts_->sequencer->get_commit_latency(),
+                         .storage = &parts_->storage->get_statistics(),
+                         .subscriber_count = parts_->stream_server.get_subscriber_count()};
+  for (const auto& agent : parts_->client_agents) {
+    metrics.connection_count += agent->get_connection_count();
+    for (std::size_t status = 0; status < metrics.reply_counts.size(); ++status) {
+      for (std::size_t reason = 0; reason < metrics.reply_counts[status].size(); ++reason) {
+        metrics.reply_counts[status][reason] += agent->get_reply_counters()[status][reason].get();
+      }
+    }
+  }
+  return metrics;
+}
+
+void Replica::request_shutdown() { parts_->sequencer->request_shutdown(); }
+
+bool Replica::is_ready_to_exit() const { return parts_->sequencer->is_ready_to_exit(); }
+
+}  // namespace flatlog

@@ -1,0 +1,116 @@
+#include "replica/reply_router.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxQueriesPerCall = 64;
+
+}  // namespace
+
+ReplyRouter::ReplyRouter(std::span<ClientChannel* const> channels, const Raft& raft, const ReplicatedState& state,
+                         const Config& config, Arena& arena)
+    : channels_(channels.begin(), channels.end()),
+      raft_(raft),
+      state_(state),
+      session_timeout_ns_(config.session_timeout_ns),
+      deferred_(arena, channels.size() * channels.front()->get_max_outstanding()),
+      queries_(arena, 4 * config.queue_size_bytes) {}
+
+void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
+  const bool is_committed = commit_time_ns_ != 0 && requester.append_delay_ns != 0;
+  auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
+  CHECK(record != nullptr);
+  record->connection_token = requester.connection_token;
+  ReplyHeader& header = record->header;
+  header.frame = make_frame_header(requester.type, sizeof(ReplyHeader) + payload.size());
+  header.session_id = requester.session_id;
+  header.sequence = requester.sequence;
+  header.index = index;
+  header.read_time_ns = requester.read_time_ns;
+  header.append_delay_ns = requester.append_delay_ns;
+  header.leader_id = raft_.get_leader_id();
+  header.status = status;
+  header.reason = reason;
+  if (!is_committed) return;
+  header.commit_delay_ns = get_delay_ns(requester.read_time_ns, commit_time_ns_);
+  commit_latency_.record_latency(header.commit_delay_ns);
+}
+
+void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot) {
+  if (slot.outcome.payload_checksum != requester.payload_checksum) {
+    return send_reply(requester, Status::kInvalidRequest, Reason::kSequenceReused);
+  }
+  send_reply(requester, Status::kOk, Reason::kNone, slot.outcome.index, slot.get_result());
+}
+
+void ReplyRouter::publish_replies() {
+  for (ClientChannel* channel : channels_) channel->replies.publish_records();
+}
+
+bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index) {
+  if (!queries_.push_record(DeferredQuery{round, index, requester}, query)) return false;
+  queries_.publish_records();
+  return true;
+}
+
+[[gnu::flatten]] void ReplyRouter::complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns) {
+  commit_time_ns_ = commit_time_ns;
+  for (; !deferred_.empty() && deferred_.front().index <= state_.get_applied_id().index; deferred_.pop()) {
+    const Deferred& deferred = deferred_.front();
+    if (deferred.requester.type == RequestType::kCommand && deferred.requester.append_delay_ns != 0) {
+      CHECK(state_.get_last_result().outcome.index == deferred.index);
+      send_result(deferred.requester, state_.get_last_result());
+    } else {
+      complete_other_request(deferred, registered_id);
+    }
+  }
+  commit_time_ns_ = 0;
+}
+
+// Answers any request but a command that appended the entry.
+[[gnu::noinline]] void ReplyRouter::complete_other_request(const Deferred& deferred, SessionId registered_id) {
+  const Requester& requester = deferred.requester;
+  const SessionTable& sessions = state_.get_sessions();
+  if (requester.type == RequestType::kCommand) {
+    const Session* session = sessions.find_session(requester.session_id);
+    if (session == nullptr) return send_reply(requester, Status::kSessionExpired);
+    const WindowSlot* slot = sessions.find_result(*session, requester.sequence);
+    if (slot == nullptr) return send_reply(requester, Status::kResultDiscarded);
+    send_result(requester, *slot);
+  } else if (requester.type == RequestType::kRegisterSession) {
+    const Session* session = sessions.find_session(registered_id);
+    CHECK(session != nullptr);
+    const RegisterResult result{registered_id, session->replicated.window_size, session_timeout_ns_};
+    send_reply(requester, Status::kOk, Reason::kNone, deferred.index, view_bytes(result));
+  } else {
+    send_reply(requester, Status::kOk, Reason::kNone, deferred.index);
+  }
+}
+
+std::size_t ReplyRouter::complete_queries() {
+  const Index applied_index = state_.get_applied_id().index;
+  std::size_t count = 0;
+  for (; count < kMaxQueriesPerCall; ++count) {
+    const Bytes record = queries_.peek_record();
+    if (record.empty()) break;
+    const auto query = load_struct<DeferredQuery>(record);
+    if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
+    std::array<std::byte, kMaxResultBytes> result{};
+    const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
+    CHECK(size_bytes <= kMaxResultBytes);
+    send_reply(query.requester, Status::kOk, Reason::kNone, applied_index, std::span(result).first(size_bytes));
+    queries_.pop_record();
+  }
+  queries_.release_records();
+  return count;
+}
+
+void ReplyRouter::abort_deferred() {
+  while (!deferred_.empty()) send_reply(deferred_.pop().requester, Status::kOutcomeUnknown);
+  for (Bytes record; !(record = queries_.peek_record()).empty(); queries_.pop_record()) {
+    send_reply(load_struct<DeferredQuery>(record).requester, Status::kNotLeader);
+  }
+  queries_.release_records();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,324 @@
+#include "replica/sequencer.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
+// Lines that are prefetched further ahead of the apply cursor would be evicted again.
+constexpr Index kMaxPrefetchLead = 128;
+// A poll applies this fraction of the committed entries, so that the first replies of a large commit, and a
+// follower's next frames, do not wait for all of it.
+constexpr Index kApplyDivisor = 8;
+constexpr Index kMinAppliesPerPoll = 16;
+// But it leaves at most this many, because entries that wait longer leave the cache.
+constexpr Index kMaxPostponedCount = 256;
+// A follower that receives this many entries in one poll counts as having a backlog for kBacklogDurationNs.
+constexpr Index kMinBacklogCount = 128;
+constexpr Nanoseconds kBacklogDurationNs = kMillisecond;
+constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
+
+RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
+  const Config& config = parts.replica.config;
+  return {.id = parts.replica.id,
+          .is_observer = config.get_node(parts.replica.id).is_observer,
+          .allows_bare_majority = config.allow_bare_majority,
+          .heartbeat_interval_ns = config.heartbeat_interval_ns,
+          .election_timeout_ns = config.election_timeout_ns,
+          .recovery_timeout_ns = config.recovery_timeout_ns,
+          .disk_stall_timeout_ns = config.disk_stall_timeout_ns,
+          .max_append_bytes =
+              std::clamp(config.queue_size_bytes / 8, kMaxEntryBytes, kMaxPeerFrameBytes - sizeof(AppendRequest)),
+          .local_settings = parts.state.get_local_settings(),
+          .random_seed = random_seed};
+}
+
+VoteState get_vote_state(const HardState& state) { return {state.term, state.voted_for, state.recovery_state}; }
+
+// Leaves the cache line shared with its readers if the value is unchanged.
+template <typename T>
+bool store_if_changed(std::atomic<T>& variable, T value) {
+  if (variable.load(std::memory_order_relaxed) == value) return false;
+  variable.store(value, std::memory_order_release);
+  return true;
+}
+
+}  // namespace
+
+Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Arena& arena)
+    : parts_(parts),
+      config_(parts.replica.config),
+      is_observer_(config_.get_node(parts.replica.id).is_observer),
+      writer_(parts.replica.storage.get_log_writer()),
+      log_(parts.ring),
+      raft_(make_raft_options(parts, random_seed), log_, *this),
+      replies_(parts.client_channels, raft_, parts.state, config_, arena),
+      admission_(parts.replica, parts.published.faults, parts.client_channels, raft_, log_, parts.state, replies_) {}
+
+void Sequencer::recover() {
+  const RecoveredState recovered = parts_.replica.storage.recover(*this);
+  hard_state_ = recovered.hard_state;
+  log_start_index_ = hard_state_.log_start_index;
+  log_.set_founding_membership(recovered.founding_membership);
+  raft_.start(get_vote_state(hard_state_), recovered.incarnation_id);
+  const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
+  raft_.begin_cycle(now_ns, read_disk_state(now_ns));
+  publish_log();
+  publish_notice();
+  publish_status(now_ns);
+  log_message(LogLevel::kInfo, "replica {} starts {} in term {}, with entries up to index {}", parts_.replica.id,
+              is_observer_ ? "as an observer" : get_name(hard_state_.recovery_state), hard_state_.term,
+              log_.get_last_index());
+}
+
+void Sequencer::load_snapshot(SnapshotReader& reader) {
+  ReplicatedState& state = parts_.state;
+  state.load_snapshot(reader);
+  applied_index_ = state.get_applied_id().index;
+  log_.reset_to_snapshot(state.get_applied_id(), state.get_timestamp_ns(), state.get_membership());
+}
+
+void Sequencer::replay_entry(const Entry& entry) {
+  // Applying in groups lets the prefetches work.
+  const std::size_t size_bytes = get_entry_size(entry.payload.size());
+  if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
+    while (apply_entries() > 0) parts_.ring.release_entries(applied_index_);
+  }
+  if (parts_.ring.get_free_bytes() < size_bytes) {
+    throw_error("the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size",
+                entry.header.index, config_.ring_size_bytes);
+  }
+  log_.append_entry(entry.header, entry.payload);
+  parts_.ring.publish_entries();
+}
+
+std::size_t Sequencer::poll(Nanoseconds now_ns) {
+  std::size_t work_count = synchronize_hard_state();
+  raft_.begin_cycle(now_ns, read_disk_state(now_ns));
+  work_count += receive_frames(now_ns);
+  work_count += receive_fetched_entries();
+  work_count += advance_install();
+  track_leadership();
+  work_count += admission_.admit_requests(now_ns, disk_.durable_index);
+  if (now_ns >= next_timer_ns_) run_timers(now_ns);
+  raft_.end_cycle();
+  track_leadership();
+  publish_log();
+  work_count += parts_.peers.publish_frames(raft_, log_.get_membership());
+  parts_.fetch.entries.release_records();
+
+  if (!is_installing_) {
+    work_count += apply_entries();
+    work_count += replies_.complete_queries();
+  }
+  replies_.publish_replies();
+  work_count += publish_notice();
+  // The cache misses of uncommitted entries overlap with their replication.
+  if (!is_installing_) prefetch_entries();
+  return work_count + synchronize_hard_state();
+}
+
+DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
+  disk_.durable_index = writer_.get_durable_index();
+  parts_.ring.release_entries(std::min(applied_index_, disk_.durable_index));
+  if (now_ns >= next_timer_ns_) {
+    const Nanoseconds write_time_ns = writer_.get_oldest_write_time_ns();
+    disk_.is_stalled = write_time_ns != 0 && now_ns - write_time_ns > config_.disk_stall_timeout_ns;
+    disk_.is_log_full = admission_.is_log_full(0);
+  }
+  return disk_;
+}
+
+std::size_t Sequencer::synchronize_hard_state() {
+  if (is_saving_hard_state_) {
+    if (writer_.is_hard_state_pending()) return 0;
+    is_saving_hard_state_ = false;
+    raft_.handle_state_saved(get_vote_state(hard_state_));
+    return 1;
+  }
+  const VoteState& vote = raft_.get_vote_state();
+  if (vote == get_vote_state(hard_state_) && log_start_index_ == hard_state_.log_start_index) return 0;
+  hard_state_ = {vote.term, vote.voted_for, log_start_index_, vote.recovery_state};
+  writer_.save_hard_state(hard_state_);
+  is_saving_hard_state_ = true;
+  return 1;
+}
+
+void Sequencer::track_leadership() {
+  const Term term = raft_.is_leader() ? raft_.get_vote_state().term : 0;
+  if (term == leader_term_) return;
+  leader_term_ = term;
+  replies_.abort_deferred();
+  is_leader_.store(term != 0, std::memory_order_relaxed);
+}
+
+std::size_t Sequencer::receive_frames(Nanoseconds now_ns) {
+  const Index previous_index = log_.get_last_index();
+  const std::size_t frame_count = parts_.peers.receive_frames(raft_, now_ns);
+  if (log_.get_last_index() >= previous_index + kMinBacklogCount) {
+    backlog_end_ns_.store(now_ns + kBacklogDurationNs, std::memory_order_relaxed);
+  }
+  return frame_count;
+}
+
+std::size_t Sequencer::receive_fetched_entries() {
+  FetchChannel& fetch = parts_.fetch;
+  store_if_changed(fetch.is_fetch_needed, raft_.is_fetch_needed());
+  const Bytes record = fetch.entries.peek_record();
+  if (record.empty()) return 0;
+  const InputStatus status = raft_.handle_committed_entries(load_struct<Term>(record), record.subspan(sizeof(Term)));
+  if (status == InputStatus::kRetry) return 0;
+  if (status == InputStatus::kRejected) fetch.has_rejected_entries = true;
+  fetch.entries.pop_record();
+  return 1;
+}
+
+std::size_t Sequencer::advance_install() {
+  using Stage = FetchChannel::InstallStage;
+  FetchChannel& fetch = parts_.fetch;
+  const Stage stage = fetch.install_stage.load(std::memory_order_acquire);
+  if (stage == Stage::kRequested) {
+    const InputStatus status = raft_.begin_install(fetch.install_term, fetch.install_id);
+    if (status == InputStatus::kRetry) return 0;
+    is_installing_ = status == InputStatus::kDone;
+    publish_log();
+    fetch.install_stage = is_installing_ ? Stage::kGranted : Stage::kIdle;
+    return 1;
+  }
+  if (stage != Stage::kLoaded) return 0;
+  // The metadata write also advances the marker, so a disk from before the install is known to be old.
+  log_start_index_ = fetch.install_id.index + 1;
+  if (is_saving_hard_state_ || hard_state_.log_start_index != log_start_index_) return 0;
+  const ReplicatedState& state = parts_.state;
+  raft_.finish_install(state.get_applied_id(), state.get_timestamp_ns(), state.get_membership());
+  applied_index_ = state.get_applied_id().index;
+  is_installing_ = false;
+  publish_log();
+  fetch.install_stage = Stage::kIdle;
+  return 1;
+}
+
+std::size_t Sequencer::apply_entries() {
+  const Index backlog_count = log_.get_commit_index() - applied_index_;
+  if (backlog_count == 0) return 0;
+  // A transferring leader must answer its committed commands before it steps down.
+  const Index max_postponed_count = raft_.is_transferring() ? 0 : kMaxPostponedCount;
+  const Index due_count =
+      std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, max_postponed_count));
+  const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));
+  const Index last_index = applied_index_ + entry_count;
+  const Nanoseconds commit_time_ns = leader_term_ == 0 ? 0 : parts_.replica.clock.get_monotonic_ns();
+  ReplicatedState& state = parts_.state;
+  while (applied_index_ < last_index) {
+    if (prefetched_index_ <= applied_index_) prefetch_entries();
+    parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
+    const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
+    if (leader_term_ != 0) replies_.complete_deferred(registered_id, commit_time_ns);
+  }
+  if (leader_term_ != 0 && state.get_settings().state_machine_id == 0) admission_.update_settings();
+  return entry_count;
+}
+
+// Prefetches one group, unless kMaxPrefetchLead prefetched entries already wait.
+void Sequencer::prefetch_entries() {
+  const Index last_index = log_.get_last_index();
+  prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
+  if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxPrefetchLead) return;
+  // Other cores have copied these entries, which can remove them from this core's cache.
+  parts_.ring.prefetch_entries(prefetched_index_ + 1, ReplicatedState::kPrefetchGroupSize);
+  Bytes entries = parts_.ring.get_entries(prefetched_index_ + 1);
+  prefetched_index_ += parts_.state.prefetch_entries(entries);
+}
+
+void Sequencer::publish_log() {
+  parts_.ring.publish_entries();
+  store_if_changed(parts_.published.term, raft_.get_saved_state().term);
+  if (store_if_changed(parts_.published.commit_index, log_.get_commit_index()) && is_observer_) {
+    parts_.published.commit_signal.notify_waiter();
+  }
+}
+
+std::size_t Sequencer::publish_notice() {
+  const Term term = raft_.get_saved_state().term;
+  const bool is_admitting = admission_.is_serving();
+  const std::uint32_t is_serving = is_admitting || admission_.is_postponing_requests() ? 1 : 0;
+  if (notice_.term == term && notice_.leader_id == raft_.get_leader_id() && notice_.is_serving == is_serving &&
+      notice_membership_version_ == log_.get_membership_version()) {
+    if (is_admitting != (status_.is_serving != 0)) publish_status(parts_.replica.clock.get_monotonic_ns());
+    return 0;
+  }
+  notice_membership_version_ = log_.get_membership_version();
+  notice_ = {term, raft_.get_leader_id(), is_serving, log_.get_membership()};
+  parts_.published.leader_notice.store(notice_);
+  publish_status(parts_.replica.clock.get_monotonic_ns());
+  return 1;
+}
+
+void Sequencer::run_timers(Nanoseconds now_ns) {
+  next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
+  admission_.run_timers();
+  store_if_changed(has_follower_quorum_, raft_.has_follower_quorum());
+  publish_status(now_ns);
+  log_wait_reason(now_ns);
+  if (!is_shutdown_requested_) return;
+  raft_.stop_campaigning();
+  // The delay lets the client agents send the last replies.
+  if (raft_.is_leader() || exit_time_ns_ == 0) exit_time_ns_ = now_ns + 3 * config_.heartbeat_interval_ns;
+  if (now_ns >= exit_time_ns_) is_ready_to_exit_ = true;
+}
+
+void Sequencer::publish_status(Nanoseconds now_ns) {
+  raft_.fill_status(status_);
+  status_.is_serving = admission_.is_serving() ? 1 : 0;
+  if (!is_installing_) {
+    const ReplicatedState& state = parts_.state;
+    status_.applied_index = applied_index_;
+    status_.log_checksum = state.get_applied_id().checksum;
+    status_.result_checksum = state.get_result_checksum();
+    status_.session_count = state.get_sessions().get_session_count();
+    status_.window_slot_count = state.get_sessions().get_window_slot_count();
+    status_.state_machine_occupancy = state.get_state_machine().get_occupancy();
+    status_.settings = state.get_settings();
+  }
+  parts_.snapshotter.fill_status(status_, now_ns);
+  const StorageStatistics& storage = parts_.replica.storage.get_statistics();
+  status_.first_retained_index = std::min(storage.first_retained_index.load(), parts_.ring.get_first_index());
+  status_.rollover_count = storage.rollover_count.get();
+  status_.last_rollover_time_ns = storage.last_rollover_time_ns;
+  status_.log_free_bytes = storage.free_bytes;
+  status_.log_capacity_bytes = storage.capacity_bytes;
+  status_.ring_capacity_bytes = parts_.ring.get_capacity_bytes();
+  status_.ring_used_bytes = status_.ring_capacity_bytes - parts_.ring.get_free_bytes();
+  status_.process_id = parts_.process.process_id;
+  status_.hot_path_allocations = parts_.process.hot_path_allocations;
+  status_.hot_path_page_faults = parts_.process.hot_path_page_faults;
+  status_.hot_path_blocking_switches = parts_.process.hot_path_blocking_switches;
+  parts_.status.store(status_);
+}
+
+void Sequencer::log_wait_reason(Nanoseconds now_ns) {
+  if (status_.wait_reason == WaitReason::kNone || next_wait_message_ns_ == 0) {
+    next_wait_message_ns_ = now_ns + config_.recovery_timeout_ns + 2 * config_.election_timeout_ns;
+  } else if (now_ns >= next_wait_message_ns_) {
+    next_wait_message_ns_ = now_ns + kWaitMessageIntervalNs;
+    log_message(LogLevel::kWarning, "replica {} is {} and has no leader: {}", parts_.replica.id,
+                get_name(status_.recovery_state), get_explanation(status_.wait_reason));
+  }
+}
+
+void Sequencer::send_frame(const Peer& peer, Bytes frame) {
+  parts_.peers.queue_frame(raft_.get_peers().get_slot_index(peer), peer.id, frame, 0);
+}
+
+bool Sequencer::send_append(const Peer& peer, const AppendRequest& request, Index last_index) {
+  return parts_.peers.queue_frame(raft_.get_peers().get_slot_index(peer), peer.id, view_bytes(request),
+                                  last_index > request.previous_id.index ? last_index : 0);
+}
+
+void Sequencer::restart_writer(Index index) {
+  writer_.restart_after(index);
+  disk_.durable_index = index;
+}
+
+}  // namespace flatlog

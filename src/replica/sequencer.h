@@ -1,0 +1,102 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/agent.h"
+#include "raft/raft.h"
+#include "replica/admission.h"
+#include "replica/peer_router.h"
+#include "replica/replica.h"
+#include "replica/reply_router.h"
+#include "replica/snapshotter.h"
+
+namespace flatlog {
+
+// The objects that the sequencer works with, all of which outlive it.
+struct SequencerParts {
+  ReplicaView replica;
+  PublishedState& published;
+  EntryRing& ring;
+  ReplicatedState& state;
+  std::span<ClientChannel* const> client_channels;
+  PeerRouter& peers;
+  FetchChannel& fetch;
+  const Snapshotter& snapshotter;
+  const ProcessStatistics& process;
+  Seqlock<ReplicaStatus>& status;
+};
+
+// The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
+class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
+ public:
+  Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Arena& arena);
+
+  // Blocks while it replays the disk.
+  void recover();
+  std::size_t poll(Nanoseconds now_ns) override;
+
+  // ---- Any thread ----
+  [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_follower_quorum() const { return has_follower_quorum_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_append_backlog(Nanoseconds now_ns) const {
+    return now_ns < backlog_end_ns_.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
+  void request_shutdown() { is_shutdown_requested_ = true; }
+  [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
+
+ private:
+  void send_frame(const Peer& peer, Bytes frame) override;
+  bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
+  void restart_writer(Index index) override;
+  [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
+  void load_snapshot(SnapshotReader& reader) override;
+  void replay_entry(const Entry& entry) override;
+
+  DiskState read_disk_state(Nanoseconds now_ns);
+  std::size_t synchronize_hard_state();
+  void track_leadership();
+  std::size_t receive_frames(Nanoseconds now_ns);
+  std::size_t receive_fetched_entries();
+  std::size_t advance_install();
+  std::size_t apply_entries();
+  void prefetch_entries();
+  void publish_log();
+  std::size_t publish_notice();
+  void run_timers(Nanoseconds now_ns);
+  void publish_status(Nanoseconds now_ns);
+  void log_wait_reason(Nanoseconds now_ns);
+
+  SequencerParts parts_;
+  const Config& config_;
+  const bool is_observer_;
+  LogWriter& writer_;
+  ReplicatedLog log_;
+  Raft raft_;
+  ReplyRouter replies_;
+  Admission admission_;
+
+  DiskState disk_;
+  HardState hard_state_;  // Saved, or being saved.
+  Index log_start_index_ = 1;
+  bool is_saving_hard_state_ = false;
+  bool is_installing_ = false;  // The fetcher owns the serving state.
+  Index applied_index_ = 0;
+  Index prefetched_index_ = 0;
+  Term leader_term_ = 0;  // 0 unless this replica leads.
+  LeaderNotice notice_;
+  std::uint64_t notice_membership_version_ = 0;
+  ReplicaStatus status_;
+  Nanoseconds next_timer_ns_ = 0;
+  Nanoseconds next_wait_message_ns_ = 0;
+  Nanoseconds exit_time_ns_ = 0;
+
+  alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
+  std::atomic<bool> has_follower_quorum_ = false;
+  std::atomic<Nanoseconds> backlog_end_ns_ = 0;
+  std::atomic<bool> is_shutdown_requested_ = false;
+  std::atomic<bool> is_ready_to_exit_ = false;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,175 @@
+#include "replica/snapshotter.h"
+
+#include "base/logging.h"
+#include "session/checksum_output.h"
+
+namespace flatlog {
+namespace {
+
+struct SaveAborted {};
+
+// Spreads a snapshot's writes at the configured rate, or faster if the log would otherwise fill first.
+class SnapshotPacer {
+ public:
+  SnapshotPacer(const ReplicaView& replica, std::uint64_t expected_bytes)
+      : replica_(replica),
+        statistics_(replica.storage.get_statistics()),
+        expected_bytes_(expected_bytes),
+        start_written_bytes_(statistics_.written_bytes.get()),
+        log_budget_bytes_(statistics_.free_bytes * 2 / 5),
+        due_ns_(replica.clock.get_monotonic_ns()) {}
+
+  void wait_before_write(std::size_t size_bytes) {
+    const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / replica_.config.snapshot_bytes_per_s);
+    for (Nanoseconds now_ns = 0; (now_ns = replica_.clock.get_monotonic_ns()) < due_ns_ && is_ahead_of_log();) {
+      replica_.clock.sleep_for(std::min(due_ns_ - now_ns, std::max(interval_ns / 8, 100 * kMicrosecond)));
+    }
+    due_ns_ = replica_.clock.get_monotonic_ns() + interval_ns;
+    saved_bytes_ += size_bytes;
+  }
+
+ private:
+  [[nodiscard]] bool is_ahead_of_log() const {
+    const auto log_bytes = static_cast<double>(statistics_.written_bytes.get() - start_written_bytes_);
+    const auto saved_bytes = static_cast<double>(saved_bytes_);
+    const double expected_bytes = 1.25 * std::max(static_cast<double>(expected_bytes_), saved_bytes);
+    const bool has_log_space = statistics_.free_bytes > statistics_.capacity_bytes / 4;
+    return has_log_space && saved_bytes / expected_bytes * static_cast<double>(log_budget_bytes_) >= log_bytes;
+  }
+
+  const ReplicaView& replica_;
+  const StorageStatistics& statistics_;
+  std::uint64_t expected_bytes_;
+  std::uint64_t start_written_bytes_;
+  std::uint64_t log_budget_bytes_;
+  Nanoseconds due_ns_;
+  std::uint64_t saved_bytes_ = 0;
+};
+
+}  // namespace
+
+Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(snapshotter) {
+  snapshotter.is_writer_wanted_ = true;
+  for (Owner owner = Owner::kNone; !snapshotter.writer_owner_.compare_exchange_strong(owner, Owner::kOther);) {
+    snapshotter.replica_.clock.sleep_for(snapshotter.replica_.config.heartbeat_interval_ns);
+    owner = Owner::kNone;
+  }
+  snapshotter.is_writer_wanted_ = false;
+}
+
+Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
+    : replica_(replica),
+      state_(state),
+      buffer_(std::max(replica.config.transfer_size_bytes, kMaxEntryBytes)),
+      snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
+
+void Snapshotter::run_step() {
+  const Index applied_index = state_.get_applied_id().index;
+  if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > applied_index) {
+    return run_as_owner(&Snapshotter::load_snapshot);
+  }
+  // Stopping at the durable index keeps the log contiguous with every snapshot.
+  const Index commit_index = replica_.published.commit_index;
+  const Index last_index = std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
+  const bool has_applied = !is_snapshot_requested_ && last_index > applied_index && apply_entries(last_index);
+  const bool is_caught_up = state_.get_applied_id().index >= last_index;
+  if (is_snapshot_requested_ || is_snapshot_due(is_caught_up)) {
+    run_as_owner(&Snapshotter::save_snapshot);
+  } else if (is_caught_up || !has_applied) {
+    replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  }
+}
+
+void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
+  Owner owner = Owner::kNone;
+  if (is_writer_wanted_ || !writer_owner_.compare_exchange_strong(owner, Owner::kSnapshotter)) {
+    return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  }
+  try {
+    (this->*action)();
+  } catch (const SaveAborted&) {
+    log_message(LogLevel::kInfo, "replica {} abandons its snapshot for a newer one", replica_.id);
+  }
+  is_saving_ = false;
+  writer_owner_ = Owner::kNone;
+}
+
+void Snapshotter::load_snapshot() {
+  state_.load_snapshot(*replica_.storage.get_snapshot_store().open_newest());
+  applied_bytes_ = 0;
+  is_snapshot_requested_ = false;
+  snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
+}
+
+bool Snapshotter::apply_entries(Index last_index) {
+  const Index first_index = state_.get_applied_id().index + 1;
+  Bytes entries = std::span(buffer_).first(replica_.ring.copy_entries(first_index, last_index, buffer_).size_bytes);
+  if (entries.empty()) {
+    if (log_reader_ == nullptr) log_reader_ = replica_.storage.create_log_reader(ReadMode::kSynchronous);
+    const LogReader::Result result = log_reader_->read_entries(first_index, last_index);
+    if (result.status == ReadStatus::kCorrupt) {
+      throw_error("the log is corrupt at index {}; start the replica again, and it repairs itself from its peers",
+                  first_index);
+    }
+    if (result.status != ReadStatus::kOk) return false;
+    entries = result.entries;
+  }
+  for (Bytes upcoming = entries; !entries.empty();) {
+    if (upcoming.size() == entries.size()) state_.prefetch_entries(upcoming);
+    const std::optional<Entry> entry = take_entry(entries);
+    CHECK(entry.has_value());
+    state_.apply_entry(*entry);
+    applied_bytes_ += get_entry_size(entry->payload.size());
+    if (entry->header.type != EntryType::kCheckpoint) continue;
+    state_checksum_.store({entry->header.index, state_.compute_state_checksum()});
+    is_snapshot_requested_ = load_struct<CheckpointRequest>(entry->payload).saves_snapshot != 0;
+    if (is_snapshot_requested_) break;
+  }
+  return true;
+}
+
+bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
+  const StorageStatistics& statistics = replica_.storage.get_statistics();
+  // free_bytes stays low until the log writer has noticed the previous snapshot.
+  if (statistics.covered_index < replica_.storage.get_snapshot_store().get_newest_info().last_id.index) return false;
+  const std::uint64_t capacity_bytes = statistics.capacity_bytes;
+  // Replicas that share a disk start at different times.
+  const std::uint64_t threshold_bytes = capacity_bytes / 100 * (30 + 3 * (replica_.id % 5));
+  return applied_bytes_ > 0 && statistics.free_bytes + threshold_bytes < capacity_bytes &&
+         (is_caught_up || applied_bytes_ > threshold_bytes);
+}
+
+void Snapshotter::save_snapshot() {
+  SnapshotStore& store = replica_.storage.get_snapshot_store();
+  const SnapshotInfo previous = store.get_newest_info();
+  is_snapshot_requested_ = false;
+  if (previous.last_id.index >= state_.get_applied_id().index) return;
+  is_saving_ = true;
+  ChecksumOutput dry_run;
+  if (previous.size_bytes == 0) state_.save_snapshot(dry_run);
+  SnapshotPacer pacer(replica_, previous.size_bytes + dry_run.get_size_bytes());
+  const std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t size_bytes) {
+    if (is_writer_wanted_) throw SaveAborted();
+    pacer.wait_before_write(size_bytes);
+  });
+  state_.save_snapshot(*writer);
+  const SnapshotInfo info = writer->finish_content(state_.get_applied_id());
+  writer->publish_snapshot();
+  applied_bytes_ = 0;
+  snapshot_count_.add();
+  snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
+  log_message(LogLevel::kInfo, "replica {} saved a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,
+              info.last_id.index);
+}
+
+void Snapshotter::fill_status(ReplicaStatus& status, Nanoseconds now_ns) const {
+  const StateChecksum state_checksum = state_checksum_.load();
+  status.state_checksum_index = state_checksum.index;
+  status.state_checksum = state_checksum.checksum;
+  status.snapshot_index = replica_.storage.get_snapshot_store().get_newest_info().last_id.index;
+  status.snapshot_age_ns = std::max<Nanoseconds>(now_ns - snapshot_time_ns_, 0);
+  status.is_saving_snapshot = is_saving_ ? 1 : 0;
+  status.snapshot_count = snapshot_count_.get();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/agent.h"
+#include "base/counter.h"
+#include "replica/replica_view.h"
+#include "session/replicated_state.h"
+
+namespace flatlog {
+
+// Applies the committed, durable log to a second instance of the state, and stops only that instance
+// to save a snapshot.
+class Snapshotter final : public Task {
+ public:
+  // Exclusive use of the snapshot store's writer by another Task. It aborts a save in progress.
+  class WriterLock {
+   public:
+    explicit WriterLock(Snapshotter& snapshotter);
+    ~WriterLock() { snapshotter_.writer_owner_ = Owner::kNone; }
+    WriterLock(const WriterLock&) = delete;
+    WriterLock& operator=(const WriterLock&) = delete;
+
+   private:
+    Snapshotter& snapshotter_;
+  };
+
+  Snapshotter(const ReplicaView& replica, ReplicatedState& state);
+
+  void run_step() override;
+
+  // Any thread.
+  void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
+
+ private:
+  enum class Owner : std::uint8_t { kNone, kSnapshotter, kOther };
+
+  struct StateChecksum {
+    Index index = 0;
+    std::uint64_t checksum = 0;
+  };
+
+  // Runs `action` as the writer's owner, unless another Task owns or wants it.
+  void run_as_owner(void (Snapshotter::*action)());
+  void load_snapshot();
+  // Returns false if no entry up to `last_index` can be read now.
+  bool apply_entries(Index last_index);
+  [[nodiscard]] bool is_snapshot_due(bool is_caught_up) const;
+  void save_snapshot();
+
+  ReplicaView replica_;
+  ReplicatedState& state_;
+  std::unique_ptr<LogReader> log_reader_;
+  std::vector<std::byte> buffer_;
+  std::uint64_t applied_bytes_ = 0;  // Since the last snapshot.
+  bool is_snapshot_requested_ = false;
+
+  std::atomic<Owner> writer_owner_ = Owner::kNone;
+  std::atomic<bool> is_writer_wanted_ = false;
+  std::atomic<bool> is_saving_ = false;
+  std::atomic<Nanoseconds> snapshot_time_ns_;
+  Counter snapshot_count_;
+  Seqlock<StateChecksum> state_checksum_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/agent.h"
+#include "replica/replica_view.h"
+
+namespace flatlog {
+
+// Serves committed entries and snapshots on Channel::kStream. One Task serves the consumers whose next
+// entry is in the ring, and another those that need the disk. Neither ever waits for a consumer.
+class StreamServer {
+ public:
+  // Creates the Listener, and does no I/O.
+  explicit StreamServer(const ReplicaView& replica);
+  ~StreamServer();
+
+  // Returns each Task with a name for its thread.
+  std::vector<std::pair<std::string, Task*>> get_tasks();
+
+  // Returns the number of consumers being served, other nodes included. Any thread.
+  [[nodiscard]] std::uint64_t get_subscriber_count() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace flatlog

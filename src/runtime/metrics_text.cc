@@ -1,0 +1,193 @@
+#include "runtime/metrics_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+
+namespace flatlog {
+namespace {
+
+double convert_to_seconds(std::integral auto duration_ns) { return static_cast<double>(duration_ns) / kSecond; }
+
+std::string format_label(std::string_view name, std::string_view value) {
+  std::string label = fmt::format("{}=\"", name);
+  for (const char character : value) {
+    if (character == '\\' || character == '"' || character == '\n') label += '\\';
+    label += character == '\n' ? 'n' : character;
+  }
+  return label + '"';
+}
+
+class MetricsWriter {
+ public:
+  // Later samples belong to this family.
+  void start_family(std::string_view name, std::string_view type, std::string_view help) {
+    name_ = name;
+    fmt::format_to(std::back_inserter(text_), "# HELP flatlog_{0} {1}\n# TYPE flatlog_{0} {2}\n", name, help, type);
+  }
+
+  void add_sample(std::string_view labels, auto value, std::string_view suffix = "") {
+    const std::string label_set = labels.empty() ? "" : fmt::format("{{{}}}", labels);
+    // Unary plus prints a bool as a number.
+    fmt::format_to(std::back_inserter(text_), "flatlog_{}{}{} {}\n", name_, suffix, label_set, +value);
+  }
+
+  void add_gauge(std::string_view name, auto value, std::string_view help) {
+    start_family(name, "gauge", help);
+    add_sample("", value);
+  }
+
+  void add_counter(std::string_view name, std::uint64_t value, std::string_view help) {
+    start_family(name, "counter", help);
+    add_sample("", value);
+  }
+
+  void add_histogram(std::string_view name, const LatencyCounters& counters, std::string_view help) {
+    start_family(name, "histogram", help);
+    std::uint64_t count = 0;
+    for (std::size_t index = 0; index < counters.buckets.size(); ++index) {
+      count += counters.buckets[index].get();
+      const bool is_last = index + 1 == counters.buckets.size();
+      add_sample(format_label("le", is_last ? "+Inf" : fmt::to_string(convert_to_seconds(kMicrosecond << index))),
+                 count, "_bucket");
+    }
+    add_sample("", convert_to_seconds(counters.sum_ns.get()), "_sum");
+    add_sample("", count, "_count");
+  }
+
+  [[nodiscard]] const std::string& get_text() const { return text_; }
+
+ private:
+  std::string_view name_;
+  std::string text_;
+};
+
+void add_consensus_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
+  writer.start_family("role", "gauge", "1 for the node's current role.");
+  for (const Role role :
+       {Role::kFollower, Role::kPreCandidate, Role::kCandidate, Role::kLeader, Role::kLearner, Role::kObserver}) {
+    writer.add_sample(format_label("role", get_name(role)), role == status.role);
+  }
+  writer.start_family("recovery_state", "gauge", "1 for a replica's current recovery state. All 0 on an observer.");
+  for (const RecoveryState state : {RecoveryState::kVerified, RecoveryState::kUnverified, RecoveryState::kDamaged}) {
+    writer.add_sample(format_label("state", get_name(state)),
+                      status.role != Role::kObserver && state == status.recovery_state);
+  }
+  writer.add_gauge("serving", status.is_serving, "1 if the node is the leader and admits commands.");
+  writer.add_gauge("leader_id", status.leader_id, "The leader that the node knows, or 0.");
+  writer.add_gauge("voters", status.membership.count_voters(), "Voters in the node's latest membership.");
+  writer.add_gauge("term", status.term, "The current term.");
+  writer.add_gauge("last_index", status.last_index, "The last log entry in memory.");
+  writer.add_gauge("durable_index", status.durable_index, "The last log entry that is synced on this node.");
+  writer.add_gauge("commit_index", status.commit_index, "The last log entry known to be committed.");
+  writer.add_gauge("applied_index", status.applied_index, "The last log entry applied.");
+  writer.add_counter("elections_total", status.election_count, "Elections that this node won.");
+}
+
+void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
+  const auto add_samples = [&](auto get_value) {
+    for (const PeerStatus& peer : status.peers) {
+      if (peer.id == 0 || peer.id == status.id) continue;
+      writer.add_sample(format_label("follower", fmt::to_string(peer.id)), get_value(peer));
+    }
+  };
+  writer.start_family("follower_lag_entries", "gauge", "Committed entries that a follower has not acknowledged.");
+  add_samples(
+      [&](const PeerStatus& peer) { return status.commit_index - std::min(peer.match_index, status.commit_index); });
+  writer.start_family("follower_answering", "gauge", "1 if a follower answers the leader.");
+  add_samples([](const PeerStatus& peer) { return peer.is_answering; });
+}
+
+void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
+  writer.start_family("replies_total", "counter", "Replies to clients, by status and reason.");
+  for (std::size_t status = 0; status <= static_cast<std::size_t>(Status::kInvalidRequest); ++status) {
+    for (std::size_t reason = 0; reason < metrics.reply_counts[status].size(); ++reason) {
+      // A rate needs a sample before the first increase, so the causes of busy are reported from 0.
+      const bool is_always_reported = static_cast<Status>(status) == Status::kBusy
+                                          ? reason > 0 && reason <= static_cast<std::size_t>(Reason::kChangeInProgress)
+                                          : reason == 0;
+      const std::uint64_t count = metrics.reply_counts[status][reason];
+      if (count == 0 && !is_always_reported) continue;
+      writer.add_sample(format_label("status", get_name(static_cast<Status>(status))) + "," +
+                            format_label("reason", get_name(static_cast<Reason>(reason))),
+                        count);
+    }
+  }
+  writer.add_gauge("connections", metrics.connection_count, "Open client and admin connections.");
+  writer.add_gauge("subscribers", metrics.subscriber_count, "Open streams.");
+  if (metrics.commit_latency != nullptr) {
+    writer.add_histogram("commit_latency_seconds", *metrics.commit_latency,
+                         "From the leader's read of a request to its knowledge of the commit.");
+  }
+}
+
+void add_storage_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
+  const ReplicaStatus& status = metrics.status;
+  writer.add_gauge("ring_used_bytes", status.ring_used_bytes,
+                   "Ring space held by entries that are not yet applied and written.");
+  writer.add_gauge("ring_capacity_bytes", status.ring_capacity_bytes, "The size of the entry ring.");
+  writer.add_gauge("log_free_bytes", status.log_free_bytes, "Log space that is writable without a newer snapshot.");
+  writer.add_gauge("log_capacity_bytes", status.log_capacity_bytes, "The size of the log.");
+  writer.add_gauge("first_retained_index", status.first_retained_index, "The oldest entry that subscribers can read.");
+  writer.add_gauge("snapshot_index", status.snapshot_index, "The last entry in the newest snapshot.");
+  writer.add_gauge("snapshot_age_seconds", convert_to_seconds(status.snapshot_age_ns),
+                   "Time since the last snapshot or startup.");
+  writer.add_counter("snapshots_total", status.snapshot_count, "Snapshots saved.");
+  writer.add_counter("rollovers_total", status.rollover_count, "Changes to the next log segment.");
+  if (metrics.storage != nullptr) {
+    writer.add_counter("log_written_bytes_total", metrics.storage->written_bytes.get(),
+                       "Bytes written to the log, with padding.");
+    writer.add_histogram("write_latency_seconds", metrics.storage->write_latency,
+                         "The duration of a durable log write.");
+  }
+}
+
+void add_table_metrics(MetricsWriter& writer, const ReplicaStatus& status, const StateMachineType& type) {
+  const auto add_samples = [&](std::uint64_t sessions, std::uint64_t window_slots, const auto& state_machine_values) {
+    writer.add_sample(format_label("table", "max_sessions"), sessions);
+    writer.add_sample(format_label("table", "max_window_slots"), window_slots);
+    for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
+      const std::string& name = type.capacity_names[index];
+      if (!name.empty()) writer.add_sample(format_label("table", name), state_machine_values[index]);
+    }
+  };
+  writer.start_family("table_used", "gauge", "Used slots of a table, by the key that sizes it.");
+  add_samples(status.session_count, status.window_slot_count, status.state_machine_occupancy);
+  writer.start_family("table_capacity", "gauge", "The size of a table that is in effect for the cluster.");
+  add_samples(status.settings.max_sessions, status.settings.max_window_slots, status.settings.state_machine.capacities);
+}
+
+void add_hot_path_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
+  writer.add_counter("hot_path_allocations_total", status.hot_path_allocations,
+                     "Heap allocations of hot threads after warmup.");
+  writer.add_counter("hot_path_page_faults_total", status.hot_path_page_faults,
+                     "Page faults of hot threads after warmup.");
+  writer.add_counter("hot_path_blocking_switches_total", status.hot_path_blocking_switches,
+                     "Voluntary context switches of spinning threads.");
+}
+
+}  // namespace
+
+bool is_node_ready(const ReplicaStatus& status) {
+  if (status.id == 0) return false;
+  if (status.role == Role::kObserver) return true;
+  if (status.role == Role::kLeader) return status.is_serving != 0;
+  return status.recovery_state == RecoveryState::kVerified && status.leader_id != 0;
+}
+
+std::string format_metrics(const ReplicaMetrics& metrics, const StateMachineType& type) {
+  MetricsWriter writer;
+  const ReplicaStatus& status = metrics.status;
+  writer.add_gauge("ready", is_node_ready(status), "1 if /readyz succeeds.");
+  if (status.id == 0) return writer.get_text();
+  add_consensus_metrics(writer, status);
+  if (status.role == Role::kLeader) add_follower_metrics(writer, status);
+  add_client_metrics(writer, metrics);
+  add_storage_metrics(writer, metrics);
+  add_table_metrics(writer, status, type);
+  add_hot_path_metrics(writer, status);
+  return writer.get_text();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,151 @@
+#include "runtime/polling_thread.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "base/allocation_counter.h"
+#include "os/cpu_set.h"
+#include "os/linux_clock.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kUsageIntervalNs = 20 * kMillisecond;
+constexpr Nanoseconds kInactiveTimeoutNs = 10 * kSecond;
+constexpr std::size_t kStackBytes = 256 * kKibibyte;
+
+[[gnu::noinline]] void touch_stack() {
+  std::array<volatile std::byte, kStackBytes> stack;
+  for (std::size_t offset = 0; offset < stack.size(); offset += kKibibyte) stack[offset] = std::byte{0};
+}
+
+}  // namespace
+
+PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessStatistics& statistics)
+    : plan_(std::move(plan)), replica_(replica), statistics_(statistics) {
+  descriptors_.push_back({.fd = wake_semaphore_.get_descriptor(), .events = POLLIN});
+  for (const SharedAgent* shared : plan_.agents) {
+    const int descriptor = shared->agent->get_wait_descriptor();
+    if (descriptor >= 0 && std::ranges::count(descriptors_, descriptor, &pollfd::fd) == 0) {
+      descriptors_.push_back({.fd = descriptor, .events = POLLIN});
+    }
+  }
+}
+
+bool PollingThread::is_active() const {
+  using Activation = ThreadPlan::Activation;
+  return !is_stop_requested_.load(std::memory_order_relaxed) &&
+         (plan_.activation == Activation::kAlways ||
+          replica_.is_leader() == (plan_.activation == Activation::kWhileLeader));
+}
+
+void PollingThread::run_loop() {
+  touch_stack();
+  const CpuList inherited_cpus = get_thread_affinity();
+  thread_id_ = gettid();
+  now_ns_ = read_monotonic_ns();
+  if (plan_.is_hot_path) count_thread_allocations(&statistics_.hot_path_allocations);
+  while (!is_stop_requested_) {
+    is_sleeping_ = true;
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    if (!is_active() && !is_stop_requested_) sleep_until_woken(std::span(descriptors_).first(1), kInactiveTimeoutNs);
+    is_sleeping_ = false;
+    if (is_active()) run_active_period();
+    if (plan_.is_leader_only()) move_thread(0, inherited_cpus);
+  }
+  count_thread_allocations(nullptr);
+}
+
+void PollingThread::run_active_period() {
+  const bool holds_locks = plan_.is_leader_only();
+  if (holds_locks) {
+    move_thread(0, plan_.cpus);
+    for (SharedAgent* shared : plan_.agents) {
+      while (!shared->try_lock()) {
+      }
+    }
+  }
+  usage_ = read_usage();
+  for (Nanoseconds next_usage_ns = 0; is_active();) {
+    if (poll_agents() == 0 && plan_.idle_timeout_ns > 0) {
+      // A producer that publishes after this poll sees the flag, and wakes this thread.
+      is_sleeping_ = true;
+      std::atomic_thread_fence(std::memory_order_seq_cst);
+      if (poll_agents() == 0 && is_active()) sleep_until_woken(descriptors_, plan_.idle_timeout_ns);
+      is_sleeping_ = false;
+    }
+    if (now_ns_ >= next_usage_ns) {
+      next_usage_ns = now_ns_ + kUsageIntervalNs;
+      record_usage();
+    }
+  }
+  if (holds_locks) {
+    for (SharedAgent* shared : plan_.agents) shared->unlock();
+  }
+  record_usage();
+}
+
+std::size_t PollingThread::poll_agents() {
+  const bool needs_locks = !plan_.is_leader_only();
+  std::size_t work_count = 0;
+  for (SharedAgent* shared : plan_.agents) {
+    if (needs_locks && (shared->is_reserved(now_ns_) || !shared->try_lock())) continue;
+    for (std::size_t count = 0; count < shared->max_poll_count; ++count) {
+      now_ns_ = read_monotonic_ns();
+      const std::size_t poll_work_count = shared->agent->poll(now_ns_);
+      if (poll_work_count == 0) break;
+      work_count += poll_work_count;
+    }
+    if (needs_locks) shared->unlock();
+  }
+  if (work_count > 0) {
+    for (PollingThread* consumer : work_consumers_) consumer->wake_up();
+  }
+  if (!role_consumers_.empty() && was_leader_ != replica_.is_leader()) {
+    was_leader_ = !was_leader_;
+    for (PollingThread* consumer : role_consumers_) consumer->handle_role_change();
+  }
+  return work_count;
+}
+
+void PollingThread::sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns) {
+  const timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
+  if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) > 0 && descriptors.front().revents != 0) {
+    static_cast<void>(wake_semaphore_.try_decrement());
+  }
+}
+
+void PollingThread::wake_up() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (is_sleeping_ && is_sleeping_.exchange(false)) wake_semaphore_.increment();
+}
+
+// Pins the thread before it wakes, so that it does not wait for a background CPU first.
+void PollingThread::handle_role_change() {
+  if (plan_.is_leader_only() && is_active() && is_sleeping_) move_thread(thread_id_, plan_.cpus);
+  wake_up();
+}
+
+void PollingThread::request_stop() {
+  is_stop_requested_ = true;
+  wake_up();
+}
+
+PollingThread::Usage PollingThread::read_usage() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return {static_cast<std::uint64_t>(usage.ru_minflt + usage.ru_majflt), static_cast<std::uint64_t>(usage.ru_nvcsw)};
+}
+
+void PollingThread::record_usage() {
+  if (!plan_.is_hot_path) return;
+  const Usage previous = std::exchange(usage_, read_usage());
+  if (usage_.page_faults != previous.page_faults) {
+    statistics_.hot_path_page_faults += usage_.page_faults - previous.page_faults;
+  }
+  if (usage_.blocking_switches != previous.blocking_switches && plan_.idle_timeout_ns == 0 && !plan_.may_block) {
+    statistics_.hot_path_blocking_switches += usage_.blocking_switches - previous.blocking_switches;
+  }
+}
+
+}  // namespace flatlog

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <poll.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/agent.h"
+#include "config/config.h"
+#include "os/file_descriptor.h"
+#include "replica/replica.h"
+
+namespace flatlog {
+
+// An agent that different threads poll as the replica's role changes.
+struct alignas(kCacheLineBytes) SharedAgent {
+  explicit SharedAgent(Agent* shared) : agent(shared) {}
+
+  bool try_lock() {
+    return !is_locked.load(std::memory_order_relaxed) && !is_locked.exchange(true, std::memory_order_acquire);
+  }
+  // Returns whether an OffloadAgent polls the agent instead.
+  [[nodiscard]] bool is_reserved(Nanoseconds now_ns) const {
+    return now_ns < reservation_end_ns.load(std::memory_order_relaxed);
+  }
+  void unlock() { is_locked.store(false, std::memory_order_release); }
+
+  Agent* agent;
+  std::size_t max_poll_count = 1;  // In a row, while the agent has work.
+  std::atomic<bool> is_locked = false;
+  std::atomic<Nanoseconds> reservation_end_ns = 0;
+};
+
+struct ThreadPlan {
+  enum class Activation : std::uint8_t { kAlways, kWhileLeader, kWhileNotLeader };
+
+  [[nodiscard]] bool is_leader_only() const { return activation == Activation::kWhileLeader; }
+
+  std::string name;
+  // Empty: inherited. A kWhileLeader thread has its inherited CPUs while it is inactive, because another
+  // replica may lead on these, and the last thread of a killed process frees all of its memory.
+  CpuList cpus;
+  // Polled in this order. A kWhileLeader thread locks its agents for as long as it is active. Any
+  // other thread locks an agent for one poll, and skips it while another thread has it.
+  std::vector<SharedAgent*> agents;
+  std::optional<std::size_t> guard_index;  // In the PreemptionGuard that protects it.
+  Activation activation = Activation::kAlways;
+  Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
+  bool is_hot_path = true;          // Its allocations and page faults are counted.
+  bool may_block = false;           // In disk submissions, so its context switches are not counted.
+};
+
+// Runs one ThreadPlan.
+class PollingThread {
+ public:
+  PollingThread(ThreadPlan plan, const Replica& replica, ProcessStatistics& statistics);
+
+  // `other` sleeps, and needs a wake-up after this thread did work.
+  void wake_after_work(PollingThread& other) { work_consumers_.push_back(&other); }
+  // `other` needs a wake-up when this thread sees the leadership change.
+  void wake_after_role_change(PollingThread& other) { role_consumers_.push_back(&other); }
+
+  [[nodiscard]] const ThreadPlan& get_plan() const { return plan_; }
+  // Returns after request_stop.
+  void run_loop();
+  void request_stop();
+  // Any thread. Makes a system call only if the thread sleeps.
+  void wake_up();
+
+ private:
+  struct Usage {
+    std::uint64_t page_faults = 0;
+    std::uint64_t blocking_switches = 0;
+  };
+
+  [[nodiscard]] bool is_active() const;
+  void run_active_period();
+  std::size_t poll_agents();
+  void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
+  void handle_role_change();
+  static Usage read_usage();
+  void record_usage();
+
+  const ThreadPlan plan_;
+  const Replica& replica_;
+  ProcessStatistics& statistics_;
+  std::vector<PollingThread*> work_consumers_;
+  std::vector<PollingThread*> role_consumers_;
+  EventSemaphore wake_semaphore_;
+  std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
+  Usage usage_;
+  Nanoseconds now_ns_ = 0;
+  bool was_leader_ = false;
+  std::atomic<pid_t> thread_id_ = 0;
+  std::atomic<bool> is_stop_requested_ = false;
+  alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,57 @@
+#include "runtime/process_memory.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <bit>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "os/host_resources.h"
+
+namespace flatlog {
+
+void commit_arena(Arena& arena) {
+  std::string budget = fmt::format("{} MiB", arena.get_used_bytes() / kMebibyte);
+  for (const auto& [category, size_bytes] : arena.get_budget()) {
+    budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
+  }
+  const std::uint64_t available_bytes = read_available_memory_bytes();
+  if (arena.get_used_bytes() > available_bytes) {
+    throw_error(
+        "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots or the "
+        "state machine's capacities, or add memory",
+        available_bytes / kMebibyte, budget);
+  }
+  log_message(LogLevel::kInfo, "memory budget: {}", budget);
+  if (!arena.commit_memory()) {
+    rlimit limit{};
+    CHECK(getrlimit(RLIMIT_MEMLOCK, &limit) == 0);
+    log_message(LogLevel::kWarning,
+                "memory is pre-touched but not locked; raise RLIMIT_MEMLOCK (ulimit -l) from {} KiB to {} MiB",
+                limit.rlim_cur / kKibibyte, arena.get_used_bytes() / kMebibyte + 4);
+  }
+}
+
+void populate_writable_pages() {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream fields(line);
+    std::uintptr_t start = 0;
+    std::uintptr_t end = 0;
+    char separator = 0;
+    std::string permissions;
+    fields >> std::hex >> start >> separator >> end >> permissions;
+    // Large anonymous mappings are the arena, thread stacks and sanitizer shadows.
+    const bool is_named = line.find_first_of("/[") != std::string::npos;
+    if (!permissions.starts_with("rw") || (!is_named && end - start >= 4 * kMebibyte)) continue;
+    madvise(std::bit_cast<void*>(start), end - start, MADV_POPULATE_WRITE);
+  }
+}
+
+void lock_program_memory() { mlockall(MCL_CURRENT | MCL_ONFAULT); }
+
+}  // namespace flatlog

@@ -1,0 +1,109 @@
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/logging.h"
+#include "client/endpoint.h"
+#include "config/config_file.h"
+#include "disk/linux_disk.h"
+#include "flatlog/server.h"
+#include "os/code_pages.h"
+#include "os/cpu_set.h"
+#include "os/stop_signals.h"
+#include "runtime/cpu_claim.h"
+#include "runtime/log_queue.h"
+#include "runtime/metrics_server.h"
+#include "runtime/process_memory.h"
+#include "runtime/thread_runtime.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kSpareDescriptorCount = 700;  // Peers, pending handshakes, polling and metrics.
+constexpr Nanoseconds kLogIntervalNs = 10 * kMillisecond;
+
+// With thread_mode = "auto", makes `cpu_map` compact if another cluster spins on one of its CPUs.
+FileDescriptor claim_spinning_cpus(const Config& config, CpuMap& cpu_map) {
+  if (!cpu_map.is_dedicated) return {};
+  CpuList cpus = cpu_map.own_cpus;
+  cpus.insert(cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
+  FileDescriptor claim = claim_cpus(config.marker_directory, config.cluster_id, cpus);
+  if (!claim.is_open()) {
+    log_message(LogLevel::kWarning, "another cluster spins on this replica's cpus or leader_cpus; list other CPUs");
+    if (config.threads.mode == ThreadMode::kAuto) cpu_map = {};
+  }
+  return claim;
+}
+
+void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
+  log_message(LogLevel::kInfo, "replica {} uses {}:{} and {} threads; {}", node.id, node.address.get_host(),
+              node.address.port, cpu_map.is_dedicated ? "dedicated" : "compact", describe_disk(node.data_directory));
+}
+
+}  // namespace
+
+void run_server(const std::filesystem::path& config_path, ReplicaId id, const StateMachineType& type) {
+  Config config = load_config(config_path, std::span(&type, 1));
+  config.state_machine_options = get_state_machine_options(config, type);
+  const NodeConfig& node = config.get_node(id);
+  CpuMap cpu_map = resolve_cpu_map(config, id);
+  const FileDescriptor cpu_claim = claim_spinning_cpus(config, cpu_map);
+  reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
+  set_thread_affinity(cpu_map.background_cpus);
+  const StopSignals signals;
+
+  const auto published = std::make_unique<PublishedState>();
+  const bool may_share_disk = !is_alone_on_host(config, node) && !config.allow_volatile_storage;
+  const LinuxDiskOptions disk_options{
+      .backend = config.disk_backend,
+      .emulated_write_latency_ns = config.emulated_write_latency_ns,
+      .allow_volatile_storage = config.allow_volatile_storage,
+      .uses_wait_descriptor = !cpu_map.is_dedicated,
+      .faults = &published->faults,
+      .worker_cpus = cpu_map.disk_cpus.empty() ? cpu_map.background_cpus : cpu_map.disk_cpus,
+      .background_part_size_bytes = may_share_disk ? config.transfer_size_bytes : 0};
+  const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
+  const std::unique_ptr<Disk> snapshot_disk =
+      node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
+  const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(config, id));
+  const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
+  log_environment(node, cpu_map);
+
+  LinuxClock clock;
+  Arena arena;
+  arena.request_huge_pages();
+  ProcessStatistics statistics{.process_id = static_cast<std::uint32_t>(getpid())};
+  std::random_device device;
+  const AgentCounts counts = get_agent_counts(config, cpu_map);
+  Replica replica(config, id, type,
+                  {.arena = arena,
+                   .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock},
+                   .network = *network,
+                   .published = *published,
+                   .process = statistics,
+                   .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
+                   .client_agent_count = counts.client_agent_count,
+                   .peer_agent_count = counts.peer_agent_count,
+                   .is_spinning = cpu_map.is_dedicated});
+  const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
+
+  // Until the replica runs, a signal ends the process at once, which is as safe as any crash.
+  signals.set_mask(SIG_UNBLOCK);
+  commit_arena(arena);
+  replica.recover();
+  signals.set_mask(SIG_BLOCK);
+
+  const LogQueue log_queue;
+  populate_code_pages();
+  populate_writable_pages();
+  const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
+  lock_program_memory();
+  while (!replica.is_ready_to_exit()) {
+    if (signals.wait_for_signal(kLogIntervalNs)) replica.request_shutdown();
+    LogQueue::print_messages();
+  }
+  log_message(LogLevel::kInfo, "replica {} exits", id);
+}
+
+}  // namespace flatlog

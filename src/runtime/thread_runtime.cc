@@ -1,0 +1,188 @@
+#include "runtime/thread_runtime.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <ranges>
+
+#include "base/logging.h"
+#include "os/cpu_set.h"
+#include "runtime/log_queue.h"
+#include "runtime/offload_agent.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxThreadNameBytes = 15;
+// This many polls of the sequencer admit and apply what one poll of a client agent can read. With too few,
+// an overloaded thread spends its time on refusals, and the request queue never drains.
+constexpr std::size_t kMaxCompactSequencerPollCount = 64;
+constexpr std::size_t kManyConnectionCount = 1024;
+constexpr int kBatchNiceValue = 5;
+
+void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAgent*>& more) {
+  agents.insert(agents.end(), more.begin(), more.end());
+}
+
+// Only a leader's threads are protected, because the quorum hides a preempted follower.
+class GuardAgent final : public Agent {
+ public:
+  GuardAgent(PreemptionGuard& guard, const Replica& replica) : guard_(guard), replica_(replica) {}
+
+  std::size_t poll(Nanoseconds now_ns) override {
+    // A new leader's threads are still waking up, and its own log writes are on the critical path.
+    if (!replica_.is_leader()) {
+      guard_.restore_cpus();
+      start_ns_ = now_ns + 10 * kMillisecond;
+    } else if (now_ns >= start_ns_ && replica_.has_follower_quorum()) {
+      // A swap can delay the log writer for a scheduler tick, which only a quorum of followers hides.
+      guard_.check_next_thread(now_ns);
+    }
+    return 0;
+  }
+
+ private:
+  PreemptionGuard& guard_;
+  const Replica& replica_;
+  Nanoseconds start_ns_ = 0;
+};
+
+}  // namespace
+
+AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
+  if (!cpu_map.is_dedicated) return {};
+  const std::size_t cpu_count = cpu_map.leader_cpus.size();
+  const std::size_t follower_count = config.get_founding_membership().member_count - 1;
+  // Client agents come first: each connection costs system calls, while peer frames batch under load.
+  const std::size_t client_cpu_count = config.max_connections > kManyConnectionCount ? kMaxClientCpuCount : 3;
+  const std::size_t spare_cpu_count = std::max(cpu_count - std::min(cpu_count, client_cpu_count), (cpu_count + 3) / 5);
+  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, spare_cpu_count), 1);
+  return {cpu_count - peer_agent_count, peer_agent_count};
+}
+
+ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const Replica& replica, LinuxClock& clock,
+                             ProcessStatistics& statistics)
+    : config_(config), replica_(replica), clock_(clock), statistics_(statistics) {
+  if (cpu_map.is_dedicated) {
+    plan_dedicated(cpu_map);
+  } else {
+    plan_compact();
+  }
+  for (const NamedTask& named : replica.get_agents().tasks) {
+    start_thread(named.name, {}, [this, named] {
+      if (named.is_batch) setpriority(PRIO_PROCESS, 0, kBatchNiceValue);
+      while (!is_stop_requested_) {
+        named.task->run_step();
+        if (named.has_sequencer_input && named.has_sequencer_input()) pollers_.front().wake_up();
+      }
+    });
+  }
+  for (const int cpu : cpu_map.disk_cpus) start_thread("keep-awake", {cpu}, [this] { keep_cpu_awake(); });
+  // The sequencer's thread is last, so that the others are ready when it starts.
+  for (PollingThread& thread : std::views::reverse(pollers_)) {
+    const ThreadPlan& plan = thread.get_plan();
+    start_thread(plan.name, plan.is_leader_only() ? CpuList{} : plan.cpus, [this, &thread, &plan] {
+      using Pinning = PreemptionGuard::Pinning;
+      const Pinning pinning = plan.is_leader_only() ? Pinning::kWhileSpinning : Pinning::kPermanent;
+      if (plan.guard_index) guard_->register_thread(*plan.guard_index, pinning);
+      thread.run_loop();
+    });
+  }
+}
+
+ThreadRuntime::~ThreadRuntime() {
+  is_stop_requested_ = true;
+  clock_.request_stop();
+  for (PollingThread& poller : pollers_) poller.request_stop();
+}
+
+std::vector<SharedAgent*> ThreadRuntime::share_agents(const std::vector<Agent*>& agents) {
+  std::vector<SharedAgent*> shared;
+  shared.reserve(agents.size());
+  for (Agent* agent : agents) shared.push_back(&shared_agents_.emplace_back(agent));
+  return shared;
+}
+
+PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
+  return pollers_.emplace_back(std::move(plan), replica_, statistics_);
+}
+
+// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O unless it has a backlog, and a
+// background thread redirects clients. A leader adds one spinning thread per peer and client agent.
+void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
+  using Activation = ThreadPlan::Activation;
+  const ReplicaAgents& agents = replica_.get_agents();
+  const std::vector<SharedAgent*> peers = share_agents(agents.peer_agents);
+  const std::vector<SharedAgent*> clients = share_agents(agents.client_agents);
+  std::vector<SharedAgent*> sequencer_agents;
+  SharedAgent* sequencer = share_agents({agents.sequencer}).front();
+  for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
+  PollingThread& main = add_poller(
+      {.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents, .guard_index = 0});
+  CpuList guarded_cpus = {cpu_map.own_cpus[0]};
+  guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
+  guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
+  offload_agent_ =
+      std::make_unique<OffloadAgent>(peers, [this](Nanoseconds now_ns) { return replica_.has_append_backlog(now_ns); });
+  std::vector<Agent*> writer_agents = {agents.log_writer, offload_agent_.get()};
+  if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
+  add_poller(
+      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});
+  std::size_t guard_index = 0;
+  for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
+    for (std::size_t index = 0; index < group->size(); ++index) {
+      ++guard_index;
+      main.wake_after_role_change(add_poller({.name = fmt::format("hot-{}-{}", kind, index),
+                                              .cpus = {guarded_cpus[guard_index]},
+                                              .agents = {(*group)[index]},
+                                              .guard_index = guard_index,
+                                              .activation = Activation::kWhileLeader}));
+    }
+  }
+  main.wake_after_role_change(add_poller({.name = "standby-client",
+                                          .agents = clients,
+                                          .activation = Activation::kWhileNotLeader,
+                                          .idle_timeout_ns = config_.heartbeat_interval_ns,
+                                          .is_hot_path = false}));
+}
+
+// The log writer has a thread of its own even here, so that heartbeats never wait for the disk.
+void ThreadRuntime::plan_compact() {
+  const ReplicaAgents& agents = replica_.get_agents();
+  std::vector<SharedAgent*> main_agents = share_agents(agents.peer_agents);
+  append_agents(main_agents, share_agents(agents.client_agents));
+  append_agents(main_agents, share_agents({agents.sequencer}));
+  main_agents.back()->max_poll_count = kMaxCompactSequencerPollCount;
+  const Nanoseconds heartbeat_ns = config_.heartbeat_interval_ns;
+  PollingThread& main = add_poller({.name = "hot-main", .agents = main_agents, .idle_timeout_ns = heartbeat_ns / 4});
+  PollingThread& writer = add_poller(
+      {.name = "disk-log", .agents = share_agents({agents.log_writer}), .idle_timeout_ns = 2 * heartbeat_ns});
+  main.wake_after_work(writer);
+  writer.wake_after_work(main);
+}
+
+// Each write completes through the CPU of the disk's interrupt, and a halted CPU is slow to wake, above
+// all in a virtual machine. Anything else that becomes runnable there preempts this thread at once.
+void ThreadRuntime::keep_cpu_awake() const {
+  if (!set_idle_priority()) return;
+  while (!is_stop_requested_) sched_yield();
+}
+
+void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body) {
+  threads_.emplace_back([name, cpus, body = std::move(body)] {
+    try {
+      pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
+      set_thread_affinity(cpus);
+      body();
+    } catch (const TaskStopped&) {
+      return;
+    } catch (const std::exception& error) {
+      LogQueue::print_messages();
+      print_log_message(LogLevel::kError, fmt::format("the replica stops: {}", error.what()));
+      _exit(1);
+    }
+  });
+}
+
+}  // namespace flatlog

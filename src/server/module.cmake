@@ -1,1 +1,0 @@
-target_link_libraries(flatlog_server PRIVATE flatlog_allocation_counter PkgConfig::httplib)

@@ -1,0 +1,107 @@
+#include "tls/tls_context.h"
+
+#include <openssl/err.h>
+#include <sys/stat.h>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "os/code_pages.h"
+#include "tls/tls_handshake.h"
+
+namespace flatlog {
+namespace {
+
+void configure_protocol(SSL_CTX* context) {
+  check_openssl(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "configure TLS 1.3");
+  TlsHandshake::configure_context(*context);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // Without NO_AUTO_CHAIN, each handshake verifies the local chain, and sends a CA that the remote side must parse.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_default_passwd_cb(context, refuse_passphrase);
+}
+
+}  // namespace
+
+TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id)
+    : files_(std::move(files)),
+      cluster_id_(cluster_id),
+      node_id_(node_id),
+      file_versions_(read_file_versions()),
+      context_(load_context()) {
+  populate_code_pages();
+}
+
+SslPointer TlsContext::create_ssl() {
+  const std::scoped_lock lock(mutex_);
+  SslPointer ssl(SSL_new(context_.get()));
+  check_openssl(ssl != nullptr, "create a TLS connection");
+  return ssl;
+}
+
+void TlsContext::reload_changed_files() {
+  std::string file_versions = read_file_versions();
+  if (file_versions == file_versions_) return;
+  file_versions_ = std::move(file_versions);
+  try {
+    ContextPointer context = load_context();
+    const std::scoped_lock lock(mutex_);
+    context_.swap(context);
+  } catch (const Error& error) {
+    log_message(LogLevel::kError, "keeping the previous TLS certificates: {}", error.what());
+    return;
+  }
+  log_message(LogLevel::kInfo, "reloaded TLS certificate {}", files_.certificate_path.native());
+}
+
+TlsContext::ContextPointer TlsContext::load_context() const {
+  ERR_clear_error();
+  ContextPointer context(SSL_CTX_new(TLS_method()));
+  configure_protocol(context.get());
+  check_openssl(SSL_CTX_load_verify_file(context.get(), files_.ca_path.c_str()) == 1,
+                "load CA certificate " + files_.ca_path.native());
+  check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), files_.certificate_path.c_str()) == 1,
+                "load certificate " + files_.certificate_path.native());
+  check_openssl(
+      SSL_CTX_use_PrivateKey_file(context.get(), files_.key_path.c_str(), SSL_FILETYPE_PEM) == 1 &&
+          SSL_CTX_check_private_key(context.get()) == 1,
+      fmt::format("load {} as the unencrypted key of {}", files_.key_path.native(), files_.certificate_path.native()));
+  if (node_id_ != 0) validate_node_certificate(*context);
+  return context;
+}
+
+void TlsContext::validate_node_certificate(SSL_CTX& context) const {
+  X509* certificate = SSL_CTX_get0_certificate(&context);
+  const std::string& path = files_.certificate_path.native();
+  if (const std::string cause = CertificateSubject(*certificate).check_node(cluster_id_, node_id_); !cause.empty()) {
+    throw_error("cannot use {}: {}", path, cause);
+  }
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&intermediates));
+  // A node both accepts and dials, so its certificate must be valid for both purposes.
+  for (const char* purpose : {"ssl_server", "ssl_client"}) {
+    const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+    check_openssl(
+        verifier != nullptr &&
+            X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context), certificate, intermediates) == 1 &&
+            X509_STORE_CTX_set_default(verifier.get(), purpose) == 1,
+        "verify " + path);
+    if (X509_verify_cert(verifier.get()) == 1) continue;
+    throw_error("cannot use {} with CA {}: {}; issue a new certificate", path, files_.ca_path.native(),
+                X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+  }
+}
+
+std::string TlsContext::read_file_versions() const {
+  std::string versions;
+  for (const std::filesystem::path* path : {&files_.ca_path, &files_.certificate_path, &files_.key_path}) {
+    struct stat status{};
+    stat(path->c_str(), &status);  // A missing file has the all-zero version.
+    versions +=
+        fmt::format("{} {} {} {};", status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  }
+  return versions;
+}
+
+}  // namespace flatlog

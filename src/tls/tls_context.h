@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "tls/openssl.h"
+
+namespace flatlog {
+
+// The TLS settings and certificates of one Network. Thread-safe, except for reload_changed_files.
+class TlsContext {
+ public:
+  // Throws Error if a file is invalid. A node's certificate must also be current, issued by the CA,
+  // and name `cluster_id` and `node_id`. `node_id` is 0 in a client.
+  TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id);
+
+  SslPointer create_ssl();
+
+  // Loads the files again if they changed. If they are invalid, logs why and keeps the previous
+  // ones. Established connections are not affected. Only one thread may call it.
+  void reload_changed_files();
+
+ private:
+  using ContextPointer = OpensslPointer<SSL_CTX, SSL_CTX_free>;
+
+  [[nodiscard]] ContextPointer load_context() const;
+  void validate_node_certificate(SSL_CTX& context) const;
+  [[nodiscard]] std::string read_file_versions() const;
+
+  TlsFiles files_;
+  ClusterId cluster_id_;
+  ReplicaId node_id_;
+  std::string file_versions_;
+  std::mutex mutex_;
+  ContextPointer context_;
+};
+
+}  // namespace flatlog

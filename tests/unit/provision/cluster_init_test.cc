@@ -1,0 +1,165 @@
+#include "provision/cluster_init.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <map>
+#include <set>
+
+#include "config/config_file.h"
+
+namespace flatlog {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+std::unique_ptr<StateMachine> check_options(const StateMachineOptions& options, std::pmr::memory_resource& /*memory*/) {
+  if (options.at("max_holds") == 0) throw Error("max_holds is 0");
+  return nullptr;
+}
+
+class ClusterInitTest : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove_all(options.directory); }
+
+  Config create_config() { return load_config(init_cluster(options)); }
+
+  void expect_refusal(const std::string& message) {
+    EXPECT_THAT([&] { init_cluster(options); }, testing::ThrowsMessage<Error>(HasSubstr(message)));
+    EXPECT_FALSE(std::filesystem::exists(options.directory));
+  }
+
+  ClusterInitOptions options{
+      .directory = testing::TempDir() + "flatlog-init-" + std::to_string(getpid()),
+      .state_machine_types = {
+          {.name = "ledger", .default_options = {{"max_accounts", 10}, {"max_holds", 20}}, .create = check_options}}};
+};
+
+TEST_F(ClusterInitTest, DefaultIsFivePlaintextReplicasOnLoopback) {
+  const Config config = create_config();
+  EXPECT_EQ(config.get_founding_membership().count_voters(), 5);
+  EXPECT_EQ(config.get_node(5).address, make_address("127.0.0.1", 7404));
+  EXPECT_EQ(config.get_node(5).metrics_port, 7454);
+  EXPECT_EQ(config.get_node(5).data_directory, options.directory / "replica-5");
+  EXPECT_FALSE(config.tls.is_enabled || config.insecure || config.allow_bare_majority || config.fault_injection);
+}
+
+TEST_F(ClusterInitTest, TwoReplicasAllowABareMajority) {
+  options.replica_count = 2;
+  EXPECT_TRUE(create_config().allow_bare_majority);
+}
+
+TEST_F(ClusterInitTest, OverridesReachClusterNodeAndStateMachineKeys) {
+  options.overrides = {"max_sessions=1",         "max_sessions=7",        "max_accounts=11",
+                       "ledger.max_holds=1_000", "disk_backend=blocking", "replica.2.snapshot_directory=/mnt/a=b"};
+  const Config config = create_config();
+  EXPECT_EQ(config.max_sessions, 7);
+  EXPECT_EQ(config.disk_backend, DiskBackend::kBlocking);
+  EXPECT_EQ(config.get_node(2).snapshot_directory, "/mnt/a=b");
+  EXPECT_THAT(config.state_machine_options, ElementsAre(Pair("max_accounts", 11), Pair("max_holds", 1000)));
+}
+
+TEST_F(ClusterInitTest, LastOverrideWinsInEitherSpelling) {
+  options.overrides = {"max_accounts=1", "ledger.max_accounts=2", "ledger.max_holds=3", "max_holds=4"};
+  EXPECT_THAT(create_config().state_machine_options, ElementsAre(Pair("max_accounts", 2), Pair("max_holds", 4)));
+}
+
+TEST_F(ClusterInitTest, EmbeddedStateMachineTakesItsOwnKeys) {
+  options.overrides = {"counter.limit=3", "state_machine=counter"};
+  EXPECT_THAT(create_config().state_machine_options, ElementsAre(Pair("limit", 3)));
+}
+
+TEST_F(ClusterInitTest, InvalidOverrideWritesNothing) {
+  const std::map<std::string, std::string> messages = {{"max_session=1", "did you mean max_sessions?"},
+                                                       {"max_sessions", "KEY=VALUE"},
+                                                       {"max_sessions=many", "must be an integer"},
+                                                       {"max_sessions=5\ninsecure=true", "must be an integer"},
+                                                       {"ring_size_mib=3", "power of two"},
+                                                       {"ledger.size=1", "use one of"},
+                                                       {"max_holds=0", "max_holds is 0"},
+                                                       {"replica.6.port=1", "unknown key"},
+                                                       {"state_machine=replica", "state_machine"},
+                                                       {"state_machine=a b", "state_machine"}};
+  for (const auto& [argument, message] : messages) {
+    options.overrides = {argument};
+    expect_refusal(message);
+  }
+}
+
+TEST_F(ClusterInitTest, PortRangeMustFit) {
+  options.base_port = 65437;
+  expect_refusal("--base-port");
+}
+
+TEST(FreeBasePortTest, PortsAreBelowTheEphemeralRange) {
+  EXPECT_GT(read_first_ephemeral_port(), 0);
+  for (const int first_ephemeral_port : {12'050, 16'384, 32'768}) {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      EXPECT_LE(claim_port_range(first_ephemeral_port).base_port + kClusterPortCount, first_ephemeral_port);
+    }
+  }
+}
+
+TEST(FreeBasePortTest, ChosenRangeIsNotChosenAgainBeforeItsNodesListen) {
+  constexpr int kFirstEphemeralPort = 12'050;  // Leaves 20 ranges.
+  const PortRange range = claim_port_range(kFirstEphemeralPort);
+  for (int attempt = 0; attempt < 100; ++attempt)
+    EXPECT_NE(claim_port_range(kFirstEphemeralPort).base_port, range.base_port);
+}
+
+TEST(FreeBasePortTest, WideEphemeralRangeStillYieldsPorts) { EXPECT_GE(claim_port_range(1024).base_port, 10'000); }
+
+TEST_F(ClusterInitTest, HostsGetCertificatesAndNoCpuLists) {
+  options.hosts = {"a.example", "b.example"};
+  const Config config = create_config();
+  EXPECT_TRUE(config.tls.is_enabled);
+  EXPECT_EQ(config.get_node(4).address.get_host(), "b.example");
+  EXPECT_TRUE(config.threads.leader_cpus.empty() && config.get_node(1).cpus.empty());
+  EXPECT_EQ(config.metrics_host, "127.0.0.1");
+  for (const char* name : {"ca.pem", "node-5.key", "client.pem", "subscriber.pem", "admin.pem"}) {
+    EXPECT_TRUE(std::filesystem::exists(config.tls.directory / name)) << name;
+  }
+}
+
+TEST_F(ClusterInitTest, HostsWithoutTlsNeedInsecure) {
+  options.hosts = {"a.example"};
+  options.overrides = {"tls=false"};
+  expect_refusal("insecure = true");
+  options.overrides = {"insecure=true"};
+  const Config config = create_config();
+  EXPECT_FALSE(config.tls.is_enabled || std::filesystem::exists(config.tls.directory));
+}
+
+TEST_F(ClusterInitTest, ObserversFormATreeWithinThePortRange) {
+  options.observer_count = 995;
+  options.overrides = {"insecure=true"};
+  expect_refusal("50 nodes on one host");
+  for (int index = 0; index < 100; ++index) options.hosts.push_back("host-" + std::to_string(index) + ".example");
+
+  std::map<ReplicaId, std::size_t> child_counts;
+  const Config config = create_config();
+  for (const NodeConfig& node : config.nodes) {
+    EXPECT_LT(node.metrics_port, options.base_port + kClusterPortCount);
+    if (!node.is_observer) continue;
+    ASSERT_GE(node.parents.size(), 5);
+    // Parents with lower ids exclude a cycle.
+    EXPECT_THAT(node.parents, testing::Each(testing::Lt(node.id)));
+    EXPECT_LE(++child_counts[node.parents.front()], options.observer_fan_out);
+  }
+  EXPECT_EQ(config.nodes.size(), 1000);
+}
+
+TEST_F(ClusterInitTest, ChildrenOfOneNodeFailOverToDifferentNodes) {
+  options.observer_count = 45;
+  std::set<std::pair<ReplicaId, ReplicaId>> parent_pairs;
+  const Config config = create_config();
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.is_observer) continue;
+    EXPECT_TRUE(parent_pairs.emplace(node.parents.at(0), node.parents.at(1)).second) << "observer " << node.id;
+  }
+}
+
+}  // namespace
+}  // namespace flatlog

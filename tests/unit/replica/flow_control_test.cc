@@ -1,0 +1,107 @@
+#include "replica/flow_control.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace flatlog {
+namespace {
+
+class FlowControlTest : public ::testing::Test {
+ protected:
+  static constexpr std::size_t kMaxRequestCount = 64'000;
+  static constexpr std::size_t kRequestBytes = 512;
+
+  // Offers `request_count` requests as a client agent would, and returns how many were accepted.
+  std::size_t offer_requests(ConnectionLoad& load, std::size_t request_count) {
+    std::size_t accepted_count = 0;
+    for (; request_count > 0 && !flow_control_.must_pause(load); --request_count) {
+      if (flow_control_.refuse_excess(load)) continue;
+      flow_control_.add_request(load, kRequestBytes);
+      ++accepted_count;
+    }
+    return accepted_count;
+  }
+
+  void offer_on_all_connections(std::size_t round_count) {
+    for (; round_count > 0; --round_count) {
+      for (ConnectionLoad& load : loads_) offer_requests(load, 1);
+    }
+  }
+
+  void answer_requests(ConnectionLoad& load) {
+    while (load.request_count > 0) flow_control_.remove_request(&load);
+  }
+
+  Config config_;
+  FlowControl flow_control_{config_, kMaxRequestCount};
+  std::vector<ConnectionLoad> loads_{20};
+};
+
+TEST_F(FlowControlTest, DominantConnectionIsPausedAtItsLimitEvenIfTheOthersHaveTheirReplies) {
+  offer_on_all_connections(1);
+  for (ConnectionLoad& load : loads_) answer_requests(load);
+  EXPECT_EQ(offer_requests(loads_[0], 10'000), config_.max_in_flight_bytes / kRequestBytes);
+  EXPECT_FALSE(flow_control_.is_overloaded());
+  EXPECT_FALSE(flow_control_.may_resume(loads_[0]));
+  answer_requests(loads_[0]);
+  EXPECT_TRUE(flow_control_.may_resume(loads_[0]));
+}
+
+TEST_F(FlowControlTest, OnlyActiveConnectionGetsAllShares) {
+  offer_on_all_connections(1);
+  for (ConnectionLoad& load : loads_) answer_requests(load);
+  flow_control_.advance_time(kSecond);
+  flow_control_.advance_time(2 * kSecond);
+  EXPECT_EQ(offer_requests(loads_[0], 10'000), 12 * config_.max_in_flight_bytes / kRequestBytes);
+}
+
+TEST_F(FlowControlTest, StallOfAllConnectionsPausesAndRefusesNone) {
+  offer_on_all_connections(700);
+  for (const ConnectionLoad& load : loads_) EXPECT_EQ(load.request_count, 700);
+}
+
+TEST_F(FlowControlTest, GeneralOverloadRefusesOnlyTheExcessAndPausesNobody) {
+  offer_on_all_connections(2'000);
+  for (const ConnectionLoad& load : loads_) {
+    EXPECT_LE(load.request_count, (kMaxRequestCount / 4 / loads_.size()) + 1);
+    EXPECT_FALSE(flow_control_.must_pause(load));
+  }
+  ConnectionLoad new_load;
+  EXPECT_EQ(offer_requests(new_load, 10), 10);
+}
+
+TEST_F(FlowControlTest, OverloadLastsWhileOrdinaryConnectionsAreRefused) {
+  offer_on_all_connections(2'000);
+  flow_control_.advance_time(config_.election_timeout_ns - 1);
+  EXPECT_EQ(offer_requests(loads_[0], 1), 0);
+  flow_control_.advance_time(config_.election_timeout_ns + 1);
+  EXPECT_TRUE(flow_control_.is_overloaded());
+  flow_control_.advance_time(2 * config_.election_timeout_ns);
+  EXPECT_FALSE(flow_control_.is_overloaded());
+}
+
+TEST_F(FlowControlTest, BusyConnectionsAreNotRefusedAfterTheBacklogHasDrained) {
+  loads_.resize(400);  // The share of each is 20 requests.
+  offer_on_all_connections(100);
+  for (ConnectionLoad& load : loads_) answer_requests(load);
+  offer_on_all_connections(4);
+  ASSERT_TRUE(flow_control_.is_overloaded());
+  flow_control_.advance_time(config_.election_timeout_ns - 1);
+  EXPECT_EQ(offer_requests(loads_[0], 60), 60);
+  EXPECT_LT(offer_requests(loads_[0], 100), 100);  // Reaches max_in_flight_bytes.
+  flow_control_.advance_time(config_.election_timeout_ns);
+  EXPECT_FALSE(flow_control_.is_overloaded());
+}
+
+TEST_F(FlowControlTest, DominantConnectionDoesNotProlongAnOverload) {
+  flow_control_.report_overload();
+  flow_control_.advance_time(config_.election_timeout_ns - 1);
+  EXPECT_LT(offer_requests(loads_[0], 10'000), 10'000);
+  flow_control_.advance_time(config_.election_timeout_ns);
+  EXPECT_FALSE(flow_control_.is_overloaded());
+  EXPECT_TRUE(flow_control_.must_pause(loads_[0]));
+}
+
+}  // namespace
+}  // namespace flatlog

@@ -1,0 +1,41 @@
+#include "runtime/process_memory.h"
+
+#include <gtest/gtest.h>
+#include <linux/capability.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/allocation_counter.h"
+#include "base/check.h"
+#include "base/units.h"
+
+namespace flatlog {
+namespace {
+
+// Drops all capabilities too, because CAP_IPC_LOCK overrides the limit.
+void limit_locked_memory(rlim_t limit_bytes) {
+  const rlimit limit{limit_bytes, limit_bytes};
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  CHECK(setrlimit(RLIMIT_MEMLOCK, &limit) == 0 && syscall(SYS_capset, &header, capabilities.data()) == 0);
+}
+
+TEST(ProcessMemoryTest, LowLockLimitWarnsWithTheActualAndTheRequiredLimit) {
+#ifdef FLATLOG_SANITIZER_ALLOCATOR
+  GTEST_SKIP() << "a sanitizer replaces mlock with a no-op";
+#endif
+  const auto commit_under_limit = [] {
+    limit_locked_memory(64 * kKibibyte);
+    Arena arena;
+    static_cast<void>(arena.allocate_array<std::byte>(8 * kMebibyte));
+    commit_arena(arena);
+    _exit(0);
+  };
+  EXPECT_EXIT(commit_under_limit(), testing::ExitedWithCode(0), "RLIMIT_MEMLOCK.* from 64 KiB to 12 MiB");
+}
+
+}  // namespace
+}  // namespace flatlog
