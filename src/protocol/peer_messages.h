@@ -26,6 +26,9 @@ enum class PeerMessageType : std::uint16_t {
 // Even types answer a request, or go to the leader.
 constexpr bool is_response(std::uint16_t type) { return type % 2 == 0; }
 
+// Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2.
+inline constexpr std::uint8_t kFeatureLevel = 1;
+
 struct PeerHeader {
   FrameHeader frame;
   Term term = 0;  // The sender's durable term.
@@ -33,8 +36,10 @@ struct PeerHeader {
   RecoveryState recovery_state = RecoveryState::kUnverified;
   std::uint8_t is_disk_stalled = 0;
   std::uint8_t is_log_full = 0;
-  std::array<std::uint8_t, 5> reserved{};
+  std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
+  std::array<std::uint8_t, 4> reserved{};
 };
+static_assert(sizeof(PeerHeader) == 32);
 
 struct VoteRequest {
   PeerHeader header;

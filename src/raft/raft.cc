@@ -85,7 +85,13 @@ PeerHeader Raft::make_header(PeerMessageType type, std::size_t size_bytes) const
           .incarnation_id = incarnation_id_,
           .recovery_state = saved_state_.recovery_state,
           .is_disk_stalled = disk_.is_stalled,
-          .is_log_full = disk_.is_log_full};
+          .is_log_full = disk_.is_log_full,
+          .feature_level = kFeatureLevel};
+}
+
+bool Raft::has_cluster_feature_level(std::uint8_t feature_level) const {
+  return std::ranges::all_of(peers_.get_others(),
+                             [&](const Peer* peer) { return peer->header.feature_level >= feature_level; });
 }
 
 InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {

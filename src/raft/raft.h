@@ -83,6 +83,9 @@ class Raft {
   [[nodiscard]] ReplicaId get_leader_id() const { return leader_id_; }
   [[nodiscard]] PeerTable& get_peers() { return peers_; }
   [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
+  // Returns whether the latest message of every other member, learners included, had at least `feature_level`.
+  // A member that has sent none since this process started counts as level 0. Only a leader hears all members.
+  [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const;
   void fill_status(ReplicaStatus& status) const;
 
   // ---- Election (election.cc) ----
