@@ -18,6 +18,9 @@ namespace flatlog {
 inline constexpr std::size_t kMaxPrefetchCommands = 64;
 inline constexpr Nanoseconds kNoDeadline = std::numeric_limits<Nanoseconds>::max();
 
+// Numbers a state machine's behavior: its results, its timer work and its snapshot format. The first is 1.
+using StateMachineVersion = std::uint16_t;
+
 // Values that affect results. They take effect through the log, never from a replica's own file.
 struct StateMachineSettings {
   // Table sizes. The cluster uses the smallest value among its members, and never lowers one.
@@ -77,7 +80,7 @@ class StateMachine {
 
   virtual void save_snapshot(SnapshotOutput& output) const = 0;
 
-  // Replaces the whole state. apply_settings is called first with the snapshot's settings.
+  // Replaces the whole state. apply_version and apply_settings are called first, with the snapshot's values.
   virtual void load_snapshot(SnapshotInput& input) = 0;
 
   // Returns the capacities that this instance reserved and the parameters that it was created with.
@@ -85,6 +88,10 @@ class StateMachine {
 
   // Called before the first command and on each change. No capacity exceeds get_local_settings().
   virtual void apply_settings(const StateMachineSettings& /*settings*/) {}
+
+  // Sets the version that all later calls must follow, within the type's range. Called before the first
+  // apply_settings, at the log entry that raises the version, and before load_snapshot. It may skip versions.
+  virtual void apply_version(StateMachineVersion /*version*/) {}
 
   // Returns the used amount of each capacity, for metrics.
   [[nodiscard]] virtual std::array<std::uint64_t, 6> get_occupancy() const { return {}; }
@@ -101,6 +108,10 @@ struct StateMachineType {
   // tables untouched here, so that the server can check its memory budget first. Throws Error.
   std::function<std::unique_ptr<StateMachine>(const StateMachineOptions& options, std::pmr::memory_resource& memory)>
       create;
+  // The versions that this build implements. Raise max_version with every change of behavior, and keep the
+  // earlier behavior for the earlier versions. The cluster moves to the highest version that all members support.
+  StateMachineVersion min_version = 1;
+  StateMachineVersion max_version = 1;
 };
 
 }  // namespace flatlog

@@ -118,6 +118,7 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
     check_capacity(type_.capacity_names[index], settings.state_machine.capacities[index],
                    local_settings_.state_machine.capacities[index]);
   }
+  if (progress_.settings.state_machine_id == 0) state_machine_->apply_version(1);
   progress_.settings = settings;
   state_machine_->apply_settings(settings.state_machine);
 }
@@ -144,7 +145,10 @@ void ReplicatedState::load_snapshot(SnapshotInput& input) {
   input.read_bytes(view_mutable_bytes(membership_));
   input.read_bytes(view_mutable_bytes(progress_));
   const bool has_settings = progress_.settings.state_machine_id != 0;
-  if (has_settings) apply_settings(progress_.settings);
+  if (has_settings) {
+    state_machine_->apply_version(1);
+    apply_settings(progress_.settings);
+  }
   sessions_.load_snapshot(input);
   if (has_settings) state_machine_->load_snapshot(input);
 }
