@@ -54,6 +54,7 @@ Json make_node_json(const NodeStatus& node) {
   Json result = {{"id", node.id}, {"address", format_address(node.address)}, {"reachable", has_answered(node)}};
   const Json values = make_status_json(node.status);
   for (const auto& item : values.items()) result[item.key()] = has_answered(node) ? item.value() : Json();
+  result["version"] = node.details ? Json(node.details->get_version()) : node.is_version_0_1 ? Json("0.1") : Json();
   if (!has_answered(node)) result["error"] = node.error;
   return result;
 }
@@ -146,14 +147,18 @@ void run_status(const StatusArguments& arguments) {
   const Config config = load_checked_config(arguments.request.config_path);
   ClusterConnection connection(config, arguments.request.certificate_name, Channel::kClient);
   const auto fetch_statuses = [&] { return connection.get_client().get_statuses(arguments.request.get_timeout_ns()); };
+  const auto add_details = [&](NodeStatuses nodes) {
+    connection.get_client().fetch_details(nodes, arguments.request.get_timeout_ns());
+    return nodes;
+  };
   if (arguments.is_watching) {
     for (LinuxClock clock;; clock.sleep_for(arguments.interval_ms * kMillisecond))
-      print_report(arguments, config, fetch_statuses());
+      print_report(arguments, config, add_details(fetch_statuses()));
   }
   const NodeStatuses nodes = is_waiting
                                  ? connection.wait_for_statuses(deadline_ns - read_monotonic_ns(), find_serving_leader)
                                  : fetch_statuses();
-  print_report(arguments, config, nodes);
+  print_report(arguments, config, add_details(nodes));
   if (is_waiting ? find_serving_leader(nodes) == 0 : std::ranges::none_of(nodes, has_answered)) {
     throw_error("no leader: {}", explain_missing_leader(nodes));
   }

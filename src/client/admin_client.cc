@@ -157,6 +157,19 @@ std::vector<NodeStatus> AdminClient::get_statuses(Nanoseconds timeout_ns) {
   return statuses;
 }
 
+void AdminClient::fetch_details(std::span<NodeStatus> statuses, Nanoseconds timeout_ns) {
+  std::vector<Member> nodes;
+  for (const NodeStatus& node : statuses) {
+    if (node.reachability == Reachability::kAnswered) nodes.push_back({.id = node.id, .address = node.address});
+  }
+  for (const NodeReply& reply :
+       exchange_with_nodes(network_, clock_, nodes, {channel_, RequestType::kGetStatusDetails}, timeout_ns)) {
+    NodeStatus& node = *std::ranges::find(statuses, reply.id, &NodeStatus::id);
+    if (reply.is_ok()) node.details = decode_status_details(reply.payload);
+    node.is_version_0_1 = reply.header.status == Status::kInvalidRequest;
+  }
+}
+
 NodeStatus AdminClient::get_status(ReplicaId id, Nanoseconds timeout_ns) {
   return decode_status(send_to_node(id, RequestType::kGetStatus, {}, timeout_ns));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "io/clock.h"
 #include "io/network.h"
 #include "protocol/admin_messages.h"
+#include "protocol/status_details.h"
 
 namespace flatlog {
 
@@ -36,6 +38,9 @@ struct NodeStatus {
   Reachability reachability = Reachability::kUnreachable;
   std::string error;     // The cause, unless kAnswered.
   ReplicaStatus status;  // With kAnswered.
+  // Set by fetch_details, unless the node runs version 0.1 or stopped answering.
+  std::optional<StatusDetails> details;
+  bool is_version_0_1 = false;  // The node refused kGetStatusDetails.
 };
 
 struct LeaderReply {
@@ -56,6 +61,8 @@ class AdminClient {
   // Asks all configured nodes in parallel, and then the members that only their answers name. Returns one
   // element per node, ordered by id.
   std::vector<NodeStatus> get_statuses(Nanoseconds timeout_ns);
+  // Asks the nodes of `statuses` that answered for their StatusDetails, in parallel.
+  void fetch_details(std::span<NodeStatus> statuses, Nanoseconds timeout_ns);
   NodeStatus get_status(ReplicaId id, Nanoseconds timeout_ns);
 
   // Sends one attempt to each node, in parallel. Throws Error if an id is not configured.

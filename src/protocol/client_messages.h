@@ -17,7 +17,8 @@ enum class RequestType : std::uint16_t {
   kCloseSession = 5,
   // Any replica answers with a LeaderNotice, and sends another reply whenever the notice changes.
   kWatchLeader = 6,
-  kGetStatus = 7,  // Any replica answers with a ReplicaStatus.
+  kGetStatus = 7,         // Any replica answers with a ReplicaStatus.
+  kGetStatusDetails = 8,  // Any replica answers with StatusDetails. Version 0.1 answers kInvalidRequest.
 
   // Admin channel only; payloads are in admin_messages.h.
   kTransferLeadership = 32,  // Payload: MemberRequest; id 0 selects the best follower. kOk: transfer started.

@@ -39,6 +39,7 @@ RequestRule get_request_rule(RequestType type) {
       return {.payload_size_bytes = 0};
     case RequestType::kWatchLeader:
     case RequestType::kGetStatus:
+    case RequestType::kGetStatusDetails:
       return {.needs_leader = false, .payload_size_bytes = 0};
     case RequestType::kTransferLeadership:
     case RequestType::kAddLearner:
@@ -57,7 +58,7 @@ RequestRule get_request_rule(RequestType type) {
 
 }  // namespace
 
-ClientAgent::ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
+ClientAgent::ClientAgent(const ReplicaView& replica, const StatusSource& status, std::size_t max_connections,
                          std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena)
     : replica_(replica),
       status_(status),
@@ -218,7 +219,9 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     slot.watch_sequence = request.sequence;
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
   } else if (type == RequestType::kGetStatus) {
-    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status_.load()));
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status_.get_status()));
+  } else if (type == RequestType::kGetStatusDetails) {
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status_.get_details()));
   } else {
     forward_request(slot, request, payload);
   }

@@ -13,6 +13,7 @@
 #include "replica/flow_control.h"
 #include "replica/output_pool.h"
 #include "replica/replica_view.h"
+#include "replica/status_source.h"
 
 namespace flatlog {
 
@@ -22,7 +23,7 @@ class ClientAgent final : public Agent {
  public:
   using ReplyCounters = std::array<std::array<Counter, 32>, 8>;  // By Status, then by Reason.
 
-  ClientAgent(const ReplicaView& replica, const Seqlock<ReplicaStatus>& status, std::size_t max_connections,
+  ClientAgent(const ReplicaView& replica, const StatusSource& status, std::size_t max_connections,
               std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
@@ -71,7 +72,7 @@ class ClientAgent final : public Agent {
   bool send_output(Slot& slot);
 
   ReplicaView replica_;
-  const Seqlock<ReplicaStatus>& status_;
+  const StatusSource& status_;
   const std::size_t max_connections_;
   ClientChannel channel_;
   FlowControl flow_control_;

@@ -53,7 +53,7 @@ StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std
 
 }  // namespace
 
-struct Replica::Parts {
+struct Replica::Parts final : StatusSource {
   Parts(const Config& config, ReplicaId id, const StateMachineType& type, const ReplicaEnvironment& environment)
       : random(environment.random_seed),
         ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
@@ -74,7 +74,7 @@ struct Replica::Parts {
     create_peer_agents(environment);
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, client_channels, peer_router, fetch_channel,
-                       snapshotter, environment.process, status},
+                       snapshotter, environment.process, status, details},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
@@ -90,7 +90,7 @@ struct Replica::Parts {
     const std::span<AgentShare> shares = environment.arena.allocate_array<AgentShare>(environment.client_agent_count);
     for (std::size_t index = 0; index < environment.client_agent_count; ++index) {
       client_agents.push_back(
-          std::make_unique<ClientAgent>(view, status, max_connections, shares, index, environment.arena));
+          std::make_unique<ClientAgent>(view, *this, max_connections, shares, index, environment.arena));
       client_channels.push_back(&client_agents.back()->get_channel());
       agents.client_agents.push_back(client_agents.back().get());
     }
@@ -110,11 +110,21 @@ struct Replica::Parts {
     }
   }
 
+  [[nodiscard]] ReplicaStatus get_status() const override { return status.load(); }
+
+  // Adds the values of the other threads to the sequencer's, so that the sequencer does not load them.
+  [[nodiscard]] StatusDetails get_details() const override {
+    StatusDetails result = details.load();
+    result.version = {FLATLOG_VERSION};
+    return result;
+  }
+
   Random random;
   EntryRing ring;
   std::unique_ptr<Storage> storage;
   ReplicaView view;
   Seqlock<ReplicaStatus> status;
+  Seqlock<StatusDetails> details;
   ReplicatedState serving_state;
   ReplicatedState background_state;
   PeerRouter peer_router;
@@ -149,10 +159,13 @@ bool Replica::has_follower_quorum() const { return parts_->sequencer->has_follow
 
 bool Replica::has_append_backlog(Nanoseconds now_ns) const { return parts_->sequencer->has_append_backlog(now_ns); }
 
-ReplicaStatus Replica::get_status() const { return parts_->status.load(); }
+ReplicaStatus Replica::get_status() const { return parts_->get_status(); }
+
+StatusDetails Replica::get_details() const { return parts_->get_details(); }
 
 ReplicaMetrics Replica::get_metrics() const {
   ReplicaMetrics metrics{.status = get_status(),
+                         .details = get_details(),
                          .commit_latency = &parts_->sequencer->get_commit_latency(),
                          .storage = &parts_->storage->get_statistics(),
                          .subscriber_count = parts_->stream_server.get_subscriber_count()};

@@ -14,6 +14,7 @@
 #include "flatlog/state_machine.h"
 #include "io/faults.h"
 #include "protocol/admin_messages.h"
+#include "protocol/status_details.h"
 #include "replica/replica_view.h"
 #include "storage/storage.h"
 
@@ -43,6 +44,7 @@ struct ReplicaEnvironment {
 // Totals over all agents since the process started.
 struct ReplicaMetrics {
   ReplicaStatus status;
+  StatusDetails details;
   const LatencyCounters* commit_latency = nullptr;
   const StorageStatistics* storage = nullptr;
   std::array<std::array<std::uint64_t, 32>, 8> reply_counts{};  // By Status, then by Reason.
@@ -87,6 +89,7 @@ class Replica {
   // Returns whether this follower recently found many of the leader's entries waiting for it.
   [[nodiscard]] bool has_append_backlog(Nanoseconds now_ns) const;
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] StatusDetails get_details() const;
   [[nodiscard]] ReplicaMetrics get_metrics() const;
 
   // Transfers leadership, if this replica has it, and stops campaigning.

@@ -58,6 +58,7 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
 
 void Sequencer::recover() {
   const RecoveredState recovered = parts_.replica.storage.recover(*this);
+  details_.local_settings = parts_.state.get_local_settings();
   hard_state_ = recovered.hard_state;
   log_start_index_ = hard_state_.log_start_index;
   log_.set_founding_membership(recovered.founding_membership);
@@ -295,6 +296,7 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
   status_.hot_path_page_faults = parts_.process.hot_path_page_faults;
   status_.hot_path_blocking_switches = parts_.process.hot_path_blocking_switches;
   parts_.status.store(status_);
+  parts_.details.store(details_);
 }
 
 void Sequencer::log_wait_reason(Nanoseconds now_ns) {

@@ -25,6 +25,7 @@ struct SequencerParts {
   const Snapshotter& snapshotter;
   const ProcessStatistics& process;
   Seqlock<ReplicaStatus>& status;
+  Seqlock<StatusDetails>& details;  // The fields that only the sequencer knows.
 };
 
 // The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
@@ -88,6 +89,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   LeaderNotice notice_;
   std::uint64_t notice_membership_version_ = 0;
   ReplicaStatus status_;
+  StatusDetails details_;
   Nanoseconds next_timer_ns_ = 0;
   Nanoseconds next_wait_message_ns_ = 0;
   Nanoseconds exit_time_ns_ = 0;

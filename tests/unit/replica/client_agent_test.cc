@@ -16,6 +16,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+class EmptyStatusSource final : public StatusSource {
+  [[nodiscard]] ReplicaStatus get_status() const override { return {}; }
+  [[nodiscard]] StatusDetails get_details() const override { return {}; }
+};
+
 class ClientAgentTest : public testing::Test {
  protected:
   static constexpr std::size_t kMaxConnections = 8;
@@ -99,7 +104,7 @@ class ClientAgentTest : public testing::Test {
   SimulatedEndpoint server_{network_, {.host_id = 1, .replica_id = 1, .address = address_}};
   SimulatedEndpoint client_{network_, {.host_id = 100}};
   PublishedState published_;
-  Seqlock<ReplicaStatus> status_;
+  EmptyStatusSource status_;
   std::array<AgentShare, 2> shares_;
   StorageHarness harness_;
   Config config_;
