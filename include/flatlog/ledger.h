@@ -13,8 +13,7 @@
 
 namespace flatlog {
 
-// Options: max_accounts, max_holds (open plus remembered), max_early_releases,
-// closed_hold_retention_ms and default_hold_timeout_ms.
+// docs/ledger.md lists the options.
 const StateMachineType& get_ledger_type();
 
 // Commands are opaque. A command's result is its index and any query's result is the index of the last
@@ -33,10 +32,10 @@ inline constexpr Amount kMaxBalance = std::numeric_limits<std::int64_t>::max();
 
 // A hold's deadline is start + timeout, where start = max(log time, previous accepted hold's start + 1 ns).
 // Before each log entry of any type, the ledger expires at most this many holds whose deadline <= log
-// time, earliest first. It then forgets at most this many closed holds, in closing order, for which
-// floor(closing time in ms) + closed_hold_retention_ms < floor(log time in ms).
+// time, earliest first.
 inline constexpr std::size_t kMaxTimersPerEntry = 4;
 
+// The id of a hold or of a deposit. The two have separate namespaces.
 struct HoldId {
   std::uint64_t low = 0;
   std::uint64_t high = 0;
@@ -44,24 +43,52 @@ struct HoldId {
   bool operator==(const HoldId&) const = default;
 };
 
+// In a time-ordered id, `high` is the time in nanoseconds since the Unix epoch, from 1 to 2^63 - 1, and `low` is
+// kTimeOrderedMarker followed by a source of kSourceBits bits. A source is a random number that identifies one
+// generator, whose times strictly increase. Only time-ordered ids are ever forgotten; any other id uses space
+// permanently.
+inline constexpr std::uint64_t kTimeOrderedMarker = 0xF1A71D;
+inline constexpr unsigned kSourceBits = 40;
+inline constexpr std::uint64_t kSourceMask = (std::uint64_t{1} << kSourceBits) - 1;
+
+constexpr bool is_time_ordered(HoldId id) noexcept {
+  return id.low >> kSourceBits == kTimeOrderedMarker && static_cast<Nanoseconds>(id.high) > 0;
+}
+
+// For programs that implement their own generator. Precondition: time_ns > 0.
+constexpr HoldId make_time_ordered_id(Nanoseconds time_ns, std::uint64_t source) noexcept {
+  return {.low = kTimeOrderedMarker << kSourceBits | (source & kSourceMask),
+          .high = static_cast<std::uint64_t>(time_ns)};
+}
+
+// Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry.
+// Thread-safe. Each process, a forked one too, has its own source.
+HoldId generate_id() noexcept;
+
 // Each operation ignores the Request fields that are not listed.
 enum class Operation : std::uint8_t {
   // Commands.
-  kDeposit = 1,  // account_id, amount. Creates the account.
+  kDeposit = 1,  // account_id, amount, and the deposit's id in hold_id (0 for none). Creates the account.
   kHold = 2,     // account_id, hold_id, amount, timeout_ms.
-  kRelease = 3,  // hold_id. For an unknown id it is kOk, and records an early release.
-  kSettle = 4,   // hold_id, amount. Debits amount and releases the remainder.
+  // A nonzero account_id, and a nonzero amount of a release, must equal the hold's.
+  kRelease = 3,  // hold_id, account_id, amount. For an unknown id it is kOk, and records an early release.
+  kSettle = 4,   // hold_id, account_id, amount. Debits amount and releases the remainder.
   // Queries.
   kBalance = 5,  // account_id.
   kGetHold = 6,  // hold_id.
 };
 
+// A bit of Request::flags. Version 1 of the ledger, which is in force until every member runs 0.2.0 or later, ignores
+// deposit ids and forgets hold ids. It declines a command that has this flag as kMalformedRequest. Version 2 applies
+// the same rules with or without the flag.
+inline constexpr std::uint8_t kRequiresVersion2 = 1;
+
 // The fields of a command or query. Opaque user data may follow, up to kMaxRequestBytes in all.
 struct Request {
   Operation operation{};
-  std::uint8_t reserved_byte = 0;  // Both reserved fields must be 0.
-  std::uint16_t reserved_word = 0;
-  std::uint32_t timeout_ms = 0;  // 0 selects default_hold_timeout_ms.
+  std::uint8_t flags = 0;
+  std::uint16_t reserved_word = 0;  // Must be 0.
+  std::uint32_t timeout_ms = 0;     // 0 selects default_hold_timeout_ms.
   AccountId account_id = 0;
   HoldId hold_id{};
   Amount amount = 0;
@@ -73,8 +100,28 @@ inline constexpr std::size_t kRequestBytes = 40;
 inline constexpr std::size_t kMaxRequestBytes = 512;
 static_assert(sizeof(Request) == kRequestBytes);
 
-// Every code other than kOk is a decline. A hold is checked in the order kHoldReleased (after an early
-// release) or kDuplicateHold, kUnknownAccount, kInsufficientFunds, kHoldsFull.
+// Returns the flags for a command with this operation and id.
+constexpr std::uint8_t get_flags(Operation operation, HoldId id) noexcept {
+  const bool has_deposit_id = operation == Operation::kDeposit && id != HoldId{};
+  return has_deposit_id || (operation <= Operation::kSettle && is_time_ordered(id)) ? kRequiresVersion2 : 0;
+}
+
+// These four build a command with its flags.
+constexpr Request make_deposit(HoldId id, AccountId account_id, Amount amount) noexcept {
+  return {Operation::kDeposit, get_flags(Operation::kDeposit, id), 0, 0, account_id, id, amount};
+}
+constexpr Request make_hold(HoldId id, AccountId account_id, Amount amount, std::uint32_t timeout_ms = 0) noexcept {
+  return {Operation::kHold, get_flags(Operation::kHold, id), 0, timeout_ms, account_id, id, amount};
+}
+constexpr Request make_release(HoldId id, AccountId account_id = 0, Amount amount = 0) noexcept {
+  return {Operation::kRelease, get_flags(Operation::kRelease, id), 0, 0, account_id, id, amount};
+}
+constexpr Request make_settle(HoldId id, AccountId account_id, Amount amount) noexcept {
+  return {Operation::kSettle, get_flags(Operation::kSettle, id), 0, 0, account_id, id, amount};
+}
+
+// Every code other than kOk is a decline: this command was not applied. The repeat of a declined hold or deposit gets
+// the original's code, and the repeat of an applied command gets the code that was_applied accepts.
 enum class ResultCode : std::uint8_t {
   kOk = 0,
   kMalformedRequest = 1,
@@ -90,13 +137,29 @@ enum class ResultCode : std::uint8_t {
   kAccountsFull = 11,
   kHoldsFull = 12,
   kEarlyReleasesFull = 13,
+  kDuplicateDeposit = 14,  // The original deposit was applied.
+  kIdConflict = 15,        // The original had another account or amount.
+  kIdTooOld = 16,          // The id may have been forgotten, so the outcome of an original is unknown.
+  kIdTooNew = 17,          // The id is ahead of log time, and there is no space to track its source.
+  kHoldMismatch = 18,      // A nonzero account_id, or a release's nonzero amount, is not the hold's.
+  kDepositsFull = 19,      // There is no space for a deposit id that is not time-ordered.
 };
+
+inline constexpr std::size_t kResultCodeCount = 20;
+
+// Returns true if a command with this result has taken effect exactly once, now or as an earlier original.
+constexpr bool was_applied(Operation operation, ResultCode code) noexcept {
+  return code == ResultCode::kOk || (operation == Operation::kDeposit && code == ResultCode::kDuplicateDeposit) ||
+         (operation == Operation::kHold && code == ResultCode::kDuplicateHold) ||
+         (operation == Operation::kRelease && code == ResultCode::kHoldReleased) ||
+         (operation == Operation::kSettle && code == ResultCode::kHoldSettled);
+}
 
 #pragma pack(push, 1)
 
 // `available` and `held` are the account's amounts after the request for kOk, kInsufficientFunds,
-// kBalanceOverflow, kSettleAboveHold and kHoldsFull. They are 0 for the other codes, for an early
-// release, and for kGetHold of a hold that is not open.
+// kBalanceOverflow, kSettleAboveHold and kHoldsFull. They are 0 for the other codes, for a release
+// without an open hold, and for kGetHold of a hold that is not open.
 struct Result {
   ResultCode code = ResultCode::kOk;
   Amount available = 0;
@@ -129,6 +192,8 @@ const char* get_name(HoldState state) noexcept;
 
 // Returns the wire form of a request without user data. It is valid as long as `request` is.
 inline Bytes get_bytes(const Request& request) noexcept { return std::as_bytes(std::span(&request, 1)); }
+// The bytes of a temporary would dangle. Store the Request in a variable first.
+Bytes get_bytes(const Request&& request) = delete;
 
 // Writes the fields to the start of `output`, and leaves the rest, the user data, unchanged.
 // Precondition: output.size() >= kRequestBytes.
@@ -136,13 +201,13 @@ inline void encode_request(const Request& request, MutableBytes output) noexcept
   std::memcpy(output.data(), &request, kRequestBytes);
 }
 
-// Returns nullopt for a wrong size, an unknown operation or a reserved field that is not 0.
+// Returns nullopt for a wrong size, an unknown operation or flag, or a reserved field that is not 0.
 inline std::optional<Request> decode_request(Bytes bytes) noexcept {
   if (bytes.size() < kRequestBytes || bytes.size() > kMaxRequestBytes) return std::nullopt;
   Request request;
   std::memcpy(&request, bytes.data(), kRequestBytes);
   if (request.operation < Operation::kDeposit || request.operation > Operation::kGetHold) return std::nullopt;
-  if (request.reserved_byte != 0 || request.reserved_word != 0) return std::nullopt;
+  if (request.flags > kRequiresVersion2 || request.reserved_word != 0) return std::nullopt;
   return request;
 }
 

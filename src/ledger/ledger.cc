@@ -72,7 +72,8 @@ class Ledger final : public StateMachine {
                                              ResultBuffer result) override {
     now_ns_ = context.timestamp_ns;
     const std::optional<Request> request = decode_request(command);
-    return write_result(request ? apply_request(*request) : make_decline(ResultCode::kMalformedRequest), result);
+    return write_result(
+        request && request->flags == 0 ? apply_request(*request) : make_decline(ResultCode::kMalformedRequest), result);
   }
 
   [[nodiscard]] std::size_t execute_query(Bytes query, ResultBuffer result) const override {

@@ -50,6 +50,18 @@ const char* get_name(ResultCode code) noexcept {
       return "holds_full";
     case ResultCode::kEarlyReleasesFull:
       return "early_releases_full";
+    case ResultCode::kDuplicateDeposit:
+      return "duplicate_deposit";
+    case ResultCode::kIdConflict:
+      return "id_conflict";
+    case ResultCode::kIdTooOld:
+      return "id_too_old";
+    case ResultCode::kIdTooNew:
+      return "id_too_new";
+    case ResultCode::kHoldMismatch:
+      return "hold_mismatch";
+    case ResultCode::kDepositsFull:
+      return "deposits_full";
   }
   return "unknown";
 }

@@ -122,12 +122,12 @@ TEST_F(LedgerTest, MalformedRequestsAreDeclined) {
   for (const std::size_t size_bytes : {std::size_t{0}, kRequestBytes - 1, kMaxRequestBytes + 1}) {
     EXPECT_EQ(ledger_.apply_bytes(Bytes(bytes).first(size_bytes)).code, kMalformedRequest);
   }
-  for (const Request& request : {Request{}, Request{.operation = Operation::kBalance},
-                                 Request{.operation = Operation::kDeposit, .reserved_byte = 1},
-                                 Request{.operation = Operation::kDeposit, .reserved_word = 1}}) {
+  for (const Request& request :
+       {Request{}, Request{.operation = Operation::kBalance}, Request{.operation = Operation::kDeposit, .flags = 2},
+        Request{.operation = Operation::kDeposit, .reserved_word = 1}}) {
     EXPECT_EQ(ledger_.apply_request(request).code, kMalformedRequest);
   }
-  EXPECT_EQ(decode_result(ledger_.execute_query(get_bytes(make_deposit(1, 1)))), Result{kMalformedRequest});
+  EXPECT_EQ(decode_result(ledger_.execute_query(make_deposit(1, 1))), Result{kMalformedRequest});
   EXPECT_EQ(ledger_.apply_bytes(Bytes(bytes).first(kMaxRequestBytes)), (Result{kOk, 101, 0}));
 }
 

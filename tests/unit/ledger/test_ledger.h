@@ -75,12 +75,14 @@ class TestLedger {
   Result apply_request(const Request& request) { return apply_bytes(get_bytes(request)); }
 
   // The result is valid until the next call.
-  Bytes execute_query(Bytes query) { return Bytes(buffer_).first(machine_->execute_query(query, buffer_)); }
+  Bytes execute_query(const Request& query) {
+    return Bytes(buffer_).first(machine_->execute_query(get_bytes(query), buffer_));
+  }
   Result get_balance(AccountId id) {
-    return decode_result(execute_query(get_bytes({.operation = Operation::kBalance, .account_id = id}))).value();
+    return decode_result(execute_query({.operation = Operation::kBalance, .account_id = id})).value();
   }
   std::optional<HoldDetails> get_hold(HoldId id) {
-    return decode_hold_details(execute_query(get_bytes({.operation = Operation::kGetHold, .hold_id = id})));
+    return decode_hold_details(execute_query({.operation = Operation::kGetHold, .hold_id = id}));
   }
 
   [[nodiscard]] std::vector<std::byte> save_snapshot() const {
