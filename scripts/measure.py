@@ -29,7 +29,8 @@ def format_report(report: Report) -> str:
         str(report[f"hot_path_{name}"]) for name in ("allocations", "page_faults", "blocking_switches")
     )
     text = (
-        f"client {format_latency(report['client_us'])} commit {format_latency(report['commit_us'])}"
+        f"client {format_latency(report['client_us'])} wire {format_latency(report['wire_us'])}"
+        f" commit {format_latency(report['commit_us'])}"
         f" worst-second {report['worst_second']['client_us']['p9999']:.0f}"
         f" rate {report['achieved_rate']:.0f} miss {report['miss_count']} elect {report['election_count']}"
         f" steal {report.get('host_steal_ms')} hot {hot_counts}{'' if report['verified'] else ' NOT VERIFIED'}"

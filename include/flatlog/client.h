@@ -67,7 +67,7 @@ struct SubmitResult {
   [[nodiscard]] bool is_accepted() const { return status == Status::kOk; }
 };
 
-// The leader's monotonic clock when it read the answered attempt, and the time from then to each stage.
+// The leader's monotonic clock when the answered attempt arrived in its socket, and the time from then to each stage.
 struct ServerTiming {
   Nanoseconds read_time_ns = 0;
   std::uint32_t append_delay_ns = 0;
@@ -88,6 +88,9 @@ struct Completion {
   Sequence sequence = 0;
   Index index = 0;  // With kOk: the command's entry, or the last entry that the query saw.
   ServerTiming timing;
+  // When the final reply arrived in this process's socket, by the kernel's timestamp, on CLOCK_MONOTONIC. 0 if the
+  // request timed out or the kernel gave no timestamp.
+  Nanoseconds arrival_time_ns = 0;
   std::uint32_t result_size_bytes = 0;
   std::array<std::byte, kMaxResultBytes> result{};
 

@@ -265,6 +265,7 @@ void Generator::finish_request(const Completion& completion, Nanoseconds now_ns)
   Sample& sample = slot.sample;
   outcome.send_time_ns = sample.send_time_ns;
   outcome.finish_time_ns = sample.finish_time_ns = now_ns;
+  sample.arrival_time_ns = completion.arrival_time_ns == 0 ? now_ns : completion.arrival_time_ns;
   outcome.status = sample.status = completion.status;
   sample.reason = completion.reason;
   Nanoseconds& reconnection_end_ns = reconnection_end_times_ns_[slot.reconnection_slot];

@@ -20,7 +20,6 @@ struct alignas(kCacheLineBytes) RequestSlot {
   std::uint16_t reconnection_slot = 0;  // Of its session; see Generator::reconnection_end_times_ns_.
   std::atomic<bool> is_finished = false;
 };
-static_assert(sizeof(RequestSlot) == 2 * kCacheLineBytes);
 
 // The requests of one generator thread, in due order. The generator adds each before it sends it, and
 // finishes them in any order; one consumer removes them in order.

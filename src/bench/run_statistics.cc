@@ -50,6 +50,7 @@ bool is_during_snapshot(const ClusterEvents& events, Nanoseconds time_ns) {
 
 void RequestStatistics::record_sample(const Sample& sample) {
   client.record_duration(sample.get_latency_ns());
+  wire.record_duration(sample.arrival_time_ns - sample.due_time_ns);
   generator_lag.record_duration(sample.send_time_ns - sample.due_time_ns);
   if (sample.status == Status::kOk) {
     if (sample.commit_delay_ns > 0) commit.record_duration(sample.commit_delay_ns);
@@ -65,6 +66,7 @@ void RequestStatistics::record_sample(const Sample& sample) {
 
 void RequestStatistics::merge_statistics(const RequestStatistics& other) {
   client.merge_histogram(other.client);
+  wire.merge_histogram(other.wire);
   commit.merge_histogram(other.commit);
   busy.merge_histogram(other.busy);
   generator_lag.merge_histogram(other.generator_lag);
@@ -86,6 +88,7 @@ Json RequestStatistics::format_report() const {
           {"server_busy_count", busy.get_count()},
           {"misses", misses},
           {"client_us", client.format_percentiles()},
+          {"wire_us", wire.format_percentiles()},
           {"commit_us", commit.format_percentiles()},
           {"busy_us", busy.format_percentiles()},
           {"generator_lag_us", generator_lag.format_percentiles()}};

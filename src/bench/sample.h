@@ -11,6 +11,7 @@ struct Sample {
   Nanoseconds due_time_ns = 0;
   Nanoseconds send_time_ns = 0;
   Nanoseconds finish_time_ns = 0;
+  Nanoseconds arrival_time_ns = 0;  // Of the final reply in the gateway's socket; finish_time_ns if there is none.
   // The timing fields of the final ReplyHeader; all 0 if the client library ended the request.
   Nanoseconds read_time_ns = 0;
   std::uint32_t append_delay_ns = 0;

@@ -66,7 +66,8 @@ std::string format_subset_row(std::string_view label, const Json& subset) {
 std::string format_latencies(const Json& report) {
   std::string text = format_percentile_header("Latency, µs");
   text += format_percentile_row("client (due to reply)", report.at("client_us"));
-  text += format_percentile_row("commit (read to committed)", report.at("commit_us"));
+  text += format_percentile_row("wire (due to reply's arrival)", report.at("wire_us"));
+  text += format_percentile_row("commit (arrival to committed)", report.at("commit_us"));
   text += format_percentile_row("generator lag", report.at("generator_lag_us"));
   if (report.at("server_busy_count") != 0) text += format_percentile_row("busy reply", report.at("busy_us"));
   const Json& worst_second = report.at("worst_second");

@@ -259,6 +259,7 @@ void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payloa
     control_time_ns_ = context_.now_ns + keep_alive_interval_ns_;
   }
   record_reply(*request, header, payload);
+  request->completion.arrival_time_ns = transport_.get_connection().get_arrival_time_ns();
   if (--request->attempts.unanswered_count == 0) retry_or_finish(*request);
 }
 
@@ -346,6 +347,7 @@ void ClientSession::finish_request(Request& request) {
 
 void ClientSession::handle_request_timeout(Request& request) {
   abandon_attempts(request);
+  request.completion.arrival_time_ns = 0;
   finish_request(request);
   send_requests();
 }

@@ -19,6 +19,8 @@ class FrameConnection {
 
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
   [[nodiscard]] bool has_output() const { return output_size_bytes_ > 0; }
+  // See TransferResult. Refers to the last read_input.
+  [[nodiscard]] Nanoseconds get_arrival_time_ns() const { return arrival_time_ns_; }
 
   // Returns the previous connection, and discards the buffered bytes.
   ConnectionPointer replace_connection(ConnectionPointer connection) {
@@ -33,6 +35,7 @@ class FrameConnection {
     if (input_.data() != buffer.data()) std::ranges::copy(input_, buffer.begin());
     const TransferResult result = connection_->read_bytes(buffer.subspan(input_.size()));
     input_ = buffer.first(input_.size() + result.size_bytes);
+    arrival_time_ns_ = result.arrival_time_ns;
     return !result.is_closed;
   }
 
@@ -76,6 +79,7 @@ class FrameConnection {
   std::vector<std::byte> output_buffer_;
   Bytes input_;  // The part of input_buffer_ that was read and not yet taken.
   std::size_t output_size_bytes_ = 0;
+  Nanoseconds arrival_time_ns_ = 0;
 };
 
 }  // namespace flatlog

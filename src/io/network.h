@@ -23,6 +23,8 @@ struct ConnectionInfo {
 struct TransferResult {
   std::size_t size_bytes = 0;  // 0 if the call would block or the connection is closed.
   bool is_closed = false;
+  // Of a read on Channel::kClient: when its last bytes arrived in the socket, on the monotonic clock. 0 if unknown.
+  Nanoseconds arrival_time_ns = 0;
 };
 
 // Used by one thread at a time.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "os/receive_timestamp.h"
 #include "os/socket.h"
 
 namespace flatlog {
@@ -20,6 +21,11 @@ TransferResult LinuxConnection::write_bytes(Bytes bytes) {
 void LinuxConnection::release_connection() {
   if (poller_ != nullptr) poller_->remove_connection(*this);
   release_queue_.push_request(this);
+}
+
+void LinuxConnection::set_info(const ConnectionInfo& info) {
+  info_ = info;
+  if (info.channel == Channel::kClient) enable_receive_timestamps(socket_.get());
 }
 
 LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr); }

@@ -50,7 +50,7 @@ class LinuxConnection final : public Connection {
   // Null in plaintext.
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
-  void set_info(const ConnectionInfo& info) { info_ = info; }
+  void set_info(const ConnectionInfo& info);
   // Call after the handshake, while the socket is in no epoll set.
   void prioritize_if_peer() {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);

@@ -13,6 +13,7 @@
 #include <limits>
 
 #include "base/units.h"
+#include "os/receive_timestamp.h"
 
 namespace flatlog {
 namespace {
@@ -137,9 +138,14 @@ int get_connect_error(int socket) {
 }
 
 TransferResult receive_from_socket(int socket, MutableBytes buffer, int flags) {
-  const ssize_t result = recv(socket, buffer.data(), buffer.size(), flags);
+  iovec data{buffer.data(), buffer.size()};
+  TimestampControlBuffer control;
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof(control)};
+  const ssize_t result = recvmsg(socket, &message, flags);
   if (result < 0) return convert_failure();
-  return {.size_bytes = static_cast<std::size_t>(result), .is_closed = result == 0 && !buffer.empty()};
+  return {.size_bytes = static_cast<std::size_t>(result),
+          .is_closed = result == 0 && !buffer.empty(),
+          .arrival_time_ns = get_arrival_time_ns(message)};
 }
 
 TransferResult send_to_socket(int socket, Bytes bytes) {

@@ -177,7 +177,7 @@ void ClientAgent::read_connection(Slot& slot) {
   const TransferResult result =
       slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes + kMaxRequestBytes)));
   if (result.is_closed) return close_connection(slot);
-  read_time_ns_ = replica_.clock.get_monotonic_ns();
+  read_time_ns_ = result.arrival_time_ns != 0 ? result.arrival_time_ns : replica_.clock.get_monotonic_ns();
   Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
   while (slot.connection != nullptr) {
     const FrameResult next = peek_frame(input, sizeof(RequestHeader), kMaxRequestBytes);

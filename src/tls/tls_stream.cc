@@ -63,7 +63,9 @@ TransferResult TlsStream::read_bytes(MutableBytes buffer) {
       break;
     }
   }
-  return {.size_bytes = total_bytes, .is_closed = is_input_closed_ && total_bytes == 0};
+  return {.size_bytes = total_bytes,
+          .is_closed = is_input_closed_ && total_bytes == 0,
+          .arrival_time_ns = arrival_time_ns_};
 }
 
 bool TlsStream::has_record() const {
@@ -78,6 +80,7 @@ std::size_t TlsStream::receive_input() {
   const TransferResult result = receive_from_socket(socket_.get(), buffer.subspan(input_.size()));
   input_ = buffer.first(input_.size() + result.size_bytes);
   is_input_closed_ = result.is_closed;
+  if (result.size_bytes > 0) arrival_time_ns_ = result.arrival_time_ns;
   return result.size_bytes;
 }
 

@@ -67,8 +67,9 @@ class TlsStream {
   std::optional<Alert> fatal_alert_;
 
   std::vector<std::byte> input_buffer_;
-  MutableBytes input_;  // The part of input_buffer_ that was received and not yet decrypted.
-  Bytes unread_data_;   // The part before it that was decrypted and not yet returned.
+  MutableBytes input_;               // The part of input_buffer_ that was received and not yet decrypted.
+  Bytes unread_data_;                // The part before it that was decrypted and not yet returned.
+  Nanoseconds arrival_time_ns_ = 0;  // Of the last bytes received.
   // A handshake message may span records. Its first bytes are the type, the length and a KeyUpdate's only field.
   std::array<std::uint8_t, 5> message_prefix_{};
   std::size_t message_offset_ = 0;

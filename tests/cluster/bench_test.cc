@@ -67,6 +67,8 @@ TEST_F(BenchTest, VerifiesARunWithOverlappingFaultsAndRemovesItsData) {
   EXPECT_EQ(report["durable"], true);
   EXPECT_EQ(report["request_count"], 3000);
   EXPECT_GE(report["election_count"], 1);
+  EXPECT_GT(report["wire_us"]["p50"], report["generator_lag_us"]["p50"]);
+  EXPECT_LE(report["wire_us"]["p50"], report["client_us"]["p50"]);
   EXPECT_GT(report["verification"]["checked_read_count"], 0);
   EXPECT_EQ(report["verification"]["compared_node_count"], 5);
   EXPECT_EQ(report["subscribers"]["matching_checksum_count"], 2);

@@ -18,6 +18,7 @@ Sample make_sample(Nanoseconds due_offset_ns, Nanoseconds latency_ns, Status sta
   return {.due_time_ns = due_time_ns,
           .send_time_ns = due_time_ns,
           .finish_time_ns = due_time_ns + latency_ns,
+          .arrival_time_ns = due_time_ns + (latency_ns / 2),
           .status = status};
 }
 
@@ -110,6 +111,7 @@ TEST(RunStatisticsTest, CountsEverySampleAfterWarmup) {
   EXPECT_EQ(report["offered_rate"], 1000);
   EXPECT_EQ(report["achieved_rate"], 950);
   EXPECT_EQ(report["client_us"]["max"], 900);
+  EXPECT_EQ(report["wire_us"]["max"], 450);
   EXPECT_EQ(report["max_commit_gap_ms"], 100.1);
   EXPECT_EQ(report["election_count"], 2);
   EXPECT_EQ(report["timeline"].size(), 20);
@@ -123,6 +125,8 @@ TEST(RunStatisticsTest, AttributesSamplesToPhasesSecondsAndEvents) {
   EXPECT_EQ(report["seconds"][1]["miss_count"], 100);
   EXPECT_EQ(report["worst_second"]["start_s"], 1);
   EXPECT_EQ(report["faults"][0]["request_count"], 100);
+  EXPECT_EQ(report["seconds"][0]["wire_us"]["max"], 50);
+  EXPECT_EQ(report["faults"][0]["wire_us"]["max"], 450);
   EXPECT_EQ(report["faults"][0]["recovery_ms"], 30);
   EXPECT_EQ(report["faults"][0]["election_count"], 2);
   EXPECT_EQ(report["outside_faults"]["client_us"]["max"], 100);

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "network_fixture.h"
 #include "os/code_pages.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {
@@ -51,6 +52,26 @@ class ConnectionTest : public NetworkFixture, public testing::WithParamInterface
   std::unique_ptr<Poller> poller_;
   std::array<std::uint64_t, 1> tokens_{};
 };
+
+TEST_P(ConnectionTest, ReadReportsTheArrivalInTheSocketAndNotTheTimeOfTheRead) {
+  const auto [dialed, accepted] = connect_pair(*client_);
+  for (const auto& ends : {std::pair(dialed.get(), accepted.get()), std::pair(accepted.get(), dialed.get())}) {
+    poller_->add_connection(*ends.second, 0);
+    // The kernel turns its timestamps on in the background.
+    EXPECT_TRUE(wait_until([&] {
+      std::array<std::byte, 1> buffer{};
+      const Nanoseconds write_time_ns = read_monotonic_ns();
+      EXPECT_EQ(ends.first->write_bytes(buffer).size_bytes, 1);
+      EXPECT_EQ(poller_->wait_readable(tokens_, 30 * kSecond), 1);
+      const Nanoseconds readable_time_ns = read_monotonic_ns();
+      const Nanoseconds arrival_time_ns = ends.second->read_bytes(buffer).arrival_time_ns;
+      if (arrival_time_ns == 0) return false;
+      EXPECT_GE(arrival_time_ns, write_time_ns);
+      EXPECT_LE(arrival_time_ns, readable_time_ns);
+      return true;
+    }));
+  }
+}
 
 TEST_P(ConnectionTest, BothEndsLearnTheChannelAndTheRemoteNode) {
   const auto [dialed, accepted] =
