@@ -1,10 +1,12 @@
 """Commands and queries."""
 
+import contextlib
+import dataclasses
 import os
 import threading
 import time
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Self
 
 from .completion import Completion
@@ -46,7 +48,9 @@ class Client:
         self._sessionless = Session(0, window_size)
         self._session = Session(0, window_size, is_expired=True)
         self._keep_alive_stop_event = threading.Event()
-        self._lock = threading.Lock()
+        # Reentrant, because a signal handler runs on a thread that may be inside a call.
+        self._lock = threading.RLock()
+        self._is_in_call = False
         self._process_id = os.getpid()
         self._is_closed = False
 
@@ -65,7 +69,7 @@ class Client:
         """
         payloads, timeout_s = self._prepare_call(commands, timeout_s)
         completions: list[Completion] = []
-        with self._lock:
+        with self._guard_call():
             while len(completions) < len(payloads):
                 completions += self._execute_in_session(payloads[len(completions) :], timeout_s)
         return completions
@@ -73,19 +77,20 @@ class Client:
     def execute_queries(self, queries: Iterable[bytes], *, timeout_s: float | None = None) -> list[Completion]:
         """Pipelines `queries`, as `execute_commands` does commands."""
         payloads, timeout_s = self._prepare_call(queries, timeout_s)
-        with self._lock:
+        with self._guard_call():
             return Pipeline(self._link, self._sessionless, RequestType.QUERY, payloads, timeout_s).run()
 
     def close(self) -> None:
-        """Closes the session. If no leader answers within a second, the session expires later instead."""
-        if self._is_closed or os.getpid() != self._process_id:
+        """Closes the session. If no leader answers within a second, the session expires later instead.
+
+        In a signal handler that interrupts a call, it returns at once, and the session closes when that call ends.
+        """
+        if os.getpid() != self._process_id:
             return
         with self._lock:
-            self._is_closed = True
-            self._keep_alive_stop_event.set()
-            if not self._session.is_expired:
-                Pipeline(self._link, self._session, RequestType.CLOSE_SESSION, [b""], _CLOSE_TIMEOUT_S).run()
-            self._link.disconnect()
+            was_closed, self._is_closed = self._is_closed, True
+            if not was_closed and not self._is_in_call:
+                self._close_session()
 
     def __enter__(self) -> Self:
         return self
@@ -93,9 +98,31 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    @contextlib.contextmanager
+    def _guard_call(self) -> Iterator[None]:
+        """Serializes calls, and completes a close() that interrupted one."""
+        with self._lock:
+            if self._is_in_call:
+                raise RuntimeError("a signal handler that interrupts a call may only close the client")
+            try:
+                self._is_in_call = True
+                if self._is_closed:
+                    raise ValueError("the client is closed")
+                yield
+            finally:
+                self._is_in_call = False
+                if self._is_closed:
+                    self._close_session()
+
+    def _close_session(self) -> None:
+        self._keep_alive_stop_event.set()
+        if not self._session.is_expired:
+            session = dataclasses.replace(self._session)
+            self._session.is_expired = True
+            Pipeline(self._link, session, RequestType.CLOSE_SESSION, [b""], _CLOSE_TIMEOUT_S).run()
+        self._link.disconnect()
+
     def _prepare_call(self, requests: Iterable[bytes], timeout_s: float | None) -> tuple[list[bytes], float]:
-        if self._is_closed:
-            raise ValueError("the client is closed")
         if os.getpid() != self._process_id:
             # Two processes would use the same sequence numbers, and one's commands would be taken for retries.
             raise ValueError(f"the client belongs to process {self._process_id}; create a new one after fork()")

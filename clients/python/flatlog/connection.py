@@ -78,13 +78,33 @@ class Connector:
         self.config = config
         self._channel = channel
         self._identity = identity
+        self._working_hosts: dict[Node, str] = {}
         self._tls_context = _load_tls_context(config.tls_directory, identity) if config.tls_directory else None
 
     def connect(self, node: Node, deadline_s: float) -> Connection:
-        """Returns a connection after its handshake. Raises one of CONNECTION_ERRORS."""
+        """Returns a connection after its handshake. Raises one of CONNECTION_ERRORS.
+
+        Each address of the node gets an equal share of the remaining time. The one that last worked comes first.
+        """
+        hosts = [str(address[0]) for *_, address in socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)]
+        hosts.sort(key=lambda host: host != self._working_hosts.get(node))
+        errors: list[Exception] = []
+        for host_index, host in enumerate(hosts):
+            now_s = time.monotonic()
+            try:
+                connection = self._connect_host(node, host, now_s + (deadline_s - now_s) / (len(hosts) - host_index))
+            except CONNECTION_ERRORS as error:
+                errors.append(error)
+            else:
+                self._working_hosts[node] = host
+                return connection
+        # A rejection names the cause, and a timeout makes the caller allow more time.
+        raise max(errors, key=lambda error: (isinstance(error, HandshakeError), isinstance(error, TimeoutError)))
+
+    def _connect_host(self, node: Node, host: str, deadline_s: float) -> Connection:
         try:
             with contextlib.ExitStack() as cleanup:
-                connection = Connection(self._open_socket(node, deadline_s))
+                connection = Connection(self._open_socket(node, host, deadline_s))
                 cleanup.callback(connection.close)
                 self._exchange_hellos(connection, node, deadline_s)
                 cleanup.pop_all()
@@ -94,10 +114,10 @@ class Connector:
         except (ssl.SSLError, ConfigError) as error:
             raise HandshakeError(str(error)) from error
 
-    def _open_socket(self, node: Node, deadline_s: float) -> socket.socket:
+    def _open_socket(self, node: Node, host: str, deadline_s: float) -> socket.socket:
         self.config.check_transport(node)
         timeout_s = max(deadline_s - time.monotonic(), _MIN_SOCKET_TIMEOUT_S)
-        stream = socket.create_connection((node.host, node.port), timeout_s)
+        stream = socket.create_connection((host, node.port), timeout_s)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self._tls_context is None or self.config.tls_directory is None:
             return stream

@@ -21,7 +21,8 @@ class LeaderLink:
         self._connector = connector
         self._replicas = {node.id: node for node in connector.config.replicas}
         self._node = connector.config.replicas[0]
-        self._handshake_failures: set[Node] = set()
+        # The replicas that could not be connected to since the last connection, and why.
+        self._connect_errors: dict[Node, Exception] = {}
         self._move_count = 0
         self._timeout_count = 0
 
@@ -33,25 +34,32 @@ class LeaderLink:
     def connect(self, deadline_s: float) -> Connection | None:
         """Returns a connection that has no request in flight, or None after moving to the next replica.
 
-        Raises HandshakeError once every replica has failed the handshake.
+        Raises HandshakeError once a majority of the replicas has failed the handshake, and no other accepts.
         """
         try:
             if self.connection is None:
                 self._pause_after_round()
                 handshake_deadline_s = min(deadline_s, time.monotonic() + self.get_silence_timeout_s())
                 self.connection = self._connector.connect(self._node, handshake_deadline_s)
-                self._handshake_failures.clear()
+                self._connect_errors.clear()
             else:
                 # Detects a closed connection now, because after a send the outcome would be unknown.
                 self.connection.receive(0)
         except CONNECTION_ERRORS as error:
-            if isinstance(error, HandshakeError):
-                self._handshake_failures.add(self._node)
+            # An attempt that the deadline cuts short does not hide an earlier rejection.
+            if self.connection is None and not isinstance(self._connect_errors.get(self._node), HandshakeError):
+                self._connect_errors[self._node] = error
             self.report_failure(error)
-            if len(self._handshake_failures) == len(self._replicas):
-                self._handshake_failures.clear()
-                raise HandshakeError(f"every replica failed the handshake; {self.last_error}") from error
+            if len(self._connect_errors) == len(self._replicas) < 2 * len(self._get_rejections()):
+                rejection = self.describe_rejection()
+                self._connect_errors.clear()
+                raise HandshakeError(rejection) from error
         return self.connection
+
+    def describe_rejection(self) -> str:
+        """Returns an empty string unless a replica has failed the handshake since the last connection."""
+        rejections = self._get_rejections()
+        return f"every replica that answered failed the handshake; {rejections[-1]}" if rejections else ""
 
     def report_success(self) -> None:
         self._move_count = self._timeout_count = 0
@@ -75,6 +83,9 @@ class LeaderLink:
         if self.connection is not None:
             self.connection.close()
             self.connection = None
+
+    def _get_rejections(self) -> list[str]:
+        return [f"{node}: {error}" for node, error in self._connect_errors.items() if isinstance(error, HandshakeError)]
 
     def _move_to(self, node_id: int, cause: str) -> None:
         self.disconnect()

@@ -58,11 +58,11 @@ class Pipeline:
         try:
             while self._mark_position < len(self._completions) or self._get_unsent_count():
                 if time.monotonic() >= self._deadline_s:
-                    self._abandon_requests(f"after timeout_s={self._timeout_s:g}; {self._link.last_error}")
+                    self._abandon_after_timeout()
                 elif (connection := self._link.connect(self._deadline_s)) is not None:
                     self._use_connection(connection)
         except HandshakeError as error:
-            self._abandon_requests(str(error))
+            self._abandon_requests(_create_rejection(str(error)))
         except BaseException:
             self._link.disconnect()  # Replies to an interrupted call must not reach the next one.
             raise
@@ -164,11 +164,21 @@ class Pipeline:
             position += 1
         self._mark_position = position
 
-    def _abandon_requests(self, detail: str) -> None:
+    def _abandon_after_timeout(self) -> None:
+        if rejection := self._link.describe_rejection():
+            self._abandon_requests(_create_rejection(rejection))
+        else:
+            detail = f"after timeout_s={self._timeout_s:g}; {self._link.last_error}"
+            self._abandon_requests(Completion(Status.NOT_LEADER, detail=detail))
+
+    def _abandon_requests(self, refusal: Completion) -> None:
         """Finishes every remaining request. Precondition: no attempt is in flight."""
-        refusal = Completion(Status.NOT_LEADER, detail=detail)
-        unknown = Completion(Status.OUTCOME_UNKNOWN, detail=detail)
+        unknown = Completion(Status.OUTCOME_UNKNOWN, detail=refusal.detail)
         for position in self._to_retry:
             self._completions[position] = unknown if self._may_be_applied(position) else refusal
         self._completions += [refusal] * (len(self._payloads) - len(self._completions))
         self._advance_mark()
+
+
+def _create_rejection(detail: str) -> Completion:
+    return Completion(Status.INVALID_REQUEST, reason=Reason.PERMISSION_DENIED, detail=detail)

@@ -47,6 +47,7 @@ class Subscription:
         self._last_index = last_index
         self._previous_checksum = 0 if first_index == 1 else previous_checksum
         self._commands: deque[Command] = deque()
+        self._is_reading = False
 
     @property
     def is_finished(self) -> bool:
@@ -64,9 +65,11 @@ class Subscription:
         return commands
 
     def close(self) -> None:
+        """A signal handler may call it. The interrupted read then ends at the node's next heartbeat."""
         self._last_index = 0
-        self._commands.clear()
-        self._disconnect()
+        if not self._is_reading:
+            self._commands.clear()
+            self._disconnect()
 
     def __iter__(self) -> Self:
         return self
@@ -74,9 +77,10 @@ class Subscription:
     def __next__(self) -> Command:
         if not self._commands:
             self._fill_queue(math.inf)
-            if not self._commands:
-                raise StopIteration
-        return self._commands.popleft()
+        try:
+            return self._commands.popleft()
+        except IndexError:
+            raise StopIteration from None
 
     def __enter__(self) -> Self:
         return self
@@ -85,6 +89,15 @@ class Subscription:
         self.close()
 
     def _fill_queue(self, deadline_s: float) -> None:
+        try:
+            self._is_reading = True
+            self._wait_for_commands(deadline_s)
+        finally:
+            self._is_reading = False
+            if self._last_index == 0:
+                self.close()
+
+    def _wait_for_commands(self, deadline_s: float) -> None:
         while not self._commands and self._next_index <= self._last_index:
             if self._connection is None:
                 self._connect()

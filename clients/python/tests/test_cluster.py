@@ -1,6 +1,7 @@
 """The package against real replicas."""
 
 import dataclasses
+import shutil
 import itertools
 import json
 import signal
@@ -8,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import TIMEOUT_S, wait_until
+from local_cluster import TIMEOUT_S, run_flatlog, wait_until
 
 from flatlog import (
     Client,
@@ -147,6 +148,20 @@ def test_tls_carries_large_pipelines_and_enforces_roles(start_cluster):
         client.execute_command(b"a")
     with pytest.raises(HandshakeError, match="role"):
         next(Subscription(cluster.config_path, identity="client"))
+
+
+@pytest.mark.parametrize("killed_replica_ids, timeout_s", [((), TIMEOUT_S), ((1,), TIMEOUT_S), ((1, 3), 2)])
+def test_rejected_certificate_is_permission_denied(start_cluster, tmp_path, killed_replica_ids, timeout_s):
+    cluster = start_cluster(tls="true")
+    run_flatlog("init", "--directory", tmp_path, "--replicas=1", "--base-port=0", "--set=tls=true")
+    for suffix in ("pem", "key"):
+        shutil.copy(tmp_path / f"tls/client.{suffix}", cluster.config_path.parent / "tls")
+    for replica_id in killed_replica_ids:
+        cluster.kill_replica(replica_id)
+    with open_client(cluster) as client:
+        [refusal] = client.execute_commands([b"a"], timeout_s=timeout_s)
+    assert (refusal.status, refusal.reason) == (Status.INVALID_REQUEST, Reason.PERMISSION_DENIED)
+    assert "alert" in refusal.detail
 
 
 def test_certificate_of_another_node_is_refused(start_cluster):

@@ -1,6 +1,8 @@
 """The retry and reporting rules, against scripted nodes."""
 
+import dataclasses
 import itertools
+import socket
 import struct
 
 import pytest
@@ -137,3 +139,16 @@ def test_client_refuses_calls_from_a_child_process(monkeypatch):
         monkeypatch.setattr("os.getpid", lambda: -1)
         with pytest.raises(ValueError, match="fork"):
             client.execute_command(b"a")
+
+
+def test_silent_address_does_not_hide_the_next_one(monkeypatch):
+    resolve = socket.getaddrinfo
+    with serve_node(ScriptedLeader(OK)) as node, socket.create_server(("127.0.0.2", node.port)):
+        def resolve_test_name(host, *arguments, **options):
+            hosts = ["127.0.0.2", "127.0.0.1"] if host == "node.test" else [host]
+            return [address for numeric_host in hosts for address in resolve(numeric_host, *arguments, **options)]
+
+        monkeypatch.setattr(socket, "getaddrinfo", resolve_test_name)
+        config = make_config(dataclasses.replace(node, host="node.test"), election_timeout_s=0.1)
+        with Client(dataclasses.replace(config, insecure=True), timeout_s=60) as client:
+            assert client.execute_command(b"a").result == b"a"
