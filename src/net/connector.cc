@@ -1,12 +1,22 @@
 #include "net/connector.h"
 
+#include <poll.h>
+
 #include <algorithm>
+
+#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxActivePerDestination = 16;
 constexpr Nanoseconds kResolverPollIntervalNs = kMillisecond;
+constexpr Nanoseconds kConnectStaggerNs = 100 * kMillisecond;
+
+bool has_connect_ended(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLOUT};
+  return poll(&request, 1, 0) == 1;
+}
 
 }  // namespace
 
@@ -18,7 +28,13 @@ struct Connector::Outgoing final : EventHandler {
         deadline_ns(now_ns + owner.state_.options.handshake_timeout_ns),
         handshake(owner.state_, dial_attempt.channel, dial_attempt.recipient_id) {}
 
-  void handle_event() override { connector.advance_attempt(*this); }
+  void handle_event() override {
+    if (connection == nullptr) {
+      connector.handle_connect_results(*this);
+    } else {
+      connector.advance_attempt(*this);
+    }
+  }
 
   // A refusal outranks other errors, because a name may also have addresses that have no route.
   void record_connect_error(int error_number) {
@@ -31,9 +47,11 @@ struct Connector::Outgoing final : EventHandler {
   Destination& destination;
   Nanoseconds deadline_ns;
   bool is_active = false;
-  bool is_connected = false;
   std::vector<SocketAddress> addresses;
   std::size_t next_address_index = 0;
+  Nanoseconds next_connect_ns = 0;
+  std::map<std::size_t, FileDescriptor> connecting_sockets;  // By address index. All are in the epoll.
+  std::size_t connected_address_index = 0;
   HandshakeResult failure;                      // The result if no address accepts the connection.
   std::unique_ptr<LinuxConnection> connection;  // In the epoll unless null.
   DialingHandshake handshake;
@@ -55,7 +73,7 @@ Nanoseconds Connector::run_due_work(Nanoseconds now_ns) {
                    {DialStatus::kFailed, fmt::format("the connection timed out after {} ms",
                                                      state_.options.handshake_timeout_ns / kMillisecond)});
   }
-  Nanoseconds next_ns = kNoDeadline;
+  Nanoseconds next_ns = connect_due_addresses(now_ns);
   for (auto& [key, destination] : destinations_)
     next_ns = std::min(next_ns, start_waiting_attempt(destination, now_ns));
   std::erase_if(destinations_,
@@ -89,9 +107,17 @@ Nanoseconds Connector::start_waiting_attempt(Destination& destination, Nanosecon
   return now_ns;
 }
 
+Nanoseconds Connector::connect_due_addresses(Nanoseconds now_ns) {
+  while (!staggered_.empty() && staggered_.front()->next_connect_ns <= now_ns)
+    connect_next_address(*staggered_.front());
+  return staggered_.empty() ? kNoDeadline : staggered_.front()->next_connect_ns;
+}
+
 void Connector::connect_next_address(Outgoing& outgoing) {
+  staggered_.remove(&outgoing);
   while (outgoing.next_address_index < outgoing.addresses.size()) {
-    const SocketAddress& address = outgoing.addresses[outgoing.next_address_index++];
+    const std::size_t address_index = outgoing.next_address_index++;
+    const SocketAddress& address = outgoing.addresses[address_index];
     FileDescriptor socket = create_socket(address.storage.ss_family);
     if (!socket.is_open() ||
         (connect(socket.get(), address.get_pointer(), address.size_bytes) != 0 && errno != EINPROGRESS)) {
@@ -100,31 +126,57 @@ void Connector::connect_next_address(Outgoing& outgoing) {
     }
     try {
       epoll_.add_descriptor(socket.get(), kHandshakeEvents, static_cast<EventHandler*>(&outgoing));
-      outgoing.connection = closer_.create_connection(std::move(socket));
-      return;
     } catch (const Error& error) {
       outgoing.failure = {DialStatus::kFailed, error.what()};
+      continue;
     }
+    outgoing.connecting_sockets.emplace(address_index, std::move(socket));
+    outgoing.next_connect_ns = read_monotonic_ns() + kConnectStaggerNs;
+    if (outgoing.next_address_index < outgoing.addresses.size()) staggered_.push_back(&outgoing);
+    return;
   }
-  finish_attempt(outgoing, outgoing.failure);
+  if (outgoing.connecting_sockets.empty()) finish_attempt(outgoing, outgoing.failure);
+}
+
+void Connector::handle_connect_results(Outgoing& outgoing) {
+  const auto finished = std::ranges::find_if(outgoing.connecting_sockets,
+                                             [](const auto& entry) { return has_connect_ended(entry.second); });
+  if (finished == outgoing.connecting_sockets.end()) return;
+  outgoing.connected_address_index = finished->first;
+  FileDescriptor socket = std::move(finished->second);
+  outgoing.connecting_sockets.erase(finished);
+  if (const int error_number = get_connect_error(socket.get()); error_number != 0) {
+    outgoing.record_connect_error(error_number);
+    epoll_.remove_descriptor(socket.get());
+    connect_next_address(outgoing);
+    return;
+  }
+  cancel_connects(outgoing);
+  outgoing.connection = closer_.create_connection(std::move(socket));
+  advance_attempt(outgoing);
+}
+
+void Connector::cancel_connects(Outgoing& outgoing) {
+  staggered_.remove(&outgoing);
+  for (const auto& [address_index, socket] : outgoing.connecting_sockets) epoll_.remove_descriptor(socket.get());
+  outgoing.connecting_sockets.clear();
 }
 
 void Connector::advance_attempt(Outgoing& outgoing) {
-  if (!outgoing.is_connected) {
-    if (const int error_number = get_connect_error(outgoing.connection->get_socket()); error_number != 0) {
-      outgoing.record_connect_error(error_number);
-      detach_connection(outgoing);
-      connect_next_address(outgoing);
-      return;
-    }
-    outgoing.is_connected = true;
-  }
   const HandshakeResult result = advance_safely(outgoing.handshake, *outgoing.connection);
   if (result.status != DialStatus::kPending) finish_attempt(outgoing, result);
 }
 
 void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result) {
-  std::unique_ptr<LinuxConnection> connection = detach_connection(outgoing);
+  cancel_connects(outgoing);
+  std::unique_ptr<LinuxConnection> connection = std::move(outgoing.connection);
+  if (connection != nullptr) epoll_.remove_descriptor(connection->get_socket());
+  if (connection != nullptr && outgoing.addresses.size() > 1) {
+    const std::size_t first_index =
+        outgoing.connected_address_index + (result.status == DialStatus::kConnected ? 0 : 1);
+    state_.resolver.set_first_address(outgoing.attempt.address,
+                                      outgoing.addresses[first_index % outgoing.addresses.size()]);
+  }
   if (result.status == DialStatus::kConnected) {
     connection->prioritize_if_peer();
     outgoing.attempt.finish_attempt(result.status, std::move(connection), {});
@@ -141,11 +193,6 @@ void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result
     destination.waiting.pop_front();
   }
   pending_.erase(outgoing.position);
-}
-
-std::unique_ptr<LinuxConnection> Connector::detach_connection(Outgoing& outgoing) {
-  if (outgoing.connection != nullptr) epoll_.remove_descriptor(outgoing.connection->get_socket());
-  return std::move(outgoing.connection);
 }
 
 }  // namespace flatlog

@@ -15,6 +15,9 @@ namespace flatlog {
 // Carries out dial attempts on a background thread. The attempts in progress are limited for each
 // destination, so that thousands of simultaneous dials neither overflow the remote backlog nor
 // delay a dial to another node.
+//
+// The addresses of a name are connected to in parallel with staggered starts, as in RFC 8305. Only the first
+// to connect gets a handshake. The next dial starts with it, or with its successor if the handshake failed.
 class Connector {
  public:
   Connector(NetworkState& state, const Epoll& epoll, Closer& closer, RequestSignal& signal);
@@ -37,17 +40,21 @@ class Connector {
   void enqueue_attempt(DialRequest& attempt, Nanoseconds now_ns);
   // Starts at most one attempt, and returns the time of the next call.
   Nanoseconds start_waiting_attempt(Destination& destination, Nanoseconds now_ns);
+  // Returns the time of the next call.
+  Nanoseconds connect_due_addresses(Nanoseconds now_ns);
   void connect_next_address(Outgoing& outgoing);
+  void handle_connect_results(Outgoing& outgoing);
   void advance_attempt(Outgoing& outgoing);
   void finish_attempt(Outgoing& outgoing, const HandshakeResult& result);
-  std::unique_ptr<LinuxConnection> detach_connection(Outgoing& outgoing);
+  void cancel_connects(Outgoing& outgoing);
 
   NetworkState& state_;
   const Epoll& epoll_;
   Closer& closer_;
   RequestQueue<DialRequest> requests_;
   std::map<std::tuple<std::string, std::uint16_t, Channel>, Destination> destinations_;
-  std::list<Outgoing> pending_;  // Oldest first.
+  std::list<Outgoing> pending_;     // Oldest first.
+  std::list<Outgoing*> staggered_;  // Those that have an untried address and no connection, earliest first.
 };
 
 }  // namespace flatlog

@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <cstring>
 #include <limits>
 #include <thread>
@@ -30,6 +31,7 @@ struct Resolver::CacheEntry {
 
   std::mutex mutex;
   std::vector<std::string> numeric_hosts;
+  std::string first_host;
   std::string error;  // Empty until the first lookup ends.
   Nanoseconds refresh_at_ns = 0;
 };
@@ -67,12 +69,20 @@ std::optional<Resolution> Resolver::poll_resolution(const Address& address) {
     }
   }
   if (entry->error.empty()) return std::nullopt;
+  std::ranges::rotate(entry->numeric_hosts, std::ranges::find(entry->numeric_hosts, entry->first_host));
   Resolution resolution;
   for (const std::string& host : entry->numeric_hosts) {
     if (const auto numeric = parse_numeric_address(host, address.port)) resolution.addresses.push_back(*numeric);
   }
   if (resolution.addresses.empty()) resolution.error = entry->error;
   return resolution;
+}
+
+void Resolver::set_first_address(const Address& address, const SocketAddress& first_address) {
+  const std::scoped_lock cache_lock(mutex_);
+  CacheEntry& entry = *cache_.at(std::string(address.get_host()));
+  const std::scoped_lock entry_lock(entry.mutex);
+  entry.first_host = format_numeric_host(first_address);
 }
 
 }  // namespace flatlog

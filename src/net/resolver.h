@@ -25,6 +25,8 @@ class Resolver {
   // Never blocks. Returns nothing until the first lookup of the name ends. Later calls return the
   // last result at once, and refresh it in the background if it is older than a second.
   std::optional<Resolution> poll_resolution(const Address& address);
+  // Later resolutions of `address` start with `first_address`, as long as the name has it.
+  void set_first_address(const Address& address, const SocketAddress& first_address);
 
  private:
   struct CacheEntry;

@@ -94,6 +94,36 @@ TEST_F(LinuxNetworkTest, SlowNameDelaysNoOtherDial) {
   EXPECT_EQ(outcome.error, "no such name");
 }
 
+// The name has two addresses. The first belongs to a socket that listens but never accepts.
+class SilentAddressTest : public NetworkFixture {
+ protected:
+  SilentAddressTest() : silent_socket_(bind_socket(make_address("127.0.0.2", address_.port))) {
+    start_server();
+    CHECK(listen(silent_socket_.get(), 0) == 0);
+    address_ = make_address("node.test", address_.port);
+    options_.insecure = true;
+    options_.lookup_host = [](const std::string&) { return std::vector<std::string>{"127.0.0.2", "127.0.0.1"}; };
+  }
+
+  FileDescriptor silent_socket_;
+  LinuxNetworkOptions options_ = make_dialer_options();
+};
+
+TEST_F(SilentAddressTest, UnansweredConnectDoesNotHideTheNextAddress) {
+  // With its backlog full, the socket drops every SYN.
+  const FileDescriptor queued_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const SocketAddress silent_address = *parse_numeric_address("127.0.0.2", address_.port);
+  ASSERT_EQ(connect(queued_socket.get(), silent_address.get_pointer(), silent_address.size_bytes), 0);
+  EXPECT_EQ(dial_server(add_network(options_)).status, DialStatus::kConnected);
+}
+
+TEST_F(SilentAddressTest, NextDialSkipsTheAddressWhoseHandshakeTimedOut) {
+  options_.handshake_timeout_ns = kSecond;
+  Network& client = add_network(options_);
+  EXPECT_EQ(dial_server(client).status, DialStatus::kFailed);
+  EXPECT_EQ(dial_server(client).status, DialStatus::kConnected);
+}
+
 TEST_F(LinuxNetworkTest, RejectsAnotherClusterOrRecipientOnBothSides) {
   start_server();
   expect_rejection({.cluster_id = 78}, Channel::kClient, "cluster_id 78", "cluster_id 78");
