@@ -57,13 +57,17 @@ class LinuxDisk final : public Disk {
   std::unique_ptr<File> open_file(const std::string& name) override {
     std::string path = path_ / name;
     // tmpfs never waits, but only O_NONBLOCK tells io_uring so. Without it, each write needs a worker thread.
-    const int flags = O_DIRECT | O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT) |
-                      (is_volatile_storage(path_) ? O_NONBLOCK : 0);
-    FileDescriptor descriptor(openat(directory_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
+    const bool is_volatile = is_volatile_storage(path_);
+    const auto open_with_flags = [&](int flags) {
+      flags |= O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT);
+      return FileDescriptor(openat(directory_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
+    };
+    FileDescriptor descriptor = open_with_flags(O_DIRECT | (is_volatile ? O_NONBLOCK : 0));
+    // ramfs, and tmpfs before Linux 6.6, refuse O_DIRECT. They have no device, so there is no cache to bypass.
+    if (!descriptor.is_open() && errno == EINVAL && is_volatile) descriptor = open_with_flags(0);
     if (!descriptor.is_open()) {
       if (errno != EINVAL) throw_system_error("cannot open {}", path);
-      throw_error("cannot open {}: its filesystem lacks O_DIRECT; use ext4 or XFS, or tmpfs on Linux 6.6 or later",
-                  path);
+      throw_error("cannot open {}: its filesystem lacks O_DIRECT; use ext4 or XFS", path);
     }
     if (flock(descriptor.get(), LOCK_SH) != 0) throw_system_error("cannot lock {}", path);
     return std::make_unique<LinuxFile>(std::move(descriptor), std::move(path), options_.faults);

@@ -200,12 +200,14 @@ class IoUringWorkerTest : public testing::Test {
 
 // io_uring runs every fsync on a worker, so a durable write must be a single request.
 TEST_F(IoUringWorkerTest, DurableOverwriteStartsNoWorker) {
-  EXPECT_EQ(fcntl(get_descriptor(), F_GETFL) & (O_DIRECT | O_SYNC), O_DIRECT);
+  const int flags = fcntl(get_descriptor(), F_GETFL);
+  EXPECT_EQ(flags & O_SYNC, 0);
+  if ((flags & O_DIRECT) == 0) GTEST_SKIP() << "tmpfs has no O_DIRECT before Linux 6.6";
   EXPECT_EQ(write_and_list_workers({}).size(), 0);
 }
 
 TEST_F(IoUringWorkerTest, WorkersAreLimitedToTheDepthAndRunOnWorkerCpus) {
-  ASSERT_EQ(fcntl(get_descriptor(), F_SETFL, O_DIRECT), 0);  // Clears O_NONBLOCK.
+  ASSERT_EQ(fcntl(get_descriptor(), F_SETFL, fcntl(get_descriptor(), F_GETFL) & ~O_NONBLOCK), 0);
   const std::array worker_cpus = {sched_getcpu()};
   const std::vector<cpu_set_t> affinities = write_and_list_workers(worker_cpus);
   if (affinities.empty()) GTEST_SKIP() << "this kernel writes to tmpfs without a worker";
