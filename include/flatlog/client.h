@@ -130,6 +130,12 @@ class EventLoop {
   // until the next poll; the caller may submit while it iterates.
   virtual std::span<const Completion> poll(Nanoseconds timeout_ns) = 0;
 
+  // For a caller that sleeps in its own poll(2) or epoll, between calls of poll(0). The descriptor is readable
+  // while there is input; it never changes, and belongs to the loop. The second returns how long the caller may
+  // sleep without input. Any other call on the loop can shorten that time.
+  [[nodiscard]] virtual int get_wait_descriptor() const = 0;
+  [[nodiscard]] virtual Nanoseconds get_wait_timeout_ns() const = 0;
+
   // Both block, keep completions for the next poll, and return false after `timeout_ns`. The first waits
   // until every open session is ready and has its standby connections to the reachable replicas.
   virtual bool wait_until_ready(Nanoseconds timeout_ns) = 0;

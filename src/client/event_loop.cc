@@ -77,6 +77,13 @@ class PollingEventLoop final : public EventLoop {
     return std::span(completions_).first(count);
   }
 
+  [[nodiscard]] int get_wait_descriptor() const override { return context_.poller->get_wait_descriptor(); }
+
+  [[nodiscard]] Nanoseconds get_wait_timeout_ns() const override {
+    if (!context_.finished_requests.is_empty()) return 0;
+    return std::max<Nanoseconds>(get_next_deadline() - clock_.get_monotonic_ns(), 0);
+  }
+
   bool wait_until_ready(Nanoseconds timeout_ns) override {
     return wait_for_sessions(timeout_ns, [](const ClientSession& session) {
       return !session.is_open() ||
@@ -107,6 +114,11 @@ class PollingEventLoop final : public EventLoop {
 
  private:
   Nanoseconds read_clock() { return context_.now_ns = clock_.get_monotonic_ns(); }
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const {
+    return std::min({context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline(),
+                     context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline()});
+  }
 
   SessionHandle allocate_handle() {
     if (!context_.closed_session_indexes.empty()) {
@@ -174,9 +186,7 @@ class PollingEventLoop final : public EventLoop {
 
   // Input comes before timers, so that a reply that waited in the socket is not taken for a timeout.
   void run_step(Nanoseconds deadline_ns) {
-    read_connections(
-        std::min({deadline_ns, context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline(),
-                  context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline()}));
+    read_connections(std::min(deadline_ns, get_next_deadline()));
     context_.tracker.advance_time(context_.now_ns);
     if (context_.tracker.take_member_removal()) {
       for (const auto& session : sessions_) session->handle_member_removal();
