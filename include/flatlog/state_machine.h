@@ -10,6 +10,7 @@
 #include <memory>
 #include <memory_resource>
 #include <string>
+#include <vector>
 
 #include "flatlog/types.h"
 
@@ -112,6 +113,9 @@ struct StateMachineType {
   // earlier behavior for the earlier versions. The cluster moves to the highest version that all members support.
   StateMachineVersion min_version = 1;
   StateMachineVersion max_version = 1;
+  // If not empty, the first byte of a command's result is a position in this list, and metrics count the commands
+  // by these names. Position 0 is success, and every other one a decline.
+  std::vector<std::string> result_names;
 };
 
 }  // namespace flatlog

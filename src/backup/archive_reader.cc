@@ -90,33 +90,50 @@ EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(S
 Index ArchiveReader::read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
                                   const std::function<void(const Entry&)>& visit_entry) const {
   Index next_index = first_index;
-  for (const auto& [name, max_last_index] : entry_files_) {
-    if (next_index > last_index) break;
-    if (max_last_index < next_index) continue;
-    if (name.base_index >= next_index) {
-      throw_error(
-          "entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
-          "indexes on one side of the gap",
-          next_index, name.base_index, name.path.string());
-    }
-    ArchiveFile file = open_file(name);
-    for (EntryFileReader reader(file); next_index <= last_index;) {
-      if (previous && previous->index == reader.get_last_id().index && *previous != reader.get_last_id()) {
-        throw_error("entry {} in {} differs from that in the other files; use the files of one history",
-                    previous->index, name.path.string());
-      }
-      const std::optional<Entry> entry = reader.read_entry();
-      if (!entry) break;
-      if (entry->header.index < next_index) continue;
-      visit_entry(*entry);
-      previous = entry->get_id();
-      ++next_index;
-    }
+  for (ArchiveCursor cursor(*this, first_index, previous); next_index <= last_index; ++next_index) {
+    const std::optional<Entry> entry = cursor.read_entry();
+    if (!entry) break;
+    visit_entry(*entry);
   }
   if (last_index != kMaxIndex && next_index <= last_index) {
     throw_error("index {} was requested, but the files end before index {}", last_index, next_index);
   }
   return next_index - 1;
+}
+
+std::optional<Entry> ArchiveCursor::read_entry() {
+  while (reader_ || open_next_file()) {
+    if (previous_ && previous_->index == reader_->get_last_id().index && *previous_ != reader_->get_last_id()) {
+      throw_error("entry {} in {} differs from that in the other files; use the files of one history", previous_->index,
+                  file_->get_path().string());
+    }
+    const std::optional<Entry> entry = reader_->read_entry();
+    if (!entry) {
+      reader_.reset();
+    } else if (entry->header.index == next_index_) {
+      previous_ = entry->get_id();
+      ++next_index_;
+      return entry;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ArchiveCursor::open_next_file() {
+  for (; next_file_position_ < archive_.entry_files_.size(); ++next_file_position_) {
+    const auto& [name, max_last_index] = archive_.entry_files_[next_file_position_];
+    if (max_last_index < next_index_) continue;
+    if (name.base_index >= next_index_) {
+      throw_error(
+          "entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
+          "indexes on one side of the gap",
+          next_index_, name.base_index, name.path.string());
+    }
+    reader_.emplace(file_.emplace(archive_.open_file(name)));
+    ++next_file_position_;
+    return true;
+  }
+  return false;
 }
 
 }  // namespace flatlog

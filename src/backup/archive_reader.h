@@ -51,6 +51,8 @@ class ArchiveReader {
                      const std::function<void(const Entry&)>& visit_entry) const;
 
  private:
+  friend class ArchiveCursor;
+
   struct EntryFile {
     ArchiveFileName name;
     Index max_last_index = kMaxIndex;  // The base index of the next file in its directory.
@@ -61,6 +63,30 @@ class ArchiveReader {
   ArchiveOrigin origin_;
   std::vector<EntryFile> entry_files_;  // By base index.
   std::vector<ArchiveFileName> snapshot_files_;
+};
+
+// Reads the entries of an ArchiveReader, which outlives it, one at a time.
+class ArchiveCursor {
+ public:
+  // The entry at `first_index` must follow `previous`, if given.
+  ArchiveCursor(const ArchiveReader& archive, Index first_index, std::optional<EntryId> previous)
+      : archive_(archive), next_index_(first_index), previous_(previous) {}
+  ArchiveCursor(const ArchiveCursor&) = delete;
+  ArchiveCursor& operator=(const ArchiveCursor&) = delete;
+
+  // Returns the next entry, valid until the next call, or nullopt at the end of the files.
+  std::optional<Entry> read_entry();
+
+ private:
+  // Returns false if no further file can have the next entry.
+  bool open_next_file();
+
+  const ArchiveReader& archive_;
+  Index next_index_;
+  std::optional<EntryId> previous_;
+  std::size_t next_file_position_ = 0;
+  std::optional<ArchiveFile> file_;
+  std::optional<EntryFileReader> reader_;  // Of file_.
 };
 
 }  // namespace flatlog
