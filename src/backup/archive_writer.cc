@@ -1,6 +1,6 @@
 #include "backup/archive_writer.h"
 
-#include "backup/archive_reader.h"
+#include "archive/archive_reader.h"
 
 namespace flatlog {
 

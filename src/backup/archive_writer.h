@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "backup/archive_file.h"
+#include "archive/archive_file.h"
 #include "storage/storage.h"
 
 namespace flatlog {

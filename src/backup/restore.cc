@@ -1,5 +1,5 @@
 // Creates a new cluster's data directories from backups and archives.
-#include "backup/archive_reader.h"
+#include "archive/archive_reader.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
 #include "provision/format_replica.h"

@@ -1,7 +1,7 @@
 // flatlog backup, archive, read-archive and restore.
 #include <fmt/core.h>
 
-#include "backup/archive_reader.h"
+#include "archive/archive_reader.h"
 #include "cli/built_in_types.h"
 #include "cli/command_json.h"
 #include "cli/commands.h"

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "../stream/entry_encoding.h"
-#include "backup/archive_reader.h"
+#include "archive/archive_reader.h"
 #include "backup/archive_writer.h"
 
 namespace flatlog {

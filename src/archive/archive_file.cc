@@ -1,4 +1,4 @@
-#include "backup/archive_file.h"
+#include "archive/archive_file.h"
 
 #include <fcntl.h>
 #include <sys/file.h>

@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "backup/archive_file.h"
+#include "archive/archive_file.h"
 #include "flatlog/subscriber.h"
 
 namespace flatlog {

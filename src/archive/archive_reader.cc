@@ -1,4 +1,4 @@
-#include "backup/archive_reader.h"
+#include "archive/archive_reader.h"
 
 #include <algorithm>
 #include <ranges>
