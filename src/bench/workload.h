@@ -51,7 +51,6 @@ enum class FaultKind : std::uint8_t {
   kRestart,
   kFlood,
   kStopReading,
-  kThreadStall,
 };
 
 enum class FaultTarget : std::uint8_t { kLeader, kFollower, kObserver };

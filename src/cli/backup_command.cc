@@ -6,6 +6,7 @@
 #include "cli/command_json.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/standard_output.h"
 #include "flatlog/backup.h"
 #include "os/linux_clock.h"
 #include "stream/command_reader.h"
@@ -57,7 +58,7 @@ void run_archive_command(ArchiveArguments arguments) {
     } else {
       fmt::print("Archived to index {}.\n", index);
     }
-    std::fflush(stdout);
+    flush_standard_output();
   };
   arguments.options.file_size_bytes = arguments.file_size_mib * kMebibyte;
   arguments.options.on_progress = [&, print_time_ns = Nanoseconds{0}](Index index) mutable {
@@ -71,6 +72,7 @@ void run_archive_command(ArchiveArguments arguments) {
 }
 
 void run_read_archive(const ReadArchiveArguments& arguments) {
+  exit_on_stop_signal(StopOutcome::kIncomplete);
   const ArchiveReader reader(arguments.directories);
   const Index first_index = arguments.first_index == 0 ? reader.get_first_index() : arguments.first_index;
   if (arguments.last_index < first_index) {

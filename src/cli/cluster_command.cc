@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <cstdio>
 #include <set>
 
 #include "base/check.h"
@@ -9,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/data_directory.h"
 #include "cli/init_options.h"
+#include "cli/standard_output.h"
 #include "disk/linux_disk.h"
 #include "os/stop_signals.h"
 #include "provision/local_cluster.h"
@@ -93,7 +93,7 @@ class Supervisor {
       print_json(event);
     } else {
       fmt::print("{}\n", text);
-      std::fflush(stdout);
+      flush_standard_output();
     }
   }
 

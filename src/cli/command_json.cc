@@ -2,11 +2,8 @@
 
 #include <fmt/compile.h>
 
-#include <cstdio>
-#include <system_error>
-
-#include "base/check.h"
 #include "base/units.h"
+#include "cli/standard_output.h"
 #include "cli/text_encoding.h"
 
 namespace flatlog {
@@ -74,9 +71,7 @@ void CommandPrinter::finish_line(Bytes payload, bool is_ledger_command) {
 }
 
 void CommandPrinter::flush_output() {
-  if (std::fwrite(buffer_.data(), 1, buffer_.size(), stdout) != buffer_.size() || std::fflush(stdout) != 0) {
-    throw_error("cannot write to standard output: {}", std::generic_category().message(errno));
-  }
+  write_standard_output({buffer_.data(), buffer_.size()});
   buffer_.clear();
 }
 

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <cstdio>
+
+#include "cli/standard_output.h"
 
 namespace flatlog {
 
@@ -64,7 +65,7 @@ std::string format_fields(const Json& object) {
 
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
-  std::fflush(stdout);
+  flush_standard_output();
 }
 
 }  // namespace flatlog

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "cli/cluster_connection.h"
+#include "cli/standard_output.h"
 
 namespace flatlog {
 
@@ -20,7 +21,7 @@ void report_completion(const RequestArguments& arguments, const Json& report, co
     print_json(report);
   } else {
     fmt::print("{}\n", format_fields(report));
-    std::fflush(stdout);
+    flush_standard_output();
   }
   if (completion.status == Status::kOk) return;
   throw_error("{}{}", explain_refusal(completion.status, completion.reason),

@@ -5,6 +5,7 @@
 #include <exception>
 
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 
 namespace flatlog {
 namespace {
@@ -42,7 +43,10 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argc, char** argv) {
   try {
-    return flatlog::run_command_line(argc, argv);
+    flatlog::reserve_standard_descriptors();
+    const int exit_status = flatlog::run_command_line(argc, argv);
+    if (exit_status == 0) flatlog::check_standard_output();
+    return exit_status;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "flatlog: %s\n", error.what());
     return 1;

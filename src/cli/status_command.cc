@@ -9,6 +9,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/standard_output.h"
 
 namespace flatlog {
 namespace {
@@ -111,7 +112,7 @@ void print_node_table(const NodeStatuses& nodes) {
 void print_report(const StatusArguments& arguments, const Config& config, const NodeStatuses& nodes) {
   const Json report = make_report(config, nodes);
   if (arguments.request.is_json) {
-    print_json(report);
+    write_standard_output(report.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
     return;
   }
   if (arguments.is_watching) fmt::print("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n");
@@ -125,7 +126,7 @@ void print_report(const StatusArguments& arguments, const Config& config, const 
       fmt::print("{:<20} {:>12} of {}\n", table.key(), table.value()["used"].dump(), table.value()["capacity"].dump());
     }
   }
-  std::fflush(stdout);
+  check_standard_output();
 }
 
 // A `flatlog cluster` that has just been started may not have written the file yet.
@@ -141,6 +142,7 @@ void wait_for_file(const std::filesystem::path& path, Nanoseconds deadline_ns) {
 }
 
 void run_status(const StatusArguments& arguments) {
+  if (arguments.is_watching) exit_on_stop_signal(StopOutcome::kSuccess);
   const bool is_waiting = arguments.wait_ms > 0;
   const Nanoseconds deadline_ns = read_monotonic_ns() + (arguments.wait_ms * kMillisecond);
   if (is_waiting) wait_for_file(arguments.request.config_path, deadline_ns);

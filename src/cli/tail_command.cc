@@ -3,6 +3,7 @@
 #include "cli/command_json.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/standard_output.h"
 
 namespace flatlog {
 namespace {
@@ -42,6 +43,7 @@ void run_tail(TailArguments arguments) {
   if (options.last_index < options.first_index) {
     throw_error("--to {} is below --from {}; the range is inclusive", options.last_index, options.first_index);
   }
+  exit_on_stop_signal(options.last_index == kMaxIndex ? StopOutcome::kSuccess : StopOutcome::kIncomplete);
   options.unavailable_timeout_ns = arguments.timeout_ms * kMillisecond;
   options.on_disconnect = [](const Disconnect& disconnect) {
     if (disconnect.reason == DisconnectReason::kTooSlow)

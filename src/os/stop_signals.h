@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <cstdlib>
 #include <ctime>
 
 #include "base/units.h"
@@ -25,6 +26,21 @@ class StopSignals {
   [[nodiscard]] bool wait_for_signal(Nanoseconds timeout_ns) const {
     const timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
     return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+  // Blocks until one arrives, and returns its number.
+  [[nodiscard]] int receive_signal() const {
+    int signal_number = 0;
+    sigwait(&signals_, &signal_number);
+    return signal_number;
+  }
+
+  // Ends the process with the default action of `signal_number`, so that its parent sees the cause.
+  [[noreturn]] void end_process(int signal_number) const {
+    constexpr int kSignalExitStatusBase = 128;
+    set_mask(SIG_UNBLOCK);
+    std::raise(signal_number);
+    std::_Exit(kSignalExitStatusBase + signal_number);  // The signal is ignored, as it is for process 1.
   }
 
  private:

@@ -1,0 +1,75 @@
+#include "cli/standard_output.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <system_error>
+#include <thread>
+
+#include "base/check.h"
+#include "os/linux_clock.h"
+#include "os/stop_signals.h"
+
+namespace flatlog {
+namespace {
+
+// A write that takes longer has a reader that stopped reading.
+constexpr Nanoseconds kWriteTimeoutNs = kSecond;
+
+std::atomic<int>& get_write_error() {
+  static constinit std::atomic<int> error_number = 0;
+  return error_number;
+}
+
+// Returns false if another thread still writes after kWriteTimeoutNs.
+bool lock_standard_output() {
+  LinuxClock clock;
+  const Nanoseconds deadline_ns = clock.get_monotonic_ns() + kWriteTimeoutNs;
+  while (ftrylockfile(stdout) != 0) {
+    if (clock.get_monotonic_ns() >= deadline_ns) return false;
+    clock.sleep_for(100 * kMicrosecond);
+  }
+  return true;
+}
+
+}  // namespace
+
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) CHECK(open("/dev/null", O_RDONLY) == descriptor);
+  }
+}
+
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0) get_write_error() = errno;
+}
+
+void check_standard_output() {
+  flush_standard_output();
+  if (std::ferror(stdout) == 0) return;
+  const int error_number = get_write_error();
+  throw_error("cannot write to standard output{}; the output is incomplete, but what the command did remains in effect",
+              error_number == 0 ? "" : ": " + std::generic_category().message(error_number));
+}
+
+void write_standard_output(std::string_view lines) {
+  flockfile(stdout);
+  if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size()) get_write_error() = errno;
+  flush_standard_output();
+  funlockfile(stdout);
+  check_standard_output();
+}
+
+void exit_on_stop_signal(StopOutcome outcome) {
+  std::thread([signals = StopSignals(), outcome] {
+    const int signal_number = signals.receive_signal();
+    if (lock_standard_output() && outcome == StopOutcome::kSuccess) std::_Exit(std::ferror(stdout) == 0 ? 0 : 1);
+    signals.end_process(signal_number);
+  }).detach();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,31 @@
+// Failures of standard output, and stopping a command that only prints.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace flatlog {
+
+// Opens each closed standard descriptor so that writes to it fail. Otherwise a data file or socket would get its
+// number, and the output with it.
+void reserve_standard_descriptors();
+
+// Flushes standard output. A failure is remembered for check_standard_output, so that a server continues.
+void flush_standard_output();
+
+// Flushes standard output, and throws Error if any write to it has failed.
+void check_standard_output();
+
+// Writes whole lines at once, and calls check_standard_output.
+void write_standard_output(std::string_view lines);
+
+enum class StopOutcome : std::uint8_t {
+  kSuccess,     // The command has no end, so a signal is the regular way to stop it.
+  kIncomplete,  // The process ends by the signal, since its output is incomplete.
+};
+
+// Makes SIGINT and SIGTERM end the process between two calls of write_standard_output, and so after a whole line.
+// Call it before starting any thread.
+void exit_on_stop_signal(StopOutcome outcome);
+
+}  // namespace flatlog
