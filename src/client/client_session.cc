@@ -8,6 +8,7 @@ namespace {
 constexpr Nanoseconds kBusyRetryIntervalNs = kMillisecond;
 constexpr Nanoseconds kWriteRetryIntervalNs = 200 * kMicrosecond;
 constexpr Nanoseconds kRegistrationRetryIntervalNs = 100 * kMillisecond;
+constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
 
 bool needs_other_leader(Status status) { return status == Status::kNotLeader || status == Status::kOutcomeUnknown; }
 
@@ -140,7 +141,12 @@ bool ClientSession::prepare_connection() {
   // A deposed leader may be paused or partitioned, so its replies are not waited for.
   if (transport_.is_awaiting_replies()) abandon_connection();
   resume_time_ns_ = 0;
-  return transport_.activate_connection(*leader);
+  if (!transport_.activate_connection(*leader)) return false;
+  // An idle session shows the leader that it is connected, or a full table could evict it. The delay keeps the
+  // keep-alives of many clients out of a failover.
+  const auto delay_ns = kMaxAnnouncementDelayNs / 16 * static_cast<Nanoseconds>(1 + session_id_ % 16);
+  if (session_id_ != 0 && control_time_ns_ > context_.now_ns + delay_ns) postpone_control_request(delay_ns);
+  return true;
 }
 
 // Returns false if the output buffer is full.

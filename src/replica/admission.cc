@@ -15,7 +15,7 @@ constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
 }  // namespace
 
 Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels,
-                     Raft& raft, const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies)
+                     Raft& raft, const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena)
     : replica_(replica),
       faults_(faults),
       channels_(channels.begin(), channels.end()),
@@ -24,7 +24,9 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::sp
       log_(log),
       state_(state),
       replies_(replies),
-      storage_statistics_(replica.storage.get_statistics()) {}
+      storage_statistics_(replica.storage.get_statistics()),
+      evictor_(state.get_sessions(), 2 * replica.config.election_timeout_ns, replica.config.session_timeout_ns, arena) {
+}
 
 bool Admission::has_applied_term_start() const {
   return raft_.can_serve() &&
@@ -117,6 +119,12 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
   if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kSetFaults) {
     return admit_local_request(requester, payload);
   }
+  if (requester.type == kDisconnectNotice) {
+    Session* session = is_serving() ? state_.get_sessions().find_session(requester.session_id) : nullptr;
+    if (session == nullptr || session->replicated.identity != record.identity) return;
+    adopt_session(*session);
+    return evictor_.record_disconnect(*session);
+  }
   if (!is_serving()) return replies_.send_reply(requester, Status::kNotLeader);
   switch (requester.type) {
     case RequestType::kCommand:
@@ -144,6 +152,14 @@ void Admission::adopt_session(Session& session) const {
   session.admission_term = term;
   session.admitted_mark = session.replicated.mark;
   session.last_request_ns = raft_.get_running_time_ns();
+}
+
+void Admission::adopt_idle_session(Session& session) {
+  if (session.admission_term == raft_.get_vote_state().term) return;
+  adopt_session(session);
+  if (session.replicated.registration_index > raft_.get_term_start_index()) return;
+  session.last_request_ns = not_serving_time_ns_;
+  evictor_.record_disconnect(session);
 }
 
 [[gnu::flatten]] void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
@@ -212,9 +228,9 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
     registrations_ = {term, 0, sessions.get_session_count(), sessions.get_window_slot_count()};
   }
   const SessionRegistration registration{identity, SessionTable::round_window_size(request.window_size)};
-  if (registrations_.session_count >= settings.max_sessions ||
-      registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
-    return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
+  while (registrations_.session_count >= settings.max_sessions ||
+         registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
+    if (!evict_session()) return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
   }
   if (!reserve_space(requester, sizeof(registration))) return;
   registrations_.last_index = raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
@@ -266,6 +282,18 @@ void Admission::defer_appended(const Requester& requester, Index index) {
   replies_.defer_reply(requester, index, get_delay_ns(requester.read_time_ns, now_ns_));
 }
 
+bool Admission::evict_session() {
+  has_group_space_ = false;  // It was checked for one entry per request.
+  if (check_space(0, 0) != Reason::kNone) return false;
+  Session* session = evictor_.find_abandoned_session(raft_.get_running_time_ns(),
+                                                     [this](Session& other) { adopt_idle_session(other); });
+  if (session == nullptr) return false;
+  registrations_.last_index = close_session(*session);
+  --registrations_.session_count;
+  registrations_.window_slot_count -= session->replicated.window_size;
+  return true;
+}
+
 Index Admission::close_session(Session& session) {
   session.admitted_mark = Session::kClosingMark;
   return raft_.append_entry({.session_id = session.replicated.id,
@@ -275,6 +303,7 @@ Index Admission::close_session(Session& session) {
 }
 
 void Admission::run_timers() {
+  if (!is_serving()) not_serving_time_ns_ = raft_.get_running_time_ns();
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
@@ -302,7 +331,7 @@ void Admission::expire_sessions() {
   for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
     Session& session = table[expiry_cursor_++ % table.size()];
     if (session.replicated.id == 0) continue;
-    adopt_session(session);
+    adopt_idle_session(session);
     if (session.admitted_mark != Session::kClosingMark &&
         raft_.get_running_time_ns() - session.last_request_ns > config.session_timeout_ns) {
       close_session(session);

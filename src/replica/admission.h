@@ -6,6 +6,7 @@
 #include "raft/raft.h"
 #include "replica/replica_view.h"
 #include "replica/reply_router.h"
+#include "replica/session_evictor.h"
 
 namespace flatlog {
 
@@ -18,7 +19,7 @@ class Admission {
   static constexpr std::size_t kMaxRequestsPerCycle = 512;
 
   Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels, Raft& raft,
-            const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies);
+            const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena);
 
   [[nodiscard]] bool is_serving() const;
   // Returns whether requests wait in their queues until this new leader serves. It announces itself meanwhile, so
@@ -48,6 +49,10 @@ class Admission {
 
   // Starts this leader's view of `session`, which includes a full timeout after an election.
   void adopt_session(Session& session) const;
+  // As adopt_session, without a request. A session of an earlier term counts as disconnected since the election.
+  void adopt_idle_session(Session& session);
+  // Closes one abandoned session to make room for a registration. Returns false if there is none.
+  bool evict_session();
   Index close_session(Session& session);
   void expire_sessions();
   void advance_log_time();
@@ -64,7 +69,9 @@ class Admission {
   ReplicatedState& state_;
   ReplyRouter& replies_;
   const StorageStatistics& storage_statistics_;
+  SessionEvictor evictor_;
   Nanoseconds now_ns_ = 0;
+  Nanoseconds not_serving_time_ns_ = 0;  // The last running time at which run_timers found this replica not serving.
   Index durable_index_ = 0;
   bool has_group_space_ = false;  // Every request of the current group may append an entry.
 

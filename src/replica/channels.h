@@ -28,6 +28,9 @@ struct Requester {
   std::uint16_t reserved = 0;
 };
 
+// Not a request, and gets no reply: the connection that last carried Requester::session_id has closed.
+inline constexpr RequestType kDisconnectNotice{0};
+
 // Followed by the request's payload, whose size the client agent has validated.
 struct RequestRecord {
   Requester requester;

@@ -14,7 +14,10 @@ constexpr std::size_t kMaxSendsPerPoll = 8;
 // In an overload each read also sends its connection's replies, so other sends would only delay the refusals.
 constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
-constexpr std::size_t kAdminSlotCount = 8;  // Beyond max_connections.
+// Beyond max_connections, for admin connections and for those that are told why they get no service.
+constexpr std::size_t kExcessSlotCount = 32;
+constexpr std::size_t kSpareSlotCount = 8 + kExcessSlotCount;
+constexpr Nanoseconds kMinExcessLifetimeNs = 50 * kMillisecond;  // Enough to send a request and read its refusal.
 constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
 constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
 // A client with more unsent replies than two full windows has stopped reading.
@@ -59,18 +62,20 @@ RequestRule get_request_rule(RequestType type) {
 }  // namespace
 
 ClientAgent::ClientAgent(const ReplicaView& replica, const StatusSource& status, std::size_t max_connections,
-                         std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena)
+                         std::atomic<std::size_t>& admitted_count, std::span<AgentShare> shares,
+                         std::uint32_t agent_index, Arena& arena)
     : replica_(replica),
       status_(status),
       max_connections_(max_connections),
+      admitted_count_(admitted_count),
       channel_(arena, replica.config.queue_size_bytes, agent_index),
       flow_control_(replica.config, channel_.get_max_outstanding()),
       balancer_(shares, agent_index, max_connections),
-      output_pool_(arena, 2 * (max_connections + kAdminSlotCount) +
+      output_pool_(arena, 2 * (max_connections + kSpareSlotCount) +
                               2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
       listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
       poller_(replica.network.create_poller()),
-      slots_(max_connections + kAdminSlotCount),
+      slots_(max_connections + kSpareSlotCount),
       partial_frames_(arena.allocate_array<std::array<std::byte, kMaxRequestBytes>>(slots_.size())),
       free_slots_(arena, slots_.size()),
       ready_slots_(arena, slots_.size()),
@@ -99,29 +104,60 @@ ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
 
 std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   ConnectionPointer connection = balancer_.take_connection();
-  // This agent may have become full while the connection was in transit, so that one may use an admin slot.
-  const bool is_moved = connection != nullptr;
-  if (!is_moved) connection = listener_->accept_connection();
+  if (connection == nullptr && reserve_excess_slot(now_ns)) connection = listener_->accept_connection();
   if (connection == nullptr) return 0;
-  const bool is_admin = connection->get_info().channel == Channel::kAdmin;
-  if (get_connection_count() >= (is_admin || is_moved ? slots_.size() : max_connections_)) {
-    if (now_ns >= next_warning_ns_) {
-      log_message(LogLevel::kWarning, "replica {} closes a new client connection; raise max_connections={}",
-                  replica_.id, replica_.config.max_connections);
-      next_warning_ns_ = now_ns + kSecond;
-    }
-    return 1;
-  }
+  if (free_slots_.empty()) return 1;
   Slot& slot = slots_[free_slots_.pop()];
   slot.identity = connection->get_info().identity;
-  slot.is_admin = is_admin;
+  slot.is_admin = connection->get_info().channel == Channel::kAdmin;
+  slot.accept_time_ns = now_ns;
   slot.connection = std::move(connection);
   poller_->add_connection(*slot.connection, get_token(slot));
   balancer_.set_connection_count(get_connection_count() + 1);
+  if (slot.is_admin) return 1;
+  ++excess_count_;
+  if (!admit_connection(slot) && now_ns >= next_warning_ns_) {
+    log_message(LogLevel::kWarning, "replica {} answers a new client connection with busy; raise max_connections={}",
+                replica_.id, replica_.config.max_connections);
+    next_warning_ns_ = now_ns + kSecond;
+  }
   return 1;
 }
 
+bool ClientAgent::admit_connection(Slot& slot) {
+  if (get_connection_count() - excess_count_ >= max_connections_ + kSpareSlotCount - kExcessSlotCount) return false;
+  std::size_t count = admitted_count_.load();
+  while (!slot.is_admitted && count < replica_.config.max_connections) {
+    slot.is_admitted = admitted_count_.compare_exchange_weak(count, count + 1);
+  }
+  if (slot.is_admitted) --excess_count_;
+  return slot.is_admitted;
+}
+
+bool ClientAgent::reserve_excess_slot(Nanoseconds now_ns) {
+  if (excess_count_ < kExcessSlotCount) return true;
+  if (now_ns < next_excess_close_ns_) return false;
+  Slot& oldest = *std::ranges::min_element(slots_, {}, [](const Slot& slot) {
+    return slot.connection == nullptr || slot.is_admin || slot.is_admitted ? kNoDeadline : slot.accept_time_ns;
+  });
+  next_excess_close_ns_ = oldest.accept_time_ns + kMinExcessLifetimeNs;
+  if (now_ns < next_excess_close_ns_) return false;
+  if (!admit_connection(oldest)) close_connection(oldest);
+  return true;
+}
+
 void ClientAgent::close_connection(Slot& slot) {
+  if (slot.is_admitted) {
+    --admitted_count_;
+  } else if (!slot.is_admin) {
+    --excess_count_;
+  }
+  // If the queue is full, the session only becomes evictable later.
+  if (slot.session_id != 0 && slot.connection != nullptr &&
+      channel_.requests.push_record(
+          RequestRecord{{.session_id = slot.session_id, .type = kDisconnectNotice}, slot.identity})) {
+    channel_.requests.publish_records();
+  }
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
   slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
@@ -214,6 +250,8 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     answer_request(slot, request, Status::kInvalidRequest, Reason::kPermissionDenied);
   } else if (rule.needs_leader && notice_.is_serving == 0) {
     answer_request(slot, request, Status::kNotLeader, Reason::kNone);
+  } else if (rule.needs_leader && !slot.is_admitted && !slot.is_admin && !admit_connection(slot)) {
+    answer_request(slot, request, Status::kBusy, Reason::kSessionsFull);
   } else if (type == RequestType::kWatchLeader) {
     slot.is_watching = true;
     slot.watch_sequence = request.sequence;
@@ -229,6 +267,7 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
   if (flow_control_.refuse_excess(slot.load)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  if (request.session_id != 0) slot.session_id = request.session_id;
   const RequestRecord record{{.connection_token = get_token(slot),
                               .session_id = request.session_id,
                               .sequence = request.sequence,
@@ -278,7 +317,11 @@ std::size_t ClientAgent::collect_replies() {
         slot->is_paused = false;
         poller_->add_connection(*slot->connection, get_token(*slot));
       }
-      queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
+      const Bytes payload = bytes.subspan(sizeof(record));
+      if (RequestType{record.header.frame.type} == RequestType::kRegisterSession && !payload.empty()) {
+        slot->session_id = load_struct<RegisterResult>(payload).session_id;
+      }
+      queue_reply(*slot, record.header, payload);
     }
     channel_.replies.pop_record();
   }

@@ -23,8 +23,10 @@ class ClientAgent final : public Agent {
  public:
   using ReplyCounters = std::array<std::array<Counter, 32>, 8>;  // By Status, then by Reason.
 
+  // All agents share `admitted_count`, the client connections that count toward Config::max_connections.
   ClientAgent(const ReplicaView& replica, const StatusSource& status, std::size_t max_connections,
-              std::span<AgentShare> shares, std::uint32_t agent_index, Arena& arena);
+              std::atomic<std::size_t>& admitted_count, std::span<AgentShare> shares, std::uint32_t agent_index,
+              Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }
@@ -43,6 +45,9 @@ class ClientAgent final : public Agent {
     ConnectionLoad load;
     bool is_paused = false;  // Not in the poller, because of flow control.
     bool is_admin = false;
+    bool is_admitted = false;  // Any other client connection gets kBusy for the requests that need a leader.
+    SessionId session_id = 0;  // The last one that it used.
+    Nanoseconds accept_time_ns = 0;
     bool is_queued = false;  // In ready_slots_ or blocked_slots_.
     bool is_watching = false;
     Sequence watch_sequence = 0;
@@ -55,6 +60,9 @@ class ClientAgent final : public Agent {
   Slot* find_slot(std::uint64_t token);
 
   std::size_t accept_connection(Nanoseconds now_ns);
+  bool admit_connection(Slot& slot);
+  // Returns whether another connection above max_connections fits, for which it may close the oldest one.
+  bool reserve_excess_slot(Nanoseconds now_ns);
   void close_connection(Slot& slot);
   void offer_connection(Slot& slot);
   std::size_t refresh_notice();
@@ -74,6 +82,9 @@ class ClientAgent final : public Agent {
   ReplicaView replica_;
   const StatusSource& status_;
   const std::size_t max_connections_;
+  std::atomic<std::size_t>& admitted_count_;
+  std::size_t excess_count_ = 0;  // Client connections that are not admitted.
+  Nanoseconds next_excess_close_ns_ = 0;
   ClientChannel channel_;
   FlowControl flow_control_;
   ConnectionBalancer balancer_;

@@ -89,8 +89,8 @@ struct Replica::Parts final : StatusSource {
     const std::size_t max_connections = std::min(total, 2 * total / environment.client_agent_count + 1);
     const std::span<AgentShare> shares = environment.arena.allocate_array<AgentShare>(environment.client_agent_count);
     for (std::size_t index = 0; index < environment.client_agent_count; ++index) {
-      client_agents.push_back(
-          std::make_unique<ClientAgent>(view, *this, max_connections, shares, index, environment.arena));
+      client_agents.push_back(std::make_unique<ClientAgent>(view, *this, max_connections, admitted_connection_count,
+                                                            shares, index, environment.arena));
       client_channels.push_back(&client_agents.back()->get_channel());
       agents.client_agents.push_back(client_agents.back().get());
     }
@@ -133,6 +133,7 @@ struct Replica::Parts final : StatusSource {
   FetchReceiver fetch_receiver;
   Fetcher fetcher;
   StreamServer stream_server;
+  std::atomic<std::size_t> admitted_connection_count = 0;
   std::vector<std::unique_ptr<ClientAgent>> client_agents;
   std::vector<ClientChannel*> client_channels;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;

@@ -54,7 +54,8 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       log_(parts.ring),
       raft_(make_raft_options(parts, random_seed), log_, *this),
       replies_(parts.client_channels, raft_, parts.state, config_, arena),
-      admission_(parts.replica, parts.published.faults, parts.client_channels, raft_, log_, parts.state, replies_) {}
+      admission_(parts.replica, parts.published.faults, parts.client_channels, raft_, log_, parts.state, replies_,
+                 arena) {}
 
 void Sequencer::recover() {
   const RecoveredState recovered = parts_.replica.storage.recover(*this);

@@ -32,7 +32,7 @@ class ClientAgentTest : public testing::Test {
     published_.leader_notice.store({.term = 1, .leader_id = 1, .is_serving = 1});
     const ReplicaView view{config_, 1, published_, *harness_.ring, *harness_.storage, server_, clock_};
     for (std::uint32_t index = 0; index < shares_.size(); ++index) {
-      agents_.emplace_back(view, status_, kMaxConnections, shares_, index, arena_);
+      agents_.emplace_back(view, status_, kMaxConnections, admitted_count_, shares_, index, arena_);
     }
     server_.start_listening();
     connection_ = dial_connection();
@@ -106,6 +106,7 @@ class ClientAgentTest : public testing::Test {
   PublishedState published_;
   EmptyStatusSource status_;
   std::array<AgentShare, 2> shares_;
+  std::atomic<std::size_t> admitted_count_ = 0;
   StorageHarness harness_;
   Config config_;
   Arena arena_{kGibibyte};
