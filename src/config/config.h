@@ -58,7 +58,6 @@ struct Config {
   bool insecure = false;
   bool fault_injection = false;
   bool allow_volatile_storage = false;
-  bool allow_bare_majority = false;
   std::filesystem::path marker_directory = "/dev/shm";
   std::string metrics_host = "127.0.0.1";
   TlsConfig tls;

@@ -172,8 +172,6 @@ std::vector<Key<Config>> make_cluster_keys() {
      "Enables `flatlog admin inject-fault`. For tests only."},
     {"allow_volatile_storage", make_boolean_codec(FIELD(allow_volatile_storage)),
      "Allows a data directory on tmpfs, where nothing is durable. For benchmarks only."},
-    {"allow_bare_majority", make_boolean_codec(FIELD(allow_bare_majority)),
-     "Recovers from reboots with exactly a majority. That loses commands if one of those disks was rolled back."},
     {"marker_directory", make_string_codec(FIELD(marker_directory)),
      "A directory on tmpfs, for the page that tells a process restart from a reboot."},
 
@@ -316,6 +314,8 @@ std::span<const Key<NodeConfig>> get_node_keys() {
 const Key<Config>* find_cluster_key(std::string_view name) { return find_key(get_cluster_keys(), name); }
 
 void set_cluster_key(Config& config, std::string_view name, const toml::node& value) {
+  // Every file of 0.1.x has this key, whose value is now derived from the membership.
+  if (name == "allow_bare_majority") return;
   set_key(get_cluster_keys(), config, name, value);
 }
 

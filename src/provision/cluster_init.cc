@@ -199,7 +199,6 @@ void apply_override(Config& config, const StateMachineType* type, std::string_vi
 Config make_config(const ClusterInitOptions& options, const Overrides& overrides) {
   Random random = create_random();
   Config config{.cluster_id = draw_uniform<ClusterId>(random, 1, kMaxGeneratedClusterId), .nodes = make_nodes(options)};
-  config.allow_bare_majority = options.replica_count <= 2;
   config.tls.is_enabled = options.use_tls || (!options.hosts.empty() && !overrides["insecure"].value_or(false));
   if (overrides["thread_mode"] != "compact") assign_cpus(config, options.replica_count);
 

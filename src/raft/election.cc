@@ -78,7 +78,7 @@ void Raft::start_candidacy(bool is_transfer) {
   leader_id_ = 0;
   session_ = {};
   ++state_.term;
-  state_.voted_for = incarnation_id_;
+  state_.voted_for = state_.incarnation_id;
   ++failed_candidacy_count_;
   reset_election_deadline();
   fix_recovery_set();
@@ -147,7 +147,7 @@ void Raft::handle_vote_response(Peer& peer, const VoteResponse& response) {
   const bool is_pre_vote = PeerMessageType{response.header.frame.type} == PeerMessageType::kPreVoteResponse;
   if (role_ != (is_pre_vote ? Role::kPreCandidate : Role::kCandidate) ||
       response.proposed_term != state_.term + (is_pre_vote ? 1 : 0) ||
-      response.candidate_incarnation_id != incarnation_id_) {
+      response.candidate_incarnation_id != state_.incarnation_id) {
     return;
   }
   if (response.is_granted != 0) {

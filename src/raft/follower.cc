@@ -161,11 +161,11 @@ InputStatus Raft::begin_install(Term term, const EntryId& last_id) {
   return InputStatus::kDone;
 }
 
-void Raft::finish_install(const EntryId& last_id, Nanoseconds timestamp_ns, const Membership& membership) {
-  log_.reset_to_snapshot(last_id, timestamp_ns, membership);
-  host_.restart_writer(last_id.index);
-  disk_.durable_index = last_id.index;
-  session_.matched_index = last_id.index;
+void Raft::finish_install(const SnapshotBase& base) {
+  log_.reset_to_snapshot(base);
+  host_.restart_writer(base.last_id.index);
+  disk_.durable_index = base.last_id.index;
+  session_.matched_index = base.last_id.index;
   is_installing_ = false;
 }
 

@@ -57,11 +57,36 @@ void Raft::reset_progress(Peer& peer) {
 
 // Records each replica's incarnation and then creates a no-op, whose commit verifies them.
 void Raft::start_rejoin_round() {
-  is_rejoin_round_needed_ = log_.get_ring().get_free_bytes() < get_entry_size(0);
+  is_rejoin_round_needed_ = log_.get_ring().get_free_bytes() < (kMaxMembers + 1) * get_entry_size(0);
   if (is_rejoin_round_needed_) return;
+  append_incarnation_records();
   fix_recovery_set();
   rejoin_index_ = append_entry(EntryType::kNoOp);
   next_rejoin_round_ns_ = now_ns_ + options_.election_timeout_ns / kRejoinIntervalDivisor;
+}
+
+// The first record makes records mandatory, which every member must understand.
+bool Raft::needs_first_incarnation_record() const {
+  return !log_.has_incarnation_records() && peers_.get_local().is_member && has_cluster_feature_level(1);
+}
+
+// An incarnation is recorded only after it has stored a committed round's no-op. So neither a delayed message nor a
+// brief start on the wrong directory supersedes a working one, and a majority without it is known to be running.
+bool Raft::needs_incarnation_record(const Peer& peer) const {
+  return peer.is_member && peer.header.recovery_state != RecoveryState::kVerified && rejoin_index_ != 0 &&
+         std::min(peer.progress.match_index, log_.get_commit_index()) >= rejoin_index_ &&
+         log_.has_incarnation_records() && log_.find_incarnation_id(peer.id) != peer.header.incarnation_id;
+}
+
+void Raft::append_incarnation_records() {
+  const auto append_record = [&](const Peer& peer) {
+    append_entry(encode_incarnation_record({peer.id, peer.header.incarnation_id}), {});
+  };
+  if (needs_first_incarnation_record()) return append_record(peers_.get_local());
+  if (needs_incarnation_record(peers_.get_local())) append_record(peers_.get_local());
+  for (const Peer* peer : peers_.get_others()) {
+    if (needs_incarnation_record(*peer)) append_record(*peer);
+  }
 }
 
 bool Raft::can_serve() const {
@@ -146,7 +171,7 @@ void Raft::advance_commit() {
       has_recovery_quorum([](const Peer& peer) { return peer.is_in_recovery_set; }, has_acknowledged_round)) {
     log_.advance_commit(rejoin_index_);
   }
-  if (log_.get_commit_index() >= rejoin_index_) verify_at(rejoin_index_, incarnation_id_, disk_.durable_index);
+  if (log_.get_commit_index() >= rejoin_index_) verify_at(rejoin_index_, state_.incarnation_id, disk_.durable_index);
 
   if (confirmed_read_round_ == read_round_) return;
   confirmed_read_round_ =
@@ -168,6 +193,12 @@ void Raft::run_leader_timers() {
     return;
   }
   if (log_.get_commit_index() < rejoin_index_ && has_recovery_set_changed()) is_rejoin_round_needed_ = true;
+  if (needs_first_incarnation_record() || needs_incarnation_record(peers_.get_local()) ||
+      std::ranges::any_of(peers_.get_others(), [&](const Peer* peer) { return needs_incarnation_record(*peer); })) {
+    is_rejoin_round_needed_ = true;
+    // The previous round is committed, so these rounds cannot accumulate.
+    if (log_.get_commit_index() >= rejoin_index_) next_rejoin_round_ns_ = now_ns_;
+  }
   // Voters that do not answer are no reason to refuse commands, unless the log of another one is full.
   const auto is_full = [&](const Peer& peer) { return peer.id != options_.id && peer.header.is_log_full != 0; };
   const auto has_space = [&](const Peer& peer) {

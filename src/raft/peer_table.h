@@ -21,6 +21,7 @@ struct Peer {
 
   // From its latest message.
   PeerHeader header;
+  bool is_superseded = false;  // The local log named another incarnation of it.
   Nanoseconds last_message_ns = 0;
   Nanoseconds first_unanswered_ns = 0;  // The first request since its last message with a working disk, or 0.
 
@@ -53,7 +54,7 @@ struct Peer {
     ClusterSettings settings;  // state_machine_id is 0 until it reports.
   } progress;
 
-  [[nodiscard]] bool is_verified() const { return header.recovery_state == RecoveryState::kVerified; }
+  [[nodiscard]] bool is_verified() const { return header.recovery_state == RecoveryState::kVerified && !is_superseded; }
   [[nodiscard]] bool is_damaged() const { return header.recovery_state == RecoveryState::kDamaged; }
 };
 

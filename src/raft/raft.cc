@@ -32,9 +32,9 @@ std::size_t get_fixed_size(PeerMessageType type) {
 Raft::Raft(const RaftOptions& options, ReplicatedLog& log, RaftHost& host)
     : options_(options), log_(log), host_(host), peers_(options.id), random_(options.random_seed) {}
 
-void Raft::start(const VoteState& state, std::uint64_t incarnation_id) {
+void Raft::start(const VoteState& state) {
   state_ = state;
-  incarnation_id_ = incarnation_id;
+  is_first_start_ = log_.get_last_index() == 0;
   // Running time starts late enough that the time 0, which means never, has expired for every timeout.
   now_ns_ = 2 * std::max(options_.election_timeout_ns, options_.recovery_timeout_ns);
   handle_state_saved(state);
@@ -53,6 +53,7 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
 
 void Raft::end_cycle() {
   synchronize_membership();
+  retire_superseded_incarnation();
   if (options_.is_observer || is_vote_unsaved()) return;
   if (!is_leader()) {
     run_follower();
@@ -75,6 +76,7 @@ void Raft::handle_state_saved(const VoteState& state) {
 }
 
 bool Raft::is_vote_unsaved() const {
+  if (state_.incarnation_id != saved_state_.incarnation_id) return true;
   if (is_mutation_active("vote_before_sync")) return false;
   return state_.term != saved_state_.term || state_.voted_for != saved_state_.voted_for;
 }
@@ -82,7 +84,7 @@ bool Raft::is_vote_unsaved() const {
 PeerHeader Raft::make_header(PeerMessageType type, std::size_t size_bytes) const {
   return {.frame = make_frame_header(type, size_bytes),
           .term = state_.term,
-          .incarnation_id = incarnation_id_,
+          .incarnation_id = state_.incarnation_id,
           .recovery_state = saved_state_.recovery_state,
           .is_disk_stalled = disk_.is_stalled,
           .is_log_full = disk_.is_log_full,
@@ -101,6 +103,7 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
       header.recovery_state > RecoveryState::kDamaged) {
     return InputStatus::kRejected;
   }
+  retire_superseded_incarnation();
   // No message is handled, and so none is answered, until the term and the vote are durable.
   if (is_vote_unsaved()) return InputStatus::kRetry;
   synchronize_membership();
@@ -141,6 +144,7 @@ void Raft::record_request(Peer& peer) const {
 void Raft::record_message(Peer& peer, const PeerHeader& header) {
   const bool is_new_incarnation = header.incarnation_id != peer.header.incarnation_id;
   peer.header = header;
+  peer.is_superseded = log_.is_superseded(peer.id, header.incarnation_id);
   peer.last_message_ns = now_ns_;
   // A peer that can send but not receive sends only requests, and must leave the recovery set too.
   if (header.is_disk_stalled == 0 && is_response(header.frame.type)) peer.first_unanswered_ns = 0;
@@ -185,11 +189,27 @@ void Raft::synchronize_membership() {
   if (!is_leader()) role_ = Role::kFollower;
 }
 
+// Another incarnation of this replica ran on another host, so this disk is old although it matches the marker.
+// The new id cannot be verified by a round that started earlier.
+void Raft::retire_superseded_incarnation() {
+  if (state_.recovery_state != RecoveryState::kVerified || !log_.is_superseded(options_.id, state_.incarnation_id))
+    return;
+  log_message(LogLevel::kWarning, "replica {} has run on another host or directory since it was verified, and rejoins",
+              options_.id);
+  state_.recovery_state = RecoveryState::kUnverified;
+  state_.incarnation_id = random_() | 1;
+}
+
 // A replica has forgotten nothing once it durably holds a committed entry that was created after
 // its incarnation started.
 void Raft::verify_at(Index rejoin_index, std::uint64_t recorded_incarnation_id, Index match_index) {
   if (rejoin_index == 0 || match_index < rejoin_index) return;
-  if (recorded_incarnation_id == incarnation_id_ || is_mutation_active("verify_other_incarnation")) {
+  if (state_.recovery_state == RecoveryState::kVerified) return;
+  // No entry commits with this incarnation before a majority knows that it supersedes the earlier ones.
+  const bool is_logged = log_.find_incarnation_id(options_.id) == state_.incarnation_id &&
+                         (!log_.has_uncommitted_incarnation(options_.id) || is_mutation_active("verify_before_commit"));
+  if (log_.has_incarnation_records() && !is_logged && !is_mutation_active("verify_other_incarnation")) return;
+  if (recorded_incarnation_id == state_.incarnation_id || is_mutation_active("verify_other_incarnation")) {
     state_.recovery_state = RecoveryState::kVerified;
   }
 }
@@ -214,7 +234,8 @@ void Raft::fill_status(ReplicaStatus& status) const {
     if (peer == nullptr) continue;
     status.peers[index] = {
         .id = peer->id,
-        .recovery_state = peer->header.recovery_state,
+        .recovery_state =
+            peer->is_verified() || peer->is_damaged() ? peer->header.recovery_state : RecoveryState::kUnverified,
         .is_answering = peer->id == options_.id || now_ns_ - peer->last_message_ns < options_.election_timeout_ns,
         .is_catching_up = is_leader() && peer->progress.is_fetching,
         .match_index = is_leader() ? peer->progress.match_index : 0};

@@ -17,7 +17,7 @@ namespace flatlog {
 struct RaftOptions {
   ReplicaId id = 0;
   bool is_observer = false;
-  bool allows_bare_majority = false;
+  ReplicaId highest_configured_id = 0;  // Of the replicas in cluster.toml, which need not be members yet.
   Nanoseconds heartbeat_interval_ns = 0;
   Nanoseconds election_timeout_ns = 0;
   Nanoseconds recovery_timeout_ns = 0;
@@ -31,6 +31,7 @@ struct VoteState {
   Term term = 0;
   std::uint64_t voted_for = 0;  // The candidate's incarnation id.
   RecoveryState recovery_state = RecoveryState::kUnverified;
+  std::uint64_t incarnation_id = 0;
 
   bool operator==(const VoteState&) const = default;
 };
@@ -67,7 +68,7 @@ class Raft {
 
   // ---- Cycle (raft.cc) ----
 
-  void start(const VoteState& state, std::uint64_t incarnation_id);
+  void start(const VoteState& state);
   void begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk);
   // Runs timers, advances the commit index and sends what is due.
   void end_cycle();
@@ -106,7 +107,7 @@ class Raft {
   // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot, or
   // that it is full and has unwritten entries.
   InputStatus begin_install(Term term, const EntryId& last_id);
-  void finish_install(const EntryId& last_id, Nanoseconds timestamp_ns, const Membership& membership);
+  void finish_install(const SnapshotBase& base);
 
   // ---- Leader (leader.cc) ----
 
@@ -154,11 +155,14 @@ class Raft {
   bool observe_term(Term term);
   void become_follower(ReplicaId leader_id);
   void synchronize_membership();
+  void retire_superseded_incarnation();
   void verify_at(Index rejoin_index, std::uint64_t recorded_incarnation_id, Index match_index);
 
   // recovery_quorum.cc
   [[nodiscard]] bool is_answering(const Peer& peer) const;
   [[nodiscard]] bool belongs_in_recovery_set(const Peer& peer) const;
+  [[nodiscard]] bool has_returned_voter() const;
+  [[nodiscard]] bool is_bare_majority_allowed() const;
   [[nodiscard]] std::size_t get_min_recovery_set_size() const;
   [[nodiscard]] bool has_recovery_set_changed() const;
   [[nodiscard]] WaitReason get_wait_reason() const;
@@ -198,6 +202,9 @@ class Raft {
   void run_leader();
   void run_leader_timers();
   void start_rejoin_round();
+  [[nodiscard]] bool needs_first_incarnation_record() const;
+  [[nodiscard]] bool needs_incarnation_record(const Peer& peer) const;
+  void append_incarnation_records();
   void handle_append_response(Peer& peer, const AppendResponse& response);
   void advance_commit();
   [[nodiscard]] bool has_responding_quorum() const;
@@ -218,7 +225,7 @@ class Raft {
   Random random_;
   VoteState state_;
   VoteState saved_state_;
-  std::uint64_t incarnation_id_ = 0;
+  bool is_first_start_ = false;  // The log was empty when this process started.
   std::uint64_t membership_version_ = 0;
   DiskState disk_;
   Role role_ = Role::kFollower;

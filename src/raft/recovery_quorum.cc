@@ -13,9 +13,28 @@ bool Raft::is_answering(const Peer& peer) const {
 
 bool Raft::belongs_in_recovery_set(const Peer& peer) const { return !peer.is_damaged() && is_answering(peer); }
 
+// Such a voter's disk is known to be old, whatever an operator asserts.
+bool Raft::has_returned_voter() const {
+  return peers_.count_voters([&](const Peer& peer) {
+    return peer.is_superseded && peer.header.recovery_state == RecoveryState::kVerified && is_answering(peer);
+  }) > 0;
+}
+
+// With one or two voters, a majority is all of them, and no larger set exists. That is safe only if no other replica
+// can have become a voter in entries that these disks lack. Two voters both store the addition of a learner, so one
+// intact disk lists it. A single voter's old disk lists nothing, and only cluster.toml shows that the cluster has
+// grown.
+bool Raft::is_bare_majority_allowed() const {
+  if (now_ns_ < bare_majority_deadline_ns_ && !has_returned_voter()) return true;
+  const Membership& membership = log_.get_membership();
+  const std::size_t voter_count = peers_.get_voters().size();
+  if (voter_count > 2 || membership.member_count > voter_count) return false;
+  return voter_count == 2 || is_first_start_ || options_.highest_configured_id <= membership.highest_used_id;
+}
+
 std::size_t Raft::get_min_recovery_set_size() const {
   const std::size_t quorum_size = peers_.get_quorum_size();
-  if (options_.allows_bare_majority || now_ns_ < bare_majority_deadline_ns_ || is_mutation_active("bare_majority")) {
+  if (is_bare_majority_allowed() || is_mutation_active("bare_majority")) {
     return quorum_size;
   }
   // A newly formatted replica cannot tell a new cluster from one that it never heard of.
@@ -56,7 +75,7 @@ WaitReason Raft::get_wait_reason() const {
       peers_.count_voters([&](const Peer& peer) { return peer.is_verified() && is_answering(peer); });
   if (verified_count >= quorum_size || set_size >= get_min_recovery_set_size()) return WaitReason::kElection;
   if (log_.get_last_index() == 0) return WaitReason::kFirstElection;
-  return set_size < quorum_size ? WaitReason::kNoMajority : WaitReason::kBareMajority;
+  return set_size < quorum_size || has_returned_voter() ? WaitReason::kNoMajority : WaitReason::kBareMajority;
 }
 
 }  // namespace flatlog

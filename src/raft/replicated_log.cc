@@ -1,28 +1,68 @@
 #include "raft/replicated_log.h"
 
+#include <algorithm>
+
 namespace flatlog {
 
-void ReplicatedLog::change_membership(Index index, Bytes payload) {
+void ReplicatedLog::apply_control_entry(EntryHeader header, Bytes payload) {
+  if (const auto record = decode_incarnation_record(header)) add_incarnation_record(header.index, *record);
+  if (header.type != EntryType::kMembership) return;
   previous_membership_ = membership_;
   membership_ = load_struct<Membership>(payload);
-  membership_index_ = index;
+  membership_index_ = header.index;
   ++membership_version_;
+}
+
+void ReplicatedLog::add_incarnation_record(Index index, const IncarnationRecord& record) {
+  std::size_t uncommitted_count = 0;
+  for (const RecentRecord& recent : get_recent_records()) {
+    if (recent.index <= commit_index_) {
+      incarnations_.store_record(recent.record, get_committed_membership());
+    } else {
+      recent_records_[uncommitted_count++] = recent;
+    }
+  }
+  CHECK(uncommitted_count < recent_records_.size());
+  recent_records_[uncommitted_count] = {index, record};
+  recent_count_ = uncommitted_count + 1;
+}
+
+std::uint64_t ReplicatedLog::find_incarnation_id(ReplicaId id) const {
+  for (std::size_t count = recent_count_; count > 0; --count) {
+    const IncarnationRecord& record = recent_records_[count - 1].record;
+    if (record.replica_id == id) return record.incarnation_id;
+  }
+  return incarnations_.find_incarnation_id(id);
+}
+
+bool ReplicatedLog::is_superseded(ReplicaId id, std::uint64_t incarnation_id) const {
+  const std::uint64_t logged_id = find_incarnation_id(id);
+  return logged_id != 0 && logged_id != incarnation_id;
+}
+
+bool ReplicatedLog::has_uncommitted_incarnation(ReplicaId id) const {
+  return std::ranges::any_of(get_recent_records(), [&](const RecentRecord& recent) {
+    return recent.record.replica_id == id && recent.index > commit_index_;
+  });
 }
 
 void ReplicatedLog::truncate_entries(Index last_index) {
   CHECK(last_index >= commit_index_);
   ring_.truncate_entries(last_index);
+  while (recent_count_ > 0 && recent_records_[recent_count_ - 1].index > last_index) --recent_count_;
   if (membership_index_ <= last_index) return;
   membership_ = previous_membership_;
   membership_index_ = 0;
   ++membership_version_;
 }
 
-void ReplicatedLog::reset_to_snapshot(const EntryId& last_id, Nanoseconds timestamp_ns, const Membership& membership) {
-  ring_.reset_entries(last_id);
-  commit_index_ = last_id.index;
-  last_timestamp_ns_ = timestamp_ns;
-  membership_ = membership;
+void ReplicatedLog::reset_to_snapshot(const SnapshotBase& base) {
+  ring_.reset_entries(base.last_id);
+  commit_index_ = base.last_id.index;
+  last_timestamp_ns_ = base.timestamp_ns;
+  incarnations_ = base.incarnations;
+  recent_count_ = 0;
+  membership_ = base.membership;
   membership_index_ = 0;
   ++membership_version_;
 }

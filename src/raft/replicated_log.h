@@ -1,13 +1,25 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <span>
 
 #include "protocol/entry_ring.h"
+#include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
 
 namespace flatlog {
 
-// The log as consensus sees it: the ring, the commit index, and the membership that the entries define.
+// What consensus needs from the entries that a snapshot replaces.
+struct SnapshotBase {
+  EntryId last_id;
+  Nanoseconds timestamp_ns = 0;
+  Membership membership;
+  IncarnationTable incarnations;
+};
+
+// The log as consensus sees it: the ring, the commit index, and the membership and incarnations that the entries
+// define.
 class ReplicatedLog {
  public:
   explicit ReplicatedLog(EntryRing& ring) : ring_(ring) {}
@@ -31,12 +43,19 @@ class ReplicatedLog {
   [[nodiscard]] bool has_uncommitted_membership() const { return membership_index_ > commit_index_; }
   [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
 
+  // The latest incarnation record of a replica also applies from the moment it is appended. Returns 0 without one.
+  [[nodiscard]] std::uint64_t find_incarnation_id(ReplicaId id) const;
+  // Returns whether the log names an incarnation of `id` other than `incarnation_id`.
+  [[nodiscard]] bool is_superseded(ReplicaId id, std::uint64_t incarnation_id) const;
+  [[nodiscard]] bool has_incarnation_records() const { return recent_count_ > 0 || !incarnations_.is_empty(); }
+  [[nodiscard]] bool has_uncommitted_incarnation(ReplicaId id) const;
+
   // Precondition: `entry` follows the last one and fits in the ring.
   void append_entry(const EntryHeader& header, Bytes payload) {
     ring_.append_entry(header, payload);
     advance_commit(header.index - header.commit_distance);
     last_timestamp_ns_ = header.timestamp_ns;
-    if (header.type == EntryType::kMembership) change_membership(header.index, payload);
+    if (header.type != EntryType::kCommand) apply_control_entry(header, payload);
   }
   void advance_commit(Index index) {
     if (index > commit_index_) commit_index_ = index;
@@ -44,12 +63,22 @@ class ReplicatedLog {
   // Precondition: last_index >= get_commit_index().
   void truncate_entries(Index last_index);
   // Replaces the log by a snapshot.
-  void reset_to_snapshot(const EntryId& last_id, Nanoseconds timestamp_ns, const Membership& membership);
+  void reset_to_snapshot(const SnapshotBase& base);
   // Sets the membership that applies while neither a snapshot nor an entry defines one.
   void set_founding_membership(const Membership& membership);
 
  private:
-  void change_membership(Index index, Bytes payload);
+  struct RecentRecord {
+    Index index = 0;
+    IncarnationRecord record;
+  };
+
+  // `header` is passed by value, so that the caller's copy can stay in registers.
+  void apply_control_entry(EntryHeader header, Bytes payload);
+  void add_incarnation_record(Index index, const IncarnationRecord& record);
+  [[nodiscard]] std::span<const RecentRecord> get_recent_records() const {
+    return std::span(recent_records_).first(recent_count_);
+  }
 
   EntryRing& ring_;
   Index commit_index_ = 0;
@@ -60,6 +89,10 @@ class ReplicatedLog {
   Membership previous_membership_;
   Index membership_index_ = 0;
   std::uint64_t membership_version_ = 0;
+  // A leader appends at most one record per member at a time, and only after all earlier ones are committed.
+  IncarnationTable incarnations_;                           // Committed records only.
+  std::array<RecentRecord, kMaxMembers> recent_records_{};  // The later ones, in index order.
+  std::size_t recent_count_ = 0;
 };
 
 }  // namespace flatlog

@@ -19,11 +19,19 @@ constexpr Index kMinBacklogCount = 128;
 constexpr Nanoseconds kBacklogDurationNs = kMillisecond;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
+ReplicaId find_highest_replica_id(const Config& config) {
+  ReplicaId highest_id = 0;
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.is_observer) highest_id = std::max(highest_id, node.id);
+  }
+  return highest_id;
+}
+
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
   const Config& config = parts.replica.config;
   return {.id = parts.replica.id,
           .is_observer = config.get_node(parts.replica.id).is_observer,
-          .allows_bare_majority = config.allow_bare_majority,
+          .highest_configured_id = find_highest_replica_id(config),
           .heartbeat_interval_ns = config.heartbeat_interval_ns,
           .election_timeout_ns = config.election_timeout_ns,
           .recovery_timeout_ns = config.recovery_timeout_ns,
@@ -34,7 +42,13 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .random_seed = random_seed};
 }
 
-VoteState get_vote_state(const HardState& state) { return {state.term, state.voted_for, state.recovery_state}; }
+VoteState get_vote_state(const HardState& state) {
+  return {state.term, state.voted_for, state.recovery_state, state.new_incarnation_id};
+}
+
+SnapshotBase get_snapshot_base(const ReplicatedState& state) {
+  return {state.get_applied_id(), state.get_timestamp_ns(), state.get_membership(), state.get_incarnations()};
+}
 
 // Leaves the cache line shared with its readers if the value is unchanged.
 template <typename T>
@@ -61,9 +75,10 @@ void Sequencer::recover() {
   const RecoveredState recovered = parts_.replica.storage.recover(*this);
   details_.local_settings = parts_.state.get_local_settings();
   hard_state_ = recovered.hard_state;
+  hard_state_.new_incarnation_id = recovered.incarnation_id;
   log_start_index_ = hard_state_.log_start_index;
   log_.set_founding_membership(recovered.founding_membership);
-  raft_.start(get_vote_state(hard_state_), recovered.incarnation_id);
+  raft_.start(get_vote_state(hard_state_));
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
   publish_log();
@@ -78,7 +93,7 @@ void Sequencer::load_snapshot(SnapshotReader& reader) {
   ReplicatedState& state = parts_.state;
   state.load_snapshot(reader);
   applied_index_ = state.get_applied_id().index;
-  log_.reset_to_snapshot(state.get_applied_id(), state.get_timestamp_ns(), state.get_membership());
+  log_.reset_to_snapshot(get_snapshot_base(state));
 }
 
 void Sequencer::replay_entry(const Entry& entry) {
@@ -141,7 +156,7 @@ std::size_t Sequencer::synchronize_hard_state() {
   }
   const VoteState& vote = raft_.get_vote_state();
   if (vote == get_vote_state(hard_state_) && log_start_index_ == hard_state_.log_start_index) return 0;
-  hard_state_ = {vote.term, vote.voted_for, log_start_index_, vote.recovery_state};
+  hard_state_ = {vote.term, vote.voted_for, log_start_index_, vote.recovery_state, {}, vote.incarnation_id};
   writer_.save_hard_state(hard_state_);
   is_saving_hard_state_ = true;
   return 1;
@@ -193,7 +208,7 @@ std::size_t Sequencer::advance_install() {
   log_start_index_ = fetch.install_id.index + 1;
   if (is_saving_hard_state_ || hard_state_.log_start_index != log_start_index_) return 0;
   const ReplicatedState& state = parts_.state;
-  raft_.finish_install(state.get_applied_id(), state.get_timestamp_ns(), state.get_membership());
+  raft_.finish_install(get_snapshot_base(state));
   applied_index_ = state.get_applied_id().index;
   is_installing_ = false;
   publish_log();

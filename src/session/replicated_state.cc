@@ -11,7 +11,9 @@
 namespace flatlog {
 namespace {
 
-constexpr std::uint64_t kStateFormatVersion = 1;
+// A snapshot has the base format, which 0.1.x reads, while its extension is all zeros.
+constexpr std::uint64_t kBaseStateFormatVersion = 1;
+constexpr std::uint64_t kStateFormatVersion = 2;
 
 StateMachineOptions merge_options(const StateMachineType& type, const StateMachineOptions& options) {
   StateMachineOptions merged = type.default_options;
@@ -66,6 +68,9 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
       break;
     }
     case EntryType::kNoOp:
+      if (const auto record = decode_incarnation_record(header))
+        extension_.incarnations.store_record(*record, membership_);
+      break;
     case EntryType::kCheckpoint:
       break;
   }
@@ -124,8 +129,13 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
 }
 
 void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
-  output.write_bytes(view_bytes(kStateFormatVersion));
+  const bool has_extension = extension_ != SnapshotExtension();
+  output.write_bytes(view_bytes(has_extension ? kStateFormatVersion : kBaseStateFormatVersion));
   output.write_bytes(view_bytes(membership_));
+  if (has_extension) {
+    output.write_bytes(view_bytes(std::uint64_t{sizeof(extension_)}));
+    output.write_bytes(view_bytes(extension_));
+  }
   save_state(output);
 }
 
@@ -138,11 +148,13 @@ void ReplicatedState::save_state(SnapshotOutput& output) const {
 void ReplicatedState::load_snapshot(SnapshotInput& input) {
   std::uint64_t version = 0;
   input.read_bytes(view_mutable_bytes(version));
-  if (version != kStateFormatVersion) {
-    throw_error("the snapshot has state format version {}, and this build reads version {}; upgrade flatlog", version,
-                kStateFormatVersion);
+  if (version != kBaseStateFormatVersion && version != kStateFormatVersion) {
+    throw_error("the snapshot has state format version {}, and this build reads up to version {}; upgrade flatlog",
+                version, kStateFormatVersion);
   }
   input.read_bytes(view_mutable_bytes(membership_));
+  extension_ = {};
+  if (version == kStateFormatVersion) load_extension(input);
   input.read_bytes(view_mutable_bytes(progress_));
   const bool has_settings = progress_.settings.state_machine_id != 0;
   if (has_settings) {
@@ -151,6 +163,16 @@ void ReplicatedState::load_snapshot(SnapshotInput& input) {
   }
   sessions_.load_snapshot(input);
   if (has_settings) state_machine_->load_snapshot(input);
+}
+
+void ReplicatedState::load_extension(SnapshotInput& input) {
+  std::uint64_t size_bytes = 0;
+  input.read_bytes(view_mutable_bytes(size_bytes));
+  if (size_bytes > sizeof(extension_)) {
+    throw_error("the snapshot has extension_size_bytes={}, and this build reads up to {}; upgrade flatlog", size_bytes,
+                sizeof(extension_));
+  }
+  input.read_bytes(view_mutable_bytes(extension_).first(size_bytes));
 }
 
 std::uint64_t ReplicatedState::compute_state_checksum() const {

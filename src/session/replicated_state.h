@@ -5,6 +5,7 @@
 #include "base/arena.h"
 #include "flatlog/state_machine.h"
 #include "protocol/entry.h"
+#include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
 #include "session/session_table.h"
 
@@ -35,12 +36,15 @@ class ReplicatedState {
 
   void save_snapshot(SnapshotOutput& output) const;
   void load_snapshot(SnapshotInput& input);
-  // Returns the checksum of the bytes that save_snapshot writes, without the membership, so that a
-  // restored cluster has the checksum of its origin.
+  // Returns the checksum of the bytes that save_snapshot writes, without the membership and the incarnations, so
+  // that a restored cluster has the checksum of its origin.
   [[nodiscard]] std::uint64_t compute_state_checksum() const;
 
   // For restoring a backup as a new cluster.
-  void replace_membership(const Membership& membership) { membership_ = membership; }
+  void replace_membership(const Membership& membership) {
+    membership_ = membership;
+    extension_.incarnations = {};
+  }
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
@@ -50,6 +54,7 @@ class ReplicatedState {
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
   [[nodiscard]] const ClusterSettings& get_local_settings() const { return local_settings_; }
   [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] const IncarnationTable& get_incarnations() const { return extension_.incarnations; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
@@ -62,8 +67,16 @@ class ReplicatedState {
     ClusterSettings settings;
   };
 
+  // The fields that state format 2 adds. New ones go at the end, and are zero in an earlier snapshot.
+  struct SnapshotExtension {
+    IncarnationTable incarnations;
+
+    bool operator==(const SnapshotExtension&) const = default;
+  };
+
   void apply_command(const Entry& entry);
   void apply_settings(const ClusterSettings& settings);
+  void load_extension(SnapshotInput& input);
   void save_state(SnapshotOutput& output) const;
 
   const StateMachineType& type_;
@@ -73,6 +86,7 @@ class ReplicatedState {
   Progress progress_;
   const WindowSlot* last_result_slot_ = nullptr;
   Membership membership_;
+  SnapshotExtension extension_;
   mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.
 };
 

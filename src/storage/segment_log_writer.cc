@@ -131,6 +131,7 @@ std::size_t SegmentLogWriter::reap_completions(Nanoseconds now_ns) {
 
 void SegmentLogWriter::complete_hard_state() {
   is_metadata_in_flight_ = false;
+  marker_state_.incarnation_id = record_.incarnation_id;
   marker_state_.metadata_sequence = record_.sequence;
   marker_state_.recovery_state = requested_state_.recovery_state;
   marker_.store_state(marker_state_);
@@ -153,6 +154,7 @@ std::size_t SegmentLogWriter::submit_hard_state(Nanoseconds now_ns) {
   ++record_.sequence;
   record_.term = requested_state_.term;
   record_.voted_for = requested_state_.voted_for;
+  if (requested_state_.new_incarnation_id != 0) record_.incarnation_id = requested_state_.new_incarnation_id;
   record_.log_start_index = log_start_index_;
   record_.is_damaged = get_damaged_flag(options_, requested_state_.recovery_state);
   encode_record(record_, segments_->get_salt(), metadata_buffer_);

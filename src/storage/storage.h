@@ -43,6 +43,7 @@ struct HardState {
   Index log_start_index = 1;    // Entries on disk below it are obsolete. Set when a snapshot is installed.
   RecoveryState recovery_state = RecoveryState::kUnverified;  // On disk only as "damaged or not"; in the marker whole.
   std::array<std::uint8_t, 7> reserved{};
+  std::uint64_t new_incarnation_id = 0;  // Unless it is 0, replaces the id on disk and in the marker.
 
   bool operator==(const HardState&) const = default;
 };

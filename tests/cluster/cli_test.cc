@@ -41,7 +41,6 @@ TEST(CliTest, HostsDoNotChangeTheReplicaCount) {
     CommandResult result =
         run_flatlog({"init", "--directory", directory.get_path() / name, "--hosts", hosts, "--json"});
     EXPECT_EQ(result.parse_json().at("replica_count"), 5);
-    EXPECT_THAT(read_file(directory.get_path() / name / "cluster.toml"), HasSubstr("allow_bare_majority = false"));
     return result;
   };
   EXPECT_THAT(run_init("two", "a.example,b.example").error, HasSubstr("host a.example has 3 of the 5 voters"));

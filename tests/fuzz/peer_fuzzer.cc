@@ -20,7 +20,7 @@ class FuzzedReplica final : public RaftHost {
   FuzzedReplica() {
     for (ReplicaId id = 1; id <= 3; ++id) membership_.add_member({id, 1, make_address("node", 7000)});
     log_.set_founding_membership(membership_);
-    raft_.start({.recovery_state = RecoveryState::kVerified}, kIncarnationId);
+    raft_.start({.recovery_state = RecoveryState::kVerified, .incarnation_id = kIncarnationId});
   }
 
   void send_frame(const Peer& /*peer*/, Bytes frame) override {

@@ -32,6 +32,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       {"shutdown", &FaultInjector::shut_down_node},
       {"empty disk", &FaultInjector::wipe_disk},
       {"old disk", &FaultInjector::restore_old_disk},
+      {"move between hosts", &FaultInjector::move_between_hosts},
+      {"return to a host in a bare majority", &FaultInjector::return_majority_member},
       {"bit flips", &FaultInjector::flip_disk_bits},
       {"write error", &FaultInjector::fail_disk},
       {"slow disk", &FaultInjector::slow_down_disk},
@@ -105,7 +107,7 @@ void FaultInjector::allow_bare_majority_if_needed() {
   forget_repaired_disks();
   ReplicaIds ids;
   bool is_requested = false;
-  bool is_any_damaged = false;
+  bool is_expected = false;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
     const ReplicaStatus status = node.get_status();
 
@@ -114,14 +116,19 @@ void FaultInjector::allow_bare_majority_if_needed() {
     if (!is_damaged && loss != data_losses_.end() && loss->second.may_be_undetected) return;
     if (status.id == 0 || status.role == Role::kObserver) continue;
     is_requested |= status.wait_reason == WaitReason::kBareMajority;
-    is_any_damaged |= is_damaged;
+    is_expected |= is_damaged || status.membership.count_voters() <= 2;
     ids.push_back(status.id);
   }
-  if (!is_requested || !is_any_damaged) return;
+  if (!is_requested || !is_expected) return;
   log_message(LogLevel::kInfo, "the operator allows a bare majority");
   const BareMajorityRequest request{.duration_ns = 10 * kSecond};
   cluster_.create_admin_client().send_to_nodes(ids, RequestType::kAllowBareMajority, view_bytes(request),
                                                kAdminTimeoutNs);
+}
+
+bool FaultInjector::may_be_superseded(ReplicaId id) {
+  forget_repaired_disks();
+  return data_losses_.contains(id) && data_losses_[id].min_durable_index != 0;
 }
 
 Nanoseconds FaultInjector::draw_duration_ns() {
@@ -165,8 +172,9 @@ void FaultInjector::stop_node(SimulatedNode& node) {
 void FaultInjector::forget_repaired_disks() {
   std::erase_if(data_losses_, [this](const auto& item) {
     const SimulatedNode& node = cluster_.get_node(item.first);
-    return node.get_start_count() > item.second.start_count &&
-           node.get_status().recovery_state == RecoveryState::kVerified;
+    const ReplicaStatus status = node.get_status();
+    return node.get_start_count() > item.second.start_count && status.recovery_state == RecoveryState::kVerified &&
+           status.durable_index >= item.second.min_durable_index;
   });
 }
 
@@ -182,7 +190,8 @@ bool FaultInjector::try_record_data_loss(SimulatedNode& node, bool may_be_undete
     ++other_count;
   }
   if (other_count >= founding_count_ / 2) return false;
-  data_losses_[node.get_id()] = {node.get_start_count(), may_be_undetected};
+  DataLoss& loss = data_losses_[node.get_id()];
+  loss = {node.get_start_count(), may_be_undetected, loss.min_durable_index};
   log_message(LogLevel::kInfo, "node {} loses data", node.get_id());
   return true;
 }
@@ -300,6 +309,50 @@ void FaultInjector::restore_old_disk(SimulatedNode& node) {
   if (!try_record_data_loss(target, true)) return;
   stop_node(target);
   target.replace_disk(position->second);
+}
+
+// The replica moves to a new host with an empty disk or a copy of its own, or returns to any earlier host.
+void FaultInjector::move_between_hosts(SimulatedNode& node) {
+  if (!previous_hosts_.empty() && draw_chance(0.5)) {
+    const auto position = std::next(previous_hosts_.begin(), static_cast<int>(get_random()() % previous_hosts_.size()));
+    SimulatedNode& target = cluster_.get_node(position->first);
+    if (return_to_host(target, position->second)) previous_hosts_.erase(position);
+    return;
+  }
+  if (!try_record_data_loss(node, true)) return;
+  node.crash_process();
+  previous_hosts_.emplace(node.get_id(),
+                          node.move_to_new_host(draw_chance(0.5) ? node.get_disk().copy_image() : DiskImage()));
+  schedule_restart(node);
+}
+
+bool FaultInjector::return_to_host(SimulatedNode& node, const HostImage& host) {
+  if (!try_record_data_loss(node, true)) return false;
+  log_message(LogLevel::kInfo, "node {} returns to a previous host", node.get_id());
+  Index last_index = cluster_.get_history().get_commit_index();
+  for (const SimulatedNode& other : cluster_.get_nodes())
+    last_index = std::max(last_index, other.get_status().last_index);
+  if (data_losses_.contains(node.get_id())) data_losses_[node.get_id()].min_durable_index = last_index + 1;
+  node.return_to_host(host);
+  node.start_process();
+  return true;
+}
+
+// A replica moves, becomes part of the only majority that holds some entries, and returns to join the other replicas.
+void FaultInjector::return_majority_member(SimulatedNode& /*node*/) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  if (leader_id == 0 || founding_count_ == 1) return;
+  ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2 + 1);
+  SimulatedNode& node = cluster_.get_node(ids.back());
+  if (!try_record_data_loss(node, true)) return;
+  node.crash_process();
+  const HostImage host = node.move_to_new_host(node.get_disk().copy_image());
+  node.start_process();
+  cluster_.wait_until([&] { return node.get_status().recovery_state == RecoveryState::kVerified; }, max_duration_ns_);
+  hold_partition(ids, draw_duration_ns() / 2);
+  ids.pop_back();
+  partition_hosts(ids);
+  return_to_host(node, host);
 }
 
 void FaultInjector::flip_disk_bits(SimulatedNode& node) {

@@ -22,8 +22,11 @@ class FaultInjector {
   // Ends all faults, and restarts every node that is down.
   void stop_faults();
   // Acts as the operator of a cluster that may need the bare-majority command: sends it if a replica
-  // asks for it while another is damaged, and no undamaged replica may have an old disk.
+  // asks for it while another is damaged or while it has at most two voters, and no undamaged replica may have an old
+  // disk.
   void allow_bare_majority_if_needed();
+  // Returns whether `id` may be on a previous host, where it reports that it is verified although it is superseded.
+  bool may_be_superseded(ReplicaId id);
 
  private:
   struct Fault {
@@ -35,6 +38,7 @@ class FaultInjector {
   struct DataLoss {
     std::uint64_t start_count = 0;
     bool may_be_undetected = false;
+    Index min_durable_index = 0;  // A replica on its previous host reports that it is verified before it reaches this.
   };
 
   Random& get_random() { return cluster_.get_scheduler().get_random(); }
@@ -54,6 +58,8 @@ class FaultInjector {
   // Blocks for `duration_ns`, and then ends all partitions.
   void hold_partition(const ReplicaIds& ids, Nanoseconds duration_ns);
   void reboot_on_image(SimulatedNode& node, const DiskImage& image);
+  // Returns false, and does nothing, if that would exceed the fault bound.
+  bool return_to_host(SimulatedNode& node, const HostImage& host);
   // Returns `first_id` and random other voters, `count` in all.
   ReplicaIds draw_voters(ReplicaId first_id, std::size_t count);
   void start_admin_fiber(std::function<void(AdminClient&)> body);
@@ -65,6 +71,8 @@ class FaultInjector {
   void shut_down_node(SimulatedNode& node);
   void wipe_disk(SimulatedNode& node);
   void restore_old_disk(SimulatedNode& node);
+  void move_between_hosts(SimulatedNode& node);
+  void return_majority_member(SimulatedNode& node);
   void flip_disk_bits(SimulatedNode& node);
   void fail_disk(SimulatedNode& node);
   void slow_down_disk(SimulatedNode& node);
@@ -100,6 +108,7 @@ class FaultInjector {
 
   std::map<ReplicaId, DataLoss> data_losses_;
   std::map<ReplicaId, DiskImage> old_images_;
+  std::multimap<ReplicaId, HostImage> previous_hosts_;
   std::size_t membership_step_ = 0;
   ReplicaIds removal_targets_;
   std::set<ReplicaId> fast_clock_ids_;

@@ -178,7 +178,8 @@ class RandomRun {
       const ReplicaStatus status = cluster_.get_node(member.id).get_status();
       if (status.id == 0) return false;
       if (status.wait_reason == WaitReason::kFirstElection) return true;
-      if (status.recovery_state == RecoveryState::kVerified) ++verified_count;
+      if (status.recovery_state == RecoveryState::kVerified && !injector_->may_be_superseded(member.id))
+        ++verified_count;
       if (status.recovery_state != RecoveryState::kDamaged) ++undamaged_count;
     }
     return verified_count < membership.get_quorum_size() && undamaged_count <= membership.get_quorum_size();

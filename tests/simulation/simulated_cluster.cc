@@ -25,7 +25,6 @@ Config create_cluster_config(const ClusterOptions& options) {
     if (id > replica_count + 1) node.parents = {id - 1};
     config.nodes.push_back(node);
   }
-  if (options.replica_count == 1) config.allow_bare_majority = true;
   return config;
 }
 

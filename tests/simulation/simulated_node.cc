@@ -206,6 +206,20 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
   record_disk_content();
 }
 
+HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
+  crash_process();
+  HostImage host{disk_.copy_image(), marker_, min_verified_index_};
+  lose_power();
+  replace_disk(disk);
+  return host;
+}
+
+void SimulatedNode::return_to_host(const HostImage& host) {
+  replace_disk(host.disk);
+  marker_ = host.marker;
+  min_verified_index_ = host.min_verified_index;
+}
+
 bool SimulatedNode::is_leader() const { return process_ && !process_->agents.empty() && process_->replica.is_leader(); }
 
 bool SimulatedNode::has_follower_quorum() const { return is_leader() && process_->replica.has_follower_quorum(); }

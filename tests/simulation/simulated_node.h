@@ -30,6 +30,13 @@ struct NodeEnvironment {
   History& history;
 };
 
+// What a host keeps, without a reboot, while its replica runs elsewhere.
+struct HostImage {
+  DiskImage disk;
+  SimulatedMarkerPage marker;
+  Index min_verified_index = 0;
+};
+
 class SimulatedNode {
  public:
   // Formats the disk of a founding member. The process is not running.
@@ -62,6 +69,10 @@ class SimulatedNode {
   void fail_disk_writes();
   // Crashes the process, and replaces all files.
   void replace_disk(const DiskImage& image);
+  // Crashes the process, and moves the replica to a new host with `disk`. Returns the host that it leaves.
+  HostImage move_to_new_host(const DiskImage& disk);
+  // Crashes the process, and moves the replica back.
+  void return_to_host(const HostImage& host);
   // Lets the current process, or else the next one, exit with an Error whose message contains `text`.
   // Any other Error is a Violation.
   void allow_error_exit(std::string text = {}) { allowed_error_texts_.push_back(std::move(text)); }

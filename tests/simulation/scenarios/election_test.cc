@@ -245,13 +245,17 @@ TEST_F(ElectionScenario, SimultaneousCandidatesShareNoVoter) {
 
 TEST_F(ElectionScenario, NoVoteIsSentBeforeItIsDurable) {
   start_cluster({.replica_count = 3});
-  set_drop_rule(
-      [](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kVoteResponse; });
+  // Replica 3 must be the voter, whichever election timeout expires first.
+  set_drop_rule([](const PeerFrame& frame) {
+    return frame.source == 3 &&
+           (frame.type == PeerMessageType::kVoteResponse || frame.type == PeerMessageType::kPreVoteRequest);
+  });
   stall_disks({3}, 100 * kSecond);
   set_partition({1});
   wait_until("replica 2 campaigns", [&] { return get_status(2).term > get_status(1).term; });
   advance_time(kSecond);
-  require_property(get_dropped_frames().empty(), "vote sent before it was durable");
+  require_property(std::ranges::count(get_dropped_frames(), PeerMessageType::kVoteResponse, &PeerFrame::type) == 0,
+                   "vote sent before it was durable");
   stall_disks({3}, 0);
   heal_network();
   converge_cluster();

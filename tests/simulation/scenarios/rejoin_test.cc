@@ -307,6 +307,9 @@ TEST_F(RejoinScenario, HistoryDetectsALossBeyondTheFaultBound) {
 }
 
 TEST_F(RejoinScenario, ReplicaThatHoldsLostEntriesStopsAndPreservesThem) {
+  // More entries than the rejoin rounds of the others append.
+  set_partition({4, 5});
+  commit_commands(10);
   reboot_cluster({2, 3, 4, 5}, {2, 3}, {});
   get_client().pause_process(100 * kSecond);
   get_history().exceed_fault_bound();

@@ -43,12 +43,7 @@ TEST_F(ClusterInitTest, DefaultIsFivePlaintextReplicasOnLoopback) {
   EXPECT_EQ(config.get_node(5).address, make_address("127.0.0.1", 7404));
   EXPECT_EQ(config.get_node(5).metrics_port, 7454);
   EXPECT_EQ(config.get_node(5).data_directory, options.directory / "replica-5");
-  EXPECT_FALSE(config.tls.is_enabled || config.insecure || config.allow_bare_majority || config.fault_injection);
-}
-
-TEST_F(ClusterInitTest, TwoReplicasAllowABareMajority) {
-  options.replica_count = 2;
-  EXPECT_TRUE(create_config().allow_bare_majority);
+  EXPECT_FALSE(config.tls.is_enabled || config.insecure || config.fault_injection);
 }
 
 TEST_F(ClusterInitTest, OverridesReachClusterNodeAndStateMachineKeys) {
