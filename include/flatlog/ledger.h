@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <limits>
 #include <optional>
 
@@ -226,6 +227,34 @@ inline std::optional<HoldDetails> decode_hold_details(Bytes bytes) noexcept {
   std::memcpy(&details, bytes.data() + kResultBytes, sizeof(details));
   return details;
 }
+
+// For programs that apply the log to a ledger instance of their own.
+
+struct AccountRecord {
+  AccountId account_id = 0;
+  Amount available = 0;
+  Amount held = 0;
+};
+
+struct HoldRecord {
+  HoldId hold_id{};
+  AccountId account_id = 0;
+  Amount amount = 0;
+  Nanoseconds deadline_ns = 0;
+};
+
+struct Expiry {
+  HoldRecord hold;
+  Amount available = 0;  // The account's, after the expiry.
+  Amount held = 0;
+};
+
+// Returns the ledger type, whose instances call `observer` for each hold that a timer or a command expires.
+StateMachineType make_observed_type(std::function<void(const Expiry&)> observer);
+
+// Both throw Error unless `machine` is a ledger. The open holds are those that count in `held`, even if overdue.
+void visit_accounts(const StateMachine& machine, const std::function<void(const AccountRecord&)>& visitor);
+void visit_open_holds(const StateMachine& machine, const std::function<void(const HoldRecord&)>& visitor);
 
 }  // namespace ledger
 }  // namespace flatlog

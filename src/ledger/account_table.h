@@ -10,6 +10,7 @@
 
 namespace flatlog::ledger {
 
+// Invariants: available + held <= kMaxBalance, and held is the sum of the account's open holds.
 struct Account {
   AccountId id;
   Amount available;
@@ -26,6 +27,7 @@ class AccountTable {
       : accounts_(allocate_zeroed_array<Account>(memory, capacity)), index_(capacity, memory) {}
 
   [[nodiscard]] std::size_t get_account_count() const { return account_count_; }
+  [[nodiscard]] std::span<const Account> get_accounts() const { return accounts_.first(account_count_); }
   [[nodiscard]] Account& get_account(AccountSlot slot) { return accounts_[slot]; }
   [[nodiscard]] const Account& get_account(AccountSlot slot) const { return accounts_[slot]; }
 
@@ -39,8 +41,9 @@ class AccountTable {
     return position == HashIndex::kNotFound ? kNoAccount : index_.get_value(position);
   }
 
-  // Precondition: `id` is unknown and the table is not full.
+  // Precondition: `id` is unknown.
   AccountSlot create_account(AccountId id) {
+    CHECK_LT(account_count_, accounts_.size());
     const auto slot = static_cast<AccountSlot>(account_count_++);
     accounts_[slot] = {.id = id, .available = 0, .held = 0};
     index_.insert_entry(hasher_.compute_hash(id), slot);

@@ -12,6 +12,7 @@
 #include <limits>
 #include <span>
 
+#include "base/check.h"
 #include "ledger/table_memory.h"
 
 namespace flatlog::ledger {
@@ -23,10 +24,12 @@ class HashIndex {
  public:
   using Position = std::uint32_t;  // Identifies an entry until it is erased.
   static constexpr Position kNotFound = std::numeric_limits<Position>::max();
-  static constexpr std::size_t kMaxCapacity = 1'000'000'000;
+  static constexpr std::size_t kMaxCapacity = 1'600'000'000;
 
   HashIndex(std::size_t capacity, std::pmr::memory_resource& memory)
-      : buckets_(allocate_zeroed_array<Bucket>(memory, capacity / kEntriesPerBucket + 1)) {}
+      : buckets_(allocate_zeroed_array<Bucket>(memory, capacity / kEntriesPerBucket + 1)) {
+    CHECK_LE(capacity, kMaxCapacity);
+  }
 
   // Returns the position of the first entry of `hash` whose value satisfies `is_match`, or kNotFound.
   template <typename Predicate>
@@ -61,6 +64,7 @@ class HashIndex {
 
   // Precondition: the entry at `position` was inserted with `hash`.
   void erase_entry(std::uint64_t hash, Position position) {
+    CHECK_NE(position, kNotFound);
     const std::size_t last_index = position >> kSlotBits;
     for (std::size_t index = get_home_index(hash); index != last_index; index = get_next_index(index)) {
       --buckets_[index].overflow_count;
@@ -150,8 +154,5 @@ class HashIndex {
   std::span<Bucket> buckets_;
   mutable std::array<std::uint32_t, 1024> predictions_{};
 };
-
-// How many records ahead a sequential scan prefetches the bucket.
-inline constexpr std::size_t kScanPrefetchDistance = 16;
 
 }  // namespace flatlog::ledger

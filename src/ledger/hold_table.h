@@ -1,72 +1,111 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <optional>
 #include <span>
 
+#include "base/check.h"
 #include "flatlog/ledger.h"
 #include "ledger/account_table.h"
 #include "ledger/deadline_tree.h"
 #include "ledger/hash_index.h"
 #include "ledger/id_hasher.h"
+#include "ledger/id_record.h"
+#include "ledger/source_table.h"
 
 namespace flatlog::ledger {
+
+// kPermanent is for the ids that are not time-ordered, and for every id that was first used under version 1.
+enum class Retention : std::uint8_t { kPermanent = 0, kForgettable = 1 };
+
+enum class IdNamespace : std::uint8_t { kHold, kDeposit };
 
 struct OpenHold {
   HoldId id;
   Amount amount;
-  AccountSlot account_slot;
+  AccountSlot account_slot : 31;
+  AccountSlot is_forgettable : 1;
   HashIndex::Position index_position;
 };
+static_assert(sizeof(OpenHold) == 32);
 
 using HoldSlot = std::uint32_t;  // Identifies an open hold until any hold is closed.
 
-struct HoldLookup {
-  HoldState state;
-  HoldSlot slot;  // Only for kOpen.
+// At most one is set. Both are valid until the table changes.
+struct IdLookup {
+  const OpenHold* open_hold = nullptr;
+  const IdRecord* record = nullptr;
 };
 
+// docs/ledger.md defines each.
 struct HoldCapacities {
   std::size_t max_holds = 0;
   std::size_t max_early_releases = 0;
+  std::size_t reserved_time_ordered_holds = 0;
+  std::size_t max_remembered_ids = 0;
 };
 
-// Open holds are a dense array, and closed holds a ring in closing order. The order of both depends only
-// on the sequence of calls, so a snapshot is two sequential scans. One index by id covers both.
+// Every known id of a hold or deposit. Open holds are a dense array, and the other ids are records in one ring per
+// Retention. The order of all three depends only on the sequence of calls, so a snapshot is sequential scans. One
+// index by id covers them.
+//
+// Version 1 uses only the permanent ring, and forgets from it by time. Version 2 keeps what it finds there, so the
+// switch moves nothing.
 class HoldTable {
  public:
   HoldTable(const HoldCapacities& capacities, std::pmr::memory_resource& memory);
 
-  // Open and remembered holds, without early releases.
-  [[nodiscard]] std::size_t get_hold_count() const { return open_count_ + closed_count_ - early_release_count_; }
-  [[nodiscard]] std::size_t get_early_release_count() const { return early_release_count_; }
+  // Sets the capacities in force. Precondition: none exceeds the constructor's.
+  void set_limits(const HoldCapacities& limits);
+
+  // Permanent ids, open or not, without early releases.
+  [[nodiscard]] std::size_t get_permanent_count() const {
+    return open_count_ - forgettable_open_count_ + permanent_.get_count() - early_release_count_;
+  }
+  [[nodiscard]] std::size_t get_early_release_count() const { return early_release_count_; }  // Permanent ones.
+  [[nodiscard]] std::size_t get_forgettable_open_count() const { return forgettable_open_count_; }
+  [[nodiscard]] std::size_t get_remembered_count() const { return forgettable_.get_count(); }
   [[nodiscard]] std::span<const OpenHold> get_open_holds() const { return open_holds_.first(open_count_); }
+  [[nodiscard]] HoldSlot get_slot(const OpenHold& hold) const {
+    return static_cast<HoldSlot>(&hold - open_holds_.data());
+  }
   [[nodiscard]] const DeadlineTree& get_deadlines() const { return deadlines_; }
+  [[nodiscard]] const SourceTable& get_sources() const { return sources_; }
+  [[nodiscard]] SourceTable& get_sources() { return sources_; }
 
-  [[nodiscard]] std::optional<HoldLookup> find_hold(HoldId id) const {
-    const HashIndex::Position position =
-        index_.find_entry(hasher_.compute_hash(id), [&](Reference reference) { return get_id(reference) == id; });
-    if (position == HashIndex::kNotFound) return std::nullopt;
-    const Reference reference = index_.get_value(position);
-    if (reference < kFirstClosed) return HoldLookup{.state = HoldState::kOpen, .slot = reference};
-    return HoldLookup{.state = closed_holds_[reference - kFirstClosed].get_state(), .slot = 0};
+  // A permanent record needs the same space as a permanent open hold. A forgettable record always has space.
+  [[nodiscard]] bool has_space_for_hold(Retention retention) const {
+    return get_permanent_count() + forgettable_open_count_ < limits_.max_holds + limits_.reserved_time_ordered_holds &&
+           (retention == Retention::kForgettable || get_permanent_count() < limits_.max_holds);
   }
 
-  // The same, and faster for a prefetched open hold.
-  [[nodiscard]] std::optional<HoldLookup> find_hold_to_close(HoldId id) const {
+  [[nodiscard]] IdLookup find_id(HoldId id, IdNamespace id_namespace) const {
+    IdLookup lookup;
+    const HashIndex::Position position = index_.find_entry(hasher_.compute_hash(id), [&](Reference reference) {
+      if (reference < kFirstPermanent) {
+        lookup = {.open_hold = &open_holds_[reference]};
+        return lookup.open_hold->id == id && id_namespace == IdNamespace::kHold;
+      }
+      lookup = {.record = &get_record(reference)};
+      return lookup.record->id == id && id_namespace == get_namespace(*lookup.record);
+    });
+    return position == HashIndex::kNotFound ? IdLookup{} : lookup;
+  }
+
+  // The same for a hold, and faster for a prefetched open one.
+  [[nodiscard]] IdLookup find_hold_to_close(HoldId id) const {
     const HoldSlot slot = index_.get_predicted_value(hasher_.compute_hash(id));
-    if (slot < open_count_ && open_holds_[slot].id == id) return HoldLookup{.state = HoldState::kOpen, .slot = slot};
-    return find_hold(id);
+    if (slot < open_count_ && open_holds_[slot].id == id) return {.open_hold = &open_holds_[slot]};
+    return find_id(id, IdNamespace::kHold);
   }
 
-  // Precondition: `id` is unknown and get_hold_count() < max_holds.
-  void open_hold(HoldId id, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns);
-  // Never fails for space.
-  void close_hold(HoldSlot slot, HoldState state, std::uint64_t time_ms);
-  // Precondition: `id` is unknown and get_early_release_count() < max_early_releases.
-  void record_early_release(HoldId id, std::uint64_t time_ms);
-  // Forgets up to `max_count` of the oldest closed holds that were closed before `time_ms`.
+  // Precondition: `id` is unknown and has_space_for_hold(retention).
+  void open_hold(HoldId id, Retention retention, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns);
+  // Replaces an open hold by its record. Never fails for space.
+  void close_hold(HoldSlot slot, const IdRecord& record);
+  // Precondition: the id is unknown, and a permanent record has space.
+  void add_record(Retention retention, const IdRecord& record);
+
+  // For version 1. Forgets up to `max_count` of the oldest closed holds that were closed before `time_ms`.
   void forget_holds(std::uint64_t time_ms, std::size_t max_count) {
     if (has_hold_closed_before(time_ms)) erase_oldest_holds(time_ms, max_count);
   }
@@ -75,7 +114,7 @@ class HoldTable {
   std::uint64_t prefetch_bucket(HoldId id) const { return index_.prefetch_bucket(hasher_.compute_hash(id)); }
   [[nodiscard]] HoldSlot prefetch_record(std::uint64_t hash) const {
     const Reference reference = index_.record_prediction(hash);
-    const HoldSlot slot = reference * static_cast<HoldSlot>(reference < kFirstClosed);
+    const HoldSlot slot = reference * static_cast<HoldSlot>(reference < kFirstPermanent);
     prefetch_slot(slot);
     deadlines_.prefetch_slot(slot);
     return slot;
@@ -86,68 +125,80 @@ class HoldTable {
     accounts.prefetch_slot(open_holds_[slot].account_slot);
   }
 
-  void save_snapshot(SnapshotOutput& output) const;
-  void load_snapshot(SnapshotInput& input, const HoldCapacities& limits, std::size_t account_count);
+  // Defined in hold_table_snapshot.cc. Each version has its own format.
+  void save_snapshot(SnapshotOutput& output, StateMachineVersion version) const;
+  void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t account_count);
 
  private:
-  // An index value: a HoldSlot, or kFirstClosed plus a position in closed_holds_.
+  // An index value: a HoldSlot, or one of these constants plus a position in that ring.
   using Reference = std::uint32_t;
-  static constexpr Reference kFirstClosed = Reference{1} << 31;
-  static constexpr unsigned kStateBits = 3;
+  static constexpr Reference kFirstPermanent = Reference{1} << 30;
+  static constexpr Reference kFirstForgettable = Reference{1} << 31;
 
-  struct ClosedHold {
-    HoldId id;
-    std::uint64_t time_and_state;
-
-    [[nodiscard]] std::uint64_t get_time_ms() const { return time_and_state >> kStateBits; }
-    [[nodiscard]] HoldState get_state() const { return static_cast<HoldState>(time_and_state % (1U << kStateBits)); }
-  };
-
-  [[nodiscard]] const HoldId& get_id(Reference reference) const {
-    return reference < kFirstClosed ? open_holds_[reference].id : closed_holds_[reference - kFirstClosed].id;
+  static IdNamespace get_namespace(const IdRecord& record) {
+    return record.outcome.get_state() == IdState::kDeposit ? IdNamespace::kDeposit : IdNamespace::kHold;
   }
-  // Returns the position of the closed hold that is `offset` after the oldest. offset < closed_holds_.size().
-  [[nodiscard]] std::size_t get_ring_position(std::size_t offset) const {
-    const std::size_t position = closed_head_ + offset;
-    return position < closed_holds_.size() ? position : position - closed_holds_.size();
+  [[nodiscard]] const IdRecord& get_record(Reference reference) const {
+    return reference >= kFirstForgettable ? forgettable_.get_record(reference - kFirstForgettable)
+                                          : permanent_.get_record(reference - kFirstPermanent);
   }
-
   [[nodiscard]] bool has_hold_closed_before(std::uint64_t time_ms) const {
-    return closed_count_ != 0 && closed_holds_[closed_head_].get_time_ms() < time_ms;
+    return permanent_.get_count() != 0 && permanent_.get_record_at_offset(0).outcome.get_value() < time_ms;
   }
 
-  Reference append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms);
-  void prefetch_oldest_holds() const;
+  void append_open_hold(const OpenHold& hold, Nanoseconds deadline_ns);
+  Reference append_record(Retention retention, const IdRecord& record);
+  void forget_excess_id();
   void erase_oldest_holds(std::uint64_t time_ms, std::size_t max_count);
-  void erase_oldest_hold();
-  void clear_holds();
-  void load_open_holds(SnapshotInput& input, std::size_t row_count, std::size_t account_count);
-  void load_closed_holds(SnapshotInput& input, std::size_t row_count);
-  HashIndex::Position index_loaded_hold(Reference reference);
+  void erase_oldest_record(RecordRing& ring, Reference first_reference);
+  void prefetch_oldest_records(const RecordRing& ring) const;
 
+  void clear_ids();
+  void load_version_1(SnapshotInput& input, std::size_t account_count);
+  void load_version_2(SnapshotInput& input, std::size_t account_count);
+  void load_open_hold(const std::array<std::uint64_t, 5>& row, Retention retention, std::size_t account_count);
+  void save_records(SnapshotOutput& output, Retention retention) const;
+  void load_records(SnapshotInput& input, Retention retention, std::size_t max_count);
+  void index_loaded_ids();
+  HashIndex::Position index_loaded_id(HoldId id, IdNamespace id_namespace, Reference reference);
+
+  HoldCapacities capacities_;
+  HoldCapacities limits_;
   std::span<OpenHold> open_holds_;
   std::size_t open_count_ = 0;
+  std::size_t forgettable_open_count_ = 0;
   DeadlineTree deadlines_;  // By HoldSlot.
-  std::span<ClosedHold> closed_holds_;
-  std::size_t closed_head_ = 0;
-  std::size_t closed_count_ = 0;  // Includes early releases.
-  std::size_t early_release_count_ = 0;
+  RecordRing permanent_;
+  std::size_t early_release_count_ = 0;  // In permanent_.
+  RecordRing forgettable_;               // Between calls it has at most limits_.max_remembered_ids records.
+  SourceTable sources_;
   HashIndex index_;
   IdHasher hasher_;
 };
 
-inline void HoldTable::open_hold(HoldId id, AccountSlot account_slot, Amount amount, Nanoseconds deadline_ns) {
-  const auto slot = static_cast<HoldSlot>(open_count_++);
-  open_holds_[slot] = {.id = id,
-                       .amount = amount,
-                       .account_slot = account_slot,
-                       .index_position = index_.insert_entry(hasher_.compute_hash(id), slot)};
-  deadlines_.set_deadline(slot, deadline_ns);
+inline void HoldTable::open_hold(HoldId id, Retention retention, AccountSlot account_slot, Amount amount,
+                                 Nanoseconds deadline_ns) {
+  append_open_hold(
+      {.id = id,
+       .amount = amount,
+       .account_slot = account_slot,
+       .is_forgettable = retention == Retention::kForgettable,
+       .index_position = index_.insert_entry(hasher_.compute_hash(id), static_cast<HoldSlot>(open_count_))},
+      deadline_ns);
 }
 
-inline void HoldTable::close_hold(HoldSlot slot, HoldState state, std::uint64_t time_ms) {
+inline void HoldTable::append_open_hold(const OpenHold& hold, Nanoseconds deadline_ns) {
+  CHECK_LT(open_count_, open_holds_.size());
+  open_holds_[open_count_] = hold;
+  forgettable_open_count_ += hold.is_forgettable;
+  deadlines_.set_deadline(open_count_++, deadline_ns);
+}
+
+inline void HoldTable::close_hold(HoldSlot slot, const IdRecord& record) {
+  CHECK_LT(slot, open_count_);
   OpenHold& hold = open_holds_[slot];
-  index_.set_value(hold.index_position, append_closed_hold(hold.id, state, time_ms));
+  index_.set_value(hold.index_position, append_record(static_cast<Retention>(hold.is_forgettable), record));
+  forgettable_open_count_ -= hold.is_forgettable;
 
   const std::size_t last_slot = --open_count_;
   if (slot != last_slot) {
@@ -156,13 +207,33 @@ inline void HoldTable::close_hold(HoldSlot slot, HoldState state, std::uint64_t 
     deadlines_.set_deadline(slot, deadlines_.get_deadline(last_slot));
   }
   deadlines_.set_deadline(last_slot, kNoDeadline);
+  forget_excess_id();
 }
 
-inline HoldTable::Reference HoldTable::append_closed_hold(HoldId id, HoldState state, std::uint64_t time_ms) {
-  const std::size_t position = get_ring_position(closed_count_++);
-  closed_holds_[position] = {.id = id, .time_and_state = time_ms << kStateBits | static_cast<std::uint64_t>(state)};
-  prefetch_line(&closed_holds_[std::min(position + kScanPrefetchDistance, closed_holds_.size() - 1)]);
-  return static_cast<Reference>(kFirstClosed + position);
+inline void HoldTable::add_record(Retention retention, const IdRecord& record) {
+  index_.insert_entry(hasher_.compute_hash(record.id), append_record(retention, record));
+  forget_excess_id();
+}
+
+inline HoldTable::Reference HoldTable::append_record(Retention retention, const IdRecord& record) {
+  if (retention == Retention::kForgettable) return kFirstForgettable + forgettable_.append_record(record);
+  if (record.outcome.get_state() == IdState::kReleasedEarly) ++early_release_count_;
+  return kFirstPermanent + permanent_.append_record(record);
+}
+
+inline void HoldTable::forget_excess_id() {
+  if (forgettable_.get_count() <= limits_.max_remembered_ids) return;
+  sources_.record_forgotten_id(forgettable_.get_record_at_offset(0).id);
+  erase_oldest_record(forgettable_, kFirstForgettable);
+}
+
+inline void HoldTable::erase_oldest_record(RecordRing& ring, Reference first_reference) {
+  const std::size_t position = ring.get_position(0);
+  if (position % kScanPrefetchDistance == 0) prefetch_oldest_records(ring);
+  const std::uint64_t hash = hasher_.compute_hash(ring.get_record(position).id);
+  const auto expected = static_cast<Reference>(first_reference + position);
+  index_.erase_entry(hash, index_.find_entry(hash, [&](Reference reference) { return reference == expected; }));
+  ring.remove_oldest_record();
 }
 
 }  // namespace flatlog::ledger

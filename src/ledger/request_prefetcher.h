@@ -23,12 +23,16 @@ class RequestPrefetcher {
       if (command.size() < kRequestBytes) continue;
       const bool is_closing = load_field<Operation>(command, offsetof(Request, operation)) >= Operation::kRelease;
       account_hashes_[account_count] = load_field<AccountId>(command, offsetof(Request, account_id));
-      hold_hashes_[closing_count] = holds.prefetch_bucket(load_field<HoldId>(command, offsetof(Request, hold_id)));
+      const auto id = load_field<HoldId>(command, offsetof(Request, hold_id));
+      hold_hashes_[closing_count] = holds.prefetch_bucket(id);
+      source_fields_[account_count] = id.low;
       account_count += static_cast<std::size_t>(!is_closing);
       closing_count += static_cast<std::size_t>(is_closing);
     }
     const std::span<std::uint64_t> account_hashes = std::span(account_hashes_).first(account_count);
     for (std::uint64_t& id_then_hash : account_hashes) id_then_hash = accounts.prefetch_bucket(id_then_hash);
+    for (const std::uint64_t low : std::span(source_fields_).first(account_count))
+      holds.get_sources().prefetch_set(low);
     for (std::size_t index = 0; index < closing_count; ++index) {
       hold_slots_[index] = holds.prefetch_record(hold_hashes_[index]);
     }
@@ -46,6 +50,7 @@ class RequestPrefetcher {
 
   std::array<std::uint64_t, kMaxPrefetchCommands> account_hashes_{};
   std::array<std::uint64_t, kMaxPrefetchCommands> hold_hashes_{};
+  std::array<std::uint64_t, kMaxPrefetchCommands> source_fields_{};
   std::array<HoldSlot, kMaxPrefetchCommands> hold_slots_{};
 };
 

@@ -8,6 +8,8 @@
 namespace flatlog::ledger {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
+// How many records ahead a sequential scan prefetches.
+inline constexpr std::size_t kScanPrefetchDistance = 16;
 
 // Returns `count` elements of `memory`, which is zero-filled, without touching them.
 template <typename T>

@@ -189,9 +189,9 @@ TEST(LedgerScaleTest, SnapshotOfManyBlocksRoundTripsAndIsCompact) {
 }
 
 TEST(LedgerMemoryTest, MemoryIsProportionalToTheCapacities) {
-  EXPECT_LT(TestLedger({}).get_memory_bytes(), 200 * kMebibyte);
+  EXPECT_LT(TestLedger({}).get_memory_bytes(), 400 * kMebibyte);
   EXPECT_LT(TestLedger({{"max_accounts", 8}, {"max_holds", 8}, {"max_early_releases", 8}}).get_memory_bytes(),
-            2 * kKibibyte);
+            kMebibyte + 4 * kKibibyte);
 }
 
 TEST(LedgerMemoryTest, CreationDoesNotTouchTheTables) {
