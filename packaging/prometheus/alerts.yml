@@ -58,7 +58,8 @@ groups:
           summary: The p99.99 commit latency is over 5 ms.
           description: Compare flatlog_write_latency_seconds across the replicas.
       - alert: FlatlogTableAlmostFull
-        expr: flatlog_table_used / flatlog_table_capacity > 0.8
+        # max_remembered_ids is a ring, which is full in normal operation.
+        expr: flatlog_table_used{table!="max_remembered_ids"} / flatlog_table_capacity > 0.8
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -109,6 +109,8 @@ tests:
     input_series:
       - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_holds"}', values: 80x4 81x40}
       - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_holds"}', values: 100x44}
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_remembered_ids"}', values: 100x44}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_remembered_ids"}', values: 100x44}
     alert_rule_test:
       - {eval_time: 1m, alertname: FlatlogTableAlmostFull}
       - eval_time: 10m
