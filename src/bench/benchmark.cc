@@ -24,7 +24,10 @@ constexpr std::size_t kDescriptorsPerSubscriber = 4;
 constexpr double kRatePerSleepingThread = 40'000;
 constexpr std::size_t kMaxGeneratorThreadCount = 24;
 constexpr Nanoseconds kLeaseMarginNs = 1800 * kSecond;
-constexpr std::size_t kMinGuardedCpuCount = 6;  // With fewer, the generator cannot spare one.
+// A thread's share of time in which it holds a group grows with the rate, and so does the number of groups. Smaller
+// groups would often have no open hold to close.
+constexpr double kRatePerGroup = 1200;
+constexpr std::size_t kPollerDescriptorCount = 2;
 constexpr std::uint64_t kAccountsLeftFree = 1000;
 
 // Returning memory to the kernel interrupts every CPU that runs a thread of this process, the generators' too.
@@ -38,15 +41,25 @@ std::size_t count_required_descriptors(const Workload& workload) {
   return workload.connection_count + (workload.subscriber_count * kDescriptorsPerSubscriber) + kSpareDescriptorCount;
 }
 
-// Returns whether the descriptor limit allows standby connections, and reserves the descriptors.
-bool reserve_connections(const Workload& workload, std::size_t replica_count) {
+struct DescriptorPlan {
+  bool uses_standby_connections = false;
+  std::size_t max_group_count = 0;
+};
+
+// Fits the connections into the descriptor limit, and reserves the descriptors.
+DescriptorPlan reserve_connections(const Workload& workload, std::size_t replica_count) {
   rlimit limit{};
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  const std::size_t required_count = count_required_descriptors(workload);
+  std::size_t count = count_required_descriptors(workload);
   const std::size_t standby_count = workload.connection_count * (replica_count - 1);
-  const bool has_standby_connections = required_count + standby_count <= limit.rlim_max;
-  reserve_descriptors(required_count + (has_standby_connections ? standby_count : 0));
-  return has_standby_connections;
+  const bool uses_standby_connections = count + standby_count <= limit.rlim_max;
+  if (uses_standby_connections) count += standby_count;
+  // A group's event loop watches every replica. kSpareDescriptorCount covers one group per thread.
+  const std::size_t count_per_group = replica_count + kPollerDescriptorCount;
+  const std::size_t max_group_count =
+      std::min((limit.rlim_max - std::min(count, limit.rlim_max)) / count_per_group, kMaxGroupCount);
+  reserve_descriptors(count + (max_group_count * count_per_group));
+  return {uses_standby_connections, max_group_count};
 }
 
 std::uint64_t draw_run_id() {
@@ -57,7 +70,6 @@ std::uint64_t draw_run_id() {
 struct GeneratorPlacement {
   CpuList cpus;  // Empty: the threads are unpinned.
   std::size_t max_thread_count = 0;
-  std::optional<int> guard_cpu;
 };
 
 // Also moves the calling thread, and so every thread that it starts later, to the background CPUs.
@@ -72,24 +84,33 @@ GeneratorPlacement place_threads(const Workload& workload, const Config& config)
     CpuList background_cpus = threads.background_cpus;
     take_disk_cpus(config, host, background_cpus);
     set_thread_affinity(background_cpus);
-    GeneratorPlacement placement{threads.generator_cpus};
-    if (threads.uses_preemption_guard && placement.cpus.size() >= kMinGuardedCpuCount) {
-      placement.guard_cpu = placement.cpus.back();
-      placement.cpus.pop_back();
-    }
-    placement.max_thread_count = std::min(placement.cpus.size(), kMaxGeneratorThreadCount);
-    return placement;
+    return {threads.generator_cpus, std::min(threads.generator_cpus.size(), kMaxGeneratorThreadCount)};
   }
   const auto thread_count = static_cast<std::size_t>(std::ceil(workload.get_peak_rate() / kRatePerSleepingThread));
   return {{}, std::min(thread_count, std::clamp<std::size_t>(allowed.size() / 2, 1, kMaxGeneratorThreadCount))};
 }
 
+GeneratorOptions plan_generator(const Workload& workload, const Config& config, const ReplicaStatus& leader,
+                                const GeneratorPlacement& placement, const DescriptorPlan& descriptors) {
+  const bool is_spinning = !placement.cpus.empty();
+  // Each group takes one of every replica's connections.
+  const std::size_t max_group_count =
+      std::min({descriptors.max_group_count, (config.max_connections - workload.connection_count) / 2,
+                static_cast<std::size_t>(workload.get_peak_rate() / kRatePerGroup)});
+  const std::size_t group_count = std::max(placement.max_thread_count, is_spinning ? max_group_count : 0);
+  return {
+      .group_plans = plan_groups(workload, group_count, leader.settings.max_window_slots - leader.window_slot_count),
+      .thread_count = std::min(placement.max_thread_count, workload.connection_count),
+      .is_spinning = is_spinning,
+      .uses_standby_connections = descriptors.uses_standby_connections};
+}
+
 // `leader` is the status before the run's first command.
 LoadOptions make_load_options(const Workload& workload, const RunIdentity& identity, const ReplicaStatus& leader,
-                              const GeneratorPlacement& placement) {
+                              const GeneratorPlacement& placement, GeneratorOptions generator) {
   const StateMachineSettings& settings = leader.settings.state_machine;
-  const std::uint64_t free_slot_count = leader.settings.max_window_slots - leader.window_slot_count;
-  return {.identity = identity,
+  generator.identity = identity;
+  return {.generator = std::move(generator),
           .verifier = {.model = {.first_account_id = identity.first_account_id,
                                  .account_count = workload.account_count,
                                  .max_accounts = settings.capacities[0],
@@ -98,8 +119,6 @@ LoadOptions make_load_options(const Workload& workload, const RunIdentity& ident
                                  .closed_hold_retention_ns =
                                      static_cast<Nanoseconds>(settings.parameters[0]) * kMillisecond},
                        .first_index = leader.commit_index + 1},
-          .thread_plans = plan_threads(workload, placement.max_thread_count, free_slot_count),
-          .guard_cpu = placement.guard_cpu,
           .generator_cpus = placement.cpus};
 }
 
@@ -132,7 +151,7 @@ Json run_load(const Workload& workload, ClusterAccess& access, const LoadOptions
               {"tls", config.tls.is_enabled},
               {"connection_count", workload.connection_count},
               {"account_count", workload.account_count},
-              {"standby_connections", options.uses_standby_connections}};
+              {"standby_connections", options.generator.uses_standby_connections}};
   report.update(LoadRun(workload, access, options).run_workload());
   return report;
 }
@@ -169,15 +188,16 @@ std::uint64_t fit_to_ledger(const Workload& workload, const ReplicaStatus& leade
 
 Json run_on_new_cluster(const Workload& workload, const BenchClusterOptions& options) {
   keep_freed_memory();
-  const bool uses_standby_connections =
+  const DescriptorPlan descriptors =
       reserve_connections(workload, std::max<std::size_t>(options.shape.replica_count, 1));
   BenchCluster cluster(workload, options);
   const GeneratorPlacement placement = place_threads(workload, load_config(cluster.get_config_path()));
   ClusterAccess access(cluster.get_config_path(), &cluster);
   const ReplicaStatus leader = wait_for_settings(access);
   check_capacities(workload, access.config, leader);
-  LoadOptions load_options = make_load_options(workload, {.run_id = draw_run_id()}, leader, placement);
-  load_options.uses_standby_connections = uses_standby_connections;
+  const LoadOptions load_options =
+      make_load_options(workload, {.run_id = draw_run_id()}, leader, placement,
+                        plan_generator(workload, access.config, leader, placement, descriptors));
   return run_load(workload, access, load_options);
 }
 
@@ -186,7 +206,7 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
   workload.faults.clear();
   keep_freed_memory();
   const Config config = load_config(config_path);
-  const bool uses_standby_connections = reserve_connections(workload, config.get_founding_membership().count_voters());
+  const DescriptorPlan descriptors = reserve_connections(workload, config.get_founding_membership().count_voters());
   const GeneratorPlacement placement = place_threads(workload, config);
   ClusterAccess access(config_path, nullptr);
   check_capacities(workload, config, wait_for_settings(access));
@@ -195,8 +215,8 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
   AccountLease lease(access.client, run_id, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
   const ReplicaStatus leader = access.wait_for_leader(lease.get_last_index());
   workload.account_count = fit_to_ledger(workload, leader, lease);
-  LoadOptions load_options = make_load_options(workload, {run_id, lease.get_first_account_id()}, leader, placement);
-  load_options.uses_standby_connections = uses_standby_connections;
+  LoadOptions load_options = make_load_options(workload, {run_id, lease.get_first_account_id()}, leader, placement,
+                                               plan_generator(workload, config, leader, placement, descriptors));
   load_options.verifier.is_cluster_shared = true;
   Json report = run_load(workload, access, load_options);
   const ProgressBar progress("Waiting for the last holds to expire");

@@ -17,6 +17,7 @@ namespace {
 constexpr Nanoseconds kHoldRetentionNs = kSecond;
 constexpr std::uint64_t kSpareHoldCount = 65'536;
 constexpr std::uint64_t kSpareConnectionCount = 96;  // Funding, monitoring, admin and faults.
+constexpr std::size_t kManySessionCount = 18'000;
 constexpr std::uint64_t kSpareWindowSlotCount = 32 * std::uint64_t{kFundingWindowSize};
 
 constexpr std::size_t kMaxPipelinedConnectionCount = 256;
@@ -153,8 +154,11 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
   const std::size_t node_count = shape.replica_count + workload.observer_count;
   // A reconnecting session has two connections until the server notices that the old one is closed.
   const std::uint64_t connection_count = workload.connection_count + kSpareConnectionCount;
+  // Each gateway group has one more. With very many sessions, a replica has no descriptors to spare for many groups.
+  const std::uint64_t extra_count = workload.connection_count > kManySessionCount ? 128 : 2 * kMaxGroupCount;
   std::vector<std::string> overrides{
-      fmt::format("max_connections={}", connection_count + std::min<std::uint64_t>(workload.connection_count, 128)),
+      fmt::format("max_connections={}",
+                  connection_count + std::min<std::uint64_t>(2 * workload.connection_count, extra_count)),
       fmt::format("max_sessions={}", connection_count),
       fmt::format("max_window_slots={}", window_slot_count),
       fmt::format("max_subscribers={}", workload.subscriber_count + (2 * node_count) + 16),

@@ -3,17 +3,17 @@
 #include <deque>
 #include <optional>
 
-#include "bench/generator.h"
+#include "bench/request_ring.h"
 #include "bench/run_statistics.h"
 #include "bench/verification_pipeline.h"
 
 namespace flatlog::bench {
 
-// Moves finished requests from the generators to the statistics and the verifier, off the generators' CPUs.
+// Moves finished requests from the generator's rings to the statistics and the verifier, off the generator's CPUs.
 class Collector {
  public:
   // All arguments outlive the collector.
-  Collector(std::deque<Generator>& generators, VerificationPipeline& pipeline, const EventLog& events);
+  Collector(std::vector<RequestRing*> rings, VerificationPipeline& pipeline, const EventLog& events);
 
   // Call before warmup starts. `start_ns` is its end.
   void start_statistics(const Workload& workload, Nanoseconds start_ns) { statistics_.emplace(workload, start_ns); }
@@ -34,11 +34,11 @@ class Collector {
     Index max_index = 0;
   };
 
-  std::deque<Generator>& generators_;
+  std::vector<RequestRing*> rings_;
   VerificationPipeline& pipeline_;
   const EventLog& events_;
   std::optional<RunStatistics> statistics_;
-  std::vector<Nanoseconds> last_due_times_ns_;  // By generator.
+  std::vector<Nanoseconds> last_due_times_ns_;  // By ring.
   std::vector<Outcome> outcomes_;               // Of the current batch; a member so that it keeps its capacity.
   std::deque<BatchBounds> batch_bounds_;
   Index min_future_index_ = 0;

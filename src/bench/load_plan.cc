@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <random>
+#include <utility>
 
 #include "bench/sampling.h"
 
@@ -13,6 +15,21 @@ namespace {
 constexpr double kWindowSeconds = 0.5;
 constexpr double kWindowStandardDeviations = 4;
 constexpr std::uint32_t kMinWindowSize = 64;
+
+// Gives each offset of the arrival cycle to one group, at random and in exact proportion to the groups' fractions.
+void assign_cycle(std::vector<GroupPlan>& plans, std::size_t phase_index, std::uint64_t seed) {
+  std::vector<std::uint32_t> offsets(kArrivalCycleLength);
+  std::iota(offsets.begin(), offsets.end(), 0);
+  std::ranges::shuffle(offsets, std::mt19937_64(seed));
+  double end_fraction = 0;
+  for (auto first = offsets.begin(); GroupPlan & plan : plans) {
+    PhaseShare& share = plan.phases[phase_index];
+    end_fraction += share.fraction;
+    const auto last = offsets.begin() + std::llround(end_fraction * kArrivalCycleLength);
+    share.cycle_offsets.assign(std::exchange(first, last), last);
+    std::ranges::sort(share.cycle_offsets);
+  }
+}
 
 }  // namespace
 
@@ -33,22 +50,22 @@ std::vector<std::uint32_t> compute_window_sizes(const Workload& workload, std::u
   return sizes;
 }
 
-std::vector<ThreadPlan> plan_threads(const Workload& workload, std::size_t max_thread_count,
-                                     std::uint64_t max_window_slots) {
+std::vector<GroupPlan> plan_groups(const Workload& workload, std::size_t max_group_count,
+                                   std::uint64_t max_window_slots) {
   const std::vector<std::uint32_t> window_sizes = compute_window_sizes(workload, max_window_slots);
   std::vector<std::vector<double>> weights;
   weights.reserve(workload.phases.size());
   for (const Phase& phase : workload.phases) {
     weights.push_back(compute_zipf_probabilities(workload.connection_count, phase.connection_zipf));
   }
-  std::vector<ThreadPlan> plans(std::min(max_thread_count, workload.connection_count));
+  std::vector<GroupPlan> plans(std::min(max_group_count, workload.connection_count));
   for (std::size_t index = 0; index < plans.size(); ++index) {
-    plans[index] = {.thread_index = index, .thread_count = plans.size()};
+    plans[index] = {.group_index = index};
     plans[index].phases.resize(workload.phases.size());
   }
-  const auto get_load = [](const ThreadPlan& plan) { return std::pair(plan.peak_rate, plan.window_sizes.size()); };
+  const auto get_load = [](const GroupPlan& plan) { return std::pair(plan.peak_rate, plan.window_sizes.size()); };
   for (std::size_t connection = 0; connection < workload.connection_count; ++connection) {
-    ThreadPlan& plan = *std::ranges::min_element(plans, {}, get_load);
+    GroupPlan& plan = *std::ranges::min_element(plans, {}, get_load);
     plan.window_sizes.push_back(window_sizes[connection]);
     for (std::size_t phase_index = 0; phase_index < workload.phases.size(); ++phase_index) {
       const Phase& phase = workload.phases[phase_index];
@@ -56,8 +73,12 @@ std::vector<ThreadPlan> plan_threads(const Workload& workload, std::size_t max_t
       share.connection_weights.push_back(weights[phase_index][connection]);
       share.fraction += weights[phase_index][connection];
       plan.peak_rate = std::max(plan.peak_rate, phase.rate * share.fraction);
-      plan.max_burst_size = std::max(plan.max_burst_size, phase.burst_size);
+      const double burst_size = static_cast<double>(phase.burst_size) * std::min(2 * share.fraction, 1.0);
+      plan.max_burst_size = std::max(plan.max_burst_size, static_cast<std::uint64_t>(std::ceil(burst_size)));
     }
+  }
+  for (std::size_t phase_index = 0; phase_index < workload.phases.size(); ++phase_index) {
+    if (workload.phases[phase_index].arrival != Arrival::kPoisson) assign_cycle(plans, phase_index, workload.seed);
   }
   return plans;
 }

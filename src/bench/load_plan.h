@@ -1,4 +1,4 @@
-// Divides a workload among generator threads.
+// Divides a workload among gateway groups.
 #pragma once
 
 #include <cstdint>
@@ -11,20 +11,23 @@ namespace flatlog::bench {
 
 inline constexpr Nanoseconds kHoldTimeoutNs = 2 * kSecond;
 inline constexpr std::uint32_t kFundingWindowSize = 4096;
+inline constexpr std::size_t kMaxGroupCount = 256;
+// Uniform and burst arrivals give the requests of a phase to the groups in a pattern of this length.
+inline constexpr std::uint32_t kArrivalCycleLength = 65'536;
 
-// The part of a phase that one thread generates.
+// The part of a phase that one group generates.
 struct PhaseShare {
-  std::vector<double> connection_weights;  // The fraction of the phase's requests, for each of the thread's sessions.
-  double fraction = 0;                     // Their sum.
+  std::vector<double> connection_weights;    // The fraction of the phase's requests, for each of the group's sessions.
+  double fraction = 0;                       // Their sum.
+  std::vector<std::uint32_t> cycle_offsets;  // Its requests in each arrival cycle, sorted. Empty for Poisson arrivals.
 };
 
-struct ThreadPlan {
-  std::size_t thread_index = 0;
-  std::size_t thread_count = 0;
+struct GroupPlan {
+  std::size_t group_index = 0;
   std::vector<std::uint32_t> window_sizes;  // One session each.
   std::vector<PhaseShare> phases;
   double peak_rate = 0;
-  std::uint64_t max_burst_size = 0;
+  std::uint64_t max_burst_size = 0;  // Twice its mean share of the largest burst.
 };
 
 // Returns the number of requests that each connection's session must be able to have unfinished: its
@@ -32,8 +35,8 @@ struct ThreadPlan {
 // `max_window_slots`, as far as possible.
 std::vector<std::uint32_t> compute_window_sizes(const Workload& workload, std::uint64_t max_window_slots);
 
-// Assigns each connection, busiest first, to the thread with the least load. Uses at most one thread per connection.
-std::vector<ThreadPlan> plan_threads(const Workload& workload, std::size_t max_thread_count,
-                                     std::uint64_t max_window_slots);
+// Assigns each connection, busiest first, to the group with the least load. Uses at most one group per connection.
+std::vector<GroupPlan> plan_groups(const Workload& workload, std::size_t max_group_count,
+                                   std::uint64_t max_window_slots);
 
 }  // namespace flatlog::bench

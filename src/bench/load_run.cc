@@ -1,6 +1,7 @@
 #include "bench/load_run.h"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -14,7 +15,6 @@ namespace {
 // Requests are aggregated this long after they were due, when the monitor has seen the events around them.
 constexpr Nanoseconds kCollectionDelayNs = 5 * StatusMonitor::kPollIntervalNs;
 constexpr Nanoseconds kCollectionIntervalNs = 20 * kMillisecond;
-constexpr int kGuardChecksPerLoop = 100'000;  // Between reads of the generators' cache lines.
 constexpr Nanoseconds kStartDelayNs = 50 * kMillisecond;
 constexpr Nanoseconds kLogReadTimeoutNs = 300 * kSecond;
 
@@ -25,16 +25,10 @@ double estimate_request_count(const Workload& workload) {
   return count;
 }
 
-std::deque<Generator> create_generators(const GeneratorContext& context, const std::vector<ThreadPlan>& plans) {
-  std::deque<Generator> generators;
-  for (const ThreadPlan& plan : plans) generators.emplace_back(context, plan);
-  return generators;
-}
-
-Json format_generators(const std::deque<Generator>& generators, const CpuList& cpus) {
+Json format_generator_threads(const Generator& generator, const CpuList& cpus) {
   Json threads = Json::array();
-  for (const Generator& generator : generators) {
-    const ThreadUsage& usage = generator.get_usage();
+  while (threads.size() < generator.get_thread_count()) {
+    const ThreadUsage& usage = generator.get_usage(threads.size());
     threads.push_back({{"cpu", cpus.empty() ? Json() : Json(cpus.at(threads.size()))},
                        {"allocations", usage.allocation_count},
                        {"page_faults", usage.page_fault_count},
@@ -50,21 +44,10 @@ LoadRun::LoadRun(const Workload& workload, ClusterAccess& access, const LoadOpti
     : workload_(workload),
       access_(access),
       generator_cpus_(options.generator_cpus),
-      guard_cpu_(options.guard_cpu),
-      pipeline_(access.config, *access.subscriber_network, options.verifier, options.identity.run_id,
+      pipeline_(access.config, *access.subscriber_network, options.verifier, options.generator.identity.run_id,
                 estimate_request_count(workload), workload.get_peak_rate()),
-      context_{.workload = workload,
-               .identity = options.identity,
-               .client = access.client,
-               .is_spinning = !options.generator_cpus.empty(),
-               .uses_standby_connections = options.uses_standby_connections,
-               .verifier_read_index = pipeline_.get_log_follower().get_next_index()},
-      generators_(create_generators(context_, options.thread_plans)),
-      collector_(generators_, pipeline_, access.events) {}
-
-bool LoadRun::have_generators_reached(GeneratorStage stage) const {
-  return std::ranges::all_of(generators_, [&](const Generator& generator) { return generator.get_stage() >= stage; });
-}
+      generator_(workload, access.client, options.generator, pipeline_.get_log_follower().get_next_index()),
+      collector_(generator_.get_request_rings(), pipeline_, access.events) {}
 
 void LoadRun::collect_until(const std::function<bool()>& condition, Nanoseconds delay_ns) {
   access_.wait_for_cluster(
@@ -79,44 +62,35 @@ void LoadRun::collect_until(const std::function<bool()>& condition, Nanoseconds 
       kEndOfTime);
 }
 
-void LoadRun::start_generators() {
-  if (guard_cpu_) {
-    PreemptionGuard& guard = guard_.emplace(*guard_cpu_, std::span(generator_cpus_).first(generators_.size()));
-    generator_threads_.start_thread("generator-guard", {*guard_cpu_}, [this, &guard](const std::stop_token& stop) {
-      while (context_.warmup_start_ns == 0 && !stop.stop_requested()) sleep_for(kMillisecond);
-      while (!have_generators_reached(GeneratorStage::kFinished) && !stop.stop_requested()) {
-        for (int count = 0; count < kGuardChecksPerLoop; ++count) guard.check_next_thread(read_monotonic_ns());
-      }
-    });
-  }
-  for (std::size_t index = 0; index < generators_.size(); ++index) {
+void LoadRun::start_generator() {
+  for (std::size_t index = 0; index < generator_.get_thread_count(); ++index) {
     generator_threads_.start_thread(fmt::format("generator-{}", index),
                                     generator_cpus_.empty() ? CpuList{} : CpuList{generator_cpus_.at(index)},
                                     [this, index](const std::stop_token& stop) {
-                                      if (guard_) guard_->register_thread(index);
-                                      generators_[index].run_load(stop);
+                                      // Shortens preemptions. Without the privilege it fails, which only adds to the
+                                      // lag.
+                                      if (!generator_cpus_.empty()) setpriority(PRIO_PROCESS, 0, PRIO_MIN);
+                                      generator_.run_thread(index, stop);
                                     });
   }
 }
 
 void LoadRun::prepare_cluster() {
-  start_generators();
+  start_generator();
   {
     const auto account_count = static_cast<double>(workload_.account_count);
     ProgressBar progress(fmt::format("Funding {} accounts", format_number(account_count)));
     const auto is_funded = [&] {
       if (const auto failure = pipeline_.get_log_follower().get_failure())
         throw_error("cannot read the log: {}", *failure);
-      double funded_count = 0;
-      for (const Generator& generator : generators_) funded_count += static_cast<double>(generator.get_funded_count());
-      progress.show_progress(funded_count / account_count);
-      return have_generators_reached(GeneratorStage::kConnecting);
+      progress.show_progress(static_cast<double>(generator_.get_funded_count()) / account_count);
+      return generator_.get_stage() > GeneratorStage::kFunding;
     };
     collect_until(is_funded, 0);
   }
   const ProgressBar progress(
       fmt::format("Opening {} connections", format_number(static_cast<double>(workload_.connection_count))));
-  collect_until([this] { return have_generators_reached(GeneratorStage::kReady); }, 0);
+  collect_until([this] { return generator_.get_stage() == GeneratorStage::kReady; }, 0);
   if (access_.wait_for_catch_up().size() < access_.config.nodes.size() && access_.own_cluster != nullptr) {
     throw_error("not all nodes caught up before warmup:{}", access_.describe_nodes());
   }
@@ -136,7 +110,7 @@ void LoadRun::run_phases() {
                                      *access_.client_network, *access_.admin_network, access_.client},
                     workload_, start_ns);
   }
-  context_.warmup_start_ns = warmup_start_ns;
+  generator_.start_load(warmup_start_ns);
   ProgressBar progress(fmt::format("Running {} s of warmup and {} s of load", convert_to_seconds(workload_.warmup_ns),
                                    convert_to_seconds(workload_.get_duration_ns())));
   const auto is_finished = [&] {
@@ -145,7 +119,7 @@ void LoadRun::run_phases() {
     progress.show_progress(
         static_cast<double>(now_ns - warmup_start_ns) / static_cast<double>(end_ns - warmup_start_ns),
         fmt::format("{} requests, {} misses", collector_.get_request_count(), collector_.get_miss_count()));
-    return now_ns >= end_ns + kCollectionDelayNs && have_generators_reached(GeneratorStage::kFinished);
+    return now_ns >= end_ns + kCollectionDelayNs && generator_.get_stage() == GeneratorStage::kFinished;
   };
   collect_until(is_finished, kCollectionDelayNs);
   collector_.collect_requests(kEndOfTime);
@@ -195,7 +169,8 @@ Json LoadRun::run_workload() {
   generator_threads_.stop_threads();
   Json report = verify_run();
   report["host_steal_ms"] = steal_ms;
-  report["generator_threads"] = format_generators(generators_, generator_cpus_);
+  report["generator_threads"] = format_generator_threads(generator_, generator_cpus_);
+  report["gateway_group_count"] = generator_.get_group_count();
   report.update(collector_.format_report(counters));
   return report;
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "bench/cluster_access.h"
@@ -8,17 +7,13 @@
 #include "bench/fault_runner.h"
 #include "bench/generator.h"
 #include "bench/verification_pipeline.h"
-#include "os/preemption_guard.h"
 
 namespace flatlog::bench {
 
 struct LoadOptions {
-  RunIdentity identity;
+  GeneratorOptions generator;
   VerifierOptions verifier;
-  std::vector<ThreadPlan> thread_plans;
-  std::optional<int> guard_cpu;  // For the PreemptionGuard of the generator threads.
-  CpuList generator_cpus;        // One for each thread. Empty: unpinned threads that sleep when idle.
-  bool uses_standby_connections = true;
+  CpuList generator_cpus;  // At least one for each thread. Empty: the threads are unpinned.
 };
 
 // One run of a workload against a serving cluster: funding, warmup, the phases and faults, and verification.
@@ -31,9 +26,8 @@ class LoadRun {
   Json run_workload();
 
  private:
-  [[nodiscard]] bool have_generators_reached(GeneratorStage stage) const;
   void collect_until(const std::function<bool()>& condition, Nanoseconds delay_ns);
-  void start_generators();
+  void start_generator();
   void prepare_cluster();
   void run_phases();
   Json verify_run();
@@ -41,11 +35,8 @@ class LoadRun {
   const Workload& workload_;
   ClusterAccess& access_;
   CpuList generator_cpus_;
-  std::optional<int> guard_cpu_;
-  std::optional<PreemptionGuard> guard_;
   VerificationPipeline pipeline_;
-  GeneratorContext context_;
-  std::deque<Generator> generators_;
+  Generator generator_;
   Collector collector_;
   std::optional<SubscriberGroup> subscribers_;
   std::optional<FaultRunner> faults_;

@@ -16,7 +16,7 @@ struct BatchedRequest {
   bool is_last_of_session = true;
 };
 
-// Groups the overdue requests of one generator thread by session. Sessions are in the order of their first request,
+// Groups the overdue requests of one gateway group by session. Sessions are in the order of their first request,
 // and each session's requests keep their order. Only the constructor allocates.
 class RequestBatch {
  public:

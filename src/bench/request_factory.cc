@@ -11,7 +11,7 @@ namespace {
 constexpr ledger::Amount kFundingAmount = ledger::Amount{1} << 46U;
 constexpr ledger::Amount kMaxHoldAmount = 10'000;
 constexpr Nanoseconds kMaxOpenHoldAgeNs = kHoldTimeoutNs * 3 / 4;
-constexpr unsigned kHoldIdThreadShift = 48;
+constexpr unsigned kHoldIdGroupShift = 48;
 constexpr std::size_t kMinOpenHoldCapacity = 1024;
 
 std::vector<double> get_size_weights(const Phase& phase) {
@@ -20,23 +20,23 @@ std::vector<double> get_size_weights(const Phase& phase) {
   return weights;
 }
 
-std::size_t compute_open_hold_capacity(const ThreadPlan& plan) {
+std::size_t compute_open_hold_capacity(const GroupPlan& plan) {
   const auto hold_count = static_cast<std::size_t>(plan.peak_rate * kMaxOpenHoldAgeNs / kSecond);
   return std::bit_ceil(hold_count + plan.max_burst_size + kMinOpenHoldCapacity);
 }
 
 }  // namespace
 
-std::uint64_t derive_seed(std::uint64_t seed, std::size_t thread_index, std::uint64_t purpose) {
-  return compute_checksum(view_bytes(std::array<std::uint64_t, 3>{seed, thread_index, purpose}));
+std::uint64_t derive_seed(std::uint64_t seed, std::size_t group_index, std::uint64_t purpose) {
+  return compute_checksum(view_bytes(std::array<std::uint64_t, 3>{seed, group_index, purpose}));
 }
 
-RequestFactory::RequestFactory(const Workload& workload, const ThreadPlan& plan, const RunIdentity& identity,
+RequestFactory::RequestFactory(const Workload& workload, const GroupPlan& plan, const RunIdentity& identity,
                                Arena& arena)
     : identity_(identity),
-      random_(derive_seed(workload.seed, plan.thread_index, 1)),
-      payload_random_(derive_seed(workload.seed, plan.thread_index, 2)),
-      last_hold_id_(plan.thread_index << kHoldIdThreadShift),
+      random_(derive_seed(workload.seed, plan.group_index, 1)),
+      payload_random_(derive_seed(workload.seed, plan.group_index, 2)),
+      last_hold_id_(plan.group_index << kHoldIdGroupShift),
       open_holds_(arena.allocate_array<OpenHold>(compute_open_hold_capacity(plan))) {
   for (std::size_t index = 0; index < workload.phases.size(); ++index) {
     const Phase& phase = workload.phases[index];

@@ -33,10 +33,10 @@ struct OpenHold {
   Nanoseconds send_time_ns = 0;
 };
 
-// Makes the requests of one generator thread. Only the constructor allocates.
+// Makes the requests of one gateway group. Only the constructor allocates.
 class RequestFactory {
  public:
-  RequestFactory(const Workload& workload, const ThreadPlan& plan, const RunIdentity& identity, Arena& arena);
+  RequestFactory(const Workload& workload, const GroupPlan& plan, const RunIdentity& identity, Arena& arena);
 
   std::size_t draw_session_index(std::size_t phase_index) { return phases_[phase_index].sessions.draw_index(random_); }
   // Makes a request of the phase's mix, to be sent at about `time_ns`. A release or settle names the oldest open
@@ -73,7 +73,7 @@ class RequestFactory {
   std::array<std::byte, ledger::kMaxRequestBytes> buffer_{};
 };
 
-// Returns a seed for one purpose of one thread, unrelated to those of others.
-std::uint64_t derive_seed(std::uint64_t seed, std::size_t thread_index, std::uint64_t purpose);
+// Returns a seed for one purpose of one group, unrelated to those of others.
+std::uint64_t derive_seed(std::uint64_t seed, std::size_t group_index, std::uint64_t purpose);
 
 }  // namespace flatlog::bench

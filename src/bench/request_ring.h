@@ -7,35 +7,25 @@
 
 #include "base/arena.h"
 #include "base/prefetch.h"
-#include "bench/history.h"
-#include "bench/sample.h"
+#include "bench/request_slot.h"
 
 namespace flatlog::bench {
 
-struct alignas(kCacheLineBytes) RequestSlot {
-  Sample sample;
-  Outcome outcome;
-  std::uint64_t subject_number = 0;     // The id of a hold, or the account index of a deposit.
-  std::uint32_t hold_amount = 0;        // 0 unless the request is a hold.
-  std::uint16_t reconnection_slot = 0;  // Of its session; see Generator::reconnection_end_times_ns_.
-  std::atomic<bool> is_finished = false;
-};
-
-// The requests of one generator thread, in due order. The generator adds each before it sends it, and
+// The requests of one gateway group or funder, in due order. That producer adds each before it sends it, and
 // finishes them in any order; one consumer removes them in order.
 class RequestRing {
  public:
   RequestRing(Arena& arena, std::size_t min_capacity)
       : slots_(arena.allocate_array<RequestSlot>(std::bit_ceil(min_capacity))) {}
 
-  // Generator.
+  // Producer.
   [[nodiscard]] bool is_full() {
     const std::uint64_t tail = tail_.load(std::memory_order_relaxed);
     if (tail - cached_head_ == slots_.size()) cached_head_ = head_.load(std::memory_order_acquire);
     return tail - cached_head_ == slots_.size();
   }
 
-  // Generator. Returns the new request's number. Precondition: !is_full().
+  // Producer. Returns the new request's number. Precondition: !is_full().
   std::uint64_t add_request(Nanoseconds due_time_ns) {
     const std::uint64_t number = tail_.load(std::memory_order_relaxed);
     RequestSlot& slot = get_slot(number);
@@ -46,10 +36,15 @@ class RequestRing {
     return number;
   }
 
+  // Producer. No request is added afterwards.
+  void close_ring() { is_closed_ = true; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+
   [[nodiscard]] RequestSlot& get_slot(std::uint64_t number) const { return slots_[number & (slots_.size() - 1)]; }
 
   void prefetch_slot(std::uint64_t number) const {
     prefetch_for_write(&get_slot(number).sample);
+    prefetch_for_write(&get_slot(number).outcome.index);
     prefetch_for_write(&get_slot(number).is_finished);
   }
 
@@ -72,6 +67,7 @@ class RequestRing {
   static constexpr std::uint64_t kPrefetchDistance = 8;
 
   std::span<RequestSlot> slots_;
+  std::atomic<bool> is_closed_ = false;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;
   std::uint64_t cached_head_ = 0;

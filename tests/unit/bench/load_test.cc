@@ -20,14 +20,15 @@ Workload load_example(const std::string& name) {
   return load_workload(std::filesystem::path(FLATLOG_WORKLOAD_DIRECTORY) / (name + ".toml"));
 }
 
-// Returns the number of requests of all threads by due time, for one second without warmup.
+// Returns the number of requests of all groups by due time, for one second without warmup.
 std::map<Nanoseconds, std::size_t> draw_due_times(Arrival arrival, std::uint64_t burst_size) {
   Workload workload = load_example("peak");
   workload.warmup_ns = 0;
-  workload.phases = {{.duration_ns = kSecond, .rate = 90'000, .arrival = arrival, .burst_size = burst_size}};
+  workload.phases = {
+      {.duration_ns = kSecond, .rate = 90'000, .arrival = arrival, .burst_size = burst_size, .connection_zipf = 1}};
   std::map<Nanoseconds, std::size_t> counts;
-  for (const ThreadPlan& plan : plan_threads(workload, 9, kUnlimitedSlots)) {
-    FastRandom random(derive_seed(1, plan.thread_index, 0));
+  for (const GroupPlan& plan : plan_groups(workload, 250, kUnlimitedSlots)) {
+    FastRandom random(derive_seed(1, plan.group_index, 0));
     ArrivalSchedule schedule(workload, plan);
     while (const std::optional<DueRequest> request = schedule.draw_request(random)) ++counts[request->offset_ns];
   }
@@ -60,21 +61,25 @@ TEST(ZipfSamplerTest, CoversOneRankAndFiftyMillion) {
   EXPECT_THAT(max_rank, testing::AllOf(testing::Gt(45'000'000), testing::Lt(50'000'000)));
 }
 
-TEST(ArrivalScheduleTest, ThreadsTogetherOfferTheRate) {
+TEST(ArrivalScheduleTest, GroupsTogetherOfferTheRate) {
   EXPECT_NEAR(count_requests(draw_due_times(Arrival::kPoisson, 1)), 90'000, 1'000);
-  EXPECT_NEAR(count_requests(draw_due_times(Arrival::kUniform, 1)), 90'000, 9);
+  const std::map<Nanoseconds, std::size_t> counts = draw_due_times(Arrival::kUniform, 1);
+  EXPECT_EQ(count_requests(counts), 90'000);
+  for (Nanoseconds previous_ns = -11'111; const auto& [offset_ns, count] : counts) {
+    ASSERT_THAT(offset_ns - std::exchange(previous_ns, offset_ns), testing::AnyOf(11'111, 11'112));
+  }
 }
 
-TEST(ArrivalScheduleTest, BurstIsDueAtOneInstantOnAllThreads) {
+TEST(ArrivalScheduleTest, BurstIsDueAtOneInstantInAllGroups) {
   const std::map<Nanoseconds, std::size_t> counts = draw_due_times(Arrival::kBurst, 300);
   EXPECT_EQ(counts.size(), 300);
-  for (const auto& [offset_ns, count] : counts) EXPECT_NEAR(static_cast<double>(count), 300, 9) << offset_ns;
+  for (const auto& [offset_ns, count] : counts) EXPECT_EQ(count, 300) << offset_ns;
 }
 
 TEST(LoadPlanTest, BalancesSkewedConnections) {
-  const std::vector<ThreadPlan> plans = plan_threads(load_example("peak"), 9, kUnlimitedSlots);
+  const std::vector<GroupPlan> plans = plan_groups(load_example("peak"), 9, kUnlimitedSlots);
   std::size_t session_count = 0;
-  for (const ThreadPlan& plan : plans) {
+  for (const GroupPlan& plan : plans) {
     EXPECT_NEAR(plan.peak_rate, 300'000.0 / 9, 200);
     session_count += plan.window_sizes.size();
   }
@@ -87,7 +92,7 @@ TEST(LoadPlanTest, WindowsCoverHalfASecondWithinTheLimits) {
   EXPECT_EQ(windows.front(), 2048);  // 3,400 requests per second.
   EXPECT_EQ(compute_window_sizes(workload, 200'000).front(), 1024);
   workload.connection_count = 1;
-  const std::vector<ThreadPlan> plans = plan_threads(workload, 9, kUnlimitedSlots);
+  const std::vector<GroupPlan> plans = plan_groups(workload, 9, kUnlimitedSlots);
   ASSERT_EQ(plans.size(), 1);
   EXPECT_THAT(plans[0].window_sizes, testing::ElementsAre(kMaxWindowSize));
 }
@@ -95,7 +100,7 @@ TEST(LoadPlanTest, WindowsCoverHalfASecondWithinTheLimits) {
 TEST(RequestFactoryTest, FollowsTheMixAndClosesEachOpenHoldOnce) {
   const Workload workload = load_example("peak");
   Arena arena(kGibibyte);
-  RequestFactory factory(workload, plan_threads(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
+  RequestFactory factory(workload, plan_groups(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
   std::map<std::uint64_t, ledger::Amount> open_holds;
   std::set<std::uint64_t> command_ids;
   std::map<ledger::Operation, double> counts;
@@ -122,7 +127,7 @@ TEST(RequestFactoryTest, NeverNamesAHoldThatIsAboutToExpire) {
   Workload workload = load_example("peak");
   workload.phases[0].mix = {0, 0, 1, 0};
   Arena arena(kGibibyte);
-  RequestFactory factory(workload, plan_threads(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
+  RequestFactory factory(workload, plan_groups(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
   factory.add_open_hold({1000, 5, 0});
   factory.add_open_hold({2000, 5, kSecond});
   EXPECT_EQ(factory.make_request(0, kHoldTimeoutNs - kMillisecond).request.hold_id.low, 2000);

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "bench/history.h"
+#include "bench/request_factory.h"
+#include "bench/sample.h"
+#include "flatlog/client.h"
+
+namespace flatlog::bench {
+
+inline constexpr Nanoseconds kRequestTimeoutNs = 10 * kSecond;
+
+// One request, from its creation until the collector has taken it.
+struct alignas(kCacheLineBytes) RequestSlot {
+  void describe_request(const PreparedRequest& prepared);
+  // Fills in the sample and the outcome, and offers an accepted hold to `factory`. Does not set is_finished.
+  void record_completion(const Completion& completion, Nanoseconds now_ns, RequestFactory& factory);
+
+  Sample sample;
+  Outcome outcome;
+  std::uint64_t subject_number = 0;  // The id of a hold, or the account index of a deposit.
+  std::uint32_t hold_amount = 0;     // 0 unless the request is a hold.
+  std::uint32_t session_index = 0;   // In its group.
+  std::atomic<bool> is_finished = false;
+};
+
+}  // namespace flatlog::bench
