@@ -35,7 +35,7 @@ install_build_packages() {
 install_test_packages() {
   install_build_packages
   install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-xxhash \
-    python3-pip python3-setuptools python3-wheel gnuplot-nox
+    python3-pip python3-setuptools python3-wheel gnuplot-nox patch
 }
 
 # Prints CMAKE_BUILD_PARALLEL_LEVEL if it is set. Otherwise allows one compiler per core and per GiB of

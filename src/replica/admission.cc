@@ -1,7 +1,5 @@
 #include "replica/admission.h"
 
-#include "base/mutation.h"
-
 namespace flatlog {
 namespace {
 
@@ -29,8 +27,7 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::sp
 }
 
 bool Admission::has_applied_term_start() const {
-  return raft_.can_serve() &&
-         (state_.get_applied_id().index >= raft_.get_term_start_index() || is_mutation_active("serve_before_no_op"));
+  return raft_.can_serve() && state_.get_applied_id().index >= raft_.get_term_start_index();
 }
 
 bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
@@ -48,7 +45,6 @@ bool Admission::is_log_full(std::size_t unwritten_bytes) const {
 // No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
 // they filled its log, it could never store the no-op that commits them.
 bool Admission::is_uncommitted_tail_too_long(std::size_t added_entry_count) const {
-  if (is_mutation_active("unbounded_uncommitted_tail")) return false;
   const Index commit_index = log_.get_commit_index();
   const std::size_t padding_bytes =
       (log_.get_last_index() + added_entry_count - commit_index) * storage_statistics_.block_size_bytes.load();
@@ -61,8 +57,7 @@ Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preced
   const std::size_t preceding_bytes = preceding_count * kMaxEntryBytes;
   if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
   const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
-                       is_uncommitted_tail_too_long(preceding_count) ||
-                       (!raft_.has_quorum_log_space() && !is_mutation_active("ignore_follower_log_space"));
+                       is_uncommitted_tail_too_long(preceding_count) || !raft_.has_quorum_log_space();
   return is_full ? Reason::kLogFull : Reason::kNone;
 }
 
@@ -194,10 +189,8 @@ void Admission::admit_command(const Requester& requester, Session& session, Sequ
   }
   const SessionTable& sessions = state_.get_sessions();
   WindowSlot& slot = sessions.get_window_slot(session, sequence);
-  if (!is_mutation_active("skip_deduplication")) {
-    if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
-    if (is_in_flight(requester, slot.admitted_index)) return replies_.defer_reply(requester, log_.get_last_index());
-  }
+  if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
+  if (is_in_flight(requester, slot.admitted_index)) return replies_.defer_reply(requester, log_.get_last_index());
   if (!reserve_space(requester, payload.size())) return;
   session.admitted_mark = mark;
   slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,

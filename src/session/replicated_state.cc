@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/bytes.h"
-#include "base/mutation.h"
 #include "session/checksum_output.h"
 
 namespace flatlog {
@@ -83,7 +82,7 @@ void ReplicatedState::apply_command(const Entry& entry) {
   Session* session = sessions_.find_session(header.session_id);
   CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
   CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
-  CHECK(sessions_.find_result(*session, header.sequence) == nullptr || is_mutation_active("skip_deduplication"));
+  CHECK(sessions_.find_result(*session, header.sequence) == nullptr);
   WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
   session->replicated.mark = header.sequence - header.mark_distance;
 

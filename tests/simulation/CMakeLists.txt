@@ -11,18 +11,39 @@ flatlog_set_compile_options(flatlog_simulator)
 target_link_libraries(flatlog_simulator PRIVATE flatlog_simulation CLI11::CLI11)
 set_target_properties(flatlog_simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-# The product's files that contain deliberate bugs, compiled again with them. Linked first, these objects
-# replace the libraries' own.
-file(GLOB_RECURSE product_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.cc)
+# Copies of the product's files, patched with deliberate bugs. Linked first, these objects replace the libraries' own.
+set(mutation_directory ${CMAKE_CURRENT_SOURCE_DIR}/mutations)
+file(GLOB patches CONFIGURE_DEPENDS ${mutation_directory}/*.patch)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patches})
+foreach(patch IN LISTS patches)
+  file(STRINGS ${patch} sources REGEX "^\\+\\+\\+ b/")
+  list(TRANSFORM sources REPLACE "^\\+\\+\\+ b/" "")
+  foreach(source IN LISTS sources)
+    list(APPEND patched_sources ${source})
+    list(APPEND patches_of_${source} ${patch})
+  endforeach()
+endforeach()
+list(REMOVE_DUPLICATES patched_sources)
 add_library(flatlog_mutations OBJECT)
+foreach(source IN LISTS patched_sources)
+  add_custom_command(
+    OUTPUT patched/${source}
+    COMMAND ${mutation_directory}/apply_patches.sh ${CMAKE_CURRENT_BINARY_DIR}/patched ${source} ${patches_of_${source}}
+    DEPENDS ${PROJECT_SOURCE_DIR}/${source} ${patches_of_${source}} ${mutation_directory}/apply_patches.sh
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  target_sources(flatlog_mutations PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/patched/${source})
+endforeach()
+file(GLOB_RECURSE product_sources RELATIVE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src/*.cc)
 foreach(source IN LISTS product_sources)
-  file(STRINGS ${source} mutation_lines REGEX "is_mutation_active")
-  if(mutation_lines)
-    target_sources(flatlog_mutations PRIVATE ${source})
+  file(STRINGS ${PROJECT_SOURCE_DIR}/${source} mutation_lines REGEX "is_mutation_active")
+  if(mutation_lines AND NOT source IN_LIST patched_sources)
+    target_sources(flatlog_mutations PRIVATE ${PROJECT_SOURCE_DIR}/${source})
   endif()
 endforeach()
+target_compile_options(flatlog_mutations PRIVATE -include ${mutation_directory}/mutation.h)
+set_target_properties(flatlog_mutations PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 flatlog_set_compile_options(flatlog_mutations)
-target_compile_definitions(flatlog_mutations PUBLIC FLATLOG_MUTATIONS)
+target_compile_definitions(flatlog_mutations PRIVATE FLATLOG_MUTATIONS)
 target_link_libraries(flatlog_mutations PUBLIC flatlog_replica)
 
 add_executable(flatlog_mutation_simulator main.cc)
@@ -31,9 +52,13 @@ target_link_libraries(flatlog_mutation_simulator PRIVATE flatlog_mutations flatl
 set_target_properties(flatlog_mutation_simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
-add_executable(simulation_test ${scenario_sources})
-flatlog_set_compile_options(simulation_test)
-target_link_libraries(simulation_test PRIVATE flatlog_mutations flatlog_simulation GTest::gtest GTest::gmock)
+add_library(flatlog_scenarios OBJECT ${scenario_sources})
+flatlog_set_compile_options(flatlog_scenarios)
+target_link_libraries(flatlog_scenarios PUBLIC flatlog_simulation GTest::gtest_main GTest::gmock)
+add_executable(simulation_test)
+target_link_libraries(simulation_test PRIVATE flatlog_scenarios)
+add_executable(mutation_test)
+target_link_libraries(mutation_test PRIVATE flatlog_mutations flatlog_scenarios)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 
 # A sanitizer makes each seed several times slower, and adds nothing to the mutation tests.
@@ -46,14 +71,16 @@ set_tests_properties(RandomRun.FixedSeeds PROPERTIES PROCESSORS 2)
 
 # Passes if a random run with the deliberate bug `name` fails with a message that matches `pattern`.
 function(flatlog_add_random_mutation_test name pattern)
-  add_test(NAME Mutation.${name} COMMAND flatlog_mutation_simulator --mutation ${name} --seeds 1..2000 --max-failures 1)
-  set_tests_properties(Mutation.${name} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: [^\n]*(${pattern})")
+  add_test(NAME Mutation.${name} COMMAND flatlog_mutation_simulator --seeds 1..2000 --max-failures 1)
+  set_tests_properties(Mutation.${name} PROPERTIES ENVIRONMENT FLATLOG_MUTATION=${name}
+                                                   PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: [^\n]*(${pattern})")
 endfunction()
 
 # The same for a bug that random runs need too many seeds for, and the scenario `test_name`.
 function(flatlog_add_scenario_mutation_test name test_name pattern)
-  add_test(NAME Mutation.${name} COMMAND simulation_test --mutation=${name} --gtest_filter=*.${test_name})
-  set_tests_properties(Mutation.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${pattern}")
+  add_test(NAME Mutation.${name} COMMAND mutation_test --gtest_filter=*.${test_name})
+  set_tests_properties(Mutation.${name} PROPERTIES ENVIRONMENT FLATLOG_MUTATION=${name}
+                                                   PASS_REGULAR_EXPRESSION "${pattern}")
 endfunction()
 
 set(lost_commit "differ|conflicts with|applied twice|verified without the log|two leaders|stale read")

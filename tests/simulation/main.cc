@@ -5,7 +5,6 @@
 #include <cstdio>
 
 #include "base/check.h"
-#include "base/mutation.h"
 #include "simulation/random_run.h"
 #include "simulation/seed_sweep.h"
 
@@ -20,15 +19,6 @@ void parse_seed_range(const std::string& text, SweepOptions& options) {
       !CLI::detail::lexical_cast(last_text, options.last_seed) || options.first_seed > options.last_seed) {
     throw CLI::ValidationError("--seeds", fmt::format("\"{}\" is not SEED or FIRST..LAST with FIRST <= LAST", text));
   }
-}
-
-void activate_mutation([[maybe_unused]] const std::string& name) {
-#ifdef FLATLOG_MUTATIONS
-  static const std::string kName = name;
-  active_mutation = kName;
-#else
-  throw CLI::ValidationError("--mutation", "this build has no mutations; run flatlog_mutation_simulator");
-#endif
 }
 
 // Runs in this process, so that a debugger sees the failure.
@@ -53,7 +43,6 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->capture_default_str();
   app.add_flag("--verbose", is_verbose, "Print every fault and log message, and stop at the first failure");
-  app.add_option_function<std::string>("--mutation", activate_mutation, "Activate a deliberate bug");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (is_verbose) {
