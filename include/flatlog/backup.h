@@ -14,15 +14,18 @@ namespace flatlog {
 struct BackupResult {
   Index snapshot_index = 0;  // 0 if the backup has all entries from index 1 instead.
   Index last_index = 0;
+  Index commit_index = 0;           // Below last_index if no leader confirmed the entries above it.
+  std::vector<ReplicaId> node_ids;  // The nodes whose logs were compared.
 };
 
-// Creates `directory`, which must not exist, with a snapshot and the entries after it, at least up to
-// the commit index at the time of the call. The directory appears only when it is complete and synced.
+// Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command
+// that was acknowledged before the call and that a reachable node holds, with or without a leader. The directory
+// appears only when it is complete and synced.
 BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory);
 
 struct ArchiveOptions {
   Index last_index = kMaxIndex;
-  // If no node retains the next entry, store a snapshot and continue after it instead of failing.
+  // If no node retains the next entry, continue at the first one that a node retains, and store a snapshot.
   bool allows_gap = false;
   std::uint64_t file_size_bytes = std::uint64_t{256} << 20;
   // Called at least every 100 ms while the cluster is reachable, with the last synced index. False stops.
@@ -43,6 +46,7 @@ struct RestoreOptions {
 struct RestoreResult {
   Index last_index = 0;
   std::uint64_t state_checksum = 0;  // Equals the original cluster's at last_index.
+  Index first_new_index = 0;         // Of the new cluster's first entry, far above any index of the original.
 };
 
 // Creates the data directories of the new cluster in `config_path`, in place of `flatlog format`.

@@ -44,7 +44,8 @@ struct Disconnect {
   std::string message;  // Names the node and the cause.
 };
 
-// Every node was tried, and none that answered retains the next entry.
+// Every node was tried, and none that answered retains the next entry. That includes the indexes that a
+// restore lost, which the restored cluster never uses.
 class IndexNotRetained : public Error {
  public:
   IndexNotRetained(Index requested_index, Index first_available_index);
@@ -52,6 +53,16 @@ class IndexNotRetained : public Error {
 
  private:
   Index first_available_index_;
+};
+
+// The entry before the next one is not committed, so the position comes from another cluster.
+class IndexBeyondLog : public Error {
+ public:
+  IndexBeyondLog(Index requested_index, Index commit_index);
+  [[nodiscard]] Index get_commit_index() const { return commit_index_; }
+
+ private:
+  Index commit_index_;
 };
 
 // No node could serve the subscription for unavailable_timeout_ns, or all rejected the handshake.
@@ -77,7 +88,7 @@ struct CommittedCommand {
   Bytes payload;
 };
 
-// Not thread-safe. It remains usable after IndexNotRetained and ClusterUnavailable.
+// Not thread-safe. It remains usable after IndexNotRetained, IndexBeyondLog and ClusterUnavailable.
 class Subscriber {
  public:
   // `config_path` is the cluster's cluster.toml. Throws Error for invalid options. Connects on first use.
@@ -87,8 +98,8 @@ class Subscriber {
   Subscriber& operator=(Subscriber&& other) noexcept;
 
   // Returns the next commands, which are valid until the next call and already applied to
-  // get_state_machine(). Empty after `timeout_ns` or once is_finished(). Throws IndexNotRetained and
-  // ClusterUnavailable.
+  // get_state_machine(). Empty after `timeout_ns` or once is_finished(). Throws IndexNotRetained,
+  // IndexBeyondLog and ClusterUnavailable.
   std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
 
   // True once every entry up to last_index was read.

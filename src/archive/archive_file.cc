@@ -25,10 +25,13 @@ FilePointer open_file(const fs::path& path, const char* mode) {
   return file;
 }
 
-const char* get_extension(ArchiveFileType type) { return type == ArchiveFileType::kEntries ? ".entries" : ".snapshot"; }
+const char* get_extension(ArchiveFileType type) {
+  if (type == ArchiveFileType::kUncommitted) return ".uncommitted";
+  return type == ArchiveFileType::kEntries ? ".entries" : ".snapshot";
+}
 
-// An entries file is named by its first index, and a snapshot by its last one.
-Index get_name_offset(ArchiveFileType type) { return type == ArchiveFileType::kEntries ? 1 : 0; }
+// A file of entries is named by its first index, and a snapshot by its last one.
+Index get_name_offset(ArchiveFileType type) { return type == ArchiveFileType::kSnapshot ? 0 : 1; }
 
 std::string format_file_name(ArchiveFileType type, Index base_index) {
   return fmt::format("{:020}{}", base_index + get_name_offset(type), get_extension(type));
@@ -74,9 +77,9 @@ ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
     : path_(name.path), file_(open_file(path_, access == Access::kRead ? "re" : "r+e")) {
   const bool is_complete = read_bytes(view_mutable_bytes(header_)) == sizeof(ArchiveHeader);
   position_ = 0;
-  if (is_complete && header_.magic == kArchiveMagic && header_.version != kArchiveVersion) {
-    throw_error("{} has archive format version {}, and this build reads version {}; upgrade flatlog", path_.string(),
-                header_.version, kArchiveVersion);
+  if (is_complete && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap) {
+    throw_error("{} has archive format version {}, and this build reads up to version {}; upgrade flatlog",
+                path_.string(), header_.version, kArchiveVersionAfterGap);
   }
   if (!is_complete || header_.header_checksum != compute_header_checksum(header_) ||
       path_.filename() != format_file_name(header_.type, header_.base_id.index)) {

@@ -14,8 +14,16 @@ namespace flatlog {
 
 inline constexpr std::uint64_t kArchiveMagic = 0x48435241474F4C46;  // "FLOGARCH"
 inline constexpr std::uint32_t kArchiveVersion = 1;
+// Of an entries file that follows a gap, whose base_id has only an index.
+inline constexpr std::uint32_t kArchiveVersionAfterGap = 2;
 
-enum class ArchiveFileType : std::uint32_t { kEntries = 1, kSnapshot = 2 };
+enum class ArchiveFileType : std::uint32_t {
+  kEntries = 1,
+  kSnapshot = 2,
+  // Entries that no node knew to be committed when a backup was made. They count only where they continue the last
+  // committed entry of all files, because a later leader may have replaced them.
+  kUncommitted = 3,
+};
 
 // The cluster that a file came from.
 struct ArchiveOrigin {
@@ -34,8 +42,9 @@ struct ArchiveHeader {
   // Of the content that was synced before this header was written. Damage within it is corruption;
   // beyond it, an interrupted write.
   std::uint64_t synced_size_bytes = 0;
-  std::uint64_t content_checksum = 0;  // Snapshots only. Entries have their own.
-  std::uint64_t header_checksum = 0;   // Of the preceding bytes.
+  // Of a snapshot's content, or after a gap of the first entry's header. Other entries have their own.
+  std::uint64_t content_checksum = 0;
+  std::uint64_t header_checksum = 0;  // Of the preceding bytes.
 };
 static_assert(sizeof(ArchiveHeader) == 136);
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "protocol/entry_chain.h"
 #include "session/checksum_output.h"
 
 namespace flatlog {
@@ -42,7 +43,9 @@ std::optional<Entry> EntryFileReader::read_entry() {
   }
   Bytes bytes = buffer.first(size_bytes);
   const std::optional<Entry> entry = take_entry(bytes);
-  if (entry && verify_entry(*entry, last_id_)) {
+  const bool has_intact_header = !is_index_only(last_id_) || compute_checksum(buffer.first(sizeof(EntryHeader))) ==
+                                                                 file_.get_header().content_checksum;
+  if (entry && has_intact_header && verify_successor(*entry, last_id_)) {
     last_id_ = entry->get_id();
     verified_bytes_ += size_bytes;
     return entry;
@@ -50,6 +53,11 @@ std::optional<Entry> EntryFileReader::read_entry() {
   if (verified_bytes_ >= file_.get_header().synced_size_bytes) return std::nullopt;
   throw_error("{} is corrupt or truncated at entry {}; replace it with an intact copy, or stop at index {}",
               file_.get_path().string(), last_id_.index + 1, last_id_.index);
+}
+
+bool EntryFileReader::match_last_id(const EntryId& id) {
+  if (is_index_only(last_id_)) last_id_ = id;
+  return last_id_ == id;
 }
 
 ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories) {
@@ -63,6 +71,8 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories)
       entry_files_.push_back({names[index], index + 1 < names.size() ? names[index + 1].base_index : kMaxIndex});
     }
     std::ranges::copy(list_archive_files(directory, ArchiveFileType::kSnapshot), std::back_inserter(snapshot_files_));
+    std::ranges::copy(list_archive_files(directory, ArchiveFileType::kUncommitted),
+                      std::back_inserter(uncommitted_files_));
   }
   std::ranges::stable_sort(entry_files_, {}, [](const EntryFile& file) { return file.name.base_index; });
   std::ranges::stable_sort(snapshot_files_, {}, &ArchiveFileName::base_index);
@@ -87,6 +97,21 @@ EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(S
   return file.get_header().base_id;
 }
 
+const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& committed_id) const {
+  const ArchiveFileName* best_name = nullptr;
+  EntryId best_id = committed_id;
+  for (const ArchiveFileName& name : uncommitted_files_) {
+    ArchiveFile file = open_file(name);
+    EntryFileReader reader(file);
+    bool has_committed_id = reader.get_last_id() == committed_id;
+    while (reader.read_entry()) has_committed_id |= reader.get_last_id() == committed_id;
+    if (!has_committed_id || !is_more_up_to_date(reader.get_last_id(), best_id)) continue;
+    best_name = &name;
+    best_id = reader.get_last_id();
+  }
+  return best_name;
+}
+
 Index ArchiveReader::read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
                                   const std::function<void(const Entry&)>& visit_entry) const {
   Index next_index = first_index;
@@ -103,10 +128,11 @@ Index ArchiveReader::read_entries(Index first_index, Index last_index, std::opti
 
 std::optional<Entry> ArchiveCursor::read_entry() {
   while (reader_ || open_next_file()) {
-    if (previous_ && previous_->index == reader_->get_last_id().index && *previous_ != reader_->get_last_id()) {
+    if (previous_ && previous_->index == reader_->get_last_id().index && !reader_->match_last_id(*previous_)) {
       throw_error("entry {} in {} differs from that in the other files; use the files of one history", previous_->index,
                   file_->get_path().string());
     }
+    if (reader_->get_last_id().index > highest_id_.index) highest_id_ = reader_->get_last_id();
     const std::optional<Entry> entry = reader_->read_entry();
     if (!entry) {
       reader_.reset();
@@ -133,7 +159,10 @@ bool ArchiveCursor::open_next_file() {
     ++next_file_position_;
     return true;
   }
-  return false;
+  if (std::exchange(has_read_committed_files_, true)) return false;
+  const ArchiveFileName* name = archive_.select_uncommitted_file(highest_id_);
+  if (name != nullptr) reader_.emplace(file_.emplace(archive_.open_file(*name)));
+  return name != nullptr;
 }
 
 }  // namespace flatlog

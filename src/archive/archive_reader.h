@@ -19,6 +19,10 @@ class EntryFileReader {
   // Returns the next entry, valid until the next call, or nullopt at the end or at an interrupted write.
   std::optional<Entry> read_entry();
 
+  // Returns whether the last entry read, or the one before the file, may be `id`, which has the same index. After a
+  // gap that entry is unknown, so read_entry then verifies that the first one follows `id`.
+  bool match_last_id(const EntryId& id);
+
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
 
@@ -47,6 +51,7 @@ class ArchiveReader {
 
   // Calls `visit_entry` for the entries from `first_index` to `last_index`, or to the end if that is
   // kMaxIndex. They must follow `previous`, if given. Returns the last index visited, or first_index - 1.
+  // The entries end with those of the most up-to-date .uncommitted file that continues the committed ones.
   Index read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
                      const std::function<void(const Entry&)>& visit_entry) const;
 
@@ -59,10 +64,13 @@ class ArchiveReader {
   };
 
   [[nodiscard]] ArchiveFile open_file(const ArchiveFileName& name) const;
+  // Returns null if no file continues `committed_id`.
+  [[nodiscard]] const ArchiveFileName* select_uncommitted_file(const EntryId& committed_id) const;
 
   ArchiveOrigin origin_;
   std::vector<EntryFile> entry_files_;  // By base index.
   std::vector<ArchiveFileName> snapshot_files_;
+  std::vector<ArchiveFileName> uncommitted_files_;
 };
 
 // Reads the entries of an ArchiveReader, which outlives it, one at a time.
@@ -70,7 +78,7 @@ class ArchiveCursor {
  public:
   // The entry at `first_index` must follow `previous`, if given.
   ArchiveCursor(const ArchiveReader& archive, Index first_index, std::optional<EntryId> previous)
-      : archive_(archive), next_index_(first_index), previous_(previous) {}
+      : archive_(archive), next_index_(first_index), previous_(previous), highest_id_(previous.value_or(EntryId{})) {}
   ArchiveCursor(const ArchiveCursor&) = delete;
   ArchiveCursor& operator=(const ArchiveCursor&) = delete;
 
@@ -84,7 +92,9 @@ class ArchiveCursor {
   const ArchiveReader& archive_;
   Index next_index_;
   std::optional<EntryId> previous_;
+  EntryId highest_id_;  // Of all entries read, those before first_index included.
   std::size_t next_file_position_ = 0;
+  bool has_read_committed_files_ = false;
   std::optional<ArchiveFile> file_;
   std::optional<EntryFileReader> reader_;  // Of file_.
 };

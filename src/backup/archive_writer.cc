@@ -1,8 +1,22 @@
 #include "backup/archive_writer.h"
 
 #include "archive/archive_reader.h"
+#include "protocol/entry_chain.h"
 
 namespace flatlog {
+namespace {
+
+Index find_missing_snapshot_index(const std::filesystem::path& directory, std::span<const ArchiveFileName> names) {
+  const std::vector<ArchiveFileName> snapshots = list_archive_files(directory, ArchiveFileType::kSnapshot);
+  Index index = 0;
+  for (const ArchiveFileName& name : names) {
+    if (!snapshots.empty() && name.base_index <= snapshots.back().base_index) continue;
+    if (is_index_only(ArchiveFile(name, ArchiveFile::Access::kRead).get_header().base_id)) index = name.base_index;
+  }
+  return index;
+}
+
+}  // namespace
 
 ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const ArchiveOrigin& origin,
                              std::uint64_t file_size_bytes)
@@ -19,16 +33,24 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
   }
   last_id_ = reader.get_last_id();
   file.truncate_content(reader.get_verified_bytes());
+  sync_entries();
+  missing_snapshot_index_ = find_missing_snapshot_index(directory, names);
 }
 
 void ArchiveWriter::append_entries(Bytes entries) {
   if (entries.empty()) return;
-  if (!file_ || file_->get_position() >= file_size_bytes_) start_file();
+  if (!file_ || file_->get_position() >= file_size_bytes_) start_file(entries);
   file_->append_bytes(entries);
   while (const std::optional<Entry> entry = take_entry(entries)) last_id_ = entry->get_id();
 }
 
 void ArchiveWriter::append_snapshot(const SnapshotInfo& info, SnapshotInput& content) {
+  store_snapshot(info, content);
+  last_id_ = info.last_id;
+  start_file({});
+}
+
+void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& content) {
   ArchiveFile file(directory_, {.type = ArchiveFileType::kSnapshot,
                                 .origin = origin_,
                                 .base_id = info.last_id,
@@ -40,17 +62,39 @@ void ArchiveWriter::append_snapshot(const SnapshotInfo& info, SnapshotInput& con
     file.append_bytes(buffer);
   }
   file.publish_file();
-  last_id_ = info.last_id;
-  start_file();
+  if (info.last_id.index >= missing_snapshot_index_) missing_snapshot_index_ = 0;
+}
+
+void ArchiveWriter::skip_to_index(Index index) {
+  CHECK(index > last_id_.index + 1);
+  sync_entries();
+  file_.reset();
+  last_id_ = {.index = index - 1};
+  missing_snapshot_index_ = last_id_.index;
+}
+
+void ArchiveWriter::store_uncommitted_entries(Bytes entries) {
+  if (entries.empty()) return;
+  if (!file_) start_file({});
+  ArchiveFile file(directory_, {.type = ArchiveFileType::kUncommitted, .origin = origin_, .base_id = last_id_});
+  file.append_bytes(entries);
+  file.publish_file();
 }
 
 void ArchiveWriter::sync_entries() {
   if (file_ && file_->get_position() != file_->get_header().synced_size_bytes) file_->sync_content();
+  if (!is_index_only(last_id_)) synced_index_ = last_id_.index;
 }
 
-void ArchiveWriter::start_file() {
+// `entries` are the first that the file will get, if they follow a gap.
+void ArchiveWriter::start_file(Bytes entries) {
   sync_entries();
-  file_.emplace(directory_, ArchiveHeader{.type = ArchiveFileType::kEntries, .origin = origin_, .base_id = last_id_});
+  ArchiveHeader header{.type = ArchiveFileType::kEntries, .origin = origin_, .base_id = last_id_};
+  if (is_index_only(last_id_)) {
+    header.version = kArchiveVersionAfterGap;
+    header.content_checksum = compute_checksum(entries.first(sizeof(EntryHeader)));
+  }
+  file_.emplace(directory_, header);
   file_->publish_file();
 }
 

@@ -14,22 +14,35 @@ class ArchiveWriter {
   // Creates or locks `directory`, and removes an interrupted write from its end.
   ArchiveWriter(const std::filesystem::path& directory, const ArchiveOrigin& origin, std::uint64_t file_size_bytes);
 
+  // Has only an index until the first entry after a gap is appended.
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
+  // Of the last entry at the time of the last sync_entries, or of the construction.
+  [[nodiscard]] Index get_synced_index() const { return synced_index_; }
+  // The last index of the newest gap if no snapshot is at or above it, and otherwise 0.
+  [[nodiscard]] Index get_missing_snapshot_index() const { return missing_snapshot_index_; }
 
   // Precondition: `entries` are verified, and follow get_last_id().
   void append_entries(Bytes entries);
   // Stores a snapshot above get_last_id(), and continues after it.
   void append_snapshot(const SnapshotInfo& info, SnapshotInput& content);
+  // Stores a snapshot, and leaves get_last_id() unchanged.
+  void store_snapshot(const SnapshotInfo& info, SnapshotInput& content);
+  // Leaves a gap, and continues at `index`.
+  void skip_to_index(Index index);
+  // Stores verified entries that follow get_last_id() and are not known to be committed.
+  void store_uncommitted_entries(Bytes entries);
   void sync_entries();
 
  private:
-  void start_file();
+  void start_file(Bytes entries);
 
   std::filesystem::path directory_;
   FileDescriptor lock_;
   ArchiveOrigin origin_;
   std::uint64_t file_size_bytes_;
   EntryId last_id_;
+  Index synced_index_ = 0;
+  Index missing_snapshot_index_ = 0;
   std::optional<ArchiveFile> file_;
 };
 

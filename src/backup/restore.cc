@@ -4,6 +4,7 @@
 #include "flatlog/backup.h"
 #include "provision/format_replica.h"
 #include "stream/local_state.h"
+#include "stream/restored_index.h"
 
 namespace flatlog {
 namespace {
@@ -61,10 +62,13 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   LocalState local(config, type);
   ReplicatedState& state = local.state;
   replay_archive(reader, options.last_index, state);
+  const RestoreResult result{state.get_applied_id().index, state.compute_state_checksum(),
+                             compute_restored_first_index(state.get_applied_id().index + 1, config.cluster_id)};
+  state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());
   const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
   for (const ReplicaId id : ids) format_replica(config, id, snapshot);
-  return {state.get_applied_id().index, state.compute_state_checksum()};
+  return result;
 }
 
 }  // namespace flatlog

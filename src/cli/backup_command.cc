@@ -1,5 +1,5 @@
 // flatlog backup, archive, read-archive and restore.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "archive/archive_reader.h"
 #include "cli/built_in_types.h"
@@ -43,9 +43,15 @@ struct RestoreArguments {
 void run_backup(const BackupArguments& arguments) {
   const BackupResult result = create_backup(arguments.config_path, arguments.directory);
   if (arguments.is_json) {
-    print_json({{"snapshot_index", result.snapshot_index}, {"last_index", result.last_index}});
+    print_json({{"snapshot_index", result.snapshot_index},
+                {"last_index", result.last_index},
+                {"commit_index", result.commit_index},
+                {"nodes", result.node_ids}});
   } else {
     fmt::print("Backed up to index {} in {}.\n", result.last_index, arguments.directory.string());
+    if (result.last_index == result.commit_index) return;
+    fmt::print("No leader confirmed the entries from index {}, which come from the best log of nodes {}.\n",
+               result.commit_index + 1, fmt::join(result.node_ids, ", "));
   }
 }
 
@@ -95,9 +101,11 @@ void run_restore(const RestoreArguments& arguments) {
   const RestoreResult result = restore_cluster(arguments.config_path, arguments.options, type);
   const std::string checksum = fmt::format("{:016x}", result.state_checksum);
   if (arguments.is_json) {
-    print_json({{"last_index", result.last_index}, {"state_checksum", checksum}});
+    print_json(
+        {{"last_index", result.last_index}, {"state_checksum", checksum}, {"first_new_index", result.first_new_index}});
   } else {
-    fmt::print("Restored to index {}, with state checksum {}.\n", result.last_index, checksum);
+    fmt::print("Restored to index {}, with state checksum {}. The new log starts at index {}.\n", result.last_index,
+               checksum, result.first_new_index);
   }
 }
 
@@ -122,7 +130,7 @@ void add_archive_command(CLI::App& app) {
   add_backup_options(*command, *arguments, "The archive to create or continue");
   add_decimal_option(*command, "--to", arguments->options.last_index, "The last index; without it, follow the log", 1);
   command->add_flag("--allow-gap", arguments->options.allows_gap,
-                    "If the next entry is no longer retained, continue from a snapshot");
+                    "If the next entry is no longer retained, continue at the first one that is");
   add_decimal_option(*command, "--file-size-mib", arguments->file_size_mib, "Start a new file at this size", 1)
       ->capture_default_str();
   command->callback([arguments] { run_archive_command(*arguments); });

@@ -21,6 +21,7 @@ void add_backup_command(CLI::App& app);
 void add_archive_command(CLI::App& app);
 void add_read_archive_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_recover_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 

@@ -28,6 +28,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_archive_command(app);
   add_read_archive_command(app);
   add_restore_command(app);
+  add_recover_command(app);
   add_bench_command(app);
   add_doctor_command(app);
   try {

@@ -9,6 +9,7 @@ namespace flatlog {
 namespace {
 
 constexpr int kNotRetainedExitCode = 3;
+constexpr int kBeyondLogExitCode = 4;
 
 struct TailArguments {
   std::filesystem::path config_path;
@@ -24,17 +25,15 @@ void print_commands(Subscriber& subscriber, CommandPrinter& printer) {
   }
 }
 
-[[noreturn]] void report_not_retained(const IndexNotRetained& error, bool is_json) {
-  const Index first_index = error.get_first_available_index();
-  const std::string message =
-      fmt::format("{}; use --from {}, or read older commands from an archive", error.what(), first_index);
+// `report` has the error's name and message, and its other fields.
+[[noreturn]] void exit_with_error(const Json& report, int exit_code, bool is_json) {
   if (is_json) {
-    const Json report = {{"error", "index_not_retained"}, {"first_available_index", first_index}, {"message", message}};
     fmt::print(stderr, "{}\n", report.dump());
   } else {
-    fmt::print(stderr, "flatlog: index_not_retained: {}\n", message);
+    fmt::print(stderr, "flatlog: {}: {}\n", report.at("error").get<std::string>(),
+               report.at("message").get<std::string>());
   }
-  throw CLI::RuntimeError(kNotRetainedExitCode);
+  throw CLI::RuntimeError(exit_code);
 }
 
 void run_tail(TailArguments arguments) {
@@ -54,7 +53,15 @@ void run_tail(TailArguments arguments) {
   try {
     print_commands(subscriber, printer);
   } catch (const IndexNotRetained& error) {
-    report_not_retained(error, arguments.is_json);
+    const Index first_index = error.get_first_available_index();
+    const std::string message =
+        fmt::format("{}; use --from {}, or read older commands from an archive", error.what(), first_index);
+    exit_with_error({{"error", "index_not_retained"}, {"first_available_index", first_index}, {"message", message}},
+                    kNotRetainedExitCode, arguments.is_json);
+  } catch (const IndexBeyondLog& error) {
+    exit_with_error(
+        {{"error", "index_beyond_log"}, {"commit_index", error.get_commit_index()}, {"message", error.what()}},
+        kBeyondLogExitCode, arguments.is_json);
   }
 }
 

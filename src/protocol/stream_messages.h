@@ -13,6 +13,7 @@ namespace flatlog {
 enum class StreamFrameType : std::uint16_t {
   kSubscribe = 1,         // StreamRequest.
   kDownloadSnapshot = 2,  // StreamRequest. first_index is the lowest acceptable snapshot index.
+  kReadUncommitted = 3,   // StreamRequest, whose indexes are ignored. Version 0.1 answers kInvalidRequest.
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
@@ -20,6 +21,8 @@ enum class StreamFrameType : std::uint16_t {
   kSnapshotInfo = 18,  // SnapshotInfo.
   kSnapshotData = 19,  // The next bytes of the snapshot's content.
   kError = 20,         // StreamError. It is the last frame.
+  // The last Index of the node's log. kEntries frames follow with the entries from commit_index + 1 to that index.
+  kLogEnd = 21,
 };
 
 struct StreamRequest {
@@ -50,10 +53,10 @@ static_assert(sizeof(StreamError) == 16);
 
 inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
-  return request.frame.size_bytes == sizeof(StreamRequest) &&
-         (type == StreamFrameType::kSubscribe || type == StreamFrameType::kDownloadSnapshot) &&
-         request.first_index >= 1 && request.first_index <= request.last_index &&
-         request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
+  return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
+         type <= StreamFrameType::kReadUncommitted && request.first_index >= 1 &&
+         request.first_index <= request.last_index && request.max_payload_bytes >= kMaxEntryBytes &&
+         request.avoids_leader <= 1;
 }
 
 }  // namespace flatlog

@@ -32,6 +32,7 @@ struct ConsumerCursor {
   Bytes log_entries;  // From next_index; read by log_reader and not yet sent.
   std::unique_ptr<SnapshotReader> snapshot_reader;
   std::uint64_t remaining_snapshot_bytes = 0;
+  Index last_uncommitted_index = 0;  // 0 until kLogEnd is sent.
 };
 
 // Holds at most one frame that the connection did not accept, and an error frame behind it. After its
@@ -64,6 +65,9 @@ class Consumer {
   // True for a replica or an observer, and false for a subscriber.
   [[nodiscard]] bool is_node() const { return connection_->get_info().remote_id != 0; }
   [[nodiscard]] bool is_snapshot_download() const;
+  [[nodiscard]] bool reads_uncommitted_entries() const {
+    return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kReadUncommitted;
+  }
   [[nodiscard]] const StreamRequest& get_request() const { return request_; }
   [[nodiscard]] ConsumerCursor& get_cursor() { return cursor_; }
 

@@ -46,6 +46,24 @@ FrameSender::RingResult FrameSender::send_from_ring(const StreamRound& round, Co
   return RingResult::kSent;
 }
 
+// The ring holds every entry above the commit index, since it releases only applied ones.
+void FrameSender::send_uncommitted_entries(const StreamRound& round, Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
+  const MutableBytes payload = get_payload_buffer(consumer);
+  if (cursor.last_uncommitted_index == 0) {
+    cursor.next_index = round.commit_index + 1;
+    cursor.last_uncommitted_index = std::max(replica_.ring.get_published_index(), round.commit_index);
+    store_struct(payload, cursor.last_uncommitted_index);
+    send_buffer(round, consumer, StreamFrameType::kLogEnd, sizeof(Index));
+  } else if (const auto copy = replica_.ring.copy_entries(cursor.next_index, cursor.last_uncommitted_index, payload);
+             copy.size_bytes > 0) {
+    send_entries(round, consumer, copy);
+  } else {
+    consumer.finish_with_error(round, DisconnectReason::kNotRetained, replica_.ring.get_first_index());
+  }
+  if (cursor.next_index > cursor.last_uncommitted_index) consumer.finish_stream();
+}
+
 void FrameSender::send_from_log(const StreamRound& round, Consumer& consumer) {
   ConsumerCursor& cursor = consumer.get_cursor();
   if (cursor.log_entries.empty() && !read_log(round, consumer)) return;

@@ -19,6 +19,7 @@ class FrameSender {
 
   // These block in disk reads.
   void send_from_log(const StreamRound& round, Consumer& consumer);
+  void send_uncommitted_entries(const StreamRound& round, Consumer& consumer);
   void send_from_snapshot(const StreamRound& round, Consumer& consumer);
 
  private:

@@ -147,6 +147,10 @@ class LiveTask final : public ConsumerTask {
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
     if (consumer.is_snapshot_download()) return Outcome::kNeedsOtherTask;
+    if (consumer.reads_uncommitted_entries()) {
+      get_sender().send_uncommitted_entries(round, consumer);
+      return Outcome::kHasBacklog;
+    }
     const FrameSender::RingResult result = get_sender().send_from_ring(round, consumer);
     if (result == FrameSender::RingResult::kEvicted) return Outcome::kNeedsOtherTask;
     if (result == FrameSender::RingResult::kNothingToSend) {

@@ -46,6 +46,9 @@ class ReplicatedState {
     extension_.incarnations = {};
   }
 
+  // For a restored cluster, whose first entry is `index`, and continues the checksum chain.
+  void skip_to_index(Index index) { progress_.applied_id.index = index - 1; }
+
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
   [[nodiscard]] std::uint64_t get_result_checksum() const { return progress_.result_checksum; }

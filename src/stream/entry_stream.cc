@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/entry_chain.h"
+#include "stream/restored_index.h"
 #include "stream/snapshot_download.h"
 
 namespace flatlog {
@@ -10,6 +12,8 @@ namespace {
 constexpr Nanoseconds kMaxSilenceTimeoutFactor = 32;
 constexpr std::size_t kMaxRetryDoublingCount = 4;
 constexpr std::size_t kMaxReportedDisconnectCount = 9;
+constexpr const char* kRestoreHint =
+    ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
 
 std::size_t count_reason(const std::map<ReplicaId, Disconnect>& disconnects, DisconnectReason reason) {
   return std::ranges::count_if(disconnects, [&](const auto& pair) { return pair.second.reason == reason; });
@@ -28,14 +32,22 @@ std::size_t count_reason(const std::map<ReplicaId, Disconnect>& disconnects, Dis
 
 IndexNotRetained::IndexNotRetained(Index requested_index, Index first_available_index)
     : Error(fmt::format("index {} is no longer retained; the first available index is {}. Start there, from a "
-                        "snapshot, or from an archive",
-                        requested_index, first_available_index)),
+                        "snapshot, or from an archive{}",
+                        requested_index, first_available_index,
+                        first_available_index > requested_index + (kMinRestoreDistance / 2) ? kRestoreHint : "")),
       first_available_index_(first_available_index) {}
+
+IndexBeyondLog::IndexBeyondLog(Index requested_index, Index commit_index)
+    : Error(fmt::format("index {} is beyond the end of the log, whose commit index is {}; if the cluster was restored "
+                        "or created anew, reconcile the commands that were read from the old one",
+                        requested_index, commit_index)),
+      commit_index_(commit_index) {}
 
 EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, EntryStreamOptions options)
     : network_(network),
       clock_(clock),
       timing_(config),
+      cluster_id_(config.cluster_id),
       options_(std::move(options)),
       silence_timeout_ns_(timing_.silence_timeout_ns) {
   CHECK(!options_.sources.empty() && options_.max_batch_bytes >= kMaxEntryBytes);
@@ -45,12 +57,10 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
 void EntryStream::seek_to_index(Index index) {
   if (index == 0) throw_error("first_index=0 is invalid; the first entry has index 1");
   seek_after_entry({.index = index - 1});
-  has_previous_checksum_ = index == 1;
 }
 
 void EntryStream::seek_after_entry(const EntryId& previous) {
   previous_ = previous;
-  has_previous_checksum_ = true;
   outage_ = {};
   restart_pass(get_source_id(), 0);
 }
@@ -126,21 +136,15 @@ EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {
   EntryBatch batch{frame.payload, frame.header.term};
   EntryId previous = previous_;
   for (Bytes remaining = frame.payload; !remaining.empty();) {
-    std::optional<Entry> entry = take_entry(remaining);
-    const EntryId id = entry ? entry->get_id() : EntryId{};
-    // Without its predecessor, everything about the first entry can be verified except this checksum.
-    if (entry && !has_previous_checksum_ && previous.index == previous_.index) {
-      entry->header.checksum = compute_entry_checksum(entry->header, previous.checksum);
-    }
-    if (!entry || id.index > max_index || !verify_entry(*entry, previous)) {
+    const std::optional<Entry> entry = take_entry(remaining);
+    if (!entry || entry->header.index > max_index || !verify_successor(*entry, previous)) {
       connection_->throw_failure(DisconnectReason::kCorrupt,
                                  fmt::format("entry {} is corrupt or does not continue the log", previous.index + 1));
     }
-    previous = id;
+    previous = entry->get_id();
     batch.last_timestamp_ns = entry->header.timestamp_ns;
   }
   previous_ = previous;
-  has_previous_checksum_ = true;
   return batch;
 }
 
@@ -148,6 +152,14 @@ void EntryStream::handle_heartbeat(const StreamHeader& header) {
   outage_.start_time_ns.reset();
   const bool is_cut_off = header.staleness_ns > timing_.max_staleness_ns;
   const bool is_idle = header.commit_index <= previous_.index;
+  if (options_.is_subscriber && !is_cut_off && std::max(commit_index_, header.commit_index) < previous_.index) {
+    // The node may only lag behind the one that the consumer last read from, so the others are asked too.
+    if (!outage_.beyond_log_time_ns) outage_.beyond_log_time_ns = clock_.get_monotonic_ns();
+    outage_.is_beyond_log = true;
+    commit_index_ = std::max(commit_index_, header.commit_index);
+    connection_->throw_failure(DisconnectReason::kStale, fmt::format("its commit_index={} is below index {}",
+                                                                     header.commit_index, previous_.index));
+  }
   if (is_idle && !is_cut_off && !options_.expects_entries) {
     mark_source_healthy();
     return;
@@ -198,7 +210,17 @@ void EntryStream::finish_pass() {
   }
   // A node that is full may still retain the entry.
   if (first_available_index && count_reason(disconnects, DisconnectReason::kTooManySubscribers) == 0) {
-    throw IndexNotRetained(get_next_index(), *first_available_index);
+    if (!options_.is_subscriber ||
+        *first_available_index != compute_restored_first_index(get_next_index(), cluster_id_)) {
+      throw IndexNotRetained(get_next_index(), *first_available_index);
+    }
+    seek_after_entry({*first_available_index - 1, previous_.term, previous_.checksum});
+    return;
+  }
+  if (!std::exchange(outage_.is_beyond_log, false)) outage_.beyond_log_time_ns.reset();
+  // A leader that is deposed or cannot commit steps down within this time.
+  if (outage_.beyond_log_time_ns && now_ns - *outage_.beyond_log_time_ns >= timing_.max_staleness_ns) {
+    throw IndexBeyondLog(get_next_index(), commit_index_);
   }
   const bool has_timed_out =
       outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;

@@ -21,6 +21,9 @@ struct EntryStreamOptions {
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
   // The caller knows that the next entry is committed, so a source that stays without it is stale.
   bool expects_entries = false;
+  // first_index is a position that an application saved, possibly from an earlier cluster. The stream throws
+  // IndexBeyondLog if it is above the end of the log, and continues from a restored index to the new log's start.
+  bool is_subscriber = false;
   std::function<void(const Disconnect&)> on_disconnect;
 };
 
@@ -40,8 +43,8 @@ class EntryStream {
   // Does no I/O. Throws Error if first_index is 0.
   EntryStream(const Config& config, Network& network, Clock& clock, EntryStreamOptions options);
 
-  // Returns the next entries, or none after `timeout_ns` or once is_finished(). Throws IndexNotRetained
-  // and ClusterUnavailable.
+  // Returns the next entries, or none after `timeout_ns` or once is_finished(). Throws IndexNotRetained,
+  // IndexBeyondLog and ClusterUnavailable.
   EntryBatch read_entries(Nanoseconds timeout_ns);
 
   // Passes a snapshot at or above get_next_index() to `handle_snapshot`, and continues after it. Returns
@@ -50,7 +53,7 @@ class EntryStream {
 
   // Continues at `index`, whose header checksum cannot be verified unless it is 1.
   void seek_to_index(Index index);
-  // Continues with the successor of `previous`, and verifies that it is one.
+  // Continues with the successor of `previous`, and verifies that it is one, as verify_successor does.
   void seek_after_entry(const EntryId& previous);
   // Reconnects, and tries the source `id` last.
   void skip_source(ReplicaId id) { restart_pass(0, id); }
@@ -71,6 +74,8 @@ class EntryStream {
     std::optional<Nanoseconds> start_time_ns;  // Of the time in which no node answered.
     std::size_t pass_count = 0;
     std::optional<Index> first_available_index;
+    bool is_beyond_log = false;  // In this pass, a node with a leader had not committed the previous entry.
+    std::optional<Nanoseconds> beyond_log_time_ns;  // Since when that has happened in every pass.
     std::map<ReplicaId, Disconnect> disconnects;
   };
 
@@ -87,10 +92,10 @@ class EntryStream {
   Network& network_;
   Clock& clock_;
   StreamTiming timing_;
+  ClusterId cluster_id_;
   EntryStreamOptions options_;
 
   EntryId previous_;
-  bool has_previous_checksum_ = false;
   Index commit_index_ = 0;
   Nanoseconds up_to_date_time_ns_ = 0;
 

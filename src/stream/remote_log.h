@@ -6,6 +6,7 @@
 #include "client/endpoint.h"
 #include "os/linux_clock.h"
 #include "stream/entry_stream.h"
+#include "stream/log_end.h"
 
 namespace flatlog {
 
@@ -25,9 +26,17 @@ class RemoteLog {
   // acknowledged before the call if the leader is among them. Throws ClusterUnavailable if none answers.
   Index query_commit_index();
 
+  // Returns the ends of the reachable nodes' logs. Every command that was acknowledged before the call, and that one
+  // of these nodes holds, is in one of them or at or below a commit_index. Throws ClusterUnavailable if no node
+  // answers, or if there is no leader and a reachable node does not send its uncommitted entries.
+  std::vector<LogEnd> read_log_ends();
+
   [[nodiscard]] const Config& get_config() const { return config_; }
 
  private:
+  StreamConnection connect_to_node(const NodeConfig& node, StreamFrameType type);
+  LogEnd query_commit_state(const NodeConfig& node);
+
   Config config_;
   LinuxClock clock_;
   std::unique_ptr<Network> network_;

@@ -5,7 +5,7 @@
 namespace flatlog {
 
 SnapshotDownload::SnapshotDownload(StreamConnection& connection, Index min_index) : connection_(connection) {
-  const StreamFrame frame = wait_for_frame(StreamFrameType::kSnapshotInfo);
+  const StreamFrame frame = connection_.wait_for_frame(StreamFrameType::kSnapshotInfo);
   if (frame.payload.size() == sizeof(SnapshotInfo)) info_ = load_struct<SnapshotInfo>(frame.payload);
   if (info_.last_id.index < min_index || info_.last_id.index > frame.header.commit_index || info_.size_bytes == 0) {
     connection_.throw_failure(DisconnectReason::kCorrupt, "invalid snapshot info frame");
@@ -21,7 +21,7 @@ void SnapshotDownload::read_bytes(MutableBytes bytes) {
                               fmt::format("the snapshot ends early, after {} bytes", info_.size_bytes));
   }
   for (MutableBytes output = bytes; !output.empty();) {
-    if (chunk_.empty()) chunk_ = wait_for_frame(StreamFrameType::kSnapshotData).payload;
+    if (chunk_.empty()) chunk_ = connection_.wait_for_frame(StreamFrameType::kSnapshotData).payload;
     const std::size_t size_bytes = std::min(output.size(), chunk_.size());
     copy_bytes(output, chunk_.first(size_bytes));
     output = output.subspan(size_bytes);
@@ -32,15 +32,6 @@ void SnapshotDownload::read_bytes(MutableBytes bytes) {
   if (remaining_bytes_ == 0 && XXH3_64bits_digest(&checksum_state_) != info_.checksum) {
     connection_.throw_failure(DisconnectReason::kCorrupt,
                               fmt::format("the snapshot at index {} has a wrong checksum", info_.last_id.index));
-  }
-}
-
-StreamFrame SnapshotDownload::wait_for_frame(StreamFrameType type) {
-  for (;;) {
-    const std::optional<StreamFrame> frame = connection_.read_frame(kNoDeadline);
-    if (!frame || frame->get_type() == StreamFrameType::kHeartbeat) continue;
-    if (frame->get_type() != type) connection_.throw_failure(DisconnectReason::kCorrupt, "unexpected frame type");
-    return *frame;
   }
 }
 

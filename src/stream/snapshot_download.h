@@ -19,8 +19,6 @@ class SnapshotDownload final : public SnapshotReader {
   [[nodiscard]] Term get_term() const { return term_; }
 
  private:
-  StreamFrame wait_for_frame(StreamFrameType type);
-
   XXH3_state_t checksum_state_{};
   StreamConnection& connection_;
   SnapshotInfo info_;

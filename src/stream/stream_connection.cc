@@ -112,6 +112,15 @@ std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) 
   }
 }
 
+StreamFrame StreamConnection::wait_for_frame(StreamFrameType type) {
+  for (;;) {
+    const std::optional<StreamFrame> frame = read_frame(kNoDeadline);
+    if (!frame || frame->get_type() == StreamFrameType::kHeartbeat) continue;
+    if (frame->get_type() != type) throw_failure(DisconnectReason::kCorrupt, "unexpected frame type");
+    return *frame;
+  }
+}
+
 bool StreamConnection::finish_request() {
   if (sent_bytes_ == sizeof(StreamRequest)) return true;
   if (!connection_) {

@@ -52,6 +52,8 @@ class StreamConnection {
   // Returns the next frame, valid until the next call, or nullopt after `timeout_ns`. Throws StreamFailure
   // for an error frame, a malformed frame, a lost connection or silence_timeout_ns without input.
   std::optional<StreamFrame> read_frame(Nanoseconds timeout_ns);
+  // The same without a timeout. It skips heartbeats, and also throws for a frame that is not of `type`.
+  StreamFrame wait_for_frame(StreamFrameType type);
 
   [[nodiscard]] const StreamSource& get_source() const { return source_; }
 

@@ -12,6 +12,7 @@ struct Subscriber::Implementation {
         reader(log.open_stream({.first_index = options.first_index,
                                 .last_index = options.last_index,
                                 .unavailable_timeout_ns = options.unavailable_timeout_ns,
+                                .is_subscriber = true,
                                 .on_disconnect = std::move(options.on_disconnect)},
                                options.node_id),
                log.get_config(), options.state_machine_type) {}

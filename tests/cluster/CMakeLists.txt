@@ -2,8 +2,8 @@
 add_library(flatlog_cluster_harness STATIC test_cluster.cc)
 flatlog_set_compile_options(flatlog_cluster_harness)
 target_include_directories(flatlog_cluster_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_compile_definitions(flatlog_cluster_harness PRIVATE FLATLOG_EXECUTABLE="$<TARGET_FILE:flatlog>"
-                                                           FLATLOG_TEST_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
+target_compile_definitions(flatlog_cluster_harness PUBLIC FLATLOG_EXECUTABLE="$<TARGET_FILE:flatlog>"
+                                                   PRIVATE FLATLOG_TEST_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
 target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_provision flatlog_client flatlog_ledger nlohmann_json::nlohmann_json
                                                      GTest::gmock)
 

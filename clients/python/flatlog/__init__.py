@@ -3,13 +3,14 @@
 from .client import Client
 from .completion import Completion, OutcomeUnknownError, RefusedError, RequestError
 from .config import Config, Node, load_config
-from .errors import ChecksumError, ConfigError, FlatlogError, HandshakeError, NotRetainedError
+from .errors import BeyondLogError, ChecksumError, ConfigError, FlatlogError, HandshakeError, NotRetainedError
 from .ledger import Ledger
 from .protocol import Reason, Status
 from .stream_protocol import Command
 from .subscription import Subscription
 
 __all__ = [
+    "BeyondLogError",
     "ChecksumError",
     "Client",
     "Command",

@@ -22,7 +22,10 @@ class ChecksumError(ProtocolError):
 
 
 class NotRetainedError(FlatlogError):
-    """No reachable node still has entry `index`. The oldest one that a node has is `first_available_index`."""
+    """No reachable node still has entry `index`. The oldest one that a node has is `first_available_index`.
+
+    That includes the indexes that a restore lost, which the restored cluster never uses.
+    """
 
     def __init__(self, index: int, first_available_index: int) -> None:
         super().__init__(index, first_available_index)
@@ -33,4 +36,19 @@ class NotRetainedError(FlatlogError):
         return (
             f"index={self.index} is no longer retained; subscribe from "
             f"first_available_index={self.first_available_index}, or read the older entries from an archive"
+        )
+
+
+class BeyondLogError(FlatlogError):
+    """The entry before `index` is not committed, so the position comes from another cluster."""
+
+    def __init__(self, index: int, commit_index: int) -> None:
+        super().__init__(index, commit_index)
+        self.index = index
+        self.commit_index = commit_index
+
+    def __str__(self) -> str:
+        return (
+            f"index={self.index} is beyond the end of the log, which has commit_index={self.commit_index}; if the "
+            "cluster was restored or created anew, reconcile the commands that were read from the old one"
         )

@@ -5,7 +5,7 @@ import time
 from collections import deque
 
 from .config import Config, Node
-from .errors import ChecksumError, HandshakeError, NotRetainedError
+from .errors import BeyondLogError, ChecksumError, HandshakeError, NotRetainedError
 from .stream_protocol import ErrorReason
 
 _MIN_PAUSE_S = 0.012
@@ -22,11 +22,21 @@ class StreamEndedError(ConnectionError):
         self.first_available_index = first_available_index
 
 
+class NodeBehindError(ConnectionError):
+    """A node that has a leader has not committed the entry before the next one."""
+
+    def __init__(self, commit_index: int) -> None:
+        super().__init__(f"its commit_index={commit_index} is below the requested index")
+        self.commit_index = commit_index
+
+
 class SourceSelector:
     """Tries the nodes in passes. A pass ends when a node delivers, or when all have failed."""
 
     def __init__(self, config: Config) -> None:
         self.silence_timeout_s = 3 * config.election_timeout_s
+        self.max_staleness_s = 6 * config.election_timeout_s
+        self._behind_time_s: float | None = None  # Since when every pass has had a NodeBehindError.
         self._nodes = [node for group in (config.observers, config.replicas)
                        for node in random.sample(group, len(group))]
         self._node = self._nodes[0]
@@ -44,6 +54,7 @@ class SourceSelector:
 
     def report_success(self) -> None:
         self._has_delivered = True
+        self._behind_time_s = None
 
     def report_failure(self, error: Exception) -> str:
         """Records the failure of the selected node, and returns its description."""
@@ -66,6 +77,7 @@ class SourceSelector:
         indexes = [ending.first_available_index for ending in endings if ending.reason is ErrorReason.NOT_RETAINED]
         if indexes and all(ending.reason is not ErrorReason.TOO_MANY_SUBSCRIBERS for ending in endings):
             raise NotRetainedError(next_index, min(indexes))
+        self._check_log_end(next_index, errors)
         for error_type in (HandshakeError, ChecksumError):
             if errors and all(isinstance(error, error_type) for error in errors):
                 raise error_type(f"every node failed; {self._node}: {errors[-1]}")
@@ -73,3 +85,13 @@ class SourceSelector:
             self.silence_timeout_s = min(2 * self.silence_timeout_s, _MAX_SILENCE_TIMEOUT_S)
         time.sleep(self._pause_s)
         self._pause_s = min(2 * self._pause_s, _MAX_PAUSE_S)
+
+    def _check_log_end(self, next_index: int, errors: list[Exception]) -> None:
+        """A leader that is deposed or cannot commit steps down within `max_staleness_s`."""
+        commit_indexes = [error.commit_index for error in errors if isinstance(error, NodeBehindError)]
+        if not commit_indexes:
+            self._behind_time_s = None
+        elif self._behind_time_s is None:
+            self._behind_time_s = time.monotonic()
+        elif time.monotonic() - self._behind_time_s >= self.max_staleness_s:
+            raise BeyondLogError(next_index, max(commit_indexes))

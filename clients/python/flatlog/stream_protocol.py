@@ -14,8 +14,8 @@ MAX_FRAME_PAYLOAD_BYTES = 131072
 _SUBSCRIBE_TYPE = 1
 _COMMAND_ENTRY_TYPE = 1
 _REQUEST = struct.Struct("<IH2xQQI?3x")
-# size_bytes, type, staleness_ns
-_FRAME_HEADER = struct.Struct("<IH2x16xq")
+# size_bytes, type, commit_index, staleness_ns
+_FRAME_HEADER = struct.Struct("<IH2x8xQq")
 _ERROR = struct.Struct("<QB7x")
 # checksum, index, term, timestamp_ns, session_id, sequence, payload_checksum, payload_size_bytes, type
 _ENTRY_HEADER = struct.Struct("<QQQqQQI6xHB3x")
@@ -39,6 +39,7 @@ class ErrorReason(IntEnum):
 
 class Frame(NamedTuple):
     type: int
+    commit_index: int
     staleness_ns: int
     payload: bytes
 
@@ -55,6 +56,11 @@ class Command(NamedTuple):
     checksum: int
 
 
+def compute_restored_first_index(next_index: int, cluster_id: int) -> int:
+    """Returns the first index of the cluster `cluster_id` if it was restored up to `next_index - 1`."""
+    return next_index + 2**40 + xxh3_64_intdigest(next_index.to_bytes(8, "little"), cluster_id) % 2**44
+
+
 def encode_subscribe(first_index: int, last_index: int, avoids_leader: bool) -> bytes:
     return _REQUEST.pack(
         _REQUEST.size, _SUBSCRIBE_TYPE, first_index, last_index, MAX_FRAME_PAYLOAD_BYTES, avoids_leader
@@ -65,12 +71,12 @@ def decode_frame(data: bytes) -> tuple[Frame | None, bytes]:
     """Returns the first frame of `data` if it is complete, and the remaining bytes."""
     if len(data) < _FRAME_HEADER.size:
         return None, data
-    size_bytes, frame_type, staleness_ns = _FRAME_HEADER.unpack_from(data)
+    size_bytes, frame_type, commit_index, staleness_ns = _FRAME_HEADER.unpack_from(data)
     if not 0 <= size_bytes - _FRAME_HEADER.size <= MAX_FRAME_PAYLOAD_BYTES:
         raise ProtocolError(f"frame size_bytes={size_bytes} is out of range")
     if len(data) < size_bytes:
         return None, data
-    return Frame(frame_type, staleness_ns, data[_FRAME_HEADER.size : size_bytes]), data[size_bytes:]
+    return Frame(frame_type, commit_index, staleness_ns, data[_FRAME_HEADER.size : size_bytes]), data[size_bytes:]
 
 
 def decode_error(payload: bytes) -> tuple[ErrorReason, int]:

@@ -7,14 +7,15 @@ from typing import Self
 
 from .config import ConfigSource, resolve_config
 from .connection import CONNECTION_ERRORS, Connection, Connector
-from .errors import ProtocolError
+from .errors import NotRetainedError, ProtocolError
 from .protocol import Channel, check_range
-from .source_selector import SourceSelector, StreamEndedError
+from .source_selector import NodeBehindError, SourceSelector, StreamEndedError
 from .stream_protocol import (
     MAX_INDEX,
     Command,
     Frame,
     FrameType,
+    compute_restored_first_index,
     decode_entries,
     decode_error,
     decode_frame,
@@ -26,8 +27,8 @@ class Subscription:
     """An iterator over committed commands, in log order. Not thread-safe.
 
     It verifies checksums, and resumes on another node without a gap or duplicate. Reading raises NotRetainedError
-    if the next entry has left the log, and HandshakeError or ChecksumError if every node fails in that way.
-    Otherwise it retries; `last_error` describes the latest failure.
+    if the next entry has left the log, BeyondLogError if the one before it is not committed, and HandshakeError or
+    ChecksumError if every node fails in that way. Otherwise it retries; `last_error` describes the latest failure.
     """
 
     def __init__(self, config: ConfigSource, first_index: int = 1, last_index: int = MAX_INDEX, *,
@@ -45,6 +46,7 @@ class Subscription:
         self._silence_deadline_s = 0.0
         self._next_index = first_index
         self._last_index = last_index
+        self._commit_index = 0  # The highest that a node has reported.
         self._previous_checksum = 0 if first_index == 1 else previous_checksum
         self._commands: deque[Command] = deque()
         self._is_reading = False
@@ -111,7 +113,14 @@ class Subscription:
                 return
 
     def _connect(self) -> None:
-        node, avoids_leader = self._selector.select_node(self._next_index)
+        try:
+            node, avoids_leader = self._selector.select_node(self._next_index)
+        except NotRetainedError as error:
+            cluster_id = self._connector.config.cluster_id
+            if error.first_available_index != compute_restored_first_index(self._next_index, cluster_id):
+                raise
+            self._next_index = error.first_available_index
+            return
         try:
             self._connection = self._connector.connect(node, time.monotonic() + self._selector.silence_timeout_s)
             self._connection.send(encode_subscribe(self._next_index, self._last_index, avoids_leader))
@@ -133,6 +142,7 @@ class Subscription:
         return True
 
     def _handle_frame(self, frame: Frame) -> None:
+        self._commit_index = max(self._commit_index, frame.commit_index)
         if frame.type == FrameType.ENTRIES:
             commands, self._next_index, self._previous_checksum = decode_entries(
                 frame.payload, self._next_index, self._previous_checksum
@@ -144,8 +154,10 @@ class Subscription:
             raise StreamEndedError(*decode_error(frame.payload))
         elif frame.type != FrameType.HEARTBEAT:
             raise ProtocolError(f"unexpected frame type={frame.type}")
-        elif frame.staleness_ns / 1e9 > 6 * self._connector.config.election_timeout_s:
+        elif frame.staleness_ns / 1e9 > self._selector.max_staleness_s:
             raise ConnectionError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
+        elif self._commit_index < self._next_index - 1:
+            raise NodeBehindError(frame.commit_index)
         self._selector.report_success()
 
     def _handle_failure(self, error: Exception) -> None:

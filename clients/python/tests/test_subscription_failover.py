@@ -5,7 +5,7 @@ import struct
 import pytest
 from scripted_node import load_vectors, make_config, serve_node
 
-from flatlog import ChecksumError, NotRetainedError, Subscription
+from flatlog import BeyondLogError, ChecksumError, NotRetainedError, Subscription
 from flatlog.stream_protocol import ErrorReason
 
 ENTRIES = [bytes.fromhex(entry["hex"]) for entry in load_vectors("stream.json")["entries"]]
@@ -74,3 +74,11 @@ def test_read_returns_nothing_after_its_timeout():
     with serve_node(lambda request: build_frame(17)) as node, Subscription(make_config(node)) as subscription:
         assert subscription.read_commands(timeout_s=0.05) == []
         assert not subscription.is_finished
+
+
+def test_index_beyond_the_log_raises():
+    with serve_node(lambda request: build_frame(17)) as node:
+        with Subscription(make_config(node, election_timeout_s=0.05), 5) as subscription:
+            with pytest.raises(BeyondLogError) as raised:
+                next(subscription)
+    assert (raised.value.index, raised.value.commit_index) == (5, 3)

@@ -136,6 +136,42 @@ TEST_F(ArchiveTest, UnknownVersionIsRefusedByName) {
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("archive format version 3"));
 }
 
+TEST_F(ArchiveTest, EntriesAfterGapAreVerifiedAndNeedSnapshot) {
+  const EntryId gap_end_id = write_archive(other_directory, 50);
+  write_archive(directory, 5);
+  {
+    ArchiveWriter writer = open_writer(directory);
+    writer.skip_to_index(51);
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), gap_end_id));
+    append_entries(writer, 55);
+    writer.sync_entries();
+  }
+  EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 50);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 6 to 50 are missing"));
+  EXPECT_EQ(read_archive({directory}, 51), 55);
+  EXPECT_EQ(read_archive({directory, other_directory}), 55);
+  write_archive(root / "diverged", 50, /*history=*/1);
+  EXPECT_THROW(read_archive({root / "diverged", directory}, 50), Error);
+  flip_bit(get_file_path(51), sizeof(ArchiveHeader) + offsetof(EntryHeader, timestamp_ns));
+  EXPECT_THAT([&] { read_archive({directory}, 51, 51); }, throws_error("corrupt or truncated at entry 51"));
+}
+
+TEST_F(ArchiveTest, UncommittedEntriesCountOnlyWhereTheyContinueTheCommittedOnes) {
+  ByteVector entries;
+  for (EntryId previous = write_archive(directory, 5); previous.index < 9;) {
+    const ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), previous);
+    append_bytes(entries, entry);
+    previous = {previous.index + 1, 1, load_struct<EntryHeader>(entry).checksum};
+  }
+  open_writer(directory).store_uncommitted_entries(entries);
+  EXPECT_EQ(read_archive({directory}), 9);
+  EXPECT_EQ(read_archive({directory}, 8), 9);
+  write_archive(other_directory, 6);
+  EXPECT_EQ(read_archive({directory, other_directory}), 9);
+  write_archive(other_directory, 7, /*history=*/1);
+  EXPECT_EQ(read_archive({directory, other_directory}), 7);
+}
+
 TEST_F(ArchiveTest, SecondWriterIsRefused) {
   const ArchiveWriter writer = open_writer(directory);
   EXPECT_THAT([&] { open_writer(directory); }, throws_error("another process"));

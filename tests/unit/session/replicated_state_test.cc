@@ -194,6 +194,17 @@ TEST(ReplicatedStateTest, SessionsAndResultsMatchAModelAcrossSnapshots) {
   });
 }
 
+TEST(ReplicatedStateTest, SessionRegistersAtIndexWhoseLowBitsAreZero) {
+  Instance instance(kLimits);
+  instance.state.skip_to_index(Index{1} << 44);
+  const SessionRegistration registration{.identity = 1, .window_size = 64};
+  const SessionId id = instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(registration));
+  EXPECT_EQ(instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(registration)), 1U << 20 | 1U);
+  Instance copy(kLimits);
+  copy.load_snapshot(instance.save_snapshot());
+  EXPECT_NE(copy.state.get_sessions().find_session(id), nullptr);
+}
+
 TEST(ReplicatedStateTest, IncompatibleSnapshotIsRefusedWithTheCause) {
   Instance source(kLargerLimits);
   source.apply_entry({.type = EntryType::kSettings}, view_bytes(source.state.get_local_settings()));

@@ -78,6 +78,21 @@ TEST_F(EntryStreamTest, ResumesWithoutGapOrDuplicateAfterResets) {
   EXPECT_THAT(reasons, Contains(DisconnectReason::kClosed));
 }
 
+TEST_F(EntryStreamTest, SubscriberBeyondEveryLogGetsError) {
+  commit_entries(10);
+  EntryStream stream = open_stream({1, 2, 3}, {.first_index = 12, .is_subscriber = true});
+  EXPECT_THROW(stream.read_entries(kSecond), IndexBeyondLog);
+}
+
+TEST_F(EntryStreamTest, SubscriberAheadOfLaggingFollowersGetsNoError) {
+  nodes[2]->follows_leader = nodes[3]->follows_leader = false;
+  commit_entries(10);
+  EntryStream stream = open_stream({1, 2, 3}, {.first_index = 11, .is_subscriber = true});
+  EXPECT_THAT(stream.read_entries(5 * kSecond).entries, IsEmpty());
+  EXPECT_THAT(reasons, Contains(DisconnectReason::kStale));
+  EXPECT_EQ(stream.get_commit_index(), 10);
+}
+
 TEST_F(EntryStreamTest, LeavesSilentSource) {
   EntryStream stream = open_stream({2, 3});
   stream.read_entries(100 * kMillisecond);

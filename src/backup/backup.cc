@@ -1,0 +1,94 @@
+// Copies a running cluster's snapshot and log into a new directory.
+#include "flatlog/backup.h"
+
+#include <unistd.h>
+
+#include "backup/archive_writer.h"
+#include "config/config_file.h"
+#include "os/private_directory.h"
+#include "os/scoped_directory.h"
+#include "stream/remote_log.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxAttemptCount = 3;
+// For a leader to commit the entries that were uncommitted at the start.
+constexpr Nanoseconds kCommitTimeoutNs = kSecond;
+
+// Returns false if no entry arrives for `timeout_ns`.
+bool copy_entries(EntryStream& stream, ArchiveWriter& writer, Index min_last_index, Nanoseconds timeout_ns) {
+  while (writer.get_last_id().index < min_last_index) {
+    const Bytes entries = stream.read_entries(timeout_ns).entries;
+    if (entries.empty()) return false;
+    writer.append_entries(entries);
+  }
+  return true;
+}
+
+BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::vector<LogEnd>& log_ends,
+                          Index min_snapshot_index) {
+  ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
+                       ArchiveOptions().file_size_bytes);
+  EntryStream stream = log.open_stream({.first_index = min_snapshot_index, .expects_entries = true});
+  const auto append_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
+    writer.append_snapshot(info, content);
+  };
+  if (!stream.download_snapshot(append_snapshot)) stream.seek_to_index(1);
+  BackupResult result{.snapshot_index = writer.get_last_id().index};
+
+  Index commit_index = 0;
+  for (const LogEnd& log_end : log_ends) {
+    commit_index = std::max(commit_index, log_end.commit_index);
+    result.node_ids.push_back(log_end.node_id);
+  }
+  if (!copy_entries(stream, writer, commit_index, 2 * EntryStreamOptions().unavailable_timeout_ns)) {
+    throw_error("no node sends entry {}, although it is committed; check `flatlog status`", stream.get_next_index());
+  }
+  while (!select_uncommitted_entries(log_ends, writer.get_last_id()).empty() &&
+         copy_entries(stream, writer, stream.get_next_index(), kCommitTimeoutNs)) {
+  }
+  writer.sync_entries();
+
+  // A follower learns of a commit after the client does, so without a leader these may be acknowledged commands.
+  Bytes entries = select_uncommitted_entries(log_ends, writer.get_last_id());
+  writer.store_uncommitted_entries(entries);
+  result.last_index = result.commit_index = writer.get_last_id().index;
+  while (take_entry(entries)) ++result.last_index;
+  if (result.last_index == 0) throw_error("no replica has an entry yet; check `flatlog status`");
+  return result;
+}
+
+}  // namespace
+
+BackupResult create_backup(const fs::path& config_path, const fs::path& directory) {
+  fs::path path = fs::absolute(directory).lexically_normal();
+  if (!path.has_filename()) path = path.parent_path();
+  if (fs::exists(path)) throw_error("{} exists; a backup needs a new directory", path.string());
+  RemoteLog log(load_config(config_path));
+  const std::vector<LogEnd> log_ends = log.read_log_ends();
+  Index min_snapshot_index = 1;
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    try {
+      const fs::path temporary_path = fmt::format("{}.incomplete-{}", path.string(), getpid());
+      if (fs::exists(temporary_path)) {
+        throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
+      }
+      const ScopedDirectory temporary(temporary_path);
+      BackupResult result = write_backup(log, temporary.get_path(), log_ends, min_snapshot_index);
+      fs::rename(temporary.get_path(), path);
+      sync_directory_entries(path.parent_path());
+      return result;
+    } catch (const IndexNotRetained& error) {
+      // The snapshot may have come from a node that is far behind.
+      min_snapshot_index = std::max<Index>(error.get_first_available_index(), 2) - 1;
+      if (attempt_count < kMaxAttemptCount) continue;
+      throw_error("the log wrapped during each of {} snapshot downloads; raise segment_count, or use a faster link",
+                  attempt_count);
+    }
+  }
+}
+
+}  // namespace flatlog

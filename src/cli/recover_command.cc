@@ -1,0 +1,141 @@
+// flatlog recover: a new cluster from the logs that survived the loss of a majority.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "archive/archive_reader.h"
+#include "cli/built_in_types.h"
+#include "cli/cluster_connection.h"
+#include "cli/commands.h"
+#include "cli/init_options.h"
+#include "config/config_keys.h"
+#include "flatlog/backup.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Nanoseconds kStatusTimeoutNs = 2 * kSecond;
+
+struct RecoverArguments {
+  fs::path config_path;
+  std::vector<ReplicaId> survivor_ids;
+  std::vector<fs::path> source_directories;
+  ClusterInitOptions init_options;
+  bool is_json = false;
+};
+
+// A copy of a cluster that can still commit would diverge from it.
+void check_majority_is_lost(const Config& config) {
+  ClusterConnection connection(config, "client", Channel::kClient);
+  const NodeStatuses nodes = connection.get_client().get_statuses(kStatusTimeoutNs);
+  for (const NodeStatus& node : nodes) {
+    if (!has_answered(node)) continue;
+    const WaitReason reason = node.status.wait_reason;
+    if (node.status.is_serving == 0 && reason != WaitReason::kBareMajority) continue;
+    throw_error("the cluster has not lost its majority: replica {} {}", node.id,
+                node.status.is_serving != 0 ? "is serving; to copy the cluster, use `flatlog backup`"
+                                            : fmt::format("reports that {}", get_explanation(reason)));
+  }
+}
+
+// Returns the settings of `config` as --set arguments, except those that describe its identity or its hosts.
+std::vector<std::string> get_inherited_settings(const Config& config) {
+  const std::set<std::string_view> excluded_keys = {
+      "cluster_id", "tls", "tls_directory", "allow_bare_majority", "leader_cpus", "background_cpus", "generator_cpus"};
+  std::vector<std::string> settings;
+  for (const Key<Config>& key : get_cluster_keys()) {
+    const std::string value = key.codec.format_value(config);
+    if (excluded_keys.contains(key.name) || value == key.codec.format_value(Config())) continue;
+    settings.push_back(fmt::format("{}={}", key.name, value));
+  }
+  for (const auto& [name, value] : config.state_machine_options) {
+    settings.push_back(fmt::format("{}.{}={}", config.state_machine, name, value));
+  }
+  return settings;
+}
+
+Index find_last_index(const std::vector<fs::path>& directories) {
+  const ArchiveReader reader(directories);
+  const EntryId base_id = reader.load_snapshot(kMaxIndex, [](SnapshotInput& /*input*/) {});
+  return reader.read_entries(base_id.index + 1, kMaxIndex, base_id, [](const Entry& /*entry*/) {});
+}
+
+void print_result(const RecoverArguments& arguments, const fs::path& config_path, const RestoreOptions& options) {
+  const bool is_restored = arguments.init_options.hosts.empty();
+  if (arguments.is_json) {
+    print_json({{"config", config_path}, {"last_index", options.last_index}, {"restored", is_restored}});
+    return;
+  }
+  const std::string directory = arguments.init_options.directory.string();
+  fmt::print("Recovered the log up to index {} as the cluster {}.\n", options.last_index, config_path.string());
+  if (is_restored) {
+    fmt::print("Stop the old nodes, and start it with: flatlog cluster --directory {}\n", directory);
+    return;
+  }
+  std::string sources;
+  for (const fs::path& source : options.source_directories) sources += fmt::format(" --from {}", source.string());
+  fmt::print(
+      "Stop the old nodes. Copy these files to the host of each replica N, and run this before `flatlog serve`:\n"
+      "  flatlog restore --config {}{} --to {} --replica N\n",
+      config_path.string(), sources, options.last_index);
+}
+
+void create_cluster(const RecoverArguments& arguments, const Config& old_config) {
+  const StateMachineType& type = get_built_in_type(old_config);
+  ClusterInitOptions init_options = arguments.init_options;
+  const std::vector<std::string> settings = get_inherited_settings(old_config);
+  init_options.overrides.insert(init_options.overrides.begin(), settings.begin(), settings.end());
+  init_options.use_tls |= old_config.tls.is_enabled;
+  const fs::path config_path = run_init(init_options);
+
+  const fs::path backup_directory = init_options.directory / "backup";
+  const BackupResult backup = create_backup(arguments.config_path, backup_directory);
+  for (const ReplicaId id : arguments.survivor_ids) {
+    if (std::ranges::count(backup.node_ids, id) > 0) continue;
+    throw_error("survivor {} does not answer, and may hold acknowledged commands; run `flatlog serve` for it", id);
+  }
+  RestoreOptions options{.source_directories = arguments.source_directories};
+  options.source_directories.push_back(backup_directory);
+  options.last_index = init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
+                                                  : find_last_index(options.source_directories);
+  print_result(arguments, config_path, options);
+}
+
+void run_recover(const RecoverArguments& arguments) {
+  const Config old_config = load_checked_config(arguments.config_path);
+  for (const ReplicaId id : arguments.survivor_ids) std::ignore = old_config.get_node(id);
+  const fs::path& directory = arguments.init_options.directory;
+  if (fs::exists(fs::symlink_status(directory))) {
+    throw_error("{} exists; the new cluster needs a new --directory", directory.string());
+  }
+  check_majority_is_lost(old_config);
+  try {
+    create_cluster(arguments, old_config);
+  } catch (const std::exception&) {
+    // A configuration without data could be started as an empty cluster.
+    fs::remove_all(directory);
+    throw;
+  }
+}
+
+}  // namespace
+
+void add_recover_command(CLI::App& app) {
+  auto arguments = std::make_shared<RecoverArguments>();
+  CLI::App* command =
+      app.add_subcommand("recover", "Create a new cluster from the best log of a cluster that lost its majority");
+  add_config_option(*command, arguments->config_path);
+  command->add_option("--survivors", arguments->survivor_ids, "The nodes that still have their disks; all must run")
+      ->required()
+      ->delimiter(',')
+      ->transform(make_decimal_validator(1, std::numeric_limits<ReplicaId>::max()))
+      ->type_name("ID,ID");
+  command->add_option("--from", arguments->source_directories, "An archive, which may reach further; repeatable");
+  add_init_options(*command, arguments->init_options);
+  add_json_flag(*command, arguments->is_json);
+  command->callback([arguments] { run_recover(*arguments); });
+}
+
+}  // namespace flatlog

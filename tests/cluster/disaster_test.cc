@@ -1,0 +1,159 @@
+// Backups, archives and subscribers when the cluster has lost its leader, its majority or part of its log.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cluster/deposit_load.h"
+#include "cluster/test_cluster.h"
+#include "flatlog/subscriber.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// After a restart, a replica knows only the commit index that its last entries carry.
+void restart_only(TestCluster& cluster, const std::vector<ReplicaId>& survivor_ids) {
+  LocalCluster& nodes = cluster.get_nodes();
+  for (const NodeConfig& node : nodes.get_config().nodes) nodes.signal_node(node.id, SIGSTOP);
+  for (const NodeConfig& node : nodes.get_config().nodes) nodes.kill_node(node.id);
+  for (const ReplicaId id : survivor_ids) {
+    nodes.start_node(id);
+    wait_until("a survivor to start", [&] { return cluster.get_node_status(id).at("reachable") == true; });
+  }
+}
+
+// Deposits 100, and leaves that command at the end of the log, where `flatlog ledger` would also close its session.
+Index deposit_last_command(const TestCluster& cluster, EventLoop& loop) {
+  std::array<std::byte, ledger::kMaxRequestBytes> command{};
+  ledger::encode_request({.operation = ledger::Operation::kDeposit, .account_id = 1, .amount = 100}, command);
+  EXPECT_TRUE(loop.submit_command(loop.open_session({}), command, {.timeout_ns = kTimeoutNs}).is_accepted());
+  for (;;) {
+    for (const Completion& completion : loop.poll(kSecond)) {
+      EXPECT_EQ(completion.status, Status::kOk) << cluster.get_status();
+      return completion.index;
+    }
+  }
+}
+
+TEST(DisasterTest, BackupWithoutLeaderHasTheLastAcknowledgedCommand) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster;
+  const ReplicaId leader_id = cluster.start_cluster();
+  Client client(cluster.get_config_path());
+  const std::unique_ptr<EventLoop> loop = client.create_event_loop({});
+  const Index index = deposit_last_command(cluster, *loop);
+  wait_until("the leader's write", [&] { return cluster.get_node_status(leader_id).at("durable_index") >= index; });
+  restart_only(cluster, {leader_id});
+
+  const CommandResult result = cluster.run_command({"backup", "--directory", backup});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GE(result.parse_json().at("last_index"), index);
+  EXPECT_LT(result.parse_json().at("commit_index"), result.parse_json().at("last_index"));
+  EXPECT_EQ(parse_json_lines(run_flatlog({"read-archive", "--directory", backup}).output).back().at("index"), index);
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(1), 100);
+}
+
+TEST(DisasterTest, RecoverBuildsClusterFromTheBestOfTwoSurvivors) {
+  const TemporaryDirectory directory;
+  const fs::path new_directory = directory.get_path() / "new";
+  TestCluster cluster({.replica_count = 5});
+  cluster.start_cluster();
+  const ReplicaId lagging_id = cluster.find_follower();
+  const std::uint64_t early_count = run_deposits(cluster, kLogWrapDepositCount);
+  cluster.get_nodes().kill_node(lagging_id);
+  const ReplicaId current_id = cluster.find_follower();
+  const std::uint64_t deposit_count = early_count + run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const Arguments arguments = {"recover",     "--survivors", fmt::format("{},{}", lagging_id, current_id),
+                               "--directory", new_directory, "--replicas",
+                               "3",           "--base-port", "0"};
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("has not lost its majority"));
+
+  Client client(cluster.get_config_path());
+  const std::unique_ptr<EventLoop> loop = client.create_event_loop({});
+  const Index index = deposit_last_command(cluster, *loop);
+  wait_until("the survivor's write", [&] { return cluster.get_node_status(current_id).at("durable_index") >= index; });
+  restart_only(cluster, {lagging_id});
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith(fmt::format("survivor {} does not answer", current_id)));
+  EXPECT_FALSE(fs::exists(new_directory));
+  restart_only(cluster, {lagging_id, current_id});
+  ASSERT_THAT(cluster.run_command(arguments), Succeeds());
+
+  const std::string config_path = new_directory / "cluster.toml";
+  LocalCluster recovered({config_path, FLATLOG_EXECUTABLE});
+  EXPECT_EQ(recovered.get_config().state_machine_options, cluster.get_nodes().get_config().state_machine_options);
+  recovered.start_nodes();
+  const auto read_balance = [&](ledger::AccountId account_id) {
+    return run_flatlog({"ledger", "balance", "--config", config_path, "--account", fmt::to_string(account_id), "--json",
+                        "--timeout-ms", fmt::to_string(kTimeoutNs / kMillisecond)})
+        .parse_json()
+        .at("available");
+  };
+  EXPECT_EQ(read_balance(DepositLoad::kAccountId), deposit_count);
+  EXPECT_EQ(read_balance(1), 100);
+  recovered.remove_data();
+}
+
+TEST(DisasterTest, AllowGapSkipsOnlyWhatNoNodeRetains) {
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path() / "archive";
+  TestCluster cluster;
+  cluster.start_cluster();
+  const std::string early_index = cluster.deposit_amount(1, 1).at("index").dump();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", early_index}), Succeeds());
+  const std::uint64_t deposit_count = run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const std::string last_index = cluster.run_request({"admin", "snapshot"}).at("index").dump();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--allow-gap", "--to", last_index}), Succeeds());
+
+  // The nodes' first index only rises, so whatever they serve now, they retained then.
+  const CommandResult refused = cluster.run_command({"tail", "--from", "1"});
+  const std::string first_index = Json::parse(refused.error).at("first_available_index").dump();
+  const CommandResult served = cluster.run_command({"tail", "--from", first_index, "--to", last_index});
+  EXPECT_GT(parse_json_lines(served.output).size(), 1000);
+  const CommandResult archived = run_flatlog({"read-archive", "--directory", archive, "--from", first_index});
+  EXPECT_THAT(archived, Succeeds());
+  EXPECT_TRUE(archived.output == served.output);
+
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", archive}), Succeeds());
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
+}
+
+TEST(DisasterTest, SubscriberThatReadLostCommandsGetsErrorHoweverFarTheRestoredLogGrows) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const Index restored_index = cluster.deposit_amount(1, 1).at("index");
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  const Index lost_index = cluster.deposit_amount(1, 1).at("index");
+
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup, "--to", fmt::to_string(restored_index)}), Succeeds());
+  restored.get_nodes().start_nodes();
+  const Index first_command_index = restored.deposit_amount(1, 1).at("index");
+  for (const std::uint64_t deposit_count : {1, 200}) {
+    run_deposits(restored, deposit_count);
+    Subscriber subscriber(restored.get_config_path(), {.first_index = lost_index + 1});
+    EXPECT_THROW(subscriber.read_commands(kTimeoutNs), IndexNotRetained);
+    EXPECT_THAT(restored.run_command({"tail", "--from", fmt::to_string(lost_index + 1)}), FailsWith("was restored"));
+  }
+  Subscriber current(restored.get_config_path(), {.first_index = restored_index + 1});
+  EXPECT_EQ(current.read_commands(kTimeoutNs).front().context.index, first_command_index);
+}
+
+TEST(DisasterTest, TailBeyondTheLogFailsWithTypedError) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"election_timeout_ms=200"}});
+  cluster.start_cluster();
+  const CommandResult result = cluster.run_command({"tail", "--from", "1000000"});
+  EXPECT_EQ(result.exit_status, 4);
+  EXPECT_EQ(Json::parse(result.error).at("error"), "index_beyond_log");
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
