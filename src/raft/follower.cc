@@ -98,7 +98,7 @@ AppendStatus Raft::accept_entry(const Entry& entry) {
 }
 
 void Raft::run_follower() {
-  if (leader_id_ == 0) return;
+  if (leader_id_ == 0 || disk_.is_read_only) return;
   session_.matched_index = std::max(session_.matched_index, log_.get_commit_index());
   const Index match_index = std::min(session_.matched_index, disk_.durable_index);
   verify_at(session_.rejoin_index, session_.recorded_incarnation_id, match_index);

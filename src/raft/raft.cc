@@ -109,7 +109,9 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   synchronize_membership();
   Peer& peer = peers_.get_or_add_peer(sender_id);
   record_message(peer, header);
-  return dispatch_frame(peer, header, frame);
+  if (!disk_.is_read_only) return dispatch_frame(peer, header, frame);
+  handle_frame_read_only(peer, header, frame);
+  return InputStatus::kDone;
 }
 
 InputStatus Raft::dispatch_frame(Peer& peer, const PeerHeader& header, Bytes frame) {

@@ -40,6 +40,7 @@ struct DiskState {
   Index durable_index = 0;
   bool is_stalled = false;
   bool is_log_full = false;
+  bool is_read_only = false;  // The replica is damaged, and nothing can be saved until is_repair_allowed.
 };
 
 class RaftHost {
@@ -108,6 +109,9 @@ class Raft {
   // that it is full and has unwritten entries.
   InputStatus begin_install(Term term, const EntryId& last_id);
   void finish_install(const SnapshotBase& base);
+
+  // True once a leader has shown that the cluster does not need this replica's read-only directory.
+  [[nodiscard]] bool is_repair_allowed() const { return is_repair_allowed_; }
 
   // ---- Leader (leader.cc) ----
 
@@ -196,6 +200,9 @@ class Raft {
   void send_append_response(const Peer& peer, AppendStatus status);
   void run_follower();
 
+  // read_only_follower.cc
+  void handle_frame_read_only(const Peer& peer, const PeerHeader& header, Bytes frame);
+
   // leader.cc
   void become_leader();
   void reset_progress(Peer& peer);
@@ -260,6 +267,7 @@ class Raft {
   } session_;
   bool is_fetch_needed_ = false;
   bool is_installing_ = false;
+  bool is_repair_allowed_ = false;
 
   // Leader.
   LogClock log_clock_;

@@ -42,6 +42,7 @@ void Fetcher::run_step() {
     return;
   }
   try {
+    if (is_probing_) return probe_sources();
     try {
       fetch_entries();
     } catch (const IndexNotRetained&) {
@@ -56,7 +57,9 @@ void Fetcher::run_step() {
 
 void Fetcher::open_stream() {
   const Membership membership = replica_.published.leader_notice.load().membership;
-  if (stream_ && membership == stream_membership_) return;
+  const bool is_read_only = replica_.storage.is_read_only();
+  if (stream_ && membership == stream_membership_ && is_probing_ == is_read_only) return;
+  is_probing_ = is_read_only;
   stream_.reset();
   stream_membership_ = membership;
   SourceList sources = get_fetcher_sources(replica_.config, replica_.id, membership);
@@ -64,11 +67,21 @@ void Fetcher::open_stream() {
   const std::size_t max_batch_bytes = std::max(replica_.config.transfer_size_bytes, kMaxEntryBytes);
   stream_.emplace(replica_.config, replica_.network, replica_.clock,
                   EntryStreamOptions{.sources = std::move(sources),
-                                     .first_index = target_.wait_for_next_index(),
+                                     .first_index = is_probing_ ? kMaxIndex : target_.wait_for_next_index(),
                                      .max_batch_bytes = std::min(max_batch_bytes, target_.get_max_submit_bytes()),
                                      .unavailable_timeout_ns = kNoDeadline,
                                      .expects_entries = !is_observer_,
                                      .on_disconnect = [this](const Disconnect& event) { log_disconnect(event); }});
+}
+
+// An observer has no leader to allow its repair. It waits for a source that follows one.
+void Fetcher::probe_sources() {
+  stream_->read_entries(kPollIntervalNs);
+  const Nanoseconds up_to_date_time_ns = stream_->get_up_to_date_time_ns();
+  const Nanoseconds staleness_ns = replica_.clock.get_monotonic_ns() - up_to_date_time_ns;
+  if (up_to_date_time_ns != 0 && staleness_ns < StreamTiming(replica_.config).silence_timeout_ns) {
+    replica_.published.is_repair_allowed = true;
+  }
 }
 
 void Fetcher::fetch_entries() {

@@ -20,6 +20,7 @@ class Fetcher final : public Task {
  private:
   [[nodiscard]] bool is_partitioned() const { return replica_.published.faults.load().is_partitioned != 0; }
   void open_stream();
+  void probe_sources();
   void fetch_entries();
   void fetch_snapshot();
   void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);
@@ -32,6 +33,7 @@ class Fetcher final : public Task {
   bool is_observer_;
   std::optional<EntryStream> stream_;
   Membership stream_membership_;  // From which stream_ took its sources.
+  bool is_probing_ = false;       // stream_ carries only heartbeats, because the storage is read-only.
   Nanoseconds paced_time_ns_ = 0;
   Nanoseconds last_timestamp_ns_ = 0;
   std::size_t snapshot_attempt_count_ = 0;  // Since the replica last caught up.

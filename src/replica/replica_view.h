@@ -26,6 +26,9 @@ struct PublishedState {
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.
   mutable WakeSignal commit_signal;
 
+  // The precondition of Storage::begin_repair holds. On an observer, the fetcher stores it.
+  mutable std::atomic<bool> is_repair_allowed = false;
+
   // The fetcher stores these, for the stream server's staleness_ns.
   mutable std::atomic<bool> is_fetching = false;
   mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.

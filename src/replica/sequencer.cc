@@ -77,6 +77,7 @@ void Sequencer::recover() {
   hard_state_ = recovered.hard_state;
   hard_state_.new_incarnation_id = recovered.incarnation_id;
   log_start_index_ = hard_state_.log_start_index;
+  disk_.is_read_only = parts_.replica.storage.is_read_only();
   log_.set_founding_membership(recovered.founding_membership);
   raft_.start(get_vote_state(hard_state_));
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
@@ -137,6 +138,10 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
 }
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
+  if (disk_.is_read_only) {
+    if (raft_.is_repair_allowed()) parts_.published.is_repair_allowed = true;
+    disk_.is_read_only = parts_.replica.storage.is_read_only();
+  }
   disk_.durable_index = writer_.get_durable_index();
   parts_.ring.release_entries(std::min(applied_index_, disk_.durable_index));
   if (now_ns >= next_timer_ns_) {

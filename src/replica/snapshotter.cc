@@ -64,6 +64,7 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
       snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
+  if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
   const Index applied_index = state_.get_applied_id().index;
   if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > applied_index) {
     return run_as_owner(&Snapshotter::load_snapshot);
@@ -78,6 +79,12 @@ void Snapshotter::run_step() {
   } else if (is_caught_up || !has_applied) {
     replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   }
+}
+
+void Snapshotter::begin_repair_if_allowed() {
+  if (!replica_.published.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  log_message(LogLevel::kInfo, "replica {} begins the repair of its directory", replica_.id);
+  replica_.storage.begin_repair();
 }
 
 void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {

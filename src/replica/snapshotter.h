@@ -13,7 +13,7 @@
 namespace flatlog {
 
 // Applies the committed, durable log to a second instance of the state, and stops only that instance
-// to save a snapshot.
+// to save a snapshot. While the storage is read-only, it waits to begin the repair instead.
 class Snapshotter final : public Task {
  public:
   // Exclusive use of the snapshot store's writer by another Task. It aborts a save in progress.
@@ -43,6 +43,7 @@ class Snapshotter final : public Task {
     std::uint64_t checksum = 0;
   };
 
+  void begin_repair_if_allowed();
   // Runs `action` as the writer's owner, unless another Task owns or wants it.
   void run_as_owner(void (Snapshotter::*action)());
   void load_snapshot();

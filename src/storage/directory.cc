@@ -3,7 +3,6 @@
 #include <array>
 #include <utility>
 
-#include "base/logging.h"
 #include "storage/files.h"
 #include "storage/segment_set.h"
 #include "storage/snapshot_slots.h"
@@ -22,33 +21,14 @@ void refuse_foreign_files(const Disk& disk) {
   }
 }
 
-// The metadata file appears last, so an interrupted preparation leaves a directory that counts as empty.
-void prepare_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
-                       const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot,
-                       RecoveryState recovery_state) {
-  refuse_foreign_files(log_disk);
-  const DirectoryIdentity identity{.cluster_id = options.cluster_id,
-                                   .replica_id = options.replica_id,
-                                   .block_size_bytes = static_cast<std::uint32_t>(log_disk.get_block_size_bytes()),
-                                   .segment_size_bytes = options.segment_size_bytes,
-                                   .salt = derive_random_id(options, 0),
-                                   .founding_membership = founding_membership};
-  SnapshotSlots snapshots(options, snapshot_disk);
-  snapshots.load_headers();
-  SegmentSet(log_disk, identity, options.segment_count).free_other_segments(0, 0, options);
-  snapshots.clear_slots();
-  if (snapshot) {
-    const std::unique_ptr<SnapshotWriter> writer = snapshots.create_writer({});
-    snapshot->write_content(*writer);
-    writer->finish_content(snapshot->last_id);
-    writer->publish_snapshot();
-  }
-  MetadataFile::create_file(log_disk, identity,
-                            {.write_generation = identity.salt,
-                             .segment_count = options.segment_count,
-                             .term = snapshot ? snapshot->last_id.term : 0,
-                             .log_start_index = snapshot ? snapshot->last_id.index + 1 : 1,
-                             .is_damaged = get_damaged_flag(options, recovery_state)});
+DirectoryIdentity create_identity(const StorageOptions& options, const Disk& log_disk,
+                                  const Membership& founding_membership) {
+  return {.cluster_id = options.cluster_id,
+          .replica_id = options.replica_id,
+          .block_size_bytes = static_cast<std::uint32_t>(log_disk.get_block_size_bytes()),
+          .segment_size_bytes = options.segment_size_bytes,
+          .salt = derive_random_id(options, 0),
+          .founding_membership = founding_membership};
 }
 
 // Whether the metadata file or a written segment exists. An interrupted format leaves neither.
@@ -99,20 +79,17 @@ void check_options(const StorageOptions& options, const Disk& log_disk) {
   if (options.transfer_size_bytes == 0) throw_error("transfer_size_bytes=0 must be at least 1");
 }
 
-MetadataFile open_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk) {
-  std::optional<MetadataFile> metadata = MetadataFile::open_file(log_disk);
-  if (!metadata) {
-    log_message(LogLevel::kInfo, "{} has no readable metadata; preparing it to rejoin from the other replicas",
-                log_disk.get_path());
-    prepare_directory(options, log_disk, snapshot_disk, {}, std::nullopt, RecoveryState::kDamaged);
-    metadata = MetadataFile::open_file(log_disk);
+MetadataFile open_metadata(const StorageOptions& options, Disk& log_disk) {
+  if (std::optional<MetadataFile> metadata = MetadataFile::open_file(log_disk)) {
+    check_directory(options, log_disk, *metadata);
+    return std::move(*metadata);
   }
-  if (!metadata) {
-    throw_error("{}/{} is unreadable right after it was written; replace the disk", log_disk.get_path(),
-                kMetadataFileName);
-  }
-  check_directory(options, log_disk, *metadata);
-  return std::move(*metadata);
+  refuse_foreign_files(log_disk);
+  const DirectoryIdentity identity = create_identity(options, log_disk, {});
+  return MetadataFile::create_in_memory(log_disk, identity,
+                                        {.write_generation = identity.salt,
+                                         .segment_count = options.segment_count,
+                                         .is_damaged = get_damaged_flag(options, RecoveryState::kDamaged)});
 }
 
 std::uint64_t derive_random_id(const StorageOptions& options, std::uint64_t input) {
@@ -127,7 +104,26 @@ void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapsho
     throw_error("{} already holds a replica's data; format never overwrites it, so use an empty directory",
                 log_disk.get_path());
   }
-  prepare_directory(options, log_disk, snapshot_disk, founding_membership, snapshot, RecoveryState::kUnverified);
+  refuse_foreign_files(log_disk);
+  const DirectoryIdentity identity = create_identity(options, log_disk, founding_membership);
+  SnapshotSlots snapshots(options, snapshot_disk);
+  snapshots.load_headers();
+  SegmentSet segments(log_disk, identity, options.segment_count);
+  segments.check_free_space();
+  segments.prepare_free_segments(options);
+  snapshots.clear_slots();
+  if (snapshot) {
+    const std::unique_ptr<SnapshotWriter> writer = snapshots.create_writer({});
+    snapshot->write_content(*writer);
+    writer->finish_content(snapshot->last_id);
+    writer->publish_snapshot();
+  }
+  // The metadata file appears last, so an interrupted format leaves a directory that counts as empty.
+  const MetadataRecord record{.write_generation = identity.salt,
+                              .segment_count = options.segment_count,
+                              .term = snapshot ? snapshot->last_id.term : 0,
+                              .log_start_index = snapshot ? snapshot->last_id.index + 1 : 1};
+  MetadataFile::create_in_memory(log_disk, identity, record).create_file(log_disk);
 }
 
 }  // namespace flatlog

@@ -10,9 +10,9 @@ namespace flatlog {
 // Throws Error for options that no directory on `log_disk` can have.
 void check_options(const StorageOptions& options, const Disk& log_disk);
 
-// Opens the directory's metadata, after preparing the directory as damaged if it has none. Throws
-// Error if the directory does not match `options`.
-MetadataFile open_directory(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk);
+// Opens the directory's metadata. If it has none, returns that of a new, damaged directory, without a file. Writes
+// nothing. Throws Error if the directory does not match `options`.
+MetadataFile open_metadata(const StorageOptions& options, Disk& log_disk);
 
 // Returns a nonzero value that depends on the options' seed and ids, and on `input`.
 std::uint64_t derive_random_id(const StorageOptions& options, std::uint64_t input);

@@ -43,13 +43,21 @@ std::optional<MetadataFile> MetadataFile::open_file(Disk& disk) {
   return metadata;
 }
 
-void MetadataFile::create_file(Disk& disk, const DirectoryIdentity& identity, MetadataRecord record) {
-  MetadataFile metadata(disk.open_file(kTemporaryFileName), get_slot_size(disk));
+MetadataFile MetadataFile::create_in_memory(const Disk& disk, const DirectoryIdentity& identity,
+                                            const MetadataRecord& record) {
+  MetadataFile metadata(nullptr, get_slot_size(disk));
   metadata.identity_ = identity;
-  metadata.repair_identity();
-  for (record.sequence = 0; record.sequence < kCopyCount; ++record.sequence) {
-    write_record(*metadata.file_, metadata.get_record_offset(record.sequence), metadata.slot_size_bytes_, record,
-                 identity.salt);
+  metadata.record_ = record;
+  return metadata;
+}
+
+void MetadataFile::create_file(Disk& disk) {
+  CHECK(!has_file());
+  file_ = disk.open_file(kTemporaryFileName);
+  repair_identity();
+  for (std::uint64_t sequence = 0; sequence < kCopyCount; ++sequence) {
+    record_.sequence = sequence;
+    write_record(*file_, get_record_offset(sequence), slot_size_bytes_, record_, identity_.salt);
   }
   disk.rename_file(kTemporaryFileName, kMetadataFileName);
   disk.sync_directory();

@@ -16,9 +16,13 @@ class MetadataFile {
   // Returns nullopt if the file is missing or has no intact identity. Throws Error for an unknown
   // format version or an unusable block size. Writes nothing.
   static std::optional<MetadataFile> open_file(Disk& disk);
-  // Atomically creates or replaces the file.
-  static void create_file(Disk& disk, const DirectoryIdentity& identity, MetadataRecord record);
+  // Returns the contents of a file that does not exist until create_file.
+  static MetadataFile create_in_memory(const Disk& disk, const DirectoryIdentity& identity,
+                                       const MetadataRecord& record);
+  // Atomically creates or replaces the file. Precondition: !has_file().
+  void create_file(Disk& disk);
 
+  [[nodiscard]] bool has_file() const { return file_ != nullptr; }
   [[nodiscard]] const DirectoryIdentity& get_identity() const { return identity_; }
   // The newest intact record, or a damaged one if neither is intact.
   [[nodiscard]] const MetadataRecord& get_record() const { return record_; }

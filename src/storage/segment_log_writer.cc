@@ -38,20 +38,17 @@ SegmentLogWriter::SegmentLogWriter(const StorageOptions& options, const StorageD
   for (WriteSlot& slot : slots_) slot.buffer = arena.allocate_array<std::byte>(buffer_bytes, kDiskBufferAlignment);
 }
 
-void SegmentLogWriter::start_writing(SegmentSet& segments, const MetadataFile& metadata, RecoveryState recovery_state,
-                                     const BatchHeader& last_batch, Index last_index) {
+void SegmentLogWriter::open_log(SegmentSet& segments, const BatchHeader& last_batch, Index last_index,
+                                Index log_start_index) {
   segments_ = &segments;
-  metadata_ = &metadata;
-  record_ = metadata.get_record();
   queue_ = disk_.create_write_queue(slots_.size() + 1);
   last_batch_ = last_batch;
   if (const Segment* segment = segments.find_segment(last_batch.position)) segment_file_ = segment->file.get();
-  marker_state_ = {record_.incarnation_id, record_.sequence, last_batch.get_end_position(), recovery_state};
-  marker_.store_state(marker_state_);
+  marker_state_.log_position = last_batch.get_end_position();
   log_state_.publish_tail(last_batch);
   log_state_.statistics.block_size_bytes = segments.get_block_size();
   log_state_.statistics.capacity_bytes = segments.get_segments().size() * segments.get_segment_size();
-  raise_log_start_index(record_.log_start_index);
+  raise_log_start_index(log_start_index);
   raise_atomic(log_state_.statistics.first_retained_index,
                std::min(segments.find_first_index_above(0), last_index + 1));
 
@@ -60,6 +57,14 @@ void SegmentLogWriter::start_writing(SegmentSet& segments, const MetadataFile& m
   accept_restart();
   snapshot_index_ = snapshots_.get_newest_info().last_id.index;
   count_free_segments();
+}
+
+void SegmentLogWriter::start_writing(const MetadataFile& metadata, RecoveryState recovery_state) {
+  metadata_ = &metadata;
+  record_ = metadata.get_record();
+  marker_state_ = {record_.incarnation_id, record_.sequence, last_batch_.get_end_position(), recovery_state};
+  marker_.store_state(marker_state_);
+  is_writing_.store(true, std::memory_order_release);
 }
 
 void SegmentLogWriter::restart_after(Index index) {
@@ -73,7 +78,7 @@ void SegmentLogWriter::restart_after(Index index) {
 }
 
 void SegmentLogWriter::save_hard_state(const HardState& state) {
-  CHECK(!is_hard_state_pending());
+  CHECK(is_writing() && !is_hard_state_pending());
   raise_log_start_index(state.log_start_index);
   requested_state_ = state;
   is_hard_state_pending_.store(true, std::memory_order_release);
@@ -85,6 +90,7 @@ void SegmentLogWriter::raise_log_start_index(Index index) {
 }
 
 std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
+  if (!is_writing()) return 0;
   std::size_t work_count = reap_completions(now_ns);
   if (restart_request_.get_version() != restart_version_) accept_restart();
   if (const Index index = snapshots_.get_newest_info().last_id.index; index != snapshot_index_) {

@@ -16,9 +16,11 @@ class SegmentLogWriter final : public LogWriter {
   SegmentLogWriter(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring,
                    const SnapshotStore& snapshots, LogState& log_state, Arena& arena);
 
-  // Ends recovery: stores the marker and continues the log after `last_batch`, with entry `last_index` + 1.
-  void start_writing(SegmentSet& segments, const MetadataFile& metadata, RecoveryState recovery_state,
-                     const BatchHeader& last_batch, Index last_index);
+  // Continues the log after `last_batch`, with entry `last_index` + 1. Writes nothing.
+  void open_log(SegmentSet& segments, const BatchHeader& last_batch, Index last_index, Index log_start_index);
+  // Stores the marker. Until this returns, poll does nothing. Any thread.
+  void start_writing(const MetadataFile& metadata, RecoveryState recovery_state);
+  [[nodiscard]] bool is_writing() const { return is_writing_.load(std::memory_order_acquire); }
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return queue_ ? queue_->get_wait_descriptor() : -1; }
@@ -72,6 +74,7 @@ class SegmentLogWriter final : public LogWriter {
   std::size_t max_batch_bytes_;
   std::span<WriteSlot> slots_;
   MutableBytes metadata_buffer_;
+  std::atomic<bool> is_writing_ = false;
 
   // ---- The disk thread ----
   SegmentSet* segments_ = nullptr;

@@ -38,16 +38,20 @@ void SegmentSet::load_headers() {
   }
 }
 
-void SegmentSet::free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence,
-                                     const StorageOptions& options) {
-  check_free_space();
+void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end_sequence) {
   for (Segment& segment : segments_) {
-    if (segment.sequence >= first_sequence && segment.sequence < end_sequence) continue;
-    if (segment.is_header_intact && segment.sequence == kNoSequence) continue;
+    if (segment.sequence < first_sequence || segment.sequence >= end_sequence) {
+      segment.set_contents(kNoSequence, kNoIndex);
+    }
+  }
+}
+
+void SegmentSet::prepare_free_segments(const StorageOptions& options) {
+  for (Segment& segment : segments_) {
+    const bool has_free_header = segment.is_header_intact && segment.first_batch.size_bytes == 0;
+    if (segment.sequence != kNoSequence || has_free_header) continue;
     if (!segment.is_header_intact) write_whole_file(segment, options);
     write_record(*segment.file, 0, block_size_bytes_, BatchHeader{}, salt_);
-    segment.is_header_intact = true;
-    segment.set_contents(kNoSequence, kNoIndex);
   }
   disk_.sync_directory();
 }

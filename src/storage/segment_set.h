@@ -41,9 +41,13 @@ class SegmentSet {
 
   // Opens the existing files and reads their first headers. Writes nothing.
   void load_headers();
-  // Durably frees all segments outside [first_sequence, end_sequence). Creates and fully writes every
-  // file that has no intact header. Throws Error if the disk has too little space for that.
-  void free_other_segments(std::uint64_t first_sequence, std::uint64_t end_sequence, const StorageOptions& options);
+  // Makes all segments outside [first_sequence, end_sequence) free, in memory only.
+  void retain_segments(std::uint64_t first_sequence, std::uint64_t end_sequence);
+  // Throws Error if the disk has too little space for the missing files.
+  void check_free_space();
+  // Durably marks the free segments as such. Creates and fully writes every file that has no intact header. Readers
+  // may run meanwhile, since they use no free segment.
+  void prepare_free_segments(const StorageOptions& options);
   void sync_files();
 
   [[nodiscard]] std::size_t get_block_size() const { return block_size_bytes_; }
@@ -62,7 +66,6 @@ class SegmentSet {
   [[nodiscard]] std::optional<BatchHeader> decode_batch_header(Bytes bytes, std::uint64_t offset) const;
 
  private:
-  void check_free_space();
   void write_whole_file(Segment& segment, const StorageOptions& options);
 
   Disk& disk_;

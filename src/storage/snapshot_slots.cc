@@ -91,15 +91,22 @@ void SnapshotSlots::select_intact_snapshot() {
 }
 
 void SnapshotSlots::sync_files() {
+  for (const auto& file : files_) {
+    if (file) file->sync_data();
+  }
+}
+
+void SnapshotSlots::create_files() {
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
-    if (!files_[slot]) files_[slot] = disk_.open_file(get_snapshot_name(slot));
+    if (files_[slot]) continue;
+    files_[slot] = disk_.open_file(get_snapshot_name(slot));
     files_[slot]->sync_data();
   }
   disk_.sync_directory();
 }
 
 void SnapshotSlots::clear_slots() {
-  sync_files();
+  create_files();
   for (const auto& file : files_) {
     if (file->get_size_bytes() > 0) write_record(*file, 0, get_slot_size(disk_), SnapshotHeader{}, 0);
   }

@@ -32,8 +32,10 @@ class SnapshotSlots final : public SnapshotStore {
   void select_intact_snapshot();
   // Returns 0 if there is no snapshot.
   [[nodiscard]] std::uint64_t get_newest_sequence() const { return newest_.load().header.sequence; }
-  // Creates the missing files and makes both durable.
+  // Makes the existing files durable.
   void sync_files();
+  // Durably creates the missing files.
+  void create_files();
   // Durably discards both snapshots.
   void clear_slots();
 

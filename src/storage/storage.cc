@@ -26,7 +26,7 @@ std::string compare_marker(const MarkerState& marker, const MetadataRecord& reco
 // The state that recovery finds on disk.
 struct Directory {
   Directory(const StorageOptions& options, const StorageDevices& devices)
-      : metadata(open_directory(options, devices.log_disk, devices.snapshot_disk)),
+      : metadata(open_metadata(options, devices.log_disk)),
         segments(devices.log_disk, metadata.get_identity(), options.segment_count) {}
 
   MetadataFile metadata;
@@ -43,29 +43,46 @@ class DirectoryStorage final : public Storage {
 
   RecoveredState recover(RecoveryTarget& target) override {
     directory_ = std::make_unique<Directory>(options_, devices_);
-    const LogScan scan = replay_directory(target);
+    const MetadataFile& metadata = directory_->metadata;
+    snapshots_.load_headers();
+    const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
-    const bool is_damaged = detect_damage(scan, marker);
-    const bool keeps_incarnation = marker && !is_damaged;
-    RecoveryState state = is_damaged ? RecoveryState::kDamaged : RecoveryState::kUnverified;
-    if (keeps_incarnation) state = marker->recovery_state;
+    const std::string damage = describe_damage(scan, marker);
+    // An observer never rejoins, so it is damaged for consensus even if its directory is intact.
+    const bool keeps_incarnation = marker && damage.empty() && !options_.is_observer;
+    state_ = damage.empty() && !options_.is_observer ? RecoveryState::kUnverified : RecoveryState::kDamaged;
+    if (keeps_incarnation) state_ = marker->recovery_state;
+    record_ = make_start_record(scan);
+    if (!keeps_incarnation) record_.incarnation_id = derive_random_id(options_, record_.write_generation);
 
-    MetadataFile& metadata = directory_->metadata;
-    MetadataRecord record = metadata.get_record();
-    // The flag is durable before the repair removes the evidence.
-    if (state == RecoveryState::kDamaged) {
-      record.is_damaged = get_damaged_flag(options_, state);
-      metadata.save_record(record);
+    directory_->segments.check_free_space();
+    directory_->segments.retain_segments(scan.first_sequence, scan.end_sequence);
+    writer_.open_log(directory_->segments, scan.last_batch, scan.last_id.index, record_.log_start_index);
+    if (damage.empty()) {
+      start_writing();
+    } else {
+      log_damage(damage, scan);
     }
-    metadata.repair_identity();
-    directory_->segments.free_other_segments(scan.first_sequence, scan.end_sequence, options_);
-    start_generation(scan, record);
-    if (!keeps_incarnation) record.incarnation_id = derive_random_id(options_, record.write_generation);
-    metadata.save_record(record);
-    writer_.start_writing(directory_->segments, metadata, state, scan.last_batch, scan.last_id.index);
-    return {{record.term, record.voted_for, record.log_start_index, state},
-            record.incarnation_id,
+    return {{record_.term, record_.voted_for, record_.log_start_index, state_},
+            record_.incarnation_id,
             metadata.get_identity().founding_membership};
+  }
+
+  [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }
+
+  void begin_repair() override {
+    CHECK(is_read_only() && record_.is_damaged != 0);
+    MetadataFile& metadata = directory_->metadata;
+    if (metadata.has_file()) {
+      // The flag is durable before the repair removes the evidence.
+      MetadataRecord flagged_record = metadata.get_record();
+      flagged_record.is_damaged = record_.is_damaged;
+      metadata.save_record(flagged_record);
+    } else {
+      // A directory counts as damaged until it has a metadata file.
+      snapshots_.clear_slots();
+    }
+    start_writing();
   }
 
   LogWriter& get_log_writer() override { return writer_; }
@@ -81,7 +98,6 @@ class DirectoryStorage final : public Storage {
   // Syncs first, because a killed process may have left writes that are readable but not durable.
   LogScan replay_directory(RecoveryTarget& target) {
     SegmentSet& segments = directory_->segments;
-    snapshots_.load_headers();
     segments.load_headers();
     snapshots_.sync_files();
     segments.sync_files();
@@ -93,38 +109,60 @@ class DirectoryStorage final : public Storage {
                     options_.transfer_size_bytes, [&](const Entry& entry) { target.replay_entry(entry); });
   }
 
-  [[nodiscard]] bool detect_damage(const LogScan& scan, const std::optional<MarkerState>& marker) const {
-    if (directory_->metadata.get_record().is_damaged != 0) return true;
-    const std::string damage = describe_damage(scan, marker);
-    if (damage.empty()) return false;
-    log_message(LogLevel::kWarning, "{} is damaged: {}; the replica keeps entries up to index {} and rejoins",
-                devices_.log_disk.get_path(), damage, scan.last_id.index);
-    return true;
-  }
-
-  // The marker knows exactly what was durable. Without one, the disk is searched for evidence.
+  // Returns an empty string if the directory is intact. The marker knows exactly what was durable. Without one, the
+  // disk is searched for evidence.
   [[nodiscard]] std::string describe_damage(const LogScan& scan, const std::optional<MarkerState>& marker) const {
     const MetadataFile& metadata = directory_->metadata;
-    if (!marker) return find_damage_without_marker(directory_->segments, metadata, scan, options_.transfer_size_bytes);
+    if (!metadata.has_file()) return "it has no readable metadata file";
     if (!scan.damage.empty()) return scan.damage;
+    if (metadata.get_record().is_damaged != 0 && !options_.is_observer) return "its repair has not finished";
+    if (!marker) return find_damage_without_marker(directory_->segments, metadata, scan, options_.transfer_size_bytes);
     return compare_marker(*marker, metadata.get_record(), scan.last_batch.get_end_position());
   }
 
-  void start_generation(const LogScan& scan, MetadataRecord& record) const {
+  void log_damage(const std::string& damage, const LogScan& scan) const {
+    log_message(LogLevel::kWarning, "{} is damaged: {}; snapshot_index={} last_index={}", devices_.log_disk.get_path(),
+                damage, snapshots_.get_newest_info().last_id.index, scan.last_id.index);
+    log_message(LogLevel::kWarning,
+                "nothing is written until a leader can repair it; if a volume is missing for data_directory={} or "
+                "snapshot_directory={}, stop, mount it and start again",
+                devices_.log_disk.get_path(), devices_.snapshot_disk.get_path());
+  }
+
+  // Returns the metadata record that starts a new write generation at the end of `scan`.
+  [[nodiscard]] MetadataRecord make_start_record(const LogScan& scan) const {
+    MetadataRecord record = directory_->metadata.get_record();
     record.write_generation = derive_random_id(options_, record.write_generation + record.sequence);
     record.generation_position = scan.last_batch.get_end_position();
     record.segment_count = options_.segment_count;
     record.log_start_index = scan.log_start_index;
+    record.is_damaged = get_damaged_flag(options_, state_);
     // A snapshot can be durable before its term is.
     if (scan.last_id.term > record.term) {
       record.term = scan.last_id.term;
       record.voted_for = 0;
     }
+    return record;
+  }
+
+  void start_writing() {
+    MetadataFile& metadata = directory_->metadata;
+    snapshots_.create_files();
+    directory_->segments.prepare_free_segments(options_);
+    if (metadata.has_file()) {
+      metadata.repair_identity();
+    } else {
+      metadata.create_file(devices_.log_disk);
+    }
+    metadata.save_record(record_);
+    writer_.start_writing(metadata, state_);
   }
 
   StorageOptions options_;
   StorageDevices devices_;
   std::unique_ptr<Directory> directory_;
+  RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
+  MetadataRecord record_;                          // The one that start_writing saves.
   LogState log_state_;
   SnapshotSlots snapshots_;
   SegmentLogWriter writer_;

@@ -165,11 +165,18 @@ class Storage {
  public:
   virtual ~Storage() = default;
 
-  // Checks the directory, prepares it as damaged if it is empty, replays it into `target`, and decides
-  // the recovery state from the marker. Afterwards everything replayed is durable, and the writer
-  // continues after the last replayed entry or the snapshot. Throws Error for a directory of another
-  // cluster, replica or format version, and for too little disk space.
+  // Replays the directory into `target`, and decides the recovery state from the marker. Afterwards everything replayed
+  // is durable, and the writer continues after the last replayed entry or the snapshot. Throws Error for a directory
+  // of another cluster, replica or format version, and for too little disk space.
   virtual RecoveredState recover(RecoveryTarget& target) = 0;
+
+  // True from a recovery that found the directory empty or damaged until begin_repair returns. The cause may be a
+  // volume that is not mounted, so the files and the marker are unchanged meanwhile: nothing may be published in the
+  // ring, and no hard state or snapshot may be saved. Reads work. Any thread.
+  [[nodiscard]] virtual bool is_read_only() const = 0;
+  // Persists the damaged state, discards what recovery could not use, and starts the writer. Blocks.
+  // Precondition: is_read_only, and the cluster is known to hold every committed entry without this directory.
+  virtual void begin_repair() = 0;
 
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;

@@ -39,6 +39,12 @@ void StorageHarness::format_directory() {
 }
 
 RecoveryState StorageHarness::start_process() {
+  const RecoveryState state = start_without_leader();
+  if (storage->is_read_only()) storage->begin_repair();
+  return state;
+}
+
+RecoveryState StorageHarness::start_without_leader() {
   kill_process();
   ++options.random_seed;
   arena = std::make_unique<Arena>(kGibibyte);

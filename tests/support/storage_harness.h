@@ -49,6 +49,8 @@ class StorageHarness : public RecoveryTarget {
 
   void format_directory();
   // Kills the running process, if any, and recovers.
+  RecoveryState start_without_leader();
+  // Also begins the repair of a damaged directory.
   RecoveryState start_process();
   void kill_process();
   void reboot_host(double survival_probability);

@@ -173,8 +173,9 @@ TEST_F(RejoinScenario, DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks) {
 }
 
 TEST_F(RejoinScenario, EmptyReplicaStaysDamagedAcrossARestartWithPartOfTheLog) {
-  // No rejoin round can commit.
-  stall_disks({2, 4, 5}, kSecond);
+  // The log takes several slow writes, and the last one holds the rejoin index.
+  commit_commands(30, 1000);
+  get_node(3).get_disk().set_extra_latency(5 * kMillisecond);
   reboot_with_disk(3, {});
   wait_until("replica 3 has entries", [&] { return get_status(3).durable_index > 0; });
   set_partition({3});

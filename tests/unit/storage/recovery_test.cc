@@ -311,6 +311,43 @@ TEST_F(RecoveryTest, WipedFoundingMemberIsDamagedUntilItSavesAnotherState) {
   EXPECT_EQ(start_process(), kVerified);
 }
 
+TEST_F(RecoveryTest, DamagedStartWritesNothingAndServesItsEntries) {
+  commit_batches(100);
+  const DiskImage intact_image = disk.copy_image();
+  corrupt_batch(5);
+  const DiskImage image = disk.copy_image();
+  ASSERT_EQ(start_without_leader(), kDamaged);
+  drain_writer();
+  EXPECT_TRUE(storage->is_read_only());
+  EXPECT_EQ(read_ids(1, 4), get_appended_ids(1, 4));
+  EXPECT_TRUE(disk.copy_image() == image);
+
+  kill_process();
+  disk.restore_image(intact_image);
+  EXPECT_EQ(start_without_leader(), kVerified);
+  EXPECT_EQ(replayed_ids, get_appended_ids(1, 100));
+}
+
+TEST_F(RecoveryTest, CrashAtAnyStepOfARepairLeavesTheDirectoryDamaged) {
+  commit_batches(100);
+  corrupt_batch(5);
+  const DiskImage image = disk.copy_image();
+  for (std::uint64_t operation_count = 1;; ++operation_count) {
+    reboot_host(0);
+    disk.restore_image(image);
+    ASSERT_EQ(start_without_leader(), kDamaged);
+    disk.crash_at_operation(operation_count);
+    try {
+      storage->begin_repair();
+      EXPECT_GT(operation_count, 4);
+      return;
+    } catch (const SimulatedCrash&) {
+      reboot_host(0.5);
+      ASSERT_EQ(start_without_leader(), kDamaged) << "operation_count=" << operation_count;
+    }
+  }
+}
+
 TEST_F(RecoveryTest, ReadsOnlyFromTheSnapshotsSegmentOn) {
   commit_batches(200);
   save_snapshot(appended_ids[195], 100);

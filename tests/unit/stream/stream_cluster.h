@@ -51,6 +51,8 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   explicit MemoryStorage(Clock& node_clock) : clock(node_clock) {}
 
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
+  [[nodiscard]] bool is_read_only() const override { return false; }
+  void begin_repair() override {}
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
   std::unique_ptr<LogReader> create_log_reader(ReadMode /*mode*/) override {

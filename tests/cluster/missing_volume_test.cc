@@ -1,0 +1,65 @@
+// A renamed directory stands for a volume that is not mounted.
+#include <fstream>
+#include <regex>
+
+#include "cluster/deposit_load.h"
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+constexpr ReplicaId kReplicaCount = 3;
+
+class MissingVolumeTest : public testing::TestWithParam<std::string> {
+ protected:
+  void kill_replicas() {
+    for (ReplicaId id = 1; id <= kReplicaCount; ++id) cluster_.get_nodes().kill_node(id);
+  }
+
+  // Gives each replica a snapshot directory of its own.
+  void separate_snapshot_directories() {
+    const std::string text = std::regex_replace(read_file(cluster_.get_config_path()), std::regex("\nid = (\\d+)\n"),
+                                                "$&snapshot_directory = \"snapshots-$1\"\n");
+    std::ofstream(cluster_.get_config_path()) << text;
+  }
+
+  [[nodiscard]] std::filesystem::path get_volume_path(ReplicaId id) const {
+    return GetParam() == "Snapshot" ? cluster_.get_directory() / fmt::format("snapshots-{}", id)
+                                    : cluster_.get_node(id).data_directory;
+  }
+  [[nodiscard]] std::filesystem::path get_hidden_path(ReplicaId id) const {
+    return cluster_.get_directory() / fmt::format("unmounted-{}", id);
+  }
+
+  TestCluster cluster_{{.replica_count = kReplicaCount}};
+};
+
+TEST_P(MissingVolumeTest, ClusterServesEveryDepositOnceTheVolumeIsBack) {
+  if (GetParam() != "Shared") separate_snapshot_directories();
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    ASSERT_THAT(cluster_.run_command({"format", "--replica", std::to_string(id)}), Succeeds());
+  }
+  cluster_.get_nodes().start_nodes();
+  cluster_.wait_for_convergence();
+  const std::uint64_t deposit_count = run_deposits(cluster_, kLogWrapDepositCount);
+  kill_replicas();
+
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) std::filesystem::rename(get_volume_path(id), get_hidden_path(id));
+  cluster_.get_nodes().start_nodes();
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    wait_until("the damaged state",
+               [&] { return cluster_.get_node_status(id).value("recovery_state", Json()) == "damaged"; });
+  }
+  kill_replicas();
+
+  // The rename replaces a directory only if it is still empty.
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) std::filesystem::rename(get_hidden_path(id), get_volume_path(id));
+  cluster_.get_nodes().start_nodes();
+  expect_consistent_state(cluster_, deposit_count, kReplicaCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(Volumes, MissingVolumeTest, testing::Values("Data", "Snapshot", "Shared"),
+                         [](const auto& parameter) { return parameter.param; });
+
+}  // namespace
+}  // namespace flatlog::cluster_test
