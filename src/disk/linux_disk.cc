@@ -1,7 +1,6 @@
 #include "disk/linux_disk.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -15,12 +14,6 @@
 
 namespace flatlog {
 namespace {
-
-struct statfs get_filesystem_status(const std::filesystem::path& path) {
-  struct statfs status{};
-  if (statfs(path.c_str(), &status) != 0) throw_system_error("cannot inspect the filesystem of {}", path.native());
-  return status;
-}
 
 class LinuxDisk final : public Disk {
  public:
@@ -39,7 +32,8 @@ class LinuxDisk final : public Disk {
   [[nodiscard]] std::size_t get_block_size_bytes() const override { return kDiskBufferAlignment; }
 
   [[nodiscard]] std::uint64_t get_free_bytes() const override {
-    const struct statfs status = get_filesystem_status(path_);
+    struct statfs status{};
+    if (fstatfs(directory_.get(), &status) != 0) throw_system_error("cannot read the free space of {}", path_.native());
     return status.f_bavail * static_cast<std::uint64_t>(status.f_frsize);
   }
 
@@ -57,7 +51,7 @@ class LinuxDisk final : public Disk {
   std::unique_ptr<File> open_file(const std::string& name) override {
     std::string path = path_ / name;
     // tmpfs never waits, but only O_NONBLOCK tells io_uring so. Without it, each write needs a worker thread.
-    const bool is_volatile = is_volatile_storage(path_);
+    const bool is_volatile = is_memory_filesystem(path_);
     const auto open_with_flags = [&](int flags) {
       flags |= O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT);
       return FileDescriptor(openat(directory_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
@@ -107,21 +101,16 @@ std::unique_ptr<Disk> open_linux_disk(const std::filesystem::path& path, const L
     create_private_directory(path);
     if (!options.allow_volatile_storage && is_volatile_storage(path)) {
       throw_error(
-          "directory {} is on tmpfs or ramfs, which loses its data at reboot; use a disk, or set "
-          "allow_volatile_storage = true for tests",
+          "directory {} is on tmpfs, ramfs, or an overlay that is volatile or in memory, which loses its data at "
+          "reboot; use a disk, or set allow_volatile_storage = true for tests",
           path.native());
     }
   }
   return std::make_unique<LinuxDisk>(path, options);
 }
 
-bool is_volatile_storage(const std::filesystem::path& path) {
-  const auto type = get_filesystem_status(path).f_type;
-  return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
-}
-
 std::string describe_disk(const std::filesystem::path& path) {
-  if (is_volatile_storage(path)) return "volatile memory, not durable";
+  if (is_volatile_storage(path)) return "volatile storage, not durable";
   const std::filesystem::path device = find_block_device(path);
   if (device.empty()) return "unknown device, unknown write cache, unknown FUA support";
   const std::string cache_mode = read_first_line(device / "queue/write_cache");

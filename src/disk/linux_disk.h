@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/volatile_storage.h"
 #include "io/disk.h"
 #include "io/faults.h"
 
@@ -29,9 +30,6 @@ struct LinuxDiskOptions {
 // Creates `path` with mode 0700 if it is missing, and locks it until the Disk is destroyed: shared
 // if is_read_only, else exclusively. Throws Error if it is locked, or volatile and that is not allowed.
 std::unique_ptr<Disk> open_linux_disk(const std::filesystem::path& path, const LinuxDiskOptions& options = {});
-
-// Returns whether the existing `path` is on tmpfs or ramfs.
-bool is_volatile_storage(const std::filesystem::path& path);
 
 // Returns one line that names the device of the existing `path`, its write cache mode and FUA support.
 std::string describe_disk(const std::filesystem::path& path);

@@ -54,7 +54,7 @@ std::filesystem::path get_marker_path(const std::filesystem::path& directory, Cl
 std::unique_ptr<MarkerPage> open_marker_page(const std::filesystem::path& directory, ClusterId cluster_id,
                                              ReplicaId replica_id) {
   create_private_directory(directory);
-  if (!is_volatile_storage(directory)) {
+  if (!is_memory_filesystem(directory)) {
     throw_error("marker_directory={} is not on tmpfs, and a marker must not survive a reboot; use /dev/shm or /run",
                 directory.native());
   }

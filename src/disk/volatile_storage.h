@@ -1,0 +1,15 @@
+// Recognizes directories whose data does not survive a reboot.
+#pragma once
+
+#include <filesystem>
+
+namespace flatlog {
+
+// Returns whether the existing `path` is directly on tmpfs or ramfs.
+bool is_memory_filesystem(const std::filesystem::path& path);
+
+// Also true for a writable directory on an overlay that ignores syncs or whose upper layer is in memory. On an
+// overlay, it briefly creates a file in `directory`.
+bool is_volatile_storage(const std::filesystem::path& directory);
+
+}  // namespace flatlog
