@@ -114,8 +114,9 @@ struct StateMachineType {
   StateMachineVersion min_version = 1;
   StateMachineVersion max_version = 1;
   // If not empty, the first byte of a command's result is a position in this list, and metrics count the commands
-  // by these names. Position 0 is success, and every other one a decline.
+  // by these names. At most 32. Position 0 is success, and every other one a decline.
   std::vector<std::string> result_names;
+  std::array<std::string, 6> parameter_names;  // The option behind each parameter, for `status` and metrics.
 };
 
 }  // namespace flatlog

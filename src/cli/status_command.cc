@@ -10,6 +10,8 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
+#include "cli/status_health.h"
+#include "config/config_keys.h"
 
 namespace flatlog {
 namespace {
@@ -51,62 +53,76 @@ Json make_status_json(const ReplicaStatus& status) {
   };
 }
 
-Json make_node_json(const NodeStatus& node) {
+Json make_node_json(const NodeStatus& node, const StateMachineType* type) {
   Json result = {{"id", node.id}, {"address", format_address(node.address)}, {"reachable", has_answered(node)}};
   const Json values = make_status_json(node.status);
   for (const auto& item : values.items()) result[item.key()] = has_answered(node) ? item.value() : Json();
-  result["version"] = node.details ? Json(node.details->get_version()) : node.is_version_0_1 ? Json("0.1") : Json();
+  result.update(make_details_json(node, type));
   if (!has_answered(node)) result["error"] = node.error;
   return result;
 }
 
 // Returns the usage of each table, by the key that sizes it.
-Json make_tables_json(const Config& config, const ReplicaStatus& status) {
+Json make_tables_json(const StateMachineType* type, const ReplicaStatus& status) {
   Json tables;
   const auto add_table = [&](const std::string& name, std::uint64_t used, std::uint64_t capacity) {
     if (!name.empty()) tables[name] = {{"used", used}, {"capacity", capacity}};
   };
   add_table("max_sessions", status.session_count, status.settings.max_sessions);
   add_table("max_window_slots", status.window_slot_count, status.settings.max_window_slots);
-  for (const StateMachineType& type : get_built_in_types()) {
-    if (type.name != config.state_machine) continue;
-    for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
-      add_table(type.capacity_names[index], status.state_machine_occupancy[index],
-                status.settings.state_machine.capacities[index]);
-    }
+  for (std::size_t index = 0; type != nullptr && index < type->capacity_names.size(); ++index) {
+    add_table(type->capacity_names[index], status.state_machine_occupancy[index],
+              status.settings.state_machine.capacities[index]);
   }
   return tables;
 }
 
 Json make_report(const Config& config, const NodeStatuses& nodes) {
+  const std::vector<StateMachineType> types = get_built_in_types();
+  const StateMachineType* type = find_state_machine_type(config, types);
   const ReplicaId leader_id = find_serving_leader(nodes);
   Json report = {{"leader_id", make_optional_id(leader_id)}, {"replicas", Json::array()}, {"observers", Json::array()}};
   for (const NodeStatus& node : nodes) {
-    report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node));
+    report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node, type));
     if (node.id != leader_id) continue;
     report["voters"] = report["learners"] = Json::array();
     for (const Member& member : node.status.membership.get_members()) {
       report[member.is_voter != 0 ? "voters" : "learners"].push_back(member.id);
     }
-    report["tables"] = make_tables_json(config, node.status);
+    report["tables"] = make_tables_json(type, node.status);
   }
   if (leader_id == 0) report["explanation"] = explain_missing_leader(nodes);
+  add_health_json(report, LinuxClock().get_wall_ns() / kSecond);
   return report;
 }
 
-void print_node_table(const NodeStatuses& nodes) {
-  constexpr std::string_view kRowFormat = "{:>4}  {:<21}  {:<13}  {:<10}  {:>6}  {:>12}  {:>12}  {:>12}  {:>10}\n";
-  fmt::print(kRowFormat, "ID", "ADDRESS", "ROLE", "STATE", "TERM", "COMMIT", "APPLIED", "SNAPSHOT", "HOT ALLOCS");
+std::string format_node_table(const NodeStatuses& nodes) {
+  constexpr std::string_view kRowFormat = "{:>4}  {:<21}  {:<13}  {:<10}  {:>6}  {:>12}  {:>12}  {:>12}  {:>10}  {}\n";
+  std::string text = fmt::format(kRowFormat, "ID", "ADDRESS", "ROLE", "STATE", "TERM", "COMMIT", "APPLIED", "SNAPSHOT",
+                                 "HOT ALLOCS", "VERSION");
   for (const NodeStatus& node : nodes) {
     const ReplicaStatus& status = node.status;
     if (has_answered(node)) {
-      fmt::print(kRowFormat, node.id, format_address(node.address), get_name(status.role),
-                 status.role == Role::kObserver ? "-" : get_name(status.recovery_state), status.term,
-                 status.commit_index, status.applied_index, status.snapshot_index, status.hot_path_allocations);
+      text += fmt::format(kRowFormat, node.id, format_address(node.address), get_name(status.role),
+                          status.role == Role::kObserver ? "-" : get_name(status.recovery_state), status.term,
+                          status.commit_index, status.applied_index, status.snapshot_index, status.hot_path_allocations,
+                          get_version(node).value_or("-"));
     } else {
-      fmt::print("{:>4}  {:<21}  unreachable: {}\n", node.id, format_address(node.address), node.error);
+      text += fmt::format("{:>4}  {:<21}  unreachable: {}\n", node.id, format_address(node.address), node.error);
     }
   }
+  return text;
+}
+
+std::string format_leader(const Json& report) {
+  if (report["leader_id"].is_null()) return fmt::format("\nNo leader: {}.\n", report["explanation"].get<std::string>());
+  std::string text = fmt::format("\nLeader: {}. Voters: {}. Learners: {}.\n", report["leader_id"].dump(),
+                                 report["voters"].dump(), report["learners"].dump());
+  for (const auto& table : report["tables"].items()) {
+    text += fmt::format("{:<20} {:>12} of {}\n", table.key(), table.value()["used"].dump(),
+                        table.value()["capacity"].dump());
+  }
+  return text;
 }
 
 void print_report(const StatusArguments& arguments, const Config& config, const NodeStatuses& nodes) {
@@ -115,18 +131,9 @@ void print_report(const StatusArguments& arguments, const Config& config, const 
     write_standard_output(report.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
     return;
   }
-  if (arguments.is_watching) fmt::print("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n");
-  print_node_table(nodes);
-  if (report["leader_id"].is_null()) {
-    fmt::print("\nNo leader: {}.\n", report["explanation"].get<std::string>());
-  } else {
-    fmt::print("\nLeader: {}. Voters: {}. Learners: {}.\n", report["leader_id"].dump(), report["voters"].dump(),
-               report["learners"].dump());
-    for (const auto& table : report["tables"].items()) {
-      fmt::print("{:<20} {:>12} of {}\n", table.key(), table.value()["used"].dump(), table.value()["capacity"].dump());
-    }
-  }
-  check_standard_output();
+  const char* separator = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n";
+  write_standard_output((arguments.is_watching ? separator : "") + format_node_table(nodes) + format_leader(report) +
+                        format_health(report));
 }
 
 // A `flatlog cluster` that has just been started may not have written the file yet.

@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "io/network.h"
+#include "tls/certificate_expiries.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -26,6 +27,7 @@ struct LinuxNetworkOptions {
   std::optional<Address> listen_address;
   bool insecure = false;  // Allows plaintext outside loopback.
   std::optional<TlsFiles> tls;
+  CertificateExpiries* certificate_expiries = nullptr;  // Optional, for a node. It outlives the Network.
   Nanoseconds handshake_timeout_ns = 5 * kSecond;
   // Incoming connections that have not finished the handshake. At the limit, a new one replaces the
   // oldest, once that has used a twentieth of handshake_timeout_ns.

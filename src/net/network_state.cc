@@ -24,7 +24,9 @@ void RateLimitedLog::log_warning(std::string_view message) {
 
 NetworkState::NetworkState(LinuxNetworkOptions network_options)
     : options(std::move(network_options)), resolver(options.lookup_host) {
-  if (options.tls) tls = std::make_unique<TlsContext>(*options.tls, options.cluster_id, options.node_id);
+  if (options.tls) {
+    tls = std::make_unique<TlsContext>(*options.tls, options.cluster_id, options.node_id, options.certificate_expiries);
+  }
   if (!options.listen_address) return;
   const Address& address = *options.listen_address;
   if (const std::string cause = check_transport(address.get_host()); !cause.empty()) {

@@ -8,15 +8,50 @@
 
 #include "protocol/client_messages.h"
 #include "protocol/entry.h"
+#include "protocol/host_status.h"
 
 namespace flatlog {
+
+template <std::size_t kSize>
+std::string decode_text(const std::array<char, kSize>& padded) {
+  return {padded.begin(), std::ranges::find(padded, '\0')};
+}
+
+// The keys that each node takes from its own file, although the members should agree on them.
+struct NodeSettings {
+  std::uint64_t max_connections = 0;
+  Nanoseconds session_timeout_ns = 0;
+  Nanoseconds heartbeat_interval_ns = 0;
+  Nanoseconds election_timeout_ns = 0;
+};
+
+inline constexpr std::size_t kMaxResultCodes = 32;
+
+struct ResultCount {
+  std::uint64_t count = 0;  // Of the entries that were committed since the process started.
+  Nanoseconds age_ns = 0;   // Since the last one was counted.
+};
+using ResultCounts = std::array<ResultCount, kMaxResultCodes>;  // By the first byte of the result.
+
+// What archivers have reported to this node.
+struct ArchiveStatus {
+  Index next_index = 0;                 // The highest that one needs next; 0 before the first report.
+  Nanoseconds report_age_ns = 0;        // Since the last report, or since the process started.
+  std::uint64_t lag_segment_count = 0;  // Segments that start above next_index; all, once that entry is recycled.
+  std::uint64_t segment_count = 0;
+};
 
 // Fields are only appended, and zero must mean "unknown": that is what a reader gets from an older node.
 struct StatusDetails {
   std::array<char, 16> version{};  // Of the node's executable, padded with zeros.
   ClusterSettings local_settings;  // From the node's own configuration file.
+  NodeSettings node_settings;
+  ResultCounts result_counts{};
+  HostStatus host;
+  std::uint64_t snapshot_size_bytes = 0;
+  ArchiveStatus archive;
 
-  [[nodiscard]] std::string get_version() const { return {version.begin(), std::ranges::find(version, '\0')}; }
+  [[nodiscard]] std::string get_version() const { return decode_text(version); }
 };
 static_assert(sizeof(ReplyHeader) + sizeof(StatusDetails) <= kMaxReplyBytes);
 

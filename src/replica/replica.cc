@@ -55,7 +55,8 @@ StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std
 
 struct Replica::Parts final : StatusSource {
   Parts(const Config& config, ReplicaId id, const StateMachineType& type, const ReplicaEnvironment& environment)
-      : random(environment.random_seed),
+      : process(environment.process),
+        random(environment.random_seed),
         ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
         storage(create_storage(get_paced_storage_options(config, id, random(), environment), environment.devices, ring,
                                select_category(environment.arena, "log writer"))),
@@ -115,10 +116,18 @@ struct Replica::Parts final : StatusSource {
   // Adds the values of the other threads to the sequencer's, so that the sequencer does not load them.
   [[nodiscard]] StatusDetails get_details() const override {
     StatusDetails result = details.load();
+    const Config& config = view.config;
+    const Nanoseconds now_ns = view.clock.get_monotonic_ns();
     result.version = {FLATLOG_VERSION};
+    result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
+                            config.election_timeout_ns};
+    result.result_counts = snapshotter.get_result_counter().get_counts(now_ns);
+    result.host = process.host.load();
+    result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     return result;
   }
 
+  const ProcessStatistics& process;
   Random random;
   EntryRing ring;
   std::unique_ptr<Storage> storage;

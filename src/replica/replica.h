@@ -10,6 +10,7 @@
 #include "base/agent.h"
 #include "base/arena.h"
 #include "base/counter.h"
+#include "base/seqlock.h"
 #include "config/config.h"
 #include "flatlog/state_machine.h"
 #include "io/faults.h"
@@ -20,12 +21,13 @@
 
 namespace flatlog {
 
-// Process-level values of ReplicaStatus, which the thread runtime updates.
+// Process-level values of the status, which the runtime updates.
 struct ProcessStatistics {
   std::uint32_t process_id = 0;
   std::atomic<std::uint64_t> hot_path_allocations = 0;
   std::atomic<std::uint64_t> hot_path_page_faults = 0;
   std::atomic<std::uint64_t> hot_path_blocking_switches = 0;
+  Seqlock<HostStatus> host;
 };
 
 // All referenced objects outlive the Replica.

@@ -65,6 +65,7 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
 
 void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
+  if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
   const Index applied_index = state_.get_applied_id().index;
   if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > applied_index) {
     return run_as_owner(&Snapshotter::load_snapshot);
@@ -121,12 +122,16 @@ bool Snapshotter::apply_entries(Index last_index) {
     if (result.status != ReadStatus::kOk) return false;
     entries = result.entries;
   }
+  const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
   for (Bytes upcoming = entries; !entries.empty();) {
     if (upcoming.size() == entries.size()) state_.prefetch_entries(upcoming);
     const std::optional<Entry> entry = take_entry(entries);
     CHECK(entry.has_value());
     state_.apply_entry(*entry);
     applied_bytes_ += get_entry_size(entry->payload.size());
+    if (entry->header.type == EntryType::kCommand && entry->header.index > recovered_index_) {
+      result_counter_.count_result(state_.get_last_result().get_result(), now_ns);
+    }
     if (entry->header.type != EntryType::kCheckpoint) continue;
     state_checksum_.store({entry->header.index, state_.compute_state_checksum()});
     is_snapshot_requested_ = load_struct<CheckpointRequest>(entry->payload).saves_snapshot != 0;

@@ -3,11 +3,13 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/agent.h"
 #include "base/counter.h"
 #include "replica/replica_view.h"
+#include "replica/result_counter.h"
 #include "session/replicated_state.h"
 
 namespace flatlog {
@@ -34,6 +36,7 @@ class Snapshotter final : public Task {
 
   // Any thread.
   void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
+  [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:
   enum class Owner : std::uint8_t { kNone, kSnapshotter, kOther };
@@ -58,12 +61,14 @@ class Snapshotter final : public Task {
   std::vector<std::byte> buffer_;
   std::uint64_t applied_bytes_ = 0;  // Since the last snapshot.
   bool is_snapshot_requested_ = false;
+  std::optional<Index> recovered_index_;  // Entries up to here are from before the start, and are not counted.
 
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_wanted_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<Nanoseconds> snapshot_time_ns_;
   Counter snapshot_count_;
+  ResultCounter result_counter_;
   Seqlock<StateChecksum> state_checksum_;
 };
 

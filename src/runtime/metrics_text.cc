@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "runtime/status_values.h"
+
 namespace flatlog {
 namespace {
 
@@ -158,6 +160,56 @@ void add_table_metrics(MetricsWriter& writer, const ReplicaStatus& status, const
   add_samples(status.settings.max_sessions, status.settings.max_window_slots, status.settings.state_machine.capacities);
 }
 
+void add_result_metrics(MetricsWriter& writer, const StatusDetails& details, const StateMachineType& type) {
+  writer.start_family("results_total", "counter", "Committed commands, by result. Every node counts all of them.");
+  for (const NamedResultCount& result : list_result_counts(details, type)) {
+    writer.add_sample(format_label("result", result.name) + "," +
+                          format_label("outcome", result.is_decline ? "declined" : "approved"),
+                      result.value.count);
+  }
+}
+
+void add_setting_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics, const StateMachineType& type) {
+  writer.start_family("build_info", "gauge", "1, with the version of the node's executable.");
+  writer.add_sample(format_label("version", metrics.details.get_version()), 1);
+  const std::vector<NamedSetting> settings = list_settings(metrics.status, metrics.details, &type);
+  writer.start_family("setting_configured", "gauge", "A key's value in the node's file when it started.");
+  for (const NamedSetting& setting : settings) {
+    writer.add_sample(format_label("key", setting.key), setting.configured_value);
+  }
+  writer.start_family("setting_effective", "gauge", "A key's value that is in force on the node.");
+  for (const NamedSetting& setting : settings) {
+    writer.add_sample(format_label("key", setting.key), setting.effective_value);
+  }
+}
+
+void add_host_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
+  const std::vector<NamedDisk> disks = list_disks(metrics.details);
+  writer.start_family("disk_free_bytes", "gauge", "Space that is available on the filesystem of a directory.");
+  for (const NamedDisk& disk : disks)
+    writer.add_sample(format_label("directory", disk.directory), disk.space.free_bytes);
+  writer.start_family("disk_size_bytes", "gauge", "The size of the filesystem of a directory.");
+  for (const NamedDisk& disk : disks)
+    writer.add_sample(format_label("directory", disk.directory), disk.space.size_bytes);
+  writer.add_gauge("snapshot_size_bytes", metrics.details.snapshot_size_bytes, "The size of the newest snapshot.");
+  writer.start_family("certificate_expiry_timestamp_seconds", "gauge",
+                      "When the node's certificate, its CA, or the earliest of its clients' certificates expires.");
+  for (const NamedCertificate& certificate : list_certificates(metrics.status.id, metrics.details)) {
+    writer.add_sample(format_label("kind", certificate.kind) + "," + format_label("name", certificate.name),
+                      certificate.expiry_s);
+  }
+}
+
+void add_archive_metrics(MetricsWriter& writer, const ArchiveStatus& archive) {
+  writer.add_gauge("archive_report_age_seconds", convert_to_seconds(archive.report_age_ns),
+                   "Time since an archiver's last report, or since startup.");
+  if (archive.next_index == 0) return;
+  writer.add_gauge("archive_index", archive.next_index - 1, "The last entry that an archiver has synced.");
+  writer.add_gauge(
+      "archive_lag_ratio", compute_archive_lag_ratio(archive),
+      "The share of the log that is newer than the archive, in whole segments. At 1, the archive has a gap.");
+}
+
 void add_hot_path_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
   writer.add_counter("hot_path_allocations_total", status.hot_path_allocations,
                      "Heap allocations of hot threads after warmup.");
@@ -186,6 +238,10 @@ std::string format_metrics(const ReplicaMetrics& metrics, const StateMachineType
   add_client_metrics(writer, metrics);
   add_storage_metrics(writer, metrics);
   add_table_metrics(writer, status, type);
+  add_result_metrics(writer, metrics.details, type);
+  add_setting_metrics(writer, metrics, type);
+  add_host_metrics(writer, metrics);
+  if (status.role != Role::kObserver) add_archive_metrics(writer, metrics.details.archive);
   add_hot_path_metrics(writer, status);
   return writer.get_text();
 }

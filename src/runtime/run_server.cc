@@ -12,6 +12,7 @@
 #include "os/cpu_set.h"
 #include "os/stop_signals.h"
 #include "runtime/cpu_claim.h"
+#include "runtime/host_status.h"
 #include "runtime/log_queue.h"
 #include "runtime/metrics_server.h"
 #include "runtime/process_memory.h"
@@ -22,6 +23,7 @@ namespace {
 
 constexpr std::size_t kSpareDescriptorCount = 700;  // Peers, pending handshakes, polling and metrics.
 constexpr Nanoseconds kLogIntervalNs = 10 * kMillisecond;
+constexpr Nanoseconds kHostStatusIntervalNs = kSecond;
 
 // With thread_mode = "auto", makes `cpu_map` compact if another cluster spins on one of its CPUs.
 FileDescriptor claim_spinning_cpus(const Config& config, CpuMap& cpu_map) {
@@ -66,7 +68,10 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
   const std::unique_ptr<Disk> snapshot_disk =
       node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
-  const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(config, id));
+  CertificateExpiries certificates;
+  LinuxNetworkOptions network_options = make_node_network_options(config, id);
+  network_options.certificate_expiries = &certificates;
+  const std::unique_ptr<Network> network = create_linux_network(network_options);
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
   log_environment(node, cpu_map);
 
@@ -99,7 +104,11 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   populate_writable_pages();
   const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
   lock_program_memory();
-  while (!replica.is_ready_to_exit()) {
+  for (Nanoseconds next_host_status_ns = 0; !replica.is_ready_to_exit();) {
+    if (clock.get_monotonic_ns() >= next_host_status_ns) {
+      statistics.host.store(read_host_status(node, certificates, clock));
+      next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
+    }
     if (signals.wait_for_signal(kLogIntervalNs)) replica.request_shutdown();
     LogQueue::print_messages();
   }

@@ -3,6 +3,10 @@
 #include <openssl/err.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
+#include <ctime>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "os/code_pages.h"
@@ -10,6 +14,35 @@
 
 namespace flatlog {
 namespace {
+
+std::int64_t get_expiry_s(const X509& certificate) {
+  std::tm time{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
+}
+
+// Replaces OpenSSL's verification of a remote chain, with the same outcome. Other nodes report their own expiries.
+int verify_and_record_expiry(X509_STORE_CTX* verifier, void* expiries) {
+  const int result = X509_verify_cert(verifier);
+  if (result != 1) return 0;
+  const X509& certificate = *X509_STORE_CTX_get0_cert(verifier);
+  std::array<char, 65> buffer{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, buffer.data(), buffer.size());
+  std::string name = buffer.data();
+  std::ranges::replace_if(name, [](char character) { return character < ' ' || character > '~'; }, '?');
+  if (!name.starts_with("node-")) {
+    static_cast<CertificateExpiries*>(expiries)->record_client_expiry(name, get_expiry_s(certificate));
+  }
+  return 1;
+}
+
+// `chain` starts with the node's certificate.
+void record_node_expiries(const STACK_OF(X509) & chain, CertificateExpiries& expiries) {
+  std::int64_t authority_expiry_s = get_expiry_s(*sk_X509_value(&chain, sk_X509_num(&chain) - 1));
+  for (int position = 1; position < sk_X509_num(&chain); ++position) {
+    authority_expiry_s = std::min(authority_expiry_s, get_expiry_s(*sk_X509_value(&chain, position)));
+  }
+  expiries.set_local_expiries(get_expiry_s(*sk_X509_value(&chain, 0)), authority_expiry_s);
+}
 
 void configure_protocol(SSL_CTX* context) {
   check_openssl(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "configure TLS 1.3");
@@ -24,10 +57,11 @@ void configure_protocol(SSL_CTX* context) {
 
 }  // namespace
 
-TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id)
+TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries)
     : files_(std::move(files)),
       cluster_id_(cluster_id),
       node_id_(node_id),
+      expiries_(expiries),
       file_versions_(read_file_versions()),
       context_(load_context()) {
   populate_code_pages();
@@ -59,6 +93,7 @@ TlsContext::ContextPointer TlsContext::load_context() const {
   ERR_clear_error();
   ContextPointer context(SSL_CTX_new(TLS_method()));
   configure_protocol(context.get());
+  if (expiries_ != nullptr) SSL_CTX_set_cert_verify_callback(context.get(), verify_and_record_expiry, expiries_);
   check_openssl(SSL_CTX_load_verify_file(context.get(), files_.ca_path.c_str()) == 1,
                 "load CA certificate " + files_.ca_path.native());
   check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), files_.certificate_path.c_str()) == 1,
@@ -80,8 +115,9 @@ void TlsContext::validate_node_certificate(SSL_CTX& context) const {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&intermediates));
   // A node both accepts and dials, so its certificate must be valid for both purposes.
+  OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier;
   for (const char* purpose : {"ssl_server", "ssl_client"}) {
-    const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+    verifier.reset(X509_STORE_CTX_new());
     check_openssl(
         verifier != nullptr &&
             X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context), certificate, intermediates) == 1 &&
@@ -91,6 +127,7 @@ void TlsContext::validate_node_certificate(SSL_CTX& context) const {
     throw_error("cannot use {} with CA {}: {}; issue a new certificate", path, files_.ca_path.native(),
                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
   }
+  if (expiries_ != nullptr) record_node_expiries(*X509_STORE_CTX_get0_chain(verifier.get()), *expiries_);
 }
 
 std::string TlsContext::read_file_versions() const {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "tls/certificate_expiries.h"
 #include "tls/openssl.h"
 
 namespace flatlog {
@@ -12,8 +13,9 @@ namespace flatlog {
 class TlsContext {
  public:
   // Throws Error if a file is invalid. A node's certificate must also be current, issued by the CA,
-  // and name `cluster_id` and `node_id`. `node_id` is 0 in a client.
-  TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id);
+  // and name `cluster_id` and `node_id`. `node_id` is 0 in a client. A node records its own and its clients'
+  // expiries in `expiries`, if set.
+  TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries = nullptr);
 
   SslPointer create_ssl();
 
@@ -25,12 +27,14 @@ class TlsContext {
   using ContextPointer = OpensslPointer<SSL_CTX, SSL_CTX_free>;
 
   [[nodiscard]] ContextPointer load_context() const;
+  // Also records its expiry, so it is the last step of a load.
   void validate_node_certificate(SSL_CTX& context) const;
   [[nodiscard]] std::string read_file_versions() const;
 
   TlsFiles files_;
   ClusterId cluster_id_;
   ReplicaId node_id_;
+  CertificateExpiries* expiries_;
   std::string file_versions_;
   std::mutex mutex_;
   ContextPointer context_;

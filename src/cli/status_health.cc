@@ -1,0 +1,268 @@
+#include "cli/status_health.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "runtime/status_values.h"
+
+namespace flatlog {
+namespace {
+
+// The thresholds are those of packaging/prometheus/alerts.yml.
+constexpr std::int64_t kSecondsPerDay = std::int64_t{24} * 60 * 60;
+constexpr std::int64_t kMinCertificateValidityS = 30 * kSecondsPerDay;
+constexpr std::int64_t kRecentDeclineAgeS = std::int64_t{10} * 60;
+constexpr std::int64_t kMaxArchiveReportAgeS = 30;
+constexpr double kMaxArchiveLagRatio = 0.5;
+constexpr std::uint64_t kMinSpareDiskBytes = kGibibyte;
+
+using Nodes = std::vector<Json>;
+using Warnings = std::vector<std::string>;
+using NodesByValue = std::map<std::string, std::vector<ReplicaId>>;
+
+std::string format_time(std::int64_t time_s) { return fmt::format("{:%Y-%m-%d %H:%M} UTC", fmt::gmtime(time_s)); }
+
+double convert_to_gibibytes(const Json& size_bytes) { return size_bytes.get<double>() / kGibibyte; }
+
+// Returns "A on node 1; B on nodes 2, 3".
+std::string describe_values(const NodesByValue& values) {
+  std::vector<std::string> parts;
+  for (const auto& [value, ids] : values) {
+    parts.push_back(fmt::format("{} on node{} {}", value, ids.size() == 1 ? "" : "s", fmt::join(ids, ", ")));
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
+// Returns the nodes of `report` that have a value for `field`.
+Nodes select_nodes(const Json& report, std::initializer_list<const char*> groups, const char* field) {
+  Nodes nodes;
+  for (const char* group : groups) {
+    std::ranges::copy_if(report[group], std::back_inserter(nodes),
+                         [&](const Json& node) { return !node[field].is_null(); });
+  }
+  return nodes;
+}
+
+Nodes select_all_nodes(const Json& report, const char* field) {
+  return select_nodes(report, {"replicas", "observers"}, field);
+}
+
+NodesByValue group_by_version(const Json& report) {
+  NodesByValue versions;
+  for (const Json& node : select_all_nodes(report, "version")) versions[node["version"]].push_back(node["id"]);
+  return versions;
+}
+
+// Returns the values in force on the leader, or else on the replica that has applied the most.
+Json check_settings(const Json& report, Warnings& warnings) {
+  const Nodes replicas = select_nodes(report, {"replicas"}, "settings");
+  if (replicas.empty()) return {};
+  const Json& reference = *std::ranges::max_element(replicas, {}, [&](const Json& node) {
+    return std::pair(node["id"] == report["leader_id"], node["applied_index"].get<Index>());
+  });
+  Json effective_values;
+  for (const auto& [key, setting] : reference["settings"].items()) {
+    const Json& effective = effective_values[key] = setting["effective"];
+    NodesByValue values;
+    for (const Json& node : replicas) {
+      if (node["settings"].contains(key)) values[node["settings"][key]["configured"].dump()].push_back(node["id"]);
+    }
+    if (values.size() == 1 && (effective == setting["configured"] || effective == 0)) continue;
+    warnings.push_back(
+        fmt::format("{}={} is in force, but the files have {}. Give every member the same value and "
+                    "restart the ones that change, and check that every member is running",
+                    key, effective.dump(), describe_values(values)));
+  }
+  return effective_values;
+}
+
+// Each node counts the same commands, but since its own start, so the highest count is the most complete.
+Json check_declines(const Json& report, Warnings& warnings) {
+  Json declines = Json::object();
+  for (const Json& node : select_all_nodes(report, "results")) {
+    for (const auto& [name, result] : node["results"].items()) {
+      if (result["declined"] != true) continue;
+      if (!declines.contains(name)) declines[name] = {{"count", result["count"]}, {"age_s", result["age_s"]}};
+      declines[name]["count"] = std::max(declines[name]["count"], result["count"]);
+      declines[name]["age_s"] = std::min(declines[name]["age_s"], result["age_s"]);
+    }
+  }
+  for (const auto& [name, decline] : declines.items()) {
+    if (!name.ends_with("_full") || decline["age_s"] > kRecentDeclineAgeS) continue;
+    warnings.push_back(fmt::format("commands are declined with {}, the last one {} s ago. Raise that table's capacity",
+                                   name, decline["age_s"].dump()));
+  }
+  return declines;
+}
+
+Json check_archive(const Json& report, Warnings& warnings) {
+  const Nodes replicas = select_nodes(report, {"replicas"}, "archive");
+  if (replicas.empty()) return {};
+  // The node with the latest report has the current index, and the one with the least lag retains it longest.
+  Json archive = replicas.front()["archive"];
+  for (const Json& node : replicas) {
+    const Json& other = node["archive"];
+    archive = {{"index", std::max(archive["index"], other["index"])},
+               {"report_age_s", std::min(archive["report_age_s"], other["report_age_s"])},
+               {"lag_ratio", std::min(archive["lag_ratio"], other["lag_ratio"])}};
+  }
+  if (archive["report_age_s"] > kMaxArchiveReportAgeS) {
+    warnings.push_back(fmt::format("no archiver has reported for {} s. Start `flatlog archive` before the log wraps",
+                                   archive["report_age_s"].dump()));
+  }
+  if (archive["lag_ratio"] >= 1) {
+    warnings.push_back(
+        fmt::format("no replica retains the entry after the archive's last, {}. Take a backup, and "
+                    "continue with `flatlog archive --allow-gap`",
+                    archive["index"].dump()));
+  } else if (archive["lag_ratio"] > kMaxArchiveLagRatio) {
+    warnings.push_back(fmt::format("the archive is {:.0f}% of the log behind. Check the archiver's disk and link",
+                                   100 * archive["lag_ratio"].get<double>()));
+  }
+  return archive;
+}
+
+// Returns each distinct certificate once, the earliest expiry first.
+std::set<std::pair<std::int64_t, std::string>> list_expiries(const Json& report) {
+  std::set<std::pair<std::int64_t, std::string>> expiries;
+  for (const Json& node : select_all_nodes(report, "certificates")) {
+    for (const Json& certificate : node["certificates"]) expiries.emplace(certificate["expiry_s"], certificate["name"]);
+  }
+  return expiries;
+}
+
+void check_certificates(const Json& report, std::int64_t now_s, Warnings& warnings) {
+  for (const auto& [expiry_s, name] : list_expiries(report)) {
+    if (expiry_s - now_s >= kMinCertificateValidityS) break;
+    warnings.push_back(
+        fmt::format("certificate {} {} on {}, after which its new connections fail. Renew it as "
+                    "docs/security.md describes",
+                    name, expiry_s < now_s ? "expired" : "expires", format_time(expiry_s)));
+  }
+}
+
+// The log is written whole at the start, so only the snapshots need more space.
+void check_disks(const Json& report, Warnings& warnings) {
+  for (const Json& node : select_all_nodes(report, "disks")) {
+    const Json disk = node["disks"].value("snapshot", Json());
+    if (disk.is_null() || disk["free_bytes"] >= node["snapshot_size_bytes"].get<std::uint64_t>() + kMinSpareDiskBytes) {
+      continue;
+    }
+    warnings.push_back(
+        fmt::format("node {} has {:.1f} GiB free for snapshots, which have {:.1f} GiB. A node stops "
+                    "when a write fails; free some space",
+                    node["id"].dump(), convert_to_gibibytes(disk["free_bytes"]),
+                    convert_to_gibibytes(node["snapshot_size_bytes"])));
+  }
+}
+
+std::string describe_declines(const Json& declines) {
+  std::vector<std::string> parts;
+  for (const auto& [name, decline] : declines.items()) {
+    parts.push_back(fmt::format("{} {} (last {} s ago)", name, decline["count"].dump(), decline["age_s"].dump()));
+  }
+  return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string describe_archive(const Json& archive) {
+  if (archive.is_null()) return "no archiver has reported";
+  return fmt::format("synced to index {}, {:.0f}% of the log behind, reported {} s ago", archive["index"].dump(),
+                     100 * archive["lag_ratio"].get<double>(), archive["report_age_s"].dump());
+}
+
+std::string describe_certificates(const Json& report) {
+  const auto expiries = list_expiries(report);
+  if (expiries.empty()) return "none";
+  return fmt::format("the first to expire is {}, on {}", expiries.begin()->second,
+                     format_time(expiries.begin()->first));
+}
+
+std::string describe_disks(const Json& report) {
+  std::map<Json, std::string> descriptions;
+  for (const Json& node : select_all_nodes(report, "disks")) {
+    for (const auto& [directory, disk] : node["disks"].items()) {
+      descriptions.emplace(disk["free_bytes"],
+                           fmt::format("at least {:.1f} GiB free ({} directory of node {})",
+                                       convert_to_gibibytes(disk["free_bytes"]), directory, node["id"].dump()));
+    }
+  }
+  return descriptions.empty() ? "unknown" : descriptions.begin()->second;
+}
+
+}  // namespace
+
+std::optional<std::string> get_version(const NodeStatus& node) {
+  if (node.details) return node.details->get_version();
+  return node.is_version_0_1 ? std::optional("0.1") : std::nullopt;
+}
+
+Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
+  Json result;
+  for (const char* field :
+       {"version", "settings", "results", "certificates", "disks", "snapshot_size_bytes", "archive"}) {
+    result[field] = nullptr;
+  }
+  if (const auto version = get_version(node)) result["version"] = *version;
+  if (!node.details) return result;
+  const StatusDetails& details = *node.details;
+  for (const NamedSetting& setting : list_settings(node.status, details, type)) {
+    result["settings"][setting.key] = {{"configured", setting.configured_value},
+                                       {"effective", setting.effective_value}};
+  }
+  result["results"] = result["disks"] = Json::object();
+  for (const auto& [name, is_decline, value] :
+       list_result_counts(details, type != nullptr ? *type : StateMachineType())) {
+    if (value.count == 0) continue;
+    result["results"][name] = {{"count", value.count}, {"age_s", value.age_ns / kSecond}, {"declined", is_decline}};
+  }
+  result["certificates"] = Json::array();
+  for (const auto& [kind, name, expiry_s] : list_certificates(node.id, details)) {
+    result["certificates"].push_back({{"kind", kind}, {"name", name}, {"expiry_s", expiry_s}});
+  }
+  for (const auto& [directory, space] : list_disks(details)) {
+    result["disks"][directory] = {{"free_bytes", space.free_bytes}, {"size_bytes", space.size_bytes}};
+  }
+  result["snapshot_size_bytes"] = details.snapshot_size_bytes;
+  if (const ArchiveStatus& archive = details.archive; archive.next_index != 0) {
+    result["archive"] = {{"index", archive.next_index - 1},
+                         {"report_age_s", archive.report_age_ns / kSecond},
+                         {"lag_ratio", compute_archive_lag_ratio(archive)}};
+  }
+  return result;
+}
+
+void add_health_json(Json& report, std::int64_t now_s) {
+  Warnings warnings;
+  if (const NodesByValue versions = group_by_version(report); versions.size() > 1) {
+    warnings.push_back(fmt::format("the versions differ: {}. Finish the upgrade", describe_values(versions)));
+  }
+  report["settings"] = check_settings(report, warnings);
+  report["declines"] = check_declines(report, warnings);
+  report["archive"] = check_archive(report, warnings);
+  check_certificates(report, now_s, warnings);
+  check_disks(report, warnings);
+  report["warnings"] = warnings;
+}
+
+std::string format_health(const Json& report) {
+  std::string text;
+  if (!report["settings"].is_null()) {
+    Json settings = report["settings"];
+    const Json tables = report.value("tables", Json::object());
+    for (const auto& table : tables.items()) settings.erase(table.key());
+    text =
+        fmt::format("\nSettings:      {}\nDeclines:      {}\nArchive:       {}\nCertificates:  {}\nDisks:         {}\n",
+                    format_fields(settings), describe_declines(report["declines"]), describe_archive(report["archive"]),
+                    describe_certificates(report), describe_disks(report));
+  }
+  if (!report["warnings"].empty()) text += '\n';
+  for (const Json& warning : report["warnings"]) text += fmt::format("WARNING: {}.\n", warning.get<std::string>());
+  return text;
+}
+
+}  // namespace flatlog

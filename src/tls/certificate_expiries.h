@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "protocol/host_status.h"
+
+namespace flatlog {
+
+// When the certificates that a node depends on expire. Times are seconds since the Unix epoch. Thread-safe.
+class CertificateExpiries {
+ public:
+  // For the certificates in use, which may be older than their files.
+  void set_local_expiries(std::int64_t node_expiry_s, std::int64_t authority_expiry_s);
+  // The latest handshake of each name counts, so a renewal takes effect when its holder reconnects.
+  void record_client_expiry(const std::string& name, std::int64_t expiry_s);
+
+  // Forgets the client certificates that expired over a day before `now_s`.
+  CertificateStatus get_status(std::int64_t now_s);
+
+ private:
+  std::mutex mutex_;
+  CertificateStatus local_;
+  std::map<std::string, std::int64_t> client_expiries_s_;
+};
+
+}  // namespace flatlog
