@@ -14,27 +14,22 @@ constexpr std::uint64_t kRangeSize = 10'000'000'000;
 
 }  // namespace
 
-AccountLease::AccountLease(Client& client, std::uint64_t run_id, Nanoseconds duration_ns)
-    : client_(client), hold_id_{run_id, 0}, lock_account_id_(kFirstLockAccountId) {
+AccountLease::AccountLease(Client& client, Nanoseconds duration_ns)
+    : client_(client), lock_account_id_(kFirstLockAccountId) {
   using enum ledger::ResultCode;
   const auto timeout_ms = static_cast<std::uint32_t>(
       std::min<Nanoseconds>(duration_ns / kMillisecond, std::numeric_limits<std::uint32_t>::max()));
   for (;; lock_account_id_ += kRangeSize) {
     // Only the first deposit succeeds: any later one would overflow the balance.
-    ledger::Request request{.operation = ledger::Operation::kDeposit,
-                            .timeout_ms = timeout_ms,
-                            .account_id = lock_account_id_,
-                            .hold_id = hold_id_,
-                            .amount = ledger::kMaxBalance};
-    ledger::ResultCode code = execute_request(request);
-    request.operation = ledger::Operation::kHold;
+    ledger::ResultCode code = execute_request(ledger::make_deposit({}, lock_account_id_, ledger::kMaxBalance));
+    hold_id_ = ledger::generate_id();
+    ledger::Request request = ledger::make_hold(hold_id_, lock_account_id_, ledger::kMaxBalance, timeout_ms);
+    request.flags = 0;  // It is never repeated, so version 1 may apply it.
     if (code == kOk || code == kBalanceOverflow) code = execute_request(request);
     if (code == kOk) return;
     if (code != kInsufficientFunds) {
-      throw_error(
-          "cannot reserve accounts: the ledger declined with {}; raise ledger.max_accounts or ledger.max_holds, "
-          "or lower ledger.closed_hold_retention_ms",
-          get_name(code));
+      throw_error("cannot reserve accounts: the ledger declined with {}; raise ledger.max_accounts or ledger.max_holds",
+                  get_name(code));
     }
   }
 }

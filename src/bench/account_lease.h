@@ -13,7 +13,7 @@ namespace flatlog::bench {
 class AccountLease {
  public:
   // Takes the first free range. Throws Error if the cluster does not answer or has no room for a lock account.
-  AccountLease(Client& client, std::uint64_t run_id, Nanoseconds duration_ns);
+  AccountLease(Client& client, Nanoseconds duration_ns);
 
   [[nodiscard]] ledger::AccountId get_first_account_id() const { return lock_account_id_ + 1; }
   // The log index of the lease's last request.

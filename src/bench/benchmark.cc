@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 #include <random>
 
@@ -62,9 +63,10 @@ DescriptorPlan reserve_connections(const Workload& workload, std::size_t replica
   return {uses_standby_connections, max_group_count};
 }
 
-std::uint64_t draw_run_id() {
+RunIdentity draw_run_identity(ledger::AccountId first_account_id) {
   std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+  return {std::uniform_int_distribution<std::uint64_t>(1)(device), first_account_id,
+          std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count()};
 }
 
 struct GeneratorPlacement {
@@ -114,10 +116,8 @@ LoadOptions make_load_options(const Workload& workload, const RunIdentity& ident
           .verifier = {.model = {.first_account_id = identity.first_account_id,
                                  .account_count = workload.account_count,
                                  .max_accounts = settings.capacities[0],
-                                 .max_holds = settings.capacities[1],
-                                 .max_early_releases = settings.capacities[2],
-                                 .closed_hold_retention_ns =
-                                     static_cast<Nanoseconds>(settings.parameters[0]) * kMillisecond},
+                                 .max_open_holds = settings.capacities[1] + settings.capacities[3],
+                                 .max_remembered_ids = settings.capacities[4]},
                        .first_index = leader.commit_index + 1},
           .generator_cpus = placement.cpus};
 }
@@ -161,15 +161,13 @@ std::uint64_t fit_to_ledger(const Workload& workload, const ReplicaStatus& leade
   const auto get_free_count = [&](std::size_t table) {
     return leader.settings.state_machine.capacities.at(table) - leader.state_machine_occupancy.at(table);
   };
-  const Nanoseconds hold_lifetime_ns =
-      std::min(workload.warmup_ns + workload.get_duration_ns(),
-               kHoldTimeoutNs + (static_cast<Nanoseconds>(leader.settings.state_machine.parameters[0]) * kMillisecond));
-  const double hold_count = compute_peak_hold_rate(workload) * convert_to_seconds(hold_lifetime_ns);
-  if (hold_count > static_cast<double>(get_free_count(1))) {
+  const double hold_count = compute_peak_hold_rate(workload) * convert_to_seconds(kHoldTimeoutNs);
+  if (const std::uint64_t free_count = get_free_count(1) + get_free_count(3);
+      hold_count > static_cast<double>(free_count)) {
     fmt::print(stderr,
-               "warning: the run needs up to {:.0f} holds and ledger.max_holds has room for {}, so all clients get "
-               "holds_full until closed holds are forgotten; raise it, or lower ledger.closed_hold_retention_ms\n",
-               hold_count, get_free_count(1));
+               "warning: the run may open {:.0f} holds and the ledger has room for {}, so all clients may get "
+               "holds_full; raise ledger.reserved_time_ordered_holds\n",
+               hold_count, free_count);
   }
   const std::uint64_t existing_count = lease.count_existing_accounts(workload.account_count);
   if (workload.account_count <= existing_count + get_free_count(0)) return workload.account_count;
@@ -196,7 +194,7 @@ Json run_on_new_cluster(const Workload& workload, const BenchClusterOptions& opt
   const ReplicaStatus leader = wait_for_settings(access);
   check_capacities(workload, access.config, leader);
   const LoadOptions load_options =
-      make_load_options(workload, {.run_id = draw_run_id()}, leader, placement,
+      make_load_options(workload, draw_run_identity(1), leader, placement,
                         plan_generator(workload, access.config, leader, placement, descriptors));
   return run_load(workload, access, load_options);
 }
@@ -211,13 +209,16 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
   ClusterAccess access(config_path, nullptr);
   check_capacities(workload, config, wait_for_settings(access));
 
-  const std::uint64_t run_id = draw_run_id();
-  AccountLease lease(access.client, run_id, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
+  AccountLease lease(access.client, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
   const ReplicaStatus leader = access.wait_for_leader(lease.get_last_index());
   workload.account_count = fit_to_ledger(workload, leader, lease);
-  LoadOptions load_options = make_load_options(workload, {run_id, lease.get_first_account_id()}, leader, placement,
-                                               plan_generator(workload, config, leader, placement, descriptors));
+  LoadOptions load_options =
+      make_load_options(workload, draw_run_identity(lease.get_first_account_id()), leader, placement,
+                        plan_generator(workload, config, leader, placement, descriptors));
   load_options.verifier.is_cluster_shared = true;
+  // The setting is 0 until a cluster of 0.1.x is upgraded.
+  std::uint64_t& max_remembered_ids = load_options.verifier.model.max_remembered_ids;
+  max_remembered_ids = std::max(max_remembered_ids, static_cast<std::uint64_t>(workload.get_peak_rate()));
   Json report = run_load(workload, access, load_options);
   const ProgressBar progress("Waiting for the last holds to expire");
   sleep_for(kHoldTimeoutNs + kSecond);

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "bench/run_ids.h"
 #include "flatlog/ledger.h"
 #include "protocol/entry.h"
 
@@ -40,14 +41,14 @@ struct LogRecord {
   ledger::Request request;
 };
 
-// Every command of a run has its `run_id` in HoldId::high, whatever the operation.
+// Every command of a run has one of its ids, whatever the operation.
 inline LogRecord make_log_record(const Entry& entry, std::uint64_t run_id) {
   const EntryHeader& header = entry.header;
   if (header.type != EntryType::kCommand || entry.payload.size() < ledger::kRequestBytes + sizeof(std::uint64_t)) {
     return {header.timestamp_ns};
   }
   const std::optional<ledger::Request> request = ledger::decode_request(entry.payload);
-  if (!request || request->hold_id.high != run_id) return {header.timestamp_ns};
+  if (!request || !is_id_of_run(request->hold_id, run_id)) return {header.timestamp_ns};
   return {header.timestamp_ns, compute_command_id(entry.payload, header.payload_checksum),
           compute_sequence_id(header.session_id, header.sequence), *request};
 }

@@ -11,7 +11,6 @@ namespace {
 constexpr ledger::Amount kFundingAmount = ledger::Amount{1} << 46U;
 constexpr ledger::Amount kMaxHoldAmount = 10'000;
 constexpr Nanoseconds kMaxOpenHoldAgeNs = kHoldTimeoutNs * 3 / 4;
-constexpr unsigned kHoldIdGroupShift = 48;
 constexpr std::size_t kMinOpenHoldCapacity = 1024;
 
 std::vector<double> get_size_weights(const Phase& phase) {
@@ -36,7 +35,7 @@ RequestFactory::RequestFactory(const Workload& workload, const GroupPlan& plan, 
     : identity_(identity),
       random_(derive_seed(workload.seed, plan.group_index, 1)),
       payload_random_(derive_seed(workload.seed, plan.group_index, 2)),
-      last_hold_id_(plan.group_index << kHoldIdGroupShift),
+      ids_(identity.run_id, plan.group_index, identity.start_time_ns, plan.peak_rate),
       open_holds_(arena.allocate_array<OpenHold>(compute_open_hold_capacity(plan))) {
   for (std::size_t index = 0; index < workload.phases.size(); ++index) {
     const Phase& phase = workload.phases[index];
@@ -62,7 +61,7 @@ const OpenHold* RequestFactory::take_open_hold(Nanoseconds time_ns) {
 
 ledger::Request RequestFactory::draw_ledger_request(const PhaseSamplers& samplers, Nanoseconds time_ns) {
   const auto operation = static_cast<Operation>(samplers.operations.draw_index(random_));
-  ledger::Request request{.hold_id = {++last_hold_id_, identity_.run_id}};
+  ledger::Request request{.hold_id = ids_.generate_id()};
   if (operation == Operation::kRelease || operation == Operation::kSettle) {
     const Phase& phase = samplers.phase;
     const OpenHold* hold = take_open_hold(time_ns);
@@ -70,8 +69,8 @@ ledger::Request RequestFactory::draw_ledger_request(const PhaseSamplers& sampler
     if (hold != nullptr || closing_fraction > phase.get_fraction(Operation::kHold) * 1.001) {
       request.operation = operation == Operation::kSettle ? ledger::Operation::kSettle : ledger::Operation::kRelease;
       if (hold == nullptr) return request;
-      request.hold_id.low = hold->hold_id;
-      request.amount = 1 + random_.draw_below(hold->amount);
+      request.hold_id.high = hold->hold_id;
+      request.amount = operation == Operation::kSettle ? 1 + random_.draw_below(hold->amount) : hold->amount;
       return request;
     }
   }
@@ -98,7 +97,7 @@ const PreparedRequest& RequestFactory::make_request(std::size_t phase_index, Nan
 const PreparedRequest& RequestFactory::make_deposit(std::uint64_t account_index) {
   prepared_ = {.request = {.operation = ledger::Operation::kDeposit,
                            .account_id = identity_.first_account_id + account_index,
-                           .hold_id = {0, identity_.run_id},
+                           .hold_id = ids_.generate_id(),
                            .amount = kFundingAmount}};
   encode_command(ledger::kRequestBytes + sizeof(std::uint64_t));
   return prepared_;

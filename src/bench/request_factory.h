@@ -7,6 +7,7 @@
 
 #include "base/arena.h"
 #include "bench/load_plan.h"
+#include "bench/run_ids.h"
 #include "bench/sampling.h"
 #include "flatlog/ledger.h"
 
@@ -16,6 +17,7 @@ namespace flatlog::bench {
 struct RunIdentity {
   std::uint64_t run_id = 0;  // Random, and never 0.
   ledger::AccountId first_account_id = 1;
+  Nanoseconds start_time_ns = 0;  // Wall time, from which the ids count.
 };
 
 struct PreparedRequest {
@@ -28,12 +30,13 @@ struct PreparedRequest {
 };
 
 struct OpenHold {
-  std::uint64_t hold_id = 0;
+  std::uint64_t hold_id = 0;  // HoldId::high. The other half is the same for all ids of a factory.
   ledger::Amount amount = 0;
   Nanoseconds send_time_ns = 0;
 };
 
 // Makes the requests of one gateway group. Only the constructor allocates.
+// No request repeats an id, so none needs ledger::kRequiresVersion2, and a run can span a rolling upgrade.
 class RequestFactory {
  public:
   RequestFactory(const Workload& workload, const GroupPlan& plan, const RunIdentity& identity, Arena& arena);
@@ -65,7 +68,7 @@ class RequestFactory {
   FastRandom random_;
   FastRandom payload_random_;
   std::vector<PhaseSamplers> phases_;
-  std::uint64_t last_hold_id_;
+  RunIdGenerator ids_;
   std::span<OpenHold> open_holds_;  // A ring.
   std::uint64_t open_hold_head_ = 0;
   std::uint64_t open_hold_tail_ = 0;

@@ -4,7 +4,7 @@ namespace flatlog::bench {
 
 void RequestSlot::describe_request(const PreparedRequest& prepared) {
   outcome = {.subject_id = prepared.subject_id, .is_query = prepared.is_query()};
-  subject_number = prepared.request.hold_id.low;
+  subject_number = prepared.request.hold_id.high;
   const bool is_hold = prepared.request.operation == ledger::Operation::kHold;
   hold_amount = is_hold ? static_cast<std::uint32_t>(prepared.request.amount) : 0;
 }

@@ -20,9 +20,9 @@ std::string format_result(const ledger::Result& result) {
                      std::uint64_t{result.held});
 }
 
-bool is_capacity_decline(ledger::ResultCode code) {
+CapacityConditions infer_conditions(ledger::ResultCode code) {
   using enum ledger::ResultCode;
-  return code == kAccountsFull || code == kHoldsFull || code == kEarlyReleasesFull;
+  return {.is_full = code == kAccountsFull || code == kHoldsFull, .is_too_old = code == kIdTooOld};
 }
 
 }  // namespace
@@ -126,18 +126,18 @@ void Verifier::apply_command(const LogRecord& record, const Outcome* outcome) {
     verification_.add_error(fmt::format("the command at index {} is also at index {}", earlier->second, next_index_));
   }
   if (has_unknown_balance) return;
-  const ledger::Result result = model_.compute_result(request, model_.is_table_full(request), record.timestamp_ns);
+  const ledger::Result result = model_.compute_result(request, model_.get_conditions(request), record.timestamp_ns);
   model_.apply_result(request, result, record.timestamp_ns);
 }
 
 // Returns the model's result.
 ledger::Result Verifier::check_result(const ledger::Request& request, const Outcome& outcome, Nanoseconds time_ns) {
   const bool is_shared = options_.is_cluster_shared;
-  const bool is_full = is_shared ? is_capacity_decline(outcome.result.code) : model_.is_table_full(request);
-  ledger::Result expected = model_.compute_result(request, is_full, time_ns);
-  while (expected != outcome.result && is_shared &&
-         (model_.forget_hold(request.hold_id, time_ns) || model_.expire_next_hold(time_ns))) {
-    expected = model_.compute_result(request, is_full, time_ns);
+  const CapacityConditions conditions =
+      is_shared ? infer_conditions(outcome.result.code) : model_.get_conditions(request);
+  ledger::Result expected = model_.compute_result(request, conditions, time_ns);
+  while (expected != outcome.result && is_shared && model_.expire_next_hold(time_ns)) {
+    expected = model_.compute_result(request, conditions, time_ns);
   }
   if (expected != outcome.result) {
     verification_.add_error(fmt::format("the {} at index {} returned {}; the model has {}", get_name(request.operation),

@@ -18,7 +18,8 @@ struct VerifierOptions {
   LedgerModelOptions model;
   Index first_index = 1;
   // The ledger has other clients' accounts and holds. Their timers delay this run's, and they take table
-  // space, so a due timer may not have run yet and any insertion may be declined as full.
+  // space, so a due timer may not have run yet, any insertion may be declined as full, and any id but an open
+  // hold's as too old.
   bool is_cluster_shared = false;
 };
 

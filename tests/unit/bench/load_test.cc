@@ -111,11 +111,11 @@ TEST(RequestFactoryTest, FollowsTheMixAndClosesEachOpenHoldOnce) {
     if (prepared.is_query()) continue;
     ASSERT_TRUE(command_ids.insert(prepared.subject_id).second);
     if (request.operation == ledger::Operation::kHold) {
-      open_holds[request.hold_id.low] = request.amount;
-      factory.add_open_hold({request.hold_id.low, request.amount, 0});
+      open_holds[request.hold_id.high] = request.amount;
+      factory.add_open_hold({request.hold_id.high, request.amount, 0});
     } else {
-      ASSERT_LE(request.amount, open_holds.at(request.hold_id.low));
-      open_holds.erase(request.hold_id.low);
+      ASSERT_LE(request.amount, open_holds.at(request.hold_id.high));
+      open_holds.erase(request.hold_id.high);
     }
   }
   EXPECT_NEAR(counts[ledger::Operation::kHold], 25'000, 500);
@@ -130,7 +130,7 @@ TEST(RequestFactoryTest, NeverNamesAHoldThatIsAboutToExpire) {
   RequestFactory factory(workload, plan_groups(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
   factory.add_open_hold({1000, 5, 0});
   factory.add_open_hold({2000, 5, kSecond});
-  EXPECT_EQ(factory.make_request(0, kHoldTimeoutNs - kMillisecond).request.hold_id.low, 2000);
+  EXPECT_EQ(factory.make_request(0, kHoldTimeoutNs - kMillisecond).request.hold_id.high, 2000);
 }
 
 TEST(RequestBatchTest, GroupsRequestsBySessionAndKeepsTheirOrder) {

@@ -19,23 +19,26 @@ using testing::IsEmpty;
 
 constexpr std::uint64_t kAccountCount = 4;
 constexpr std::uint32_t kHoldTimeoutMs = 20;
-constexpr std::uint64_t kRetentionMs = 10;
 constexpr LedgerModelOptions kModel{.first_account_id = 1,
                                     .account_count = kAccountCount,
                                     .max_accounts = 3,
-                                    .max_holds = 24,
-                                    .max_early_releases = 3,
-                                    .closed_hold_retention_ns = kRetentionMs * kMillisecond};
+                                    .max_open_holds = 12,
+                                    .max_remembered_ids = 30};
+
+// Ids of different factories have different sources.
+ledger::HoldId make_id(std::uint64_t number, std::size_t factory_index = 0) {
+  return ledger::make_time_ordered_id(static_cast<Nanoseconds>(1 + number), make_run_source(1, 0, factory_index));
+}
 
 // Records a correct history by running requests, one at a time, on the real ledger.
 class VerifierTest : public testing::Test {
  protected:
   VerifierTest()
       : ledger_(get_ledger_type().create({{"max_accounts", kModel.max_accounts},
-                                          {"max_holds", kModel.max_holds},
-                                          {"max_early_releases", kModel.max_early_releases},
-                                          {"closed_hold_retention_ms", kRetentionMs}},
+                                          {"max_holds", kModel.max_open_holds / 2},
+                                          {"max_remembered_ids", kModel.max_remembered_ids}},
                                          arena_)) {
+    ledger_->apply_version(2);
     ledger_->apply_settings(ledger_->get_local_settings());
   }
 
@@ -73,11 +76,11 @@ class VerifierTest : public testing::Test {
 
   // Outcomes: deposit at index 1, read at 1, hold at 2, read at 2, settle at 3.
   void execute_short_history() {
-    execute_command({.operation = Operation::kDeposit, .account_id = 1, .amount = 100});
+    execute_command(ledger::make_deposit(make_id(0), 1, 100));
     execute_read(1);
-    execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, {7}, 30});
+    execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, make_id(7), 30});
     execute_read(1);
-    execute_command({.operation = Operation::kSettle, .hold_id = {7}, .amount = 10});
+    execute_command({.operation = Operation::kSettle, .hold_id = make_id(7), .amount = 10});
   }
 
   void execute_random_command(FastRandom& random) {
@@ -86,10 +89,12 @@ class VerifierTest : public testing::Test {
     time_ns_ +=
         static_cast<Nanoseconds>(random.draw_below(50) == 0 ? 25 * kMillisecond : random.draw_below(kMillisecond));
     Request request{kOperations.at(random.draw_below(kOperations.size())), 0, 0, kHoldTimeoutMs};
-    request.account_id = 1 + random.draw_below(kAccountCount);
-    request.hold_id.low = random.draw_below(60);
-    request.amount = random.draw_below(100) == 0 ? ledger::kMaxBalance + 1 : random.draw_below(100);
-    if (request.operation == Operation::kDeposit && request.amount < 100) request.amount /= 10;
+    const bool is_closing = request.operation > Operation::kHold;
+    request.account_id = is_closing && random.draw_below(4) != 0 ? 0 : 1 + random.draw_below(kAccountCount);
+    request.hold_id = make_id((records_.size() / 4) + random.draw_below(20), random.draw_below(2));
+    request.amount =
+        random.draw_below(100) == 0 ? ledger::kMaxBalance + 1 : random.draw_below(3) * random.draw_below(3);
+    if (request.operation == Operation::kHold && random.draw_below(20) == 0) request.amount = 1'000'000;
     execute_command(request);
     execute_read(1 + random.draw_below(kAccountCount));
   }
@@ -114,7 +119,8 @@ TEST_F(VerifierTest, ModelAgreesWithTheLedgerOnEveryResultCode) {
   EXPECT_THAT(find_errors(), IsEmpty());
   std::set<ledger::ResultCode> codes;
   for (const Outcome& outcome : outcomes_) codes.insert(outcome.result.code);
-  EXPECT_EQ(codes.size(), 13) << "all codes except kMalformedRequest";
+  EXPECT_EQ(codes.size(), ledger::kResultCodeCount - 4)
+      << "all codes except malformed_request, early_releases_full, deposits_full and id_too_new";
 }
 
 TEST_F(VerifierTest, ChecksIncrementally) {
@@ -210,31 +216,45 @@ TEST_F(VerifierTest, DetectsDifferentReplyToDuplicate) {
 TEST_F(VerifierTest, SharedClusterAllowsOldBalancesFullTablesAndDelayedExpiry) {
   execute_foreign_command({.operation = Operation::kDeposit, .account_id = 1, .amount = 500});
   execute_foreign_command({.operation = Operation::kDeposit, .account_id = 99, .amount = 500});
-  execute_command({.operation = Operation::kDeposit, .account_id = 1, .amount = 100});
-  for (std::uint64_t id = 0; id < kModel.max_holds - 1; ++id) {
-    execute_foreign_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 99, {id, 1}, 1});
+  execute_command(ledger::make_deposit(make_id(0), 1, 100));
+  for (std::uint64_t id = 0; id < kModel.max_open_holds - 1; ++id) {
+    execute_foreign_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 99, make_id(id, 1), 1});
   }
-  execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, {1}, 30});
-  execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, {2}, 30});
+  execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, make_id(1), 30});
+  execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, make_id(2), 30});
   EXPECT_EQ(outcomes_.back().result.code, ledger::ResultCode::kHoldsFull);
   time_ns_ += kSecond;
-  for (int count = 0; count < 10; ++count) execute_command({.operation = Operation::kDeposit, .account_id = 1});
+  for (int count = 0; count < 10; ++count) execute_command(ledger::make_deposit(make_id(10 + count), 1, 0));
   EXPECT_EQ(std::uint64_t{outcomes_.back().result.available}, 600);
   EXPECT_THAT(find_errors(true), IsEmpty());
   EXPECT_THAT(find_errors(false), testing::Not(IsEmpty()));
 }
 
-TEST_F(VerifierTest, SharedClusterMayForgetAnExpiredHoldOnlyAfterItsRetention) {
-  execute_command({.operation = Operation::kDeposit, .account_id = 1, .amount = 100});
-  execute_command({Operation::kHold, 0, 0, kHoldTimeoutMs, 1, {7}, 30});
+TEST_F(VerifierTest, SharedClusterMayForgetOnlyAHoldThatIsNotOpen) {
+  execute_command(ledger::make_deposit(make_id(0), 1, 100));
+  execute_command(ledger::make_hold(make_id(7), 1, 30, kHoldTimeoutMs));
   time_ns_ += (kHoldTimeoutMs + 1) * kMillisecond;
-  execute_foreign_command({.operation = Operation::kDeposit, .account_id = 99});
-  time_ns_ += (kRetentionMs + 1) * kMillisecond;
-  execute_command({.operation = Operation::kSettle, .hold_id = {7}});
-  EXPECT_EQ(outcomes_.back().result.code, ledger::ResultCode::kUnknownHold);
+  for (std::uint64_t id = 0; id < kModel.max_remembered_ids; ++id)
+    execute_foreign_command(ledger::make_release(make_id(id, 1)));
+  execute_command(ledger::make_settle(make_id(7), 1, 30));
+  EXPECT_EQ(outcomes_.back().result.code, ledger::ResultCode::kIdTooOld);
   EXPECT_THAT(find_errors(true), IsEmpty());
   records_.back().timestamp_ns -= 2 * kMillisecond;
-  EXPECT_THAT(find_errors(true), Contains(HasSubstr("the settle at index 4")));
+  EXPECT_THAT(find_errors(true), Contains(HasSubstr("the settle at index 33")));
+}
+
+TEST_F(VerifierTest, DetectsAppliedRepeatOfARememberedOrForgottenId) {
+  for (const std::uint64_t other_id_count : {std::uint64_t{0}, kModel.max_remembered_ids}) {
+    const Request deposit = ledger::make_deposit(make_id(records_.size()), 1, 0);
+    execute_command(deposit);
+    for (std::uint64_t count = 0; count < other_id_count; ++count)
+      execute_command(ledger::make_release(make_id(count, 1)));
+    execute_command(deposit);
+    EXPECT_THAT(find_errors(), IsEmpty());
+    const ledger::Result result = std::exchange(outcomes_.back().result, {});
+    EXPECT_THAT(find_errors(), Contains(HasSubstr(other_id_count == 0 ? "has duplicate_deposit" : "has id_too_old")));
+    outcomes_.back().result = result;
+  }
 }
 
 TEST_F(VerifierTest, SharedClusterDetectsEarlyExpiry) {
