@@ -41,6 +41,18 @@ class ReadThread {
   std::jthread thread_{[this](const std::stop_token& stop_token) { run_reads(stop_token); }};
 };
 
+// Besides EIO, the block layer reports medium and integrity errors, and filesystems report their own corruption.
+bool is_media_error(int error_number) {
+  return error_number == EIO || error_number == ENODATA || error_number == EILSEQ || error_number == EBADMSG ||
+         error_number == EUCLEAN;
+}
+
+// Throws the subclass of Error that matches `error_number`.
+[[noreturn]] void throw_modification_error(int error_number, const std::string& message) {
+  if (error_number == ENOSPC || error_number == EDQUOT) throw DiskFull(message);
+  throw Error(message);
+}
+
 }  // namespace
 
 std::future<std::size_t> LinuxFile::start_read(std::uint64_t offset, MutableBytes buffer) {
@@ -54,7 +66,13 @@ std::size_t LinuxFile::read_at(std::uint64_t offset, MutableBytes buffer) {
     const MutableBytes remainder = buffer.subspan(total_bytes);
     const ssize_t result = TEMP_FAILURE_RETRY(
         pread(descriptor_.get(), remainder.data(), remainder.size(), static_cast<off_t>(offset + total_bytes)));
-    if (result < 0) throw_system_error("cannot read {} bytes at offset {} of {}", buffer.size(), offset, path_);
+    if (result < 0) {
+      const int error_number = errno;
+      const std::string message = fmt::format("cannot read {} bytes at offset {} of {}: {}", buffer.size(), offset,
+                                              path_, describe_errno(error_number));
+      if (is_media_error(error_number)) throw UnreadableBlock(message);
+      throw Error(message);
+    }
     total_bytes += static_cast<std::size_t>(result);
     // An unaligned count means the end of the file, and direct I/O rejects a read at that offset.
     if (result == 0 || total_bytes % kDiskBufferAlignment != 0) break;
@@ -76,7 +94,9 @@ void LinuxFile::write_at(std::uint64_t offset, Bytes bytes) {
 }
 
 void LinuxFile::sync_data() {
-  if (fdatasync(descriptor_.get()) != 0) throw_system_error("cannot sync {}", path_);
+  if (fdatasync(descriptor_.get()) == 0) return;
+  const int error_number = errno;
+  throw_modification_error(error_number, fmt::format("cannot sync {}: {}", path_, describe_errno(error_number)));
 }
 
 std::uint64_t LinuxFile::get_size_bytes() const {
@@ -91,7 +111,8 @@ void LinuxFile::throw_write_error(std::uint64_t offset, std::size_t size_bytes, 
   if (result == -EINVAL) {
     cause += fmt::format("; direct I/O needs a device with logical blocks of at most {} bytes", kDiskBufferAlignment);
   }
-  throw_error("cannot write {} bytes at offset {} of {}: {}", size_bytes, offset, path_, cause);
+  throw_modification_error(static_cast<int>(-result), fmt::format("cannot write {} bytes at offset {} of {}: {}",
+                                                                  size_bytes, offset, path_, cause));
 }
 
 }  // namespace flatlog

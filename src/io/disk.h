@@ -24,15 +24,27 @@ enum class DiskBackend : std::uint8_t {
 // of Disk::get_block_size_bytes.
 inline constexpr std::size_t kDiskBufferAlignment = 4096;
 
+// The device cannot return some block of a read, as with EIO. It can again once that block is overwritten.
+class UnreadableBlock : public Error {
+ public:
+  using Error::Error;
+};
+
+// A write or sync needs space that the filesystem or the quota does not have.
+class DiskFull : public Error {
+ public:
+  using Error::Error;
+};
+
 // A file opened for direct I/O. All methods may block, and several threads may call them.
 class File {
  public:
   virtual ~File() = default;
-  // Returns the number of bytes read, which is short only at the end of the file.
+  // Returns the number of bytes read, which is short only at the end of the file. Throws UnreadableBlock.
   virtual std::size_t read_at(std::uint64_t offset, MutableBytes buffer) = 0;
   // Starts a read_at, and does not wait for it. The file and `buffer` stay valid until the future is ready.
   virtual std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) = 0;
-  // Writes all of `bytes`, extending the file if needed. They are durable only after sync_data.
+  // Writes all of `bytes`, extending the file if needed. They are durable only after sync_data. Both throw DiskFull.
   virtual void write_at(std::uint64_t offset, Bytes bytes) = 0;
   virtual void sync_data() = 0;
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;

@@ -4,12 +4,25 @@
 
 namespace flatlog {
 
+namespace {
+
 using Stage = FetchChannel::InstallStage;
 
-void FetchReceiver::sleep_briefly() { replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns / 10); }
+// A granted install cannot be abandoned, so DiskFull must not reach the caller that retries.
+void publish_granted_snapshot(SnapshotWriter& writer) {
+  try {
+    writer.publish_snapshot();
+  } catch (const DiskFull& error) {
+    throw Error(error.what());
+  }
+}
+
+}  // namespace
+
+void FetchReceiver::sleep_poll_interval() { replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns / 10); }
 
 Index FetchReceiver::wait_for_next_index() {
-  while (channel_.entries.has_records()) sleep_briefly();
+  while (channel_.entries.has_records()) sleep_poll_interval();
   channel_.has_rejected_entries = false;
   return replica_.published.commit_index + 1;
 }
@@ -19,14 +32,14 @@ std::size_t FetchReceiver::get_max_submit_bytes() const {
 }
 
 bool FetchReceiver::submit_entries(Term term, Bytes entries) {
-  while (!entries.empty() && !channel_.entries.push_record(term, entries)) sleep_briefly();
+  while (!entries.empty() && !channel_.entries.push_record(term, entries)) sleep_poll_interval();
   channel_.entries.publish_records();
   return !channel_.has_rejected_entries;
 }
 
 Stage FetchReceiver::exchange_stage(Stage stage) {
   channel_.install_stage = stage;
-  while (channel_.install_stage == stage) sleep_briefly();
+  while (channel_.install_stage == stage) sleep_poll_interval();
   return channel_.install_stage;
 }
 
@@ -34,7 +47,8 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
                                      const std::function<void(SnapshotOutput&)>& download) {
   if (info.last_id.index < wait_for_next_index()) return true;
   // The unwritten entries may need log space, which only the snapshotter can free.
-  while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index()) sleep_briefly();
+  while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index())
+    sleep_poll_interval();
   SnapshotStore& store = replica_.storage.get_snapshot_store();
   std::unique_ptr<SnapshotReader> reader;
   {
@@ -46,7 +60,7 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
     channel_.install_term = term;
     channel_.install_id = info.last_id;
     if (exchange_stage(Stage::kRequested) != Stage::kGranted) return true;
-    writer->publish_snapshot();
+    publish_granted_snapshot(*writer);
     reader = store.open_newest();
   }
   // The snapshotter loads its own instance meanwhile.

@@ -21,7 +21,7 @@ class FetchReceiver final : public FetchTarget {
                         const std::function<void(SnapshotOutput&)>& download) override;
 
  private:
-  void sleep_briefly();
+  void sleep_poll_interval();
   // Sets `stage`, and returns the one with which the sequencer answers.
   FetchChannel::InstallStage exchange_stage(FetchChannel::InstallStage stage);
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Nanoseconds kPollIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxBurstNs = 2 * kMillisecond;
 constexpr Nanoseconds kLogIntervalNs = kSecond;
+constexpr Nanoseconds kDiskFullRetryIntervalNs = kSecond;
 constexpr double kLogTimeSpeedup = 2.5;
 constexpr std::size_t kMaxRateDoublingCount = 4;
 
@@ -52,6 +53,10 @@ void Fetcher::run_step() {
     return;  // log_disconnect has reported the causes, and the stream delays its next pass.
   } catch (const FetchInterrupted&) {
     stream_.reset();
+  } catch (const DiskFull& error) {
+    log_message(LogLevel::kError, "replica {} cannot store a snapshot, and retries: {}", replica_.id, error.what());
+    stream_.reset();
+    replica_.clock.sleep_for(kDiskFullRetryIntervalNs);
   }
 }
 

@@ -6,6 +6,8 @@
 namespace flatlog {
 namespace {
 
+constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
+
 struct SaveAborted {};
 
 // Spreads a snapshot's writes at the configured rate, or faster if the log would otherwise fill first.
@@ -49,19 +51,16 @@ class SnapshotPacer {
 }  // namespace
 
 Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(snapshotter) {
-  snapshotter.is_writer_wanted_ = true;
+  snapshotter.is_writer_requested_ = true;
   for (Owner owner = Owner::kNone; !snapshotter.writer_owner_.compare_exchange_strong(owner, Owner::kOther);) {
     snapshotter.replica_.clock.sleep_for(snapshotter.replica_.config.heartbeat_interval_ns);
     owner = Owner::kNone;
   }
-  snapshotter.is_writer_wanted_ = false;
+  snapshotter.is_writer_requested_ = false;
 }
 
 Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
-    : replica_(replica),
-      state_(state),
-      buffer_(std::max(replica.config.transfer_size_bytes, kMaxEntryBytes)),
-      snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
+    : replica_(replica), state_(state), reader_(replica), snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
@@ -90,7 +89,7 @@ void Snapshotter::begin_repair_if_allowed() {
 
 void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
   Owner owner = Owner::kNone;
-  if (is_writer_wanted_ || !writer_owner_.compare_exchange_strong(owner, Owner::kSnapshotter)) {
+  if (is_writer_requested_ || !writer_owner_.compare_exchange_strong(owner, Owner::kSnapshotter)) {
     return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   }
   try {
@@ -110,18 +109,8 @@ void Snapshotter::load_snapshot() {
 }
 
 bool Snapshotter::apply_entries(Index last_index) {
-  const Index first_index = state_.get_applied_id().index + 1;
-  Bytes entries = std::span(buffer_).first(replica_.ring.copy_entries(first_index, last_index, buffer_).size_bytes);
-  if (entries.empty()) {
-    if (log_reader_ == nullptr) log_reader_ = replica_.storage.create_log_reader(ReadMode::kSynchronous);
-    const LogReader::Result result = log_reader_->read_entries(first_index, last_index);
-    if (result.status == ReadStatus::kCorrupt) {
-      throw_error("the log is corrupt at index {}; start the replica again, and it repairs itself from its peers",
-                  first_index);
-    }
-    if (result.status != ReadStatus::kOk) return false;
-    entries = result.entries;
-  }
+  Bytes entries = reader_.read_entries(state_.get_applied_id(), last_index);
+  if (entries.empty()) return false;
   const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
   for (Bytes upcoming = entries; !entries.empty();) {
     if (upcoming.size() == entries.size()) state_.prefetch_entries(upcoming);
@@ -144,6 +133,8 @@ bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
   const StorageStatistics& statistics = replica_.storage.get_statistics();
   // free_bytes stays low until the log writer has noticed the previous snapshot.
   if (statistics.covered_index < replica_.storage.get_snapshot_store().get_newest_info().last_id.index) return false;
+  if (replica_.clock.get_monotonic_ns() < retry_time_ns_) return false;
+  if (is_caught_up && statistics.corrupt_read_count != repaired_read_count_) return true;
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
   // Replicas that share a disk start at different times.
   const std::uint64_t threshold_bytes = capacity_bytes / 100 * (30 + 3 * (replica_.id % 5));
@@ -151,17 +142,34 @@ bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
          (is_caught_up || applied_bytes_ > threshold_bytes);
 }
 
+// Without space, the replica serves until its log is full, and then answers busy.
 void Snapshotter::save_snapshot() {
+  is_snapshot_requested_ = false;
+  const std::uint64_t corrupt_read_count = replica_.storage.get_statistics().corrupt_read_count;
+  const Index snapshot_index = replica_.storage.get_snapshot_store().get_newest_info().last_id.index;
+  if (snapshot_index >= state_.get_applied_id().index && corrupt_read_count == repaired_read_count_) return;
+  const Nanoseconds start_time_ns = replica_.clock.get_monotonic_ns();
+  try {
+    write_snapshot();
+    repaired_read_count_ = corrupt_read_count;
+  } catch (const DiskFull& error) {
+    // Failing attempts take at most half of the time.
+    const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
+    retry_time_ns_ = now_ns + std::max(now_ns - start_time_ns, kMinRetryIntervalNs);
+    log_message(LogLevel::kError, "replica {} cannot save a snapshot; free disk space before its log fills: {}",
+                replica_.id, error.what());
+  }
+}
+
+void Snapshotter::write_snapshot() {
   SnapshotStore& store = replica_.storage.get_snapshot_store();
   const SnapshotInfo previous = store.get_newest_info();
-  is_snapshot_requested_ = false;
-  if (previous.last_id.index >= state_.get_applied_id().index) return;
   is_saving_ = true;
   ChecksumOutput dry_run;
   if (previous.size_bytes == 0) state_.save_snapshot(dry_run);
   SnapshotPacer pacer(replica_, previous.size_bytes + dry_run.get_size_bytes());
   const std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t size_bytes) {
-    if (is_writer_wanted_) throw SaveAborted();
+    if (is_writer_requested_) throw SaveAborted();
     pacer.wait_before_write(size_bytes);
   });
   state_.save_snapshot(*writer);

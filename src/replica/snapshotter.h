@@ -2,12 +2,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/agent.h"
 #include "base/counter.h"
+#include "replica/committed_entry_reader.h"
 #include "replica/replica_view.h"
 #include "replica/result_counter.h"
 #include "session/replicated_state.h"
@@ -47,24 +46,26 @@ class Snapshotter final : public Task {
   };
 
   void begin_repair_if_allowed();
-  // Runs `action` as the writer's owner, unless another Task owns or wants it.
+  // Runs `action` as the writer's owner, unless another Task owns or requests it.
   void run_as_owner(void (Snapshotter::*action)());
   void load_snapshot();
   // Returns false if no entry up to `last_index` can be read now.
   bool apply_entries(Index last_index);
   [[nodiscard]] bool is_snapshot_due(bool is_caught_up) const;
   void save_snapshot();
+  void write_snapshot();
 
   ReplicaView replica_;
   ReplicatedState& state_;
-  std::unique_ptr<LogReader> log_reader_;
-  std::vector<std::byte> buffer_;
+  CommittedEntryReader reader_;
   std::uint64_t applied_bytes_ = 0;  // Since the last snapshot.
   bool is_snapshot_requested_ = false;
-  std::optional<Index> recovered_index_;  // Entries up to here are from before the start, and are not counted.
+  std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
+  Nanoseconds retry_time_ns_ = 0;          // No snapshot is due earlier, because one found the disk full.
+  std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
 
   std::atomic<Owner> writer_owner_ = Owner::kNone;
-  std::atomic<bool> is_writer_wanted_ = false;
+  std::atomic<bool> is_writer_requested_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<Nanoseconds> snapshot_time_ns_;
   Counter snapshot_count_;

@@ -5,7 +5,7 @@
 #include <memory>
 #include <new>
 
-#include "io/disk.h"
+#include "storage/tolerant_read.h"
 
 namespace flatlog {
 
@@ -19,9 +19,9 @@ class AlignedBuffer {
 
   [[nodiscard]] MutableBytes get_bytes() const { return {data_.get(), size_bytes_}; }
 
-  // Fills the buffer from `file` and returns the part that was read.
+  // Fills the buffer from `file` and returns the part that was read. Unreadable blocks are zeros.
   Bytes read_file(File& file, std::uint64_t offset) const {
-    return get_bytes().first(file.read_at(offset, get_bytes()));
+    return get_bytes().first(read_or_fill_zeros(file, offset, get_bytes()));
   }
 
  private:

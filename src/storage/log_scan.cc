@@ -92,6 +92,21 @@ LogPosition find_durable_position(const SegmentSet& segments, const Segment& seg
   return durable_position;
 }
 
+// Returns whether the device cannot read the batch that may start at `offset`, which is then no torn tail.
+bool is_batch_unreadable(const SegmentSet& segments, const Segment& segment, std::uint64_t offset,
+                         LogPosition position) {
+  try {
+    const AlignedBuffer block(segments.get_block_size());
+    segment.file->read_at(offset, block.get_bytes());
+    const auto header = segments.decode_batch_header(block.get_bytes(), offset);
+    if (header && header->position == position)
+      segment.file->read_at(offset, AlignedBuffer(header->size_bytes).get_bytes());
+    return false;
+  } catch (const UnreadableBlock&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
@@ -126,6 +141,11 @@ std::string find_damage_without_marker(const SegmentSet& segments, const Metadat
     const bool is_free_or_older = segment.sequence == kNoSequence || segment.sequence < end_sequence;
     if (!segment.file || (segment.is_header_intact && is_free_or_older)) continue;
     const std::uint64_t offset = segment.sequence == end_sequence ? end_position % segments.get_segment_size() : 0;
+    const bool may_hold_next_batch = segment.sequence == end_sequence ||
+                                     (!segment.is_header_intact && end_position % segments.get_segment_size() == 0);
+    if (may_hold_next_batch && is_batch_unreadable(segments, segment, offset, end_position)) {
+      return fmt::format("the device cannot read the log at position {}", end_position);
+    }
     const LogPosition durable_position =
         find_durable_position(segments, segment, offset, metadata.get_record().write_generation, buffer);
     if (durable_position > end_position) return describe_lost_range(end_position, durable_position);

@@ -7,6 +7,7 @@ namespace flatlog {
 
 std::size_t ReadAhead::read_bytes(LogPosition position, MutableBytes output, LogPosition end_position) {
   if (position != next_position_) discard_chunks();
+  if (!wait_for_first_chunk()) discard_chunks();
   const std::size_t size_bytes =
       chunks_[0].unread.empty() ? read_synchronously(position, output) : copy_from_chunk(output);
   next_position_ = position + size_bytes;
@@ -19,15 +20,22 @@ std::size_t ReadAhead::read_bytes(LogPosition position, MutableBytes output, Log
 std::size_t ReadAhead::read_synchronously(LogPosition position, MutableBytes output) {
   const Segment* segment = segments_.find_segment(position);
   if (segment == nullptr) return 0;
-  return segment->file->read_at(position % segments_.get_segment_size(), output) < output.size() ? 0 : output.size();
+  return read_or_fill_zeros(*segment->file, position % segments_.get_segment_size(), output) < output.size()
+             ? 0
+             : output.size();
+}
+
+bool ReadAhead::wait_for_first_chunk() {
+  Chunk& chunk = chunks_[0];
+  try {
+    return !chunk.read.valid() || chunk.read.get() == chunk.unread.size();
+  } catch (const UnreadableBlock&) {
+    return false;
+  }
 }
 
 std::size_t ReadAhead::copy_from_chunk(MutableBytes output) {
   Chunk& chunk = chunks_[0];
-  if (chunk.read.valid() && chunk.read.get() < chunk.unread.size()) {
-    discard_chunks();
-    return 0;
-  }
   const std::size_t size_bytes = std::min(output.size(), chunk.unread.size());
   copy_bytes(output, chunk.unread.first(size_bytes));
   chunk.unread = chunk.unread.subspan(size_bytes);

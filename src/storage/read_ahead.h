@@ -31,6 +31,8 @@ class ReadAhead {
   };
 
   std::size_t read_synchronously(LogPosition position, MutableBytes output);
+  // Returns false if its read failed or was short.
+  bool wait_for_first_chunk();
   std::size_t copy_from_chunk(MutableBytes output);
   void start_reads(LogPosition end_position);
   void discard_chunks();

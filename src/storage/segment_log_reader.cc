@@ -87,16 +87,20 @@ void SegmentLogReader::copy_entries(Index last_index) {
   }
 }
 
-// A segment that the snapshot covers is dispensable, and a power loss during its reuse leaves it partly overwritten.
+// An entry that the snapshot covers is dispensable, and a power loss during its segment's reuse can overwrite it.
 ReadStatus SegmentLogReader::classify_failure(Index index) {
   std::atomic<Index>& first_retained_index = log_state_.statistics.first_retained_index;
   if (index < first_retained_index) return ReadStatus::kNotRetained;
-  const Index next_segment_index = segments_.find_first_index_above(index);
-  if (next_segment_index > snapshots_.get_newest_info().last_id.index + 1) return ReadStatus::kCorrupt;
+  const Index snapshot_index = snapshots_.get_newest_info().last_id.index;
+  if (index > snapshot_index) {
+    ++log_state_.statistics.corrupt_read_count;
+    return ReadStatus::kCorrupt;
+  }
+  const Index next_index = std::min(segments_.find_first_index_above(index), snapshot_index + 1);
   log_message(LogLevel::kWarning,
               "log entry {} is unreadable and covered by a snapshot; first_retained_index is now {}", index,
-              next_segment_index);
-  raise_atomic(first_retained_index, next_segment_index);
+              next_index);
+  raise_atomic(first_retained_index, next_index);
   return ReadStatus::kNotRetained;
 }
 

@@ -19,10 +19,12 @@ std::uint64_t compute_chunk_checksum(Bytes content, std::uint64_t sequence, std:
 
 }  // namespace
 
-ChunkReader::ChunkReader(File& file, std::size_t start_offset, const SnapshotHeader& header)
+ChunkReader::ChunkReader(File& file, std::size_t start_offset, const SnapshotHeader& header,
+                         std::function<void()> on_invalid_chunk)
     : file_(file),
       start_offset_(start_offset),
       header_(header),
+      on_invalid_chunk_(std::move(on_invalid_chunk)),
       buffer_(header.chunk_size_bytes),
       unloaded_bytes_(header.info.size_bytes) {}
 
@@ -51,6 +53,7 @@ void ChunkReader::load_chunk() {
   if (chunk.size() < kChecksumBytes + content_bytes ||
       load_struct<std::uint64_t>(chunk) !=
           compute_chunk_checksum(chunk.subspan(kChecksumBytes, content_bytes), header_.sequence, chunk_number_)) {
+    if (on_invalid_chunk_) on_invalid_chunk_();
     throw SnapshotUnreadable(fmt::format("chunk {} of the snapshot of index {} is corrupt or was overwritten",
                                          chunk_number_, header_.info.last_id.index));
   }

@@ -11,7 +11,9 @@ namespace flatlog {
 class ChunkReader final : public SnapshotReader {
  public:
   // The chunks start at `start_offset`, which is the size of the header's slot.
-  ChunkReader(File& file, std::size_t start_offset, const SnapshotHeader& header);
+  // `on_invalid_chunk`, if set, is called before SnapshotUnreadable is thrown for a chunk.
+  ChunkReader(File& file, std::size_t start_offset, const SnapshotHeader& header,
+              std::function<void()> on_invalid_chunk = {});
 
   [[nodiscard]] const SnapshotInfo& get_info() const override { return header_.info; }
   void read_bytes(MutableBytes bytes) override;
@@ -24,6 +26,7 @@ class ChunkReader final : public SnapshotReader {
   File& file_;
   std::size_t start_offset_;
   SnapshotHeader header_;
+  std::function<void()> on_invalid_chunk_;
   AlignedBuffer buffer_;
   Bytes unread_bytes_;
   std::uint64_t chunk_number_ = 0;

@@ -116,7 +116,12 @@ void SnapshotSlots::clear_slots() {
 std::unique_ptr<SnapshotReader> SnapshotSlots::open_newest() {
   const SlotContents newest = newest_.load();
   if (newest.header.sequence == 0) return nullptr;
-  return std::make_unique<ChunkReader>(*files_.at(newest.slot), get_slot_size(disk_), newest.header);
+  return std::make_unique<ChunkReader>(*files_.at(newest.slot), get_slot_size(disk_), newest.header,
+                                       [this, sequence = newest.header.sequence] {
+                                         // Only an older snapshot is overwritten.
+                                         if (statistics_ != nullptr && get_newest_sequence() == sequence)
+                                           ++statistics_->corrupt_read_count;
+                                       });
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(std::size_t)> before_write) {
@@ -126,7 +131,10 @@ std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(
                               .replica_id = options_.replica_id,
                               .chunk_size_bytes = static_cast<std::uint32_t>(chunk_size_bytes),
                               .sequence = ++last_sequence_};
-  return std::make_unique<SlotWriter>(*this, SlotContents{1 - newest_.load().slot, header}, std::move(before_write));
+  const std::size_t slot = 1 - newest_.load().slot;
+  // Allocates the header's block, so that publish_snapshot needs no free space.
+  files_.at(slot)->write_at(0, AlignedBuffer(get_slot_size(disk_)).get_bytes());
+  return std::make_unique<SlotWriter>(*this, SlotContents{slot, header}, std::move(before_write));
 }
 
 }  // namespace flatlog

@@ -17,7 +17,9 @@ std::string get_snapshot_name(std::size_t slot);
 
 class SnapshotSlots final : public SnapshotStore {
  public:
-  SnapshotSlots(const StorageOptions& options, Disk& disk) : options_(options), disk_(disk) {}
+  // `statistics` may be null.
+  SnapshotSlots(const StorageOptions& options, Disk& disk, StorageStatistics* statistics = nullptr)
+      : options_(options), disk_(disk), statistics_(statistics) {}
 
   // ---- Startup ----
 
@@ -55,6 +57,7 @@ class SnapshotSlots final : public SnapshotStore {
 
   StorageOptions options_;
   Disk& disk_;
+  StorageStatistics* statistics_;
   std::array<std::unique_ptr<File>, kSnapshotSlotCount> files_;
   std::array<SnapshotHeader, kSnapshotSlotCount> headers_;
   Seqlock<SlotContents> newest_;

@@ -38,7 +38,7 @@ class DirectoryStorage final : public Storage {
   DirectoryStorage(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring, Arena& arena)
       : options_(options),
         devices_(devices),
-        snapshots_(options, devices.snapshot_disk),
+        snapshots_(options, devices.snapshot_disk, &log_state_.statistics),
         writer_(options, devices, ring, snapshots_, log_state_, arena) {}
 
   RecoveredState recover(RecoveryTarget& target) override {

@@ -79,6 +79,8 @@ struct StorageStatistics {
   std::atomic<std::uint64_t> block_size_bytes = 0;  // Each batch is padded to a multiple of this.
   std::atomic<Index> first_retained_index = 1;      // LogReader can read from here to the durable index.
   std::atomic<Nanoseconds> last_rollover_time_ns = 0;
+  // Reads that found the newest snapshot, or an entry above it, corrupt. A newer snapshot repairs both.
+  std::atomic<std::uint64_t> corrupt_read_count = 0;
   Counter rollover_count;
   Counter written_bytes;  // Padding included.
   LatencyCounters write_latency;
@@ -124,7 +126,8 @@ class SnapshotReader : public SnapshotInput {
   [[nodiscard]] virtual const SnapshotInfo& get_info() const = 0;
 };
 
-// Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it.
+// Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it, which is also how
+// to continue after DiskFull.
 class SnapshotWriter : public SnapshotOutput {
  public:
   // Writes and syncs the remaining content. The snapshot is not valid yet.

@@ -18,6 +18,11 @@ class SimulatedDisk::SimulatedFile final : public File {
     disk_.wait_for_device();
     if (offset >= get_size_bytes()) return 0;
     const std::size_t size_bytes = std::min(buffer.size(), get_size_bytes() - offset);
+    const auto unreadable = inode_->unreadable_blocks.lower_bound(offset / disk_.get_block_size_bytes());
+    if (unreadable != inode_->unreadable_blocks.end() &&
+        *unreadable * disk_.get_block_size_bytes() < offset + size_bytes) {
+      throw UnreadableBlock(fmt::format("cannot read offset {} of {}: Input/output error", offset, disk_.get_path()));
+    }
     copy_bytes(buffer, Bytes(inode_->cached).subspan(offset, size_bytes));
     disk_.read_bytes_ += size_bytes;
     return size_bytes;
@@ -25,13 +30,18 @@ class SimulatedDisk::SimulatedFile final : public File {
 
   std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) override {
     std::promise<std::size_t> promise;
-    promise.set_value(read_at(offset, buffer));
+    try {
+      promise.set_value(read_at(offset, buffer));
+    } catch (const UnreadableBlock&) {
+      promise.set_exception(std::current_exception());
+    }
     return promise.get_future();
   }
 
   void write_at(std::uint64_t offset, Bytes bytes) override {
     disk_.begin_operation();
     disk_.check_write_failure();
+    disk_.check_snapshot_space(*inode_, offset);
     disk_.write_cache(*inode_, offset, bytes);
     disk_.wait_for_device();
   }
@@ -72,7 +82,7 @@ class SimulatedDisk::SimulatedWriteQueue final : public WriteQueue {
     CHECK(in_flight_count < depth_);
     disk_.begin_operation();
     disk_.write_cache(*inode, offset, bytes);
-    const Nanoseconds due_time_ns = disk_.clock_.get_monotonic_ns() + disk_.draw_latency_ns();
+    const Nanoseconds due_time_ns = disk_.clock_.get_monotonic_ns() + disk_.draw_queued_write_latency_ns();
     disk_.queued_writes_.push_back({this, inode, offset, bytes.size(), token, due_time_ns});
   }
 
@@ -188,6 +198,10 @@ void SimulatedDisk::flip_bit(const std::string& name, std::uint64_t offset, unsi
   if (offset < inode.durable.size()) inode.durable[offset] ^= std::byte{1} << bit_index;
 }
 
+void SimulatedDisk::fail_block_reads(const std::string& name, std::uint64_t offset) {
+  directory_.at(name)->unreadable_blocks.insert(offset / options_.block_size_bytes);
+}
+
 void SimulatedDisk::flip_random_bit() {
   const std::uint64_t used_bytes = options_.capacity_bytes - get_free_bytes();
   if (used_bytes == 0) return;
@@ -214,7 +228,7 @@ void SimulatedDisk::restore_image(const DiskImage& image) {
   for (const auto& [name, content] : image) {
     const std::size_t block_count = content.size() / options_.block_size_bytes;
     directory_[name] =
-        std::make_shared<SimulatedInode>(SimulatedInode{content, content, std::vector<bool>(block_count)});
+        std::make_shared<SimulatedInode>(SimulatedInode{content, content, std::vector<bool>(block_count), {}});
   }
   durable_directory_ = directory_;
 }
@@ -234,8 +248,23 @@ void SimulatedDisk::check_alignment(std::uint64_t offset, Bytes buffer) const {
   CHECK(offset % options_.block_size_bytes == 0 && buffer.size() % options_.block_size_bytes == 0);
 }
 
+void SimulatedDisk::check_snapshot_space(const SimulatedInode& inode, std::uint64_t offset) const {
+  const auto is_snapshot = [&](const auto& file) {
+    return file.second.get() == &inode && file.first.starts_with("snapshot-");
+  };
+  if (is_snapshot_volume_full_ && offset > 0 && std::ranges::any_of(directory_, is_snapshot)) {
+    throw DiskFull(fmt::format("cannot write to {}: No space left on device", get_path()));
+  }
+}
+
 Nanoseconds SimulatedDisk::draw_latency_ns() {
   return draw_uniform(random_, options_.min_latency_ns, options_.max_latency_ns) + extra_latency_ns_;
+}
+
+Nanoseconds SimulatedDisk::draw_queued_write_latency_ns() {
+  const bool is_slow = slow_write_probability_ > 0 && std::bernoulli_distribution(slow_write_probability_)(random_);
+  const Nanoseconds latency_ns = draw_latency_ns();
+  return latency_ns + (is_slow ? draw_uniform<Nanoseconds>(random_, 0, max_slow_write_latency_ns_) : 0);
 }
 
 void SimulatedDisk::wait_for_device() {
@@ -249,7 +278,7 @@ void SimulatedDisk::write_cache(SimulatedInode& inode, std::uint64_t offset, Byt
   const std::uint64_t end_offset = offset + bytes.size();
   if (end_offset > inode.cached.size()) {
     if (end_offset - inode.cached.size() > get_free_bytes()) {
-      throw_error("cannot write to {}: No space left on device", get_path());
+      throw DiskFull(fmt::format("cannot write to {}: No space left on device", get_path()));
     }
     inode.cached.resize(end_offset);
     inode.is_block_dirty.resize(end_offset / block_size_bytes);
@@ -259,6 +288,7 @@ void SimulatedDisk::write_cache(SimulatedInode& inode, std::uint64_t offset, Byt
     if (inode.is_block_dirty[block] && random_() % 2 == 0)
       flush_range(inode, block * block_size_bytes, block_size_bytes);
     inode.is_block_dirty[block] = true;
+    inode.unreadable_blocks.erase(block);
   }
   copy_bytes(MutableBytes(inode.cached).subspan(offset), bytes);
 }

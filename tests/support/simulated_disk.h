@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,7 @@ struct SimulatedInode {
   std::vector<std::byte> cached;   // What reads return.
   std::vector<std::byte> durable;  // What a power loss is certain to preserve.
   std::vector<bool> is_block_dirty;
+  std::set<std::size_t> unreadable_blocks;
 };
 
 // The readable contents of all files, by name.
@@ -80,6 +82,15 @@ class SimulatedDisk final : public Disk {
   void flip_bit(const std::string& name, std::uint64_t offset, unsigned bit_index = 0);
   // Does nothing if all files are empty.
   void flip_random_bit();
+  // Reads of the block at `offset` throw UnreadableBlock until it is overwritten or the image is replaced.
+  void fail_block_reads(const std::string& name, std::uint64_t offset);
+  // While set, a write to a snapshot file beyond its header throws DiskFull.
+  void set_snapshot_volume_full(bool is_full) { is_snapshot_volume_full_ = is_full; }
+  // Each later write of a queue takes up to `max_latency_ns` longer with `probability`, so others overtake it.
+  void set_slow_writes(double probability, Nanoseconds max_latency_ns) {
+    slow_write_probability_ = probability;
+    max_slow_write_latency_ns_ = max_latency_ns;
+  }
   // While set, write_at, sync_data and the completions of queued writes throw Error.
   void set_write_failure(bool is_failing) { is_failing_ = is_failing; }
   // Applies to operations that start later.
@@ -121,7 +132,9 @@ class SimulatedDisk final : public Disk {
   void begin_operation();
   void check_write_failure() const;
   void check_alignment(std::uint64_t offset, Bytes buffer) const;
+  void check_snapshot_space(const SimulatedInode& inode, std::uint64_t offset) const;
   Nanoseconds draw_latency_ns();
+  Nanoseconds draw_queued_write_latency_ns();
   void wait_for_device();
   void write_cache(SimulatedInode& inode, std::uint64_t offset, Bytes bytes);
   void flush_range(SimulatedInode& inode, std::uint64_t offset, std::size_t size_bytes) const;
@@ -139,7 +152,10 @@ class SimulatedDisk final : public Disk {
   std::uint64_t read_bytes_ = 0;
   Nanoseconds extra_latency_ns_ = 0;
   Nanoseconds stall_end_ns_ = 0;
+  double slow_write_probability_ = 0;
+  Nanoseconds max_slow_write_latency_ns_ = 0;
   bool is_failing_ = false;
+  bool is_snapshot_volume_full_ = false;
 };
 
 class SimulatedMarkerPage final : public MarkerPage {

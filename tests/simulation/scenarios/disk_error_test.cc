@@ -1,0 +1,114 @@
+// Read errors and full snapshot volumes. The exit of a replica is a violation.
+#include "simulation/raw_client.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kForever = 1000 * kSecond;
+const ReplicaIds kAllIds = {1, 2, 3};
+
+class DiskErrorScenario : public Scenario {
+ protected:
+  // Makes every block of the files whose names start with `prefix` unreadable.
+  void fail_reads(ReplicaId id, std::string_view prefix) {
+    SimulatedDisk& disk = get_node(id).get_disk();
+    for (const auto& [name, content] : disk.copy_image()) {
+      if (!name.starts_with(prefix)) continue;
+      for (std::size_t offset = 0; offset < content.size(); offset += disk.get_block_size_bytes()) {
+        disk.fail_block_reads(name, offset);
+      }
+    }
+  }
+
+  void set_snapshot_volumes_full(const ReplicaIds& ids, bool is_full) {
+    for (const ReplicaId id : ids) get_node(id).get_disk().set_snapshot_volume_full(is_full);
+  }
+
+  // Returns the first reply that is not ok.
+  ReplyHeader fill_log(ReplicaId leader_id) {
+    RawClient client(get_cluster(), leader_id);
+    const SessionId session_id = client.register_session();
+    ReplyHeader reply{.status = Status::kOk};
+    for (Sequence sequence = 1; sequence <= 400 && reply.status == Status::kOk; ++sequence) {
+      reply = client.execute_command(session_id, sequence, get_history().create_command(1000), sequence);
+    }
+    return reply;
+  }
+};
+
+TEST_F(DiskErrorScenario, UnreadableFilesAreRebuiltAtStart) {
+  start_cluster({.replica_count = 3});
+  for (const char* prefix : {"segment-", "snapshot-", "metadata", ""}) {
+    commit_commands(200, 1000);
+    converge_cluster();
+    power_off_nodes({3});
+    fail_reads(3, prefix);
+    start_nodes({3});
+    wait_until("replica 3 is damaged", [&] { return get_status(3).recovery_state == RecoveryState::kDamaged; });
+    converge_cluster();
+  }
+  crash_nodes(kAllIds);
+  start_nodes({2, 3});
+  commit_commands(1);
+}
+
+TEST_F(DiskErrorScenario, RunningReplicaTakesUnreadableEntriesFromOthers) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_count = 24;
+  start_cluster(options);
+  get_node(3).pause_task("snapshotter", kForever);
+  commit_commands(100, 1000);  // More than the ring holds.
+  const Index index = get_status(1).commit_index;
+  fail_reads(3, "segment-");
+  get_node(3).pause_task("snapshotter", 0);
+  wait_until("a snapshot covers the unreadable entries", [&] { return get_status(3).snapshot_index >= index; });
+  converge_cluster();
+  EXPECT_EQ(get_node(3).get_start_count(), 1);
+}
+
+TEST_F(DiskErrorScenario, UnreadableSnapshotsAreSavedAgainForAReplicaThatNeedsOne) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({3});
+  commit_commands(200, 1000);
+  advance_time(kSecond);
+  for (const ReplicaId id : {1, 2}) fail_reads(id, "snapshot-");
+  start_nodes({3});
+  wait_until("replica 3 installs a snapshot", [&] { return get_status(3).snapshot_index > 0; });
+  converge_cluster();
+}
+
+TEST_F(DiskErrorScenario, FullSnapshotVolumesCauseBusyRepliesAndNoExit) {
+  start_cluster({.replica_count = 3});
+  set_snapshot_volumes_full(kAllIds, true);
+  const ReplyHeader reply = fill_log(1);
+  EXPECT_EQ(reply.status, Status::kBusy);
+  EXPECT_EQ(reply.reason, Reason::kLogFull);
+  EXPECT_GT(get_history().get_applied_commands().size(), 50);
+
+  crash_nodes(kAllIds);
+  start_nodes(kAllIds);
+  wait_for_leader();
+  advance_time(3 * kSecond);
+  set_snapshot_volumes_full(kAllIds, false);
+  wait_until("all replicas save a snapshot", [&] {
+    return std::ranges::all_of(kAllIds, [&](ReplicaId id) { return get_status(id).snapshot_index > 0; });
+  });
+  advance_time(100 * kMillisecond);
+  converge_cluster();
+}
+
+TEST_F(DiskErrorScenario, DownloadToAFullSnapshotVolumeIsRetried) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({3});
+  commit_commands(200, 1000);
+  set_snapshot_volumes_full({3}, true);
+  start_nodes({3});
+  advance_time(3 * kSecond);
+  EXPECT_EQ(get_status(3).snapshot_index, 0);
+  set_snapshot_volumes_full({3}, false);
+  converge_cluster();
+}
+
+}  // namespace
+}  // namespace flatlog
