@@ -44,6 +44,12 @@ class ArchiveReader {
     return {origin_.state_machine.begin(), std::ranges::find(origin_.state_machine, '\0')};
   }
   [[nodiscard]] Index get_first_index() const { return entry_files_.front().name.base_index + 1; }
+  // Returns the first index whose preceding state the files have, or get_first_index() if there is none.
+  [[nodiscard]] Index find_first_replayable_index() const {
+    const auto snapshot =
+        std::ranges::lower_bound(snapshot_files_, get_first_index() - 1, {}, &ArchiveFileName::base_index);
+    return get_first_index() == 1 || snapshot == snapshot_files_.end() ? get_first_index() : snapshot->base_index + 1;
+  }
 
   // Verifies the newest snapshot at or below `max_index`, and passes it to `load_content`. Returns its
   // last entry, or zeros if there is none.
@@ -84,6 +90,9 @@ class ArchiveCursor {
 
   // Returns the next entry, valid until the next call, or nullopt at the end of the files.
   std::optional<Entry> read_entry();
+
+  // Makes the cursor end after the last entry that is known to be committed.
+  void ignore_uncommitted_files() { has_read_committed_files_ = true; }
 
  private:
   // Returns false if no further file can have the next entry.

@@ -62,6 +62,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
                        options.file_size_bytes);
   EntryStream stream = log.open_stream({.last_index = options.last_index});
   stream.seek_after_entry(writer.get_last_id());
+  ArchiveReporter reporter = log.create_archive_reporter();
   do {
     try {
       // The entries go first, because the nodes recycle the oldest ones during a download.
@@ -73,6 +74,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());
     }
+    reporter.report_index(writer.get_synced_index());
   } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !stream.is_finished());
   if (stream.is_finished() && !store_missing_snapshot(log, writer)) {
     throw_error("no node has a snapshot at or above index {}, which a restore after the gap needs; run it again",

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "archive/archive_reader.h"
+#include "cli/audit_output.h"
 #include "cli/built_in_types.h"
 #include "cli/command_json.h"
 #include "cli/commands.h"
@@ -31,6 +32,7 @@ struct ReadArchiveArguments {
   std::vector<std::filesystem::path> directories;
   Index first_index = 0;
   Index last_index = kMaxIndex;
+  bool has_results = false;
   bool is_json = false;
 };
 
@@ -80,9 +82,14 @@ void run_archive_command(ArchiveArguments arguments) {
 void run_read_archive(const ReadArchiveArguments& arguments) {
   exit_on_stop_signal(StopOutcome::kIncomplete);
   const ArchiveReader reader(arguments.directories);
-  const Index first_index = arguments.first_index == 0 ? reader.get_first_index() : arguments.first_index;
+  const Index default_index = arguments.has_results ? reader.find_first_replayable_index() : reader.get_first_index();
+  const Index first_index = arguments.first_index == 0 ? default_index : arguments.first_index;
   if (arguments.last_index < first_index) {
     throw_error("--to {} is below the first index, {}; the range is inclusive", arguments.last_index, first_index);
+  }
+  if (arguments.has_results) {
+    print_audit_events(AuditReader({.archive_directories = arguments.directories}, first_index, arguments.last_index));
+    return;
   }
   CommandPrinter printer(reader.get_state_machine_name());
   try {
@@ -143,6 +150,7 @@ void add_read_archive_command(CLI::App& app) {
   command->add_option("--directory", arguments->directories, "An archive or backup; repeatable")->required();
   add_decimal_option(*command, "--from", arguments->first_index, "The first index; without it, the first stored", 1);
   add_decimal_option(*command, "--to", arguments->last_index, "The last index; without it, the last stored", 1);
+  add_results_flag(*command, arguments->has_results);
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_read_archive(*arguments); });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include "base/check.h"
 #include "base/units.h"
 #include "cli/standard_output.h"
 #include "cli/text_encoding.h"
@@ -35,13 +36,39 @@ void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& req
   if (!user_data.empty()) append_hex_field(output, "user_data_hex", user_data);
 }
 
+void append_balance(fmt::memory_buffer& output, ledger::Amount available, ledger::Amount held) {
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"available":{},"held":{})"), available, held);
+}
+
+void append_result(fmt::memory_buffer& output, Bytes bytes) {
+  const std::optional<ledger::Result> result = ledger::decode_result(bytes);
+  CHECK(result.has_value());
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"result":"{}")"), get_name(result->code));
+  append_balance(output, result->available, result->held);
+}
+
+void append_hold_fields(fmt::memory_buffer& output, const ledger::HoldRecord& hold) {
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"account":{},"hold_id":)"), hold.account_id);
+  append_hold_id(output, hold.hold_id);
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"amount":{},"deadline_ns":{})"), hold.amount, hold.deadline_ns);
+}
+
+void append_expiry(fmt::memory_buffer& output, const AuditEvent& event, bool is_last_of_index) {
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"({{"index":{},"timestamp_ns":{},"operation":"expiry")"),
+                 event.context.index, event.context.timestamp_ns);
+  append_hold_fields(output, event.expiry.hold);
+  append_balance(output, event.expiry.available, event.expiry.held);
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"last_of_index":{})"), is_last_of_index);
+}
+
 }  // namespace
 
 CommandPrinter::CommandPrinter(std::string_view state_machine) : is_ledger_(state_machine == get_ledger_type().name) {}
 
 void CommandPrinter::print_command(const CommittedCommand& command) {
   start_line(command.context);
-  finish_line(command.payload, is_ledger_);
+  append_payload(command.payload, is_ledger_);
+  finish_line();
 }
 
 void CommandPrinter::print_entry(const Entry& entry) {
@@ -51,7 +78,35 @@ void CommandPrinter::print_entry(const Entry& entry) {
   start_line({header.index, header.timestamp_ns, header.session_id, header.sequence});
   fmt::format_to(fmt::appender(buffer_), R"(,"term":{},"type":"{}")", header.term,
                  kTypeNames.at(static_cast<std::size_t>(header.type) - 1));
-  finish_line(entry.payload, is_ledger_ && header.type == EntryType::kCommand);
+  append_payload(entry.payload, is_ledger_ && header.type == EntryType::kCommand);
+  finish_line();
+}
+
+void CommandPrinter::print_events(std::span<const AuditEvent> events) {
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    const AuditEvent& event = events[position];
+    if (event.type == AuditEventType::kCommand) {
+      start_line(event.context);
+      append_payload(event.payload, true);
+      append_result(buffer_, event.result);
+    } else {
+      const bool is_last = position + 1 == events.size() || events[position + 1].context.index != event.context.index;
+      append_expiry(buffer_, event, is_last);
+    }
+    finish_line();
+  }
+}
+
+void CommandPrinter::print_account(const ledger::AccountRecord& account) {
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(R"({{"type":"account","account":{})"), account.account_id);
+  append_balance(buffer_, account.available, account.held);
+  finish_line();
+}
+
+void CommandPrinter::print_hold(const ledger::HoldRecord& hold) {
+  buffer_.append(std::string_view(R"({"type":"hold")"));
+  append_hold_fields(buffer_, hold);
+  finish_line();
 }
 
 void CommandPrinter::start_line(const CommandContext& context) {
@@ -59,13 +114,16 @@ void CommandPrinter::start_line(const CommandContext& context) {
                  context.index, context.session_id, context.sequence, context.timestamp_ns);
 }
 
-void CommandPrinter::finish_line(Bytes payload, bool is_ledger_command) {
+void CommandPrinter::append_payload(Bytes payload, bool is_ledger_command) {
   const auto request = is_ledger_command ? ledger::decode_request(payload) : std::nullopt;
   if (request && request->operation <= Operation::kSettle) {
     append_ledger_fields(buffer_, *request, payload.subspan(ledger::kRequestBytes));
   } else {
     append_hex_field(buffer_, "payload_hex", payload);
   }
+}
+
+void CommandPrinter::finish_line() {
   buffer_.append(std::string_view("}\n"));
   if (buffer_.size() >= kFlushSizeBytes) flush_output();
 }

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "flatlog/subscriber.h"
+#include "flatlog/audit.h"
 #include "protocol/entry.h"
 
 namespace flatlog {
@@ -20,11 +20,16 @@ class CommandPrinter {
   void print_command(const CommittedCommand& command);
   // Also prints the entry's term and type.
   void print_entry(const Entry& entry);
+  // `events` ends with the last event of an entry.
+  void print_events(std::span<const AuditEvent> events);
+  void print_account(const ledger::AccountRecord& account);
+  void print_hold(const ledger::HoldRecord& hold);
   void flush_output();
 
  private:
   void start_line(const CommandContext& context);
-  void finish_line(Bytes payload, bool is_ledger_command);
+  void append_payload(Bytes payload, bool is_ledger_command);
+  void finish_line();
 
   bool is_ledger_;
   fmt::memory_buffer buffer_;

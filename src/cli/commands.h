@@ -13,6 +13,7 @@ void add_serve_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_ledger_command(CLI::App& app);
+void add_list_command(CLI::App& ledger_command);
 void add_submit_command(CLI::App& app);
 void add_tail_command(CLI::App& app);
 void add_admin_command(CLI::App& app);

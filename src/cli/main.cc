@@ -20,6 +20,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_command(app);
   add_status_command(app);
   add_ledger_command(app);
+  add_list_command(*app.get_subcommand("ledger"));
   add_submit_command(app);
   add_tail_command(app);
   add_admin_command(app);

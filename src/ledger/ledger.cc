@@ -44,6 +44,12 @@ const Ledger& get_ledger(const StateMachine& machine) {
   return *ledger;
 }
 
+std::vector<std::string> get_result_names() {
+  std::vector<std::string> names(kResultCodeCount);
+  for (std::size_t code = 0; code < names.size(); ++code) names[code] = get_name(static_cast<ResultCode>(code));
+  return names;
+}
+
 }  // namespace
 
 Ledger::Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry_observer,
@@ -113,7 +119,9 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
               [observer = std::move(observer)](const StateMachineOptions& options, std::pmr::memory_resource& memory) {
                 return std::make_unique<Ledger>(read_options(options), observer, memory);
               },
-          .max_version = 1};
+          .max_version = 1,
+          .result_names = get_result_names(),
+          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms"}};
 }
 
 void visit_accounts(const StateMachine& machine, const std::function<void(const AccountRecord&)>& visitor) {

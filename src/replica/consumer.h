@@ -68,6 +68,9 @@ class Consumer {
   [[nodiscard]] bool reads_uncommitted_entries() const {
     return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kReadUncommitted;
   }
+  [[nodiscard]] bool reports_archive() const {
+    return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kReportArchive;
+  }
   [[nodiscard]] const StreamRequest& get_request() const { return request_; }
   [[nodiscard]] ConsumerCursor& get_cursor() { return cursor_; }
 

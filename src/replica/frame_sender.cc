@@ -125,7 +125,9 @@ void FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consume
 }
 
 void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
-  std::unique_ptr<SnapshotReader> reader = replica_.storage.get_snapshot_store().open_newest();
+  SnapshotStore& store = replica_.storage.get_snapshot_store();
+  const bool is_newest_too_new = store.get_newest_info().last_id.index > consumer.get_request().last_index;
+  std::unique_ptr<SnapshotReader> reader = is_newest_too_new ? store.open_previous() : store.open_newest();
   const SnapshotInfo info = reader ? reader->get_info() : SnapshotInfo{};
   // round.term is valid only for indexes up to round.commit_index.
   if (info.last_id.index < consumer.get_request().first_index ||

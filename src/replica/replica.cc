@@ -122,6 +122,7 @@ struct Replica::Parts final : StatusSource {
     result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
                             config.election_timeout_ns};
     result.result_counts = snapshotter.get_result_counter().get_counts(now_ns);
+    result.archive = stream_server.get_archive_status(now_ns);
     result.host = process.host.load();
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     return result;

@@ -5,6 +5,7 @@
 #include <list>
 #include <mutex>
 
+#include "replica/archive_monitor.h"
 #include "replica/frame_sender.h"
 
 namespace flatlog {
@@ -37,6 +38,7 @@ class ConsumerQueue {
 };
 
 struct SharedState {
+  ArchiveMonitor archive;
   std::atomic<std::uint64_t> subscriber_count = 0;
   std::atomic<std::uint64_t> node_count = 0;
   ConsumerQueue live_queue;
@@ -133,6 +135,7 @@ class LiveTask final : public ConsumerTask {
       Consumer& consumer = get_consumers().emplace_back(std::move(connection), config, count, round.now_ns);
       if (is_full) consumer.finish_with_error(round, DisconnectReason::kTooManySubscribers);
     }
+    shared_.archive.update_lag(round.now_ns);
     limit_finished_consumers(config.max_subscribers + max_node_count);
   }
 
@@ -147,6 +150,12 @@ class LiveTask final : public ConsumerTask {
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
     if (consumer.is_snapshot_download()) return Outcome::kNeedsOtherTask;
+    if (consumer.reports_archive()) {
+      shared_.archive.record_report(consumer.get_request().first_index, round.commit_index, round.now_ns);
+      consumer.send_heartbeat_if_due(round);
+      consumer.finish_stream();
+      return Outcome::kWaiting;
+    }
     if (consumer.reads_uncommitted_entries()) {
       get_sender().send_uncommitted_entries(round, consumer);
       return Outcome::kHasBacklog;
@@ -201,7 +210,8 @@ class HistoryTask final : public ConsumerTask {
 }  // namespace
 
 struct StreamServer::Parts {
-  explicit Parts(const ReplicaView& replica) : live_task(replica, shared), history_task(replica, shared) {}
+  explicit Parts(const ReplicaView& replica)
+      : shared{ArchiveMonitor(replica)}, live_task(replica, shared), history_task(replica, shared) {}
 
   SharedState shared;
   LiveTask live_task;
@@ -218,6 +228,10 @@ std::vector<std::pair<std::string, Task*>> StreamServer::get_tasks() {
 
 std::uint64_t StreamServer::get_subscriber_count() const {
   return parts_->shared.subscriber_count + parts_->shared.node_count;
+}
+
+ArchiveStatus StreamServer::get_archive_status(Nanoseconds now_ns) const {
+  return parts_->shared.archive.get_status(now_ns);
 }
 
 }  // namespace flatlog

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/agent.h"
+#include "protocol/status_details.h"
 #include "replica/replica_view.h"
 
 namespace flatlog {
@@ -24,6 +25,8 @@ class StreamServer {
 
   // Returns the number of consumers being served, other nodes included. Any thread.
   [[nodiscard]] std::uint64_t get_subscriber_count() const;
+  // Any thread.
+  [[nodiscard]] ArchiveStatus get_archive_status(Nanoseconds now_ns) const;
 
  private:
   struct Parts;

@@ -85,6 +85,12 @@ Index SegmentSet::find_first_index_above(Index index) const {
   return lowest_index;
 }
 
+SegmentCounts SegmentSet::count_segments_above(Index index) const {
+  const auto is_above = [index](Index first_index) { return first_index > index && first_index != kNoIndex; };
+  return {static_cast<std::size_t>(std::ranges::count_if(segments_, is_above, &Segment::first_index)),
+          segments_.size()};
+}
+
 std::optional<BatchHeader> SegmentSet::decode_batch_header(Bytes bytes, std::uint64_t offset) const {
   const auto header = decode_record<BatchHeader>(bytes, salt_);
   if (!header || header->position % segment_size_bytes_ != offset || header->size_bytes % block_size_bytes_ != 0 ||

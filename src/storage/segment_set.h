@@ -61,6 +61,7 @@ class SegmentSet {
   [[nodiscard]] std::uint64_t get_oldest_sequence() const;
   // Returns the lowest first_index above `index`, or kNoIndex.
   [[nodiscard]] Index find_first_index_above(Index index) const;
+  [[nodiscard]] SegmentCounts count_segments_above(Index index) const;
 
   // Returns the header at the start of `bytes`, if it is an intact header of a batch at `offset` of a segment.
   [[nodiscard]] std::optional<BatchHeader> decode_batch_header(Bytes bytes, std::uint64_t offset) const;

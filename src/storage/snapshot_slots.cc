@@ -39,6 +39,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     // The log before the newest snapshot may already be recycled.
     if (contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
     write_record(*slots_.files_.at(contents_.slot), 0, get_slot_size(slots_.disk_), contents_.header, 0);
+    slots_.previous_.store(slots_.newest_.load());
     slots_.newest_.store(contents_);
   }
 
@@ -84,6 +85,7 @@ void SnapshotSlots::select_intact_snapshot() {
     const std::string failure = verify_slot(slot);
     if (failure.empty()) {
       newest_.store({slot, headers_[slot]});
+      if (slot == newer_slot) previous_.store({1 - slot, headers_[1 - slot]});
       return;
     }
     log_message(LogLevel::kWarning, "ignoring {}/{}: {}", disk_.get_path(), get_snapshot_name(slot), failure);
@@ -111,13 +113,13 @@ void SnapshotSlots::clear_slots() {
     if (file->get_size_bytes() > 0) write_record(*file, 0, get_slot_size(disk_), SnapshotHeader{}, 0);
   }
   headers_ = {};
+  previous_.store({});
 }
 
-std::unique_ptr<SnapshotReader> SnapshotSlots::open_newest() {
-  const SlotContents newest = newest_.load();
-  if (newest.header.sequence == 0) return nullptr;
-  return std::make_unique<ChunkReader>(*files_.at(newest.slot), get_slot_size(disk_), newest.header,
-                                       [this, sequence = newest.header.sequence] {
+std::unique_ptr<SnapshotReader> SnapshotSlots::open_slot(const SlotContents& contents) {
+  if (contents.header.sequence == 0) return nullptr;
+  return std::make_unique<ChunkReader>(*files_.at(contents.slot), get_slot_size(disk_), contents.header,
+                                       [this, sequence = contents.header.sequence] {
                                          // Only an older snapshot is overwritten.
                                          if (statistics_ != nullptr && get_newest_sequence() == sequence)
                                            ++statistics_->corrupt_read_count;
@@ -132,6 +134,7 @@ std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(
                               .chunk_size_bytes = static_cast<std::uint32_t>(chunk_size_bytes),
                               .sequence = ++last_sequence_};
   const std::size_t slot = 1 - newest_.load().slot;
+  previous_.store({});
   // Allocates the header's block, so that publish_snapshot needs no free space.
   files_.at(slot)->write_at(0, AlignedBuffer(get_slot_size(disk_)).get_bytes());
   return std::make_unique<SlotWriter>(*this, SlotContents{slot, header}, std::move(before_write));

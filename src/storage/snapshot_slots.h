@@ -44,7 +44,8 @@ class SnapshotSlots final : public SnapshotStore {
   // ---- SnapshotStore ----
 
   [[nodiscard]] SnapshotInfo get_newest_info() const override { return newest_.load().header.info; }
-  std::unique_ptr<SnapshotReader> open_newest() override;
+  std::unique_ptr<SnapshotReader> open_newest() override { return open_slot(newest_.load()); }
+  std::unique_ptr<SnapshotReader> open_previous() override { return open_slot(previous_.load()); }
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
 
  private:
@@ -55,12 +56,15 @@ class SnapshotSlots final : public SnapshotStore {
     SnapshotHeader header;
   };
 
+  std::unique_ptr<SnapshotReader> open_slot(const SlotContents& contents);
+
   StorageOptions options_;
   Disk& disk_;
   StorageStatistics* statistics_;
   std::array<std::unique_ptr<File>, kSnapshotSlotCount> files_;
   std::array<SnapshotHeader, kSnapshotSlotCount> headers_;
   Seqlock<SlotContents> newest_;
+  Seqlock<SlotContents> previous_;
   std::atomic<std::uint64_t> last_sequence_ = 0;
 };
 

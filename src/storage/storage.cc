@@ -89,6 +89,10 @@ class DirectoryStorage final : public Storage {
   SnapshotStore& get_snapshot_store() override { return snapshots_; }
   [[nodiscard]] const StorageStatistics& get_statistics() const override { return log_state_.statistics; }
 
+  [[nodiscard]] SegmentCounts count_segments_above(Index index) const override {
+    return directory_->segments.count_segments_above(index);
+  }
+
   std::unique_ptr<LogReader> create_log_reader(ReadMode mode) override {
     return std::make_unique<SegmentLogReader>(directory_->segments, log_state_, snapshots_,
                                               options_.transfer_size_bytes, mode);

@@ -144,6 +144,8 @@ class SnapshotStore {
   [[nodiscard]] virtual SnapshotInfo get_newest_info() const = 0;
   // Returns null if there is no snapshot.
   virtual std::unique_ptr<SnapshotReader> open_newest() = 0;
+  // Returns the snapshot before the newest, or null. Its content is unverified, and the next writer overwrites it.
+  virtual std::unique_ptr<SnapshotReader> open_previous() = 0;
   // `before_write` is called with the size of each disk write. It paces by sleeping, and may throw.
   virtual std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) = 0;
 };
@@ -162,6 +164,11 @@ struct RecoveredState {
   HardState hard_state;
   std::uint64_t incarnation_id = 0;
   Membership founding_membership;  // Empty unless this directory was created by format_storage.
+};
+
+struct SegmentCounts {
+  std::size_t above_count = 0;
+  std::size_t total_count = 0;
 };
 
 class Storage {
@@ -185,6 +192,8 @@ class Storage {
   virtual SnapshotStore& get_snapshot_store() = 0;
   virtual std::unique_ptr<LogReader> create_log_reader(ReadMode mode) = 0;
   [[nodiscard]] virtual const StorageStatistics& get_statistics() const = 0;
+  // Counts the segments whose first entry is above `index`. For any thread, after recover.
+  [[nodiscard]] virtual SegmentCounts count_segments_above(Index index) const = 0;
 };
 
 struct StorageDevices {

@@ -5,6 +5,7 @@
 
 #include "client/endpoint.h"
 #include "os/linux_clock.h"
+#include "stream/archive_reporter.h"
 #include "stream/entry_stream.h"
 #include "stream/log_end.h"
 
@@ -30,6 +31,8 @@ class RemoteLog {
   // of these nodes holds, is in one of them or at or below a commit_index. Throws ClusterUnavailable if no node
   // answers, or if there is no leader and a reachable node does not send its uncommitted entries.
   std::vector<LogEnd> read_log_ends();
+
+  ArchiveReporter create_archive_reporter() { return {config_, *network_, clock_}; }
 
   [[nodiscard]] const Config& get_config() const { return config_; }
 

@@ -55,6 +55,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   void begin_repair() override {}
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
+  [[nodiscard]] SegmentCounts count_segments_above(Index /*index*/) const override { return {}; }
   std::unique_ptr<LogReader> create_log_reader(ReadMode /*mode*/) override {
     return std::make_unique<MemoryLogReader>(*this);
   }
@@ -73,6 +74,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   std::unique_ptr<SnapshotReader> open_newest() override {
     return snapshot.empty() ? nullptr : std::make_unique<MemorySnapshotReader>(*this);
   }
+  std::unique_ptr<SnapshotReader> open_previous() override { return nullptr; }
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> /*before_write*/) override {
     return nullptr;
   }

@@ -1,0 +1,111 @@
+#include "audit/growing_state.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace flatlog {
+namespace {
+
+// Too small for any cluster's sessions, so that the first settings always size the tables.
+constexpr ClusterSettings kInitialCapacities{.max_sessions = 1, .max_window_slots = 64};
+// A snapshot's settings are within this many bytes of its start.
+constexpr std::size_t kMaxRecordedBytes = 64 * kKibibyte;
+
+class MemorySnapshot final : public SnapshotOutput, public SnapshotInput {
+ public:
+  void write_bytes(Bytes bytes) override { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+
+  void read_bytes(MutableBytes bytes) override {
+    CHECK(bytes.size() <= get_unread_bytes());
+    copy_bytes(bytes, Bytes(bytes_).subspan(offset_, bytes.size()));
+    offset_ += bytes.size();
+  }
+
+  [[nodiscard]] std::size_t get_unread_bytes() const { return bytes_.size() - offset_; }
+
+ private:
+  std::vector<std::byte> bytes_;
+  std::size_t offset_ = 0;
+};
+
+// Lets the start of a snapshot be read a second time.
+class RewindableInput final : public SnapshotInput {
+ public:
+  explicit RewindableInput(SnapshotInput& input) : input_(input) {}
+
+  void read_bytes(MutableBytes bytes) override {
+    const std::size_t replayed_bytes = is_rewound_ ? std::min(bytes.size(), start_.get_unread_bytes()) : 0;
+    start_.read_bytes(bytes.first(replayed_bytes));
+    if (replayed_bytes < bytes.size()) input_.read_bytes(bytes.subspan(replayed_bytes));
+    read_bytes_ += bytes.size();
+    if (!is_rewound_ && read_bytes_ <= kMaxRecordedBytes) start_.write_bytes(bytes);
+  }
+
+  void rewind_input() {
+    CHECK(read_bytes_ <= kMaxRecordedBytes);
+    is_rewound_ = true;
+  }
+
+ private:
+  SnapshotInput& input_;
+  MemorySnapshot start_;
+  std::size_t read_bytes_ = 0;
+  bool is_rewound_ = false;
+};
+
+// A capacity of 0 keeps the type's default.
+StateMachineOptions make_options(const StateMachineType& type, const StateMachineSettings& settings) {
+  StateMachineOptions options;
+  for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
+    const std::string& name = type.capacity_names[index];
+    if (!name.empty() && settings.capacities[index] != 0) options[name] = settings.capacities[index];
+  }
+  return options;
+}
+
+bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& settings) {
+  const ClusterSettings& local = state.get_local_settings();
+  return settings.max_sessions <= local.max_sessions && settings.max_window_slots <= local.max_window_slots &&
+         std::ranges::equal(settings.state_machine.capacities, local.state_machine.capacities, std::less_equal());
+}
+
+}  // namespace
+
+GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSettings& capacities)
+    : state(type, make_options(type, capacities.state_machine), {capacities.max_sessions, capacities.max_window_slots},
+            arena) {}
+
+GrowingState::GrowingState(const StateMachineType& type)
+    : type_(type), instance_(std::make_unique<Instance>(type, kInitialCapacities)) {}
+
+void GrowingState::load_snapshot(SnapshotInput& input) {
+  instance_ = std::make_unique<Instance>(type_, kInitialCapacities);
+  auto loaded = std::make_unique<Instance>(type_, kInitialCapacities);
+  RewindableInput rewindable(input);
+  try {
+    loaded->state.load_snapshot(rewindable);
+  } catch (const Error&) {
+    // A load that fails for a capacity has already read the snapshot's settings.
+    const ClusterSettings settings = loaded->state.get_settings();
+    if (has_capacity_for(loaded->state, settings)) throw;
+    loaded = std::make_unique<Instance>(type_, settings);
+    rewindable.rewind_input();
+    loaded->state.load_snapshot(rewindable);
+  }
+  instance_ = std::move(loaded);
+}
+
+void GrowingState::apply_entry(const Entry& entry) {
+  if (entry.header.type == EntryType::kSettings) {
+    const auto settings = load_struct<ClusterSettings>(entry.payload);
+    if (!has_capacity_for(instance_->state, settings)) {
+      MemorySnapshot snapshot;
+      instance_->state.save_snapshot(snapshot);
+      instance_ = std::make_unique<Instance>(type_, settings);
+      instance_->state.load_snapshot(snapshot);
+    }
+  }
+  instance_->state.apply_entry(entry);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,175 @@
+#include "audit/log_replay.h"
+
+#include <algorithm>
+
+#include "config/config_file.h"
+#include "stream/restored_index.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kArchiveBatchBytes = 128 * kKibibyte;
+
+void check_state_machine(std::string_view name, const StateMachineType& type) {
+  if (name == type.name) return;
+  throw_error(R"(results and listings need state_machine="{}", but the log is of "{}")", type.name, name);
+}
+
+// Returns the index of a snapshot in the range that `stream` has, without downloading it.
+std::optional<Index> find_snapshot(EntryStream stream) {
+  struct Found {
+    Index index;
+  };
+  try {
+    stream.download_snapshot(
+        [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& /*content*/) { throw Found{info.last_id.index}; });
+  } catch (const Found& found) {
+    return found.index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LogReplay::LogReplay(AuditSource source, const StateMachineType& type) : source_(std::move(source)), state_(type) {
+  if (!source_.config_path.empty()) {
+    check_state_machine(log_.emplace(load_config(source_.config_path)).get_config().state_machine, type);
+  }
+  if (!source_.archive_directories.empty()) {
+    check_state_machine(archive_.emplace(source_.archive_directories).get_state_machine_name(), type);
+  }
+  if (!log_ && !archive_) throw_error("config_path and archive_directories are both empty; set at least one");
+  if (log_ && archive_ && archive_->get_cluster_id() != log_->get_config().cluster_id) {
+    throw_error("{} belongs to cluster {:016x}, and {} to {:016x}; use the archives of that cluster",
+                source_.archive_directories.front().string(), archive_->get_cluster_id(), source_.config_path.string(),
+                log_->get_config().cluster_id);
+  }
+}
+
+void LogReplay::set_range(Index start_index, Index last_index) {
+  start_index_ = start_index;
+  last_index_ = last_index;
+  if (!log_) return;
+  stream_.emplace(log_->open_stream({.last_index = last_index,
+                                     .unavailable_timeout_ns = source_.unavailable_timeout_ns,
+                                     .on_disconnect = source_.on_disconnect},
+                                    source_.node_id));
+}
+
+std::optional<Index> LogReplay::query_commit_index() {
+  return log_ ? std::optional(log_->query_commit_index()) : std::nullopt;
+}
+
+void LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied) {
+  if (is_state_incomplete_) throw_error("an earlier error left the copy of the state incomplete; create a new reader");
+  if (!is_started_) load_snapshot();
+  is_started_ = true;
+  if (is_finished()) return;
+  Bytes entries = read_entries(timeout_ns);
+  is_state_incomplete_ = true;
+  for (Bytes upcoming = entries; !entries.empty();) {
+    if (upcoming.size() == entries.size()) get_state().prefetch_entries(upcoming);
+    const std::optional<Entry> entry = take_entry(entries);
+    CHECK(entry.has_value());
+    state_.apply_entry(*entry);
+    on_applied(*entry);
+  }
+  is_state_incomplete_ = false;
+}
+
+void LogReplay::check_start_index() {
+  EntryStream stream = log_->open_stream({.first_index = start_index_ + 1,
+                                          .unavailable_timeout_ns = source_.unavailable_timeout_ns,
+                                          .is_subscriber = true},
+                                         source_.node_id);
+  try {
+    while (stream.get_commit_index() < start_index_) stream.read_entries(kMillisecond);
+  } catch (const IndexNotRetained&) {
+    return;  // The archives may have the entry.
+  }
+}
+
+void LogReplay::load_snapshot() {
+  if (start_index_ == 0) return;
+  if (log_) check_start_index();
+  const auto load_content = [&](SnapshotInput& content) { state_.load_snapshot(content); };
+  const auto load_download = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& content) {
+    load_content(content);
+  };
+  const bool is_loaded =
+      log_ && log_->open_stream({.last_index = start_index_}, source_.node_id).download_snapshot(load_download);
+  if (!is_loaded && archive_) archive_->load_snapshot(start_index_, load_content);
+}
+
+Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
+  if (!stream_) {
+    if (!cursor_) open_cursor();
+    const Bytes entries = read_archive_entries();
+    if (entries.empty() && last_index_ != kMaxIndex) {
+      throw_error("index {} was requested, but the files end before index {}", last_index_, get_applied_index() + 1);
+    }
+    is_archive_exhausted_ = entries.empty();
+    return entries;
+  }
+  if (cursor_) {
+    if (const Bytes entries = read_archive_entries(); !entries.empty()) return entries;
+    cursor_.reset();
+  }
+  if (stream_->get_next_index() != get_applied_index() + 1) stream_->seek_after_entry(get_state().get_applied_id());
+  try {
+    return stream_->read_entries(timeout_ns).entries;
+  } catch (const IndexNotRetained& error) {
+    if (archive_) open_cursor();
+    const Bytes entries = archive_ ? read_archive_entries() : Bytes();
+    if (entries.empty()) handle_not_retained(error);
+    return entries;
+  }
+}
+
+void LogReplay::open_cursor() {
+  cursor_.reset();
+  archive_ = ArchiveReader(source_.archive_directories);
+  cursor_.emplace(*archive_, get_applied_index() + 1, get_state().get_applied_id());
+  cursor_->ignore_uncommitted_files();
+}
+
+Bytes LogReplay::read_archive_entries() {
+  archive_entries_.clear();
+  // An error repeats at the next call, from the state's position, so the entries before it are applied first.
+  try {
+    for (Index index = get_applied_index(); index < last_index_ && archive_entries_.size() < kArchiveBatchBytes;
+         ++index) {
+      const std::optional<Entry> entry = cursor_->read_entry();
+      if (!entry) break;
+      const std::size_t offset = archive_entries_.size();
+      archive_entries_.resize(offset + get_entry_size(entry->payload.size()));
+      store_struct(MutableBytes(archive_entries_).subspan(offset), entry->header);
+      copy_bytes(MutableBytes(archive_entries_).subspan(offset + sizeof(EntryHeader)), entry->payload);
+    }
+  } catch (const Error&) {
+    cursor_.reset();
+    if (archive_entries_.empty()) throw;
+  }
+  return archive_entries_;
+}
+
+// Reports the lowest index whose result the nodes can supply: the one after their oldest usable snapshot.
+void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
+  const Index min_index = std::max<Index>(cause.get_first_available_index(), 2) - 1;
+  Index snapshot_index = kMaxIndex;
+  while (snapshot_index > min_index) {
+    const std::optional<Index> index =
+        find_snapshot(log_->open_stream({.first_index = min_index, .last_index = snapshot_index - 1}, source_.node_id));
+    if (!index) break;
+    snapshot_index = *index;
+  }
+  if (snapshot_index == kMaxIndex) throw cause;
+  const Index next_index = std::max(start_index_, get_applied_index()) + 1;
+  if (snapshot_index + 1 != compute_restored_first_index(next_index, log_->get_config().cluster_id)) {
+    throw IndexNotRetained(next_index, snapshot_index + 1);
+  }
+  start_index_ = snapshot_index;
+  is_started_ = false;
+}
+
+}  // namespace flatlog

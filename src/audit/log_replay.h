@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "archive/archive_reader.h"
+#include "audit/growing_state.h"
+#include "flatlog/audit.h"
+#include "stream/remote_log.h"
+
+namespace flatlog {
+
+// Brings a copy of the state to `start_index` and then on to `last_index`, from a cluster and archives.
+class LogReplay {
+ public:
+  // `type` outlives it. Throws Error if the source is empty, or is not of one cluster of that type.
+  LogReplay(AuditSource source, const StateMachineType& type);
+
+  // Call once, before apply_entries.
+  void set_range(Index start_index, Index last_index);
+
+  // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
+  // valid until the next call. The first call loads a snapshot at or below start_index. Throws IndexNotRetained
+  // and ClusterUnavailable.
+  void apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied);
+
+  // Returns nullopt without a cluster.
+  std::optional<Index> query_commit_index();
+
+  [[nodiscard]] bool is_finished() const { return is_archive_exhausted_ || get_applied_index() >= last_index_; }
+  [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }
+  [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
+
+ private:
+  // Throws IndexBeyondLog if the cluster has not committed start_index.
+  void check_start_index();
+  void load_snapshot();
+  Bytes read_entries(Nanoseconds timeout_ns);
+  // Lists the archives again, since they grow, and positions the cursor at the next entry.
+  void open_cursor();
+  // Returns no entries at the end of the archives.
+  Bytes read_archive_entries();
+  // Throws, unless start_index is the index from which this cluster was restored.
+  void handle_not_retained(const IndexNotRetained& cause);
+
+  AuditSource source_;
+  GrowingState state_;
+  std::optional<RemoteLog> log_;
+  std::optional<EntryStream> stream_;
+  std::optional<ArchiveReader> archive_;
+  std::optional<ArchiveCursor> cursor_;  // Set while the entries come from archive_.
+  std::vector<std::byte> archive_entries_;
+  Index start_index_ = 0;
+  Index last_index_ = kMaxIndex;
+  bool is_started_ = false;
+  bool is_archive_exhausted_ = false;  // Only without a cluster.
+  bool is_state_incomplete_ = false;   // An exception interrupted apply_entries.
+};
+
+}  // namespace flatlog

@@ -1,0 +1,23 @@
+// What `tail`, `read-archive` and `ledger list` share.
+#pragma once
+
+#include <functional>
+
+#include "cli/common_options.h"
+#include "flatlog/audit.h"
+
+namespace flatlog {
+
+// Adds --results.
+CLI::Option* add_results_flag(CLI::App& command, bool& has_results);
+// Adds the repeatable --archive.
+CLI::Option* add_archive_option(CLI::App& command, AuditSource& source);
+
+// Prints each command with its result, and each expiry, until the reader is finished.
+void print_audit_events(AuditReader reader);
+
+// Runs `read_log`, and reports IndexNotRetained and IndexBeyondLog with their own exit statuses. `index_option`
+// is the option that selects the index.
+void report_index_errors(std::string_view index_option, bool is_json, const std::function<void()>& read_log);
+
+}  // namespace flatlog

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/seqlock.h"
+#include "protocol/status_details.h"
+#include "replica/replica_view.h"
+
+namespace flatlog {
+
+// Compares what archivers report with the log that this node retains.
+class ArchiveMonitor {
+ public:
+  explicit ArchiveMonitor(const ReplicaView& replica)
+      : storage_(replica.storage), report_{.time_ns = replica.clock.get_monotonic_ns()} {
+    published_report_.store(report_);
+  }
+
+  // ---- One Task ----
+
+  // An index above `commit_index` is not taken, since it would hide every later report.
+  void record_report(Index next_index, Index commit_index, Nanoseconds now_ns) {
+    report_.status.next_index = std::max(report_.status.next_index, std::min(next_index, commit_index + 1));
+    report_.time_ns = now_ns;
+    next_update_ns_ = now_ns;
+    update_lag(now_ns);
+  }
+
+  void update_lag(Nanoseconds now_ns) {
+    ArchiveStatus& status = report_.status;
+    if (status.next_index == 0 || now_ns < next_update_ns_) return;
+    next_update_ns_ = now_ns + kUpdateIntervalNs;
+    const SegmentCounts counts = storage_.count_segments_above(status.next_index);
+    const bool is_retained = status.next_index >= storage_.get_statistics().first_retained_index;
+    status.lag_segment_count = is_retained ? counts.above_count : counts.total_count;
+    status.segment_count = counts.total_count;
+    published_report_.store(report_);
+  }
+
+  // ---- Any thread ----
+
+  [[nodiscard]] ArchiveStatus get_status(Nanoseconds now_ns) const {
+    Report report = published_report_.load();
+    report.status.report_age_ns = std::max<Nanoseconds>(now_ns - report.time_ns, 0);
+    return report.status;
+  }
+
+ private:
+  static constexpr Nanoseconds kUpdateIntervalNs = 500 * kMillisecond;
+
+  struct Report {
+    ArchiveStatus status;
+    Nanoseconds time_ns = 0;
+  };
+
+  const Storage& storage_;
+  Report report_;
+  Nanoseconds next_update_ns_ = 0;
+  Seqlock<Report> published_report_;
+};
+
+}  // namespace flatlog
