@@ -12,6 +12,7 @@
 #include "flatlog/ledger.h"
 #include "os/host_resources.h"
 #include "os/linux_clock.h"
+#include "os/thread_stall.h"
 #include "provision/cluster_init.h"
 
 namespace flatlog::bench {
@@ -99,6 +100,14 @@ BenchCluster::~BenchCluster() {
 void BenchCluster::signal_node(ReplicaId id, int signal_number) {
   const std::scoped_lock lock(mutex_);
   cluster_.signal_node(id, signal_number);
+}
+
+void BenchCluster::stall_node_thread(ReplicaId id, Nanoseconds duration_ns, std::uint64_t random_word) {
+  const std::scoped_lock lock(mutex_);
+  if (!cluster_.is_running(id)) return;
+  const pid_t process_id = cluster_.get_process_id(id);
+  const std::vector<pid_t> thread_ids = find_spinning_threads(process_id);
+  if (!thread_ids.empty()) stall_thread(process_id, thread_ids[random_word % thread_ids.size()], duration_ns);
 }
 
 void BenchCluster::stop_node(ReplicaId id, int signal_number) {

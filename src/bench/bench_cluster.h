@@ -33,6 +33,8 @@ class BenchCluster {
   [[nodiscard]] const std::filesystem::path& get_config_path() const { return config_path_; }
 
   void signal_node(ReplicaId id, int signal_number);
+  // Stalls one spinning thread of the node, if it is running. `random_word` selects the thread.
+  void stall_node_thread(ReplicaId id, Nanoseconds duration_ns, std::uint64_t random_word);
   // Sends the signal and waits for the exit. The node stays down until each call has its restart_node.
   void stop_node(ReplicaId id, int signal_number);
   // Precondition: the node is stopped.

@@ -6,6 +6,7 @@
 
 #include "bench/abusive_clients.h"
 #include "bench/progress.h"
+#include "bench/sampling.h"
 #include "client/admin_client.h"
 
 namespace flatlog::bench {
@@ -15,6 +16,7 @@ constexpr Nanoseconds kTargetTimeoutNs = 30 * kSecond;
 constexpr Nanoseconds kAdminTimeoutNs = 30 * kSecond;
 constexpr Nanoseconds kRecoveryTimeoutNs = 600 * kSecond;
 constexpr Nanoseconds kMaxSleepNs = 100 * kMillisecond;
+constexpr Nanoseconds kThreadStallIntervalNs = 100 * kMillisecond;
 
 void sleep_until(Nanoseconds time_ns, const std::stop_token& stop) {
   while (read_monotonic_ns() < time_ns && !stop.stop_requested()) {
@@ -60,7 +62,7 @@ std::tuple<bool, bool, Nanoseconds> rank_candidate(const ClusterEvents& events, 
 }  // namespace
 
 FaultRunner::FaultRunner(const FaultEnvironment& environment, const Workload& workload, Nanoseconds start_ns)
-    : environment_(environment), end_ns_(start_ns + workload.get_duration_ns()) {
+    : environment_(environment), seed_(workload.seed), end_ns_(start_ns + workload.get_duration_ns()) {
   for (const NodeConfig& node : environment.config.nodes) settings_mutexes_.try_emplace(node.id);
   for (const Fault& fault : workload.faults) {
     threads_.start_thread("bench-fault", {}, [this, fault, start_ns](const std::stop_token& stop) {
@@ -132,9 +134,18 @@ void FaultRunner::inject_fault(const Fault& fault, ReplicaId id, const std::func
   if (fault.kind == FaultKind::kWipe) cluster.wipe_node(id);
   if (uses_fault_settings(fault)) send_fault_settings(id);
   if (fault.kind == FaultKind::kTransfer) transfer_leadership(id);
+  if (fault.kind == FaultKind::kThreadStall) stall_threads(fault, id, is_over);
   if (fault.kind == FaultKind::kFlood) flood_leader(environment_.client, is_over);
   if (fault.kind == FaultKind::kStopReading) {
     send_without_reading(environment_.network, environment_.config.get_node(id), is_over);
+  }
+}
+
+void FaultRunner::stall_threads(const Fault& fault, ReplicaId id, const std::function<bool()>& is_over) {
+  if (!environment_.config.fault_injection) throw_error(R"(kind = "thread_stall" needs fault_injection = true)");
+  FastRandom random(seed_ + static_cast<std::uint64_t>(fault.start_ns));
+  for (Nanoseconds time_ns = read_monotonic_ns(); !is_over(); sleep_until(time_ns += kThreadStallIntervalNs, {})) {
+    environment_.cluster.stall_node_thread(id, fault.delay_ns, random.draw_word());
   }
 }
 

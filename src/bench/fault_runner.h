@@ -39,6 +39,7 @@ class FaultRunner {
   [[nodiscard]] std::optional<ReplicaId> select_target(const Fault& fault, const ClusterEvents& events,
                                                        ReplicaId leader_id) const;
   void inject_fault(const Fault& fault, ReplicaId id, const std::function<bool()>& is_over);
+  void stall_threads(const Fault& fault, ReplicaId id, const std::function<bool()>& is_over);
   void heal_fault(const Fault& fault, ReplicaId id);
   [[nodiscard]] std::vector<Fault> get_unhealed_faults(ReplicaId id) const;
   void send_fault_settings(ReplicaId id);
@@ -46,6 +47,7 @@ class FaultRunner {
   bool wait_for_recovery(ReplicaId id, const std::stop_token& stop) const;
 
   FaultEnvironment environment_;
+  std::uint64_t seed_;
   Nanoseconds end_ns_;
   LinuxClock clock_;
   std::map<ReplicaId, std::mutex> settings_mutexes_;  // Orders each node's kSetFaults requests.

@@ -17,8 +17,8 @@ namespace flatlog::bench {
 namespace {
 
 constexpr std::array kArrivalNames{"poisson", "uniform", "burst"};
-constexpr std::array kFaultKindNames{"pause",         "kill",     "wipe",    "partition", "slow_disk",
-                                     "network_delay", "transfer", "restart", "flood",     "stop_reading"};
+constexpr std::array kFaultKindNames{"pause",    "kill",    "wipe",  "partition",    "slow_disk",   "network_delay",
+                                     "transfer", "restart", "flood", "stop_reading", "thread_stall"};
 constexpr std::array kFaultTargetNames{"leader", "follower", "observer"};
 constexpr double kMaxDurationSeconds = 86400;
 constexpr double kMaxWeight = 1e12;
@@ -169,10 +169,11 @@ Fault parse_fault(const toml::node& node, const Workload& workload) {
   fault.target = reader.read_choice<FaultTarget>("target", kFaultTargetNames);
   fault.duration_ns = convert_duration(reader.read_number("duration_ms", {0, kMaxDurationSeconds * 1e3}), kMillisecond);
   fault.delay_ns = convert_duration(reader.read_number("delay_us", {0, 60e6}, 0), kMicrosecond);
-  const bool has_delay = fault.kind == FaultKind::kSlowDisk || fault.kind == FaultKind::kNetworkDelay;
+  const bool has_delay = fault.kind == FaultKind::kSlowDisk || fault.kind == FaultKind::kNetworkDelay ||
+                         fault.kind == FaultKind::kThreadStall;
   if (fault.delay_ns > 0 && !has_delay) {
-    throw_at(reader.get_node("delay_us").source(), R"(delay_us needs kind = "slow_disk" or "network_delay", not "{}")",
-             get_name(fault.kind));
+    throw_at(reader.get_node("delay_us").source(),
+             R"(delay_us needs kind = "slow_disk", "network_delay" or "thread_stall", not "{}")", get_name(fault.kind));
   }
   const bool needs_leader =
       fault.kind == FaultKind::kTransfer || fault.kind == FaultKind::kFlood || fault.kind == FaultKind::kStopReading;

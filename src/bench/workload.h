@@ -51,6 +51,7 @@ enum class FaultKind : std::uint8_t {
   kRestart,
   kFlood,
   kStopReading,
+  kThreadStall,
 };
 
 enum class FaultTarget : std::uint8_t { kLeader, kFollower, kObserver };

@@ -11,6 +11,7 @@
 #include "os/code_pages.h"
 #include "os/cpu_set.h"
 #include "os/stop_signals.h"
+#include "os/thread_stall.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
 #include "runtime/log_queue.h"
@@ -54,6 +55,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
   const StopSignals signals;
+  if (config.fault_injection) install_thread_stall_handler();
 
   const auto published = std::make_unique<PublishedState>();
   const bool may_share_disk = !is_alone_on_host(config, node) && !config.allow_volatile_storage;

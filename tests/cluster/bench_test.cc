@@ -78,6 +78,22 @@ TEST_F(BenchTest, VerifiesARunWithOverlappingFaultsAndRemovesItsData) {
   EXPECT_TRUE(std::filesystem::is_empty(data_directory_));
 }
 
+TEST_F(BenchTest, ThreadStallDelaysACompactLeaderAndNeedsFaultInjection) {
+  Arguments arguments = make_arguments(write_workload(R"(
+[[fault]]
+at_s = 0
+kind = "thread_stall"
+target = "leader"
+duration_ms = 3000
+delay_us = 40000
+)"));
+  const CommandResult result = run_flatlog(arguments);
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GE(result.parse_json()["faults"][0]["client_us"]["max"], 35'000);
+  arguments.emplace_back("--set=fault_injection=false");
+  EXPECT_THAT(run_flatlog(arguments), FailsWith("needs fault_injection = true"));
+}
+
 TEST_F(BenchTest, RemovesItsDataWhenInterruptedOrKilled) {
   for (const int signal_number : {SIGINT, SIGKILL}) {
     FlatlogProcess process(make_arguments(write_workload("", 600)));
