@@ -27,7 +27,7 @@ install_packages() {
 }
 
 install_build_packages() {
-  install_packages g++ cmake ninja-build pkgconf libcli11-dev libcpp-httplib-dev libfmt-dev libssl-dev \
+  install_packages g++ cmake ninja-build pkgconf libcli11-dev libfmt-dev libmicrohttpd-dev libssl-dev \
     libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
   if [[ $(uname -m) == x86_64 ]]; then install_packages libipsec-mb-dev; fi
 }

@@ -71,7 +71,7 @@ cmake --install "$checkout/build/release" --prefix "$PWD/prefix" > /dev/null
 build_example prefix/share/doc/flatlog/examples/id_allocator installed -DCMAKE_PREFIX_PATH="$PWD/prefix"
 check_example installed/id_allocator
 
-echo "Checking the Debian package and the command line of its systemd unit"
+echo "Checking the Debian package and the command lines of its systemd units"
 cpack --config "$checkout/build/release/CPackConfig.cmake" -B "$PWD/package" > /dev/null
 dpkg-deb --extract package/flatlog_*.deb root
 expect_output libssl dpkg-deb --field package/flatlog_*.deb Depends
@@ -81,6 +81,9 @@ start_cluster root/usr/bin/flatlog ledger "${unit_command[@]/\$\{FLATLOG_CONFIG\
 ledger_options=(--config cluster/cluster.toml --json --account 1)
 expect_output '"available": ?100' root/usr/bin/flatlog ledger deposit "${ledger_options[@]}" --amount 100
 expect_output '"held": ?30' root/usr/bin/flatlog ledger hold "${ledger_options[@]}" --hold-id 7 --amount 30
+read -ra unit_command < <(sed -n 's|^ExecStart=|root/usr/bin/|p' root/usr/lib/systemd/system/flatlog-archive.service)
+unit_command=("${unit_command[@]/\$\{FLATLOG_CONFIG\}/cluster/cluster.toml}")
+expect_output 'Archived to index 3' "${unit_command[@]/\$\{FLATLOG_ARCHIVE\}/archive}" --to 3
 stop_replicas
 
 echo "Checking FetchContent"

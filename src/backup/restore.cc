@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 std::vector<ReplicaId> select_replicas(const Config& config, const RestoreOptions& options) {
   const Membership membership = config.get_founding_membership();
+  if (membership.member_count == 0)
+    throw_error("the configuration has no founding member; create one with `flatlog init`");
   if (options.replica_id == 0) {
     std::vector<ReplicaId> ids;
     for (const Member& member : membership.get_members()) ids.push_back(member.id);

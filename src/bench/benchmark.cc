@@ -147,7 +147,7 @@ Json run_load(const Workload& workload, ClusterAccess& access, const LoadOptions
   const Config& config = access.config;
   Json report{{"profile", config.allow_volatile_storage ? "emulated" : "disk"},
               {"durable", !config.allow_volatile_storage},
-              {"replica_count", config.get_founding_membership().count_voters()},
+              {"replica_count", config.count_replicas()},
               {"tls", config.tls.is_enabled},
               {"connection_count", workload.connection_count},
               {"account_count", workload.account_count},
@@ -204,7 +204,7 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
   workload.faults.clear();
   keep_freed_memory();
   const Config config = load_config(config_path);
-  const DescriptorPlan descriptors = reserve_connections(workload, config.get_founding_membership().count_voters());
+  const DescriptorPlan descriptors = reserve_connections(workload, config.count_replicas());
   const GeneratorPlacement placement = place_threads(workload, config);
   ClusterAccess access(config_path, nullptr);
   check_capacities(workload, config, wait_for_settings(access));

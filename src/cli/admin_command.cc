@@ -6,10 +6,10 @@
 
 #include "base/check.h"
 #include "cli/built_in_types.h"
+#include "cli/certificate_commands.h"
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "tls/certificates.h"
 
 namespace flatlog {
 namespace {
@@ -241,47 +241,6 @@ void add_fault_subcommand(CLI::App& admin) {
       ->check(CLI::IsMember(error_numbers));
 }
 
-void add_certificate_subcommand(CLI::App& admin) {
-  struct CertificateArguments {
-    std::filesystem::path config_path;
-    CertificateRequest request;
-    ReplicaId id = 0;
-    std::string role = "client";
-    bool is_json = false;
-  };
-  static const std::map<std::string, CertificateRole> roles = {{"client", CertificateRole::kClient},
-                                                               {"subscriber", CertificateRole::kSubscriber},
-                                                               {"admin", CertificateRole::kAdmin}};
-  auto arguments = std::make_shared<CertificateArguments>();
-  CLI::App* command =
-      admin.add_subcommand("issue-certificate", "Issue or renew a certificate with the CA in tls_directory");
-  add_config_option(*command, arguments->config_path);
-  CLI::App* subject = command->add_option_group("Subject")->require_option(1);
-  CLI::Option* name = subject->add_option("--name", arguments->request.name, "A client, subscriber or administrator");
-  add_replica_option(*subject, arguments->id, "A replica or observer");
-  command->add_option("--role", arguments->role, "The role of --name")
-      ->check(CLI::IsMember(roles))
-      ->capture_default_str()
-      ->needs(name);
-  add_decimal_option(*command, "--days", arguments->request.validity_days, "Until it expires", 1, 36'500)
-      ->capture_default_str();
-  add_json_flag(*command, arguments->is_json);
-  command->callback([arguments] {
-    const Config config = load_checked_config(arguments->config_path);
-    CertificateRequest& request = arguments->request;
-    request.cluster_id = config.cluster_id;
-    request.role = arguments->id != 0 ? CertificateRole::kPeer : roles.at(arguments->role);
-    if (arguments->id != 0) request.name = get_node_certificate_name(arguments->id);
-    issue_certificate(config.tls.directory, request);
-    const TlsFiles files = get_tls_files(config.tls.directory, request.name);
-    if (arguments->is_json) {
-      print_json({{"certificate", files.certificate_path}, {"key", files.key_path}, {"role", get_name(request.role)}});
-    } else {
-      fmt::print("Wrote {} and {}.\n", files.certificate_path.string(), files.key_path.string());
-    }
-  });
-}
-
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
@@ -294,7 +253,7 @@ void add_admin_command(CLI::App& app) {
   add_admin_subcommand(*admin, "checksum", "Compare the reachable nodes' states at one index", compare_checksums,
                        kCheckpointTimeoutMs);
   add_fault_subcommand(*admin);
-  add_certificate_subcommand(*admin);
+  add_certificate_subcommands(*admin);
 }
 
 }  // namespace flatlog

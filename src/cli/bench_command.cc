@@ -54,7 +54,7 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--profile", arguments->profile, "disk: really synced. emulated: tmpfs plus 20 µs, not durable")
       ->check(CLI::IsMember({"disk", "emulated"}))
       ->capture_default_str();
-  add_decimal_option(command, "--replicas", cluster.shape.replica_count, "The number of replicas", 1, kMaxMembers)
+  add_decimal_option(command, "--replicas", cluster.shape.replica_count, "The number of replicas", 1, kMaxVoters)
       ->capture_default_str();
   command.add_flag("--tls", cluster.uses_tls, "Use mutual TLS on all connections");
   add_set_option(command, cluster.overrides);

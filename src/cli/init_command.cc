@@ -57,7 +57,7 @@ void add_init_options(CLI::App& command, ClusterInitOptions& options) {
   command.add_option("--directory", options.directory, "Holds cluster.toml and the data")
       ->required()
       ->type_name("DIRECTORY");
-  add_decimal_option(command, "--replicas", options.replica_count, "Voters", 1, kMaxMembers)->capture_default_str();
+  add_decimal_option(command, "--replicas", options.replica_count, "Voters", 1, kMaxVoters)->capture_default_str();
   add_decimal_option(command, "--base-port", options.base_port, "The first of 100 ports; 0 selects free ones")
       ->capture_default_str();
   command.add_option("--hosts", options.hosts, "The nodes' hosts, in order; implies --tls unless insecure=true is set")

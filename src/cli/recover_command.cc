@@ -42,8 +42,8 @@ void check_majority_is_lost(const Config& config) {
 
 // Returns the settings of `config` as --set arguments, except those that describe its identity or its hosts.
 std::vector<std::string> get_inherited_settings(const Config& config) {
-  const std::set<std::string_view> excluded_keys = {
-      "cluster_id", "tls", "tls_directory", "allow_bare_majority", "leader_cpus", "background_cpus", "generator_cpus"};
+  const std::set<std::string_view> excluded_keys = {"cluster_id",      "tls",           "tls_directory", "leader_cpus",
+                                                    "background_cpus", "generator_cpus"};
   std::vector<std::string> settings;
   for (const Key<Config>& key : get_cluster_keys()) {
     const std::string value = key.codec.format_value(config);

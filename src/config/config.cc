@@ -29,4 +29,6 @@ Membership Config::get_founding_membership() const {
   return membership;
 }
 
+std::size_t Config::count_replicas() const { return std::ranges::count(nodes, false, &NodeConfig::is_observer); }
+
 }  // namespace flatlog

@@ -94,6 +94,8 @@ struct Config {
   // The file takes precedence over the log, so that a member can move to another host.
   [[nodiscard]] Address get_address(const Member& member) const;
   [[nodiscard]] Membership get_founding_membership() const;
+  // Of the [[replica]] tables. The founding members may all have been replaced.
+  [[nodiscard]] std::size_t count_replicas() const;
 };
 
 }  // namespace flatlog

@@ -146,9 +146,11 @@ void check_nodes(const Config& config) {
     hosts.try_emplace(get_canonical_host(node), config.threads).first->second.claim_node_resources(node, index);
     if (!node.is_observer && node.is_founding_member) ++founder_count;
   }
-  if (founder_count == 0 || founder_count > kMaxMembers) {
-    refuse_key({"replica"}, "there are {} founding members; use 1 to {} [[replica]] tables with founding_member = true",
-               founder_count, kMaxMembers);
+  if (config.count_replicas() == 0) refuse_key({"replica"}, "there is no replica; add a [[replica]] table");
+  // Version 0.1 could create a cluster of kMaxMembers voters.
+  if (founder_count > kMaxMembers) {
+    refuse_key({"replica"}, "there are {} founding members; use at most {}, and observers for more copies",
+               founder_count, kMaxVoters);
   }
 }
 

@@ -10,7 +10,8 @@
 
 namespace flatlog {
 
-inline constexpr std::size_t kMaxMembers = 9;  // Voters and learners; observers are not members.
+inline constexpr std::size_t kMaxMembers = 9;               // Voters and learners; observers are not members.
+inline constexpr std::size_t kMaxVoters = kMaxMembers - 1;  // Leaves a slot for the learner that replaces one.
 
 struct Address {
   std::array<char, 126> host{};  // A name or an IP address, padded with zeros.

@@ -71,9 +71,9 @@ bool is_port_free(int port) {
 }
 
 void check_options(const ClusterInitOptions& options) {
-  if (options.replica_count < 1 || options.replica_count > kMaxMembers) {
+  if (options.replica_count < 1 || options.replica_count > kMaxVoters) {
     throw_error("--replicas {} is out of range; use 1 to {}, and observers for more copies", options.replica_count,
-                kMaxMembers);
+                kMaxVoters);
   }
   if (options.base_port + kClusterPortCount - 1 > std::numeric_limits<std::uint16_t>::max()) {
     throw_error("--base-port {} leaves fewer than {} ports; use a lower one", options.base_port, kClusterPortCount);

@@ -160,7 +160,7 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
   if (is_alone_on_host(config, node) && host.allowed.size() >= kMinDedicatedHostCpuCount) {
     CpuPool pool(host);
     CpuMap map{.is_dedicated = true, .own_cpus = pool.take_cpus(kOwnCpuCount)};
-    map.leader_cpus = pool.take_cpus(get_max_leader_cpu_count(config.get_founding_membership().member_count));
+    map.leader_cpus = pool.take_cpus(get_max_leader_cpu_count(config.count_replicas()));
     map.background_cpus = pool.get_background_cpus();
     map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
     return map;

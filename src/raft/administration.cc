@@ -6,7 +6,6 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kMaxVoters = kMaxMembers - 1;  // Leaves a slot for the learner that replaces one.
 // Automatic transfers are this many disk stall timeouts apart, in case every disk is slow.
 constexpr int kAutomaticTransferIntervalFactor = 4;
 constexpr std::size_t kCaughtUpLagDivisor = 64;  // Of the ring.
@@ -117,7 +116,7 @@ Reason Raft::promote_learner(ReplicaId id) {
   Membership membership = log_.get_membership();
   if (membership.find_member(id) == nullptr) return Reason::kUnknownReplica;
   if (membership.has_voter(id)) return Reason::kNone;
-  if (membership.count_voters() == kMaxVoters) return Reason::kMemberCountOutOfRange;
+  if (membership.count_voters() >= kMaxVoters) return Reason::kMemberCountOutOfRange;
   if (!is_caught_up(peers_.get_or_add_peer(id))) return Reason::kReplicaNotCaughtUp;
   std::ranges::find(membership.members, id, &Member::id)->is_voter = 1;
   return append_membership(membership);

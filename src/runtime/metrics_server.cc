@@ -1,10 +1,11 @@
 #include "runtime/metrics_server.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
+#include <microhttpd.h>
+#include <netdb.h>
+#include <sys/socket.h>
 
-#include <chrono>
-#include <future>
+#include <deque>
 
 #include "base/check.h"
 #include "runtime/metrics_text.h"
@@ -12,9 +13,15 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kWorkerCount = 4;
-constexpr std::time_t kRequestTimeoutSeconds = 1;
-constexpr int kServiceUnavailable = 503;
+constexpr unsigned kMaxConnectionCount = 64;
+constexpr std::size_t kMaxHttpRequestBytes = 16 * kKibibyte;
+constexpr unsigned kIdleTimeoutSeconds = 10;
+
+struct Response {
+  unsigned status = MHD_HTTP_OK;
+  std::string body;
+  const char* content_type = "text/plain";
+};
 
 std::string describe_readiness(const ReplicaStatus& status) {
   if (is_node_ready(status)) return "ready\n";
@@ -23,61 +30,94 @@ std::string describe_readiness(const ReplicaStatus& status) {
                      get_name(status.recovery_state), status.leader_id, get_explanation(status.wait_reason));
 }
 
-void configure_server(httplib::Server& server) {
-  server.new_task_queue = [] { return new httplib::ThreadPool(kWorkerCount); };
-  // The library's default is SO_REUSEPORT, with which a second process would share the port silently.
-  server.set_socket_options([](socket_t descriptor) {
-    const int is_enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  // An idle connection would hold a worker, and delay shutdown.
-  server.set_keep_alive_max_count(1);
-  server.set_keep_alive_timeout(kRequestTimeoutSeconds);
-  server.set_read_timeout(kRequestTimeoutSeconds);
-  server.set_payload_max_length(0);
+MHD_Result send_response(MHD_Connection* connection, Response response) {
+  const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> message(
+      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY),
+      MHD_destroy_response);
+  MHD_add_response_header(message.get(), MHD_HTTP_HEADER_CONTENT_TYPE, response.content_type);
+  MHD_add_response_header(message.get(), MHD_HTTP_HEADER_CONNECTION, "close");
+  return MHD_queue_response(connection, response.status, message.get());
 }
 
 }  // namespace
 
-struct MetricsServer::Endpoint {
-  httplib::Server server;
-  std::future<bool> listener;
+// One thread serves all connections without blocking, so a slow client delays no other.
+class MetricsServer::Endpoint {
+ public:
+  Endpoint(StateMachineType type, std::function<ReplicaMetrics()> get_metrics)
+      : type_(std::move(type)), get_metrics_(std::move(get_metrics)) {}
+
+  // Returns false if no address of `host` can be bound.
+  bool start_listening(const std::string& host, std::uint16_t port) {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    addrinfo* addresses = nullptr;
+    if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &addresses) != 0) return false;
+    for (const addrinfo* address = addresses; address != nullptr && !daemon_; address = address->ai_next) {
+      const unsigned flags = MHD_USE_EPOLL_INTERNAL_THREAD | (address->ai_family == AF_INET6 ? MHD_USE_DUAL_STACK : 0);
+      // The library stops accepting at its own limit, which leaves room for the connections that are being closed.
+      daemon_.reset(MHD_start_daemon(flags, port, nullptr, nullptr, handle_request, this,   //
+                                     MHD_OPTION_SOCK_ADDR, address->ai_addr,                //
+                                     MHD_OPTION_CONNECTION_LIMIT, 2 * kMaxConnectionCount,  //
+                                     MHD_OPTION_CONNECTION_MEMORY_LIMIT, kMaxHttpRequestBytes,  //
+                                     MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,    //
+                                     MHD_OPTION_NOTIFY_CONNECTION, track_connection, this, MHD_OPTION_END));
+    }
+    freeaddrinfo(addresses);
+    return daemon_ != nullptr;
+  }
+
+ private:
+  // It answers after the headers, so a request's body is never read.
+  static MHD_Result handle_request(void* endpoint, MHD_Connection* connection, const char* path, const char* method,
+                                   const char* /*version*/, const char* /*body*/, std::size_t* /*body_size_bytes*/,
+                                   void** /*request_state*/) noexcept {
+    return send_response(connection, static_cast<Endpoint*>(endpoint)->create_response(method, path));
+  }
+
+  // A client that sends a byte now and then never times out, so a new connection replaces the oldest.
+  static void track_connection(void* endpoint, MHD_Connection* connection, void** /*connection_state*/,
+                               MHD_ConnectionNotificationCode event) noexcept {
+    std::deque<MHD_Connection*>& connections = static_cast<Endpoint*>(endpoint)->connections_;
+    if (event == MHD_CONNECTION_NOTIFY_CLOSED) {
+      std::erase(connections, connection);
+      return;
+    }
+    connections.push_back(connection);
+    if (connections.size() <= kMaxConnectionCount) return;
+    shutdown(MHD_get_connection_info(connections.front(), MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd, SHUT_RDWR);
+    connections.pop_front();
+  }
+
+  [[nodiscard]] Response create_response(std::string_view method, std::string_view path) const {
+    if (method != MHD_HTTP_METHOD_GET && method != MHD_HTTP_METHOD_HEAD) return {MHD_HTTP_NOT_IMPLEMENTED, "use GET\n"};
+    if (path == "/livez") return {MHD_HTTP_OK, "live\n"};
+    if (path == "/metrics") return {MHD_HTTP_OK, format_metrics(get_metrics_(), type_), "text/plain; version=0.0.4"};
+    if (path != "/readyz") return {MHD_HTTP_NOT_FOUND, "the paths are /metrics, /livez and /readyz\n"};
+    const ReplicaStatus status = get_metrics_().status;
+    Response response{.body = describe_readiness(status)};
+    if (!is_node_ready(status)) response.status = MHD_HTTP_SERVICE_UNAVAILABLE;
+    return response;
+  }
+
+  StateMachineType type_;
+  std::function<ReplicaMetrics()> get_metrics_;
+  std::deque<MHD_Connection*> connections_;  // Oldest first.
+  std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_{nullptr, MHD_stop_daemon};
 };
 
 MetricsServer::MetricsServer(const Config& config, ReplicaId id, const StateMachineType& type,
                              std::function<ReplicaMetrics()> get_metrics) {
   const std::uint16_t port = config.get_node(id).metrics_port;
   if (port == 0) return;
-  endpoint_ = std::make_unique<Endpoint>();
-  httplib::Server& server = endpoint_->server;
-  configure_server(server);
-  server.Get("/livez", [](const httplib::Request& /*request*/, httplib::Response& response) {
-    response.set_content("live\n", "text/plain");
-  });
-  server.Get("/metrics", [get_metrics, type](const httplib::Request& /*request*/, httplib::Response& response) {
-    response.set_content(format_metrics(get_metrics(), type), "text/plain; version=0.0.4");
-  });
-  server.Get("/readyz",
-             [get_metrics = std::move(get_metrics)](const httplib::Request& /*request*/, httplib::Response& response) {
-               const ReplicaStatus status = get_metrics().status;
-               if (!is_node_ready(status)) response.status = kServiceUnavailable;
-               response.set_content(describe_readiness(status), "text/plain");
-             });
-  if (!server.bind_to_port(config.metrics_host, port)) {
+  endpoint_ = std::make_unique<Endpoint>(type, std::move(get_metrics));
+  if (!endpoint_->start_listening(config.metrics_host, port)) {
     throw_error(
         "cannot listen on {}:{} for metrics: the port is in use, or the address is not this host's; stop the "
         "process that uses it, or change metrics_port or metrics_host",
         config.metrics_host, port);
   }
-  endpoint_->listener = std::async(std::launch::async, [&server] { return server.listen_after_bind(); });
-  // Server::stop has no effect until the server runs.
-  while (!server.is_running() &&
-         endpoint_->listener.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
-  }
 }
 
-MetricsServer::~MetricsServer() {
-  if (endpoint_) endpoint_->server.stop();
-}
+MetricsServer::~MetricsServer() = default;
 
 }  // namespace flatlog

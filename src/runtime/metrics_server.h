@@ -10,11 +10,11 @@
 
 namespace flatlog {
 
-// Serves on background threads, which inherit the constructing thread's CPU affinity and signal mask,
+// Serves on a background thread, which inherits the constructing thread's CPU affinity and signal mask,
 // from construction to destruction. Does nothing if the node's metrics_port is 0.
 class MetricsServer {
  public:
-  // `get_metrics` is called from those threads; its status.id is 0 while the replica recovers.
+  // `get_metrics` is called from that thread; its status.id is 0 while the replica recovers.
   // Throws Error if the port cannot be bound.
   MetricsServer(const Config& config, ReplicaId id, const StateMachineType& type,
                 std::function<ReplicaMetrics()> get_metrics);
@@ -23,7 +23,7 @@ class MetricsServer {
   MetricsServer& operator=(const MetricsServer&) = delete;
 
  private:
-  struct Endpoint;
+  class Endpoint;
   std::unique_ptr<Endpoint> endpoint_;
 };
 

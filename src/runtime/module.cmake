@@ -1,1 +1,1 @@
-target_link_libraries(flatlog_runtime PRIVATE flatlog_allocation_counter PkgConfig::httplib)
+target_link_libraries(flatlog_runtime PRIVATE flatlog_allocation_counter PkgConfig::microhttpd)

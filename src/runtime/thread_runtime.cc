@@ -53,7 +53,7 @@ class GuardAgent final : public Agent {
 AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   if (!cpu_map.is_dedicated) return {};
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
-  const std::size_t follower_count = config.get_founding_membership().member_count - 1;
+  const std::size_t follower_count = config.count_replicas() - 1;
   // Client agents come first: each connection costs system calls, while peer frames batch under load.
   const std::size_t client_cpu_count = config.max_connections > kManyConnectionCount ? kMaxClientCpuCount : 3;
   const std::size_t spare_cpu_count = std::max(cpu_count - std::min(cpu_count, client_cpu_count), (cpu_count + 3) / 5);

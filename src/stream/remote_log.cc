@@ -66,10 +66,9 @@ std::vector<LogEnd> RemoteLog::read_log_ends() {
     if (!node.is_observer) read_node(node);
   }
   // A majority holds every committed entry. Otherwise an observer may have some from a replica that is now lost.
-  const auto replica_count = std::ranges::count(config_.nodes, false, &NodeConfig::is_observer);
-  const auto up_to_date_count = std::ranges::count(log_ends, true, &LogEnd::is_up_to_date);
+  const std::size_t up_to_date_count = std::ranges::count(log_ends, true, &LogEnd::is_up_to_date);
   for (const NodeConfig& node : config_.nodes) {
-    if (node.is_observer && 2 * up_to_date_count <= replica_count) read_node(node);
+    if (node.is_observer && 2 * up_to_date_count <= config_.count_replicas()) read_node(node);
   }
   if (log_ends.empty()) throw ClusterUnavailable("no replica answers; check that the cluster runs" + causes);
   if (has_refusal && up_to_date_count == 0) {

@@ -1,6 +1,8 @@
 #include "tls/certificates.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -8,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "os/private_directory.h"
 #include "tls/openssl.h"
@@ -44,22 +47,57 @@ void write_pem_file(const std::filesystem::path& path, Writer write_object) {
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) throw_system_error("cannot create {}", path.native());
   const BioPointer output(BIO_new_fd(file.get(), BIO_NOCLOSE));
-  if (output == nullptr || write_object(output.get()) != 1 || fsync(file.get()) != 0 ||
+  if (output == nullptr || !write_object(output.get()) || fsync(file.get()) != 0 ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const std::string cause = describe_errno(errno);
     unlink(temporary_path.c_str());
     throw_error("cannot write {}: {}", path.native(), cause);
   }
+  sync_directory_entries(std::filesystem::absolute(path).parent_path());
 }
 
-void write_files(const TlsFiles& files, const X509& certificate, const EVP_PKEY* new_key) {
-  if (new_key != nullptr) {
-    write_pem_file(files.key_path, [&](BIO* output) {
-      return PEM_write_bio_PrivateKey(output, new_key, nullptr, nullptr, 0, nullptr, nullptr);
+void write_key(const std::filesystem::path& path, const EVP_PKEY& key) {
+  write_pem_file(path, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, &key, nullptr, nullptr, 0, nullptr, nullptr) == 1;
+  });
+}
+
+void write_certificates(const std::filesystem::path& path, std::span<const CertificatePointer> certificates) {
+  write_pem_file(path, [&](BIO* output) {
+    return std::ranges::all_of(certificates, [&](const CertificatePointer& certificate) {
+      return PEM_write_bio_X509(output, certificate.get()) == 1;
     });
+  });
+}
+
+std::vector<CertificatePointer> read_certificates(const std::filesystem::path& path) {
+  ERR_clear_error();
+  const BioPointer file(BIO_new_file(path.c_str(), "r"));
+  std::vector<CertificatePointer> certificates;
+  while (X509* certificate = file ? PEM_read_bio_X509(file.get(), nullptr, refuse_passphrase, nullptr) : nullptr) {
+    certificates.emplace_back(certificate);
   }
-  write_pem_file(files.certificate_path, [&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
-  sync_directory_entries(std::filesystem::absolute(files.certificate_path).parent_path());
+  check_openssl(!certificates.empty() && ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE,
+                "read " + path.native());
+  ERR_clear_error();
+  return certificates;
+}
+
+struct Authority {
+  CertificatePointer certificate;
+  KeyPointer key;
+};
+
+// ca.pem may hold several CAs, in any order.
+Authority read_authority(const std::filesystem::path& directory) {
+  const TlsFiles files = get_tls_files(directory, kAuthorityName);
+  auto key = read_pem_file<KeyPointer>(files.key_path, PEM_read_bio_PrivateKey);
+  for (CertificatePointer& certificate : read_certificates(files.ca_path)) {
+    if (EVP_PKEY_eq(X509_get0_pubkey(certificate.get()), key.get()) == 1)
+      return {std::move(certificate), std::move(key)};
+  }
+  throw_error("{} is not the key of any CA in {}; append the certificate of its CA", files.key_path.native(),
+              files.ca_path.native());
 }
 
 void add_subject_field(X509& certificate, int field_id, const std::string& value) {
@@ -110,10 +148,47 @@ void validate_name(const CertificateRequest& request) {
     throw_error(R"(certificate name "{}" must be 1 to {} letters, digits, '-', '_' or '.', and not "ca")", name,
                 kMaxNameSize);
   }
-  if (name.starts_with("node-") != (request.role == CertificateRole::kPeer)) {
+  if (request.role && name.starts_with("node-") != (request.role == CertificateRole::kPeer)) {
     throw_error("certificate name \"{}\" does not fit role {}: role peer, and no other, has names of the form node-ID",
-                name, get_name(request.role));
+                name, get_name(*request.role));
   }
+}
+
+Authority create_authority(ClusterId cluster_id) {
+  KeyPointer key = generate_key();
+  CertificatePointer certificate = create_certificate(*key, cluster_id, kAuthorityValidityDays);
+  // Two CAs in one file need different subjects, since some verifiers try only the first with a matching one.
+  std::uint64_t serial_number = 0;
+  ASN1_INTEGER_get_uint64(&serial_number, X509_get0_serialNumber(certificate.get()));
+  add_subject_field(*certificate, NID_commonName, fmt::format("flatlog CA {:016x}", serial_number));
+  add_extension(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  add_extension(*certificate, *certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
+  sign_certificate(*certificate, *certificate, *key);
+  return {std::move(certificate), std::move(key)};
+}
+
+CertificateRole get_implied_role(std::string_view name) {
+  if (name.starts_with("node-")) return CertificateRole::kPeer;
+  for (const CertificateRole role : {CertificateRole::kSubscriber, CertificateRole::kAdmin}) {
+    if (name == get_name(role)) return role;
+  }
+  return CertificateRole::kClient;
+}
+
+// The subject holds the roles, and is the identity that owns sessions.
+void set_subject(X509& certificate, const std::filesystem::path& previous_path, const CertificateRequest& request) {
+  if (request.role || !std::filesystem::exists(previous_path)) {
+    add_subject_field(certificate, NID_organizationalUnitName,
+                      get_name(request.role.value_or(get_implied_role(request.name))));
+    add_subject_field(certificate, NID_commonName, request.name);
+    return;
+  }
+  const auto previous = read_pem_file<CertificatePointer>(previous_path, PEM_read_bio_X509);
+  if (!CertificateSubject(*previous).has_cluster_id(request.cluster_id)) {
+    throw_error("{} is not a certificate of cluster {}; move it away", previous_path.native(), request.cluster_id);
+  }
+  check_openssl(X509_set_subject_name(&certificate, X509_get_subject_name(previous.get())) == 1,
+                "copy the subject of " + previous_path.native());
 }
 
 }  // namespace
@@ -134,33 +209,68 @@ void create_certificate_authority(const std::filesystem::path& directory, Cluste
   if (std::filesystem::exists(files.certificate_path) || std::filesystem::exists(files.key_path)) {
     throw_error("{} already has ca.pem or ca.key; use another directory", directory.native());
   }
-  const KeyPointer key = generate_key();
-  const CertificatePointer certificate = create_certificate(*key, cluster_id, kAuthorityValidityDays);
-  add_subject_field(*certificate, NID_commonName, "flatlog CA");
-  add_extension(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
-  add_extension(*certificate, *certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
-  sign_certificate(*certificate, *certificate, *key);
-  write_files(files, *certificate, key.get());
+  const Authority authority = create_authority(cluster_id);
+  write_key(files.key_path, *authority.key);
+  write_certificates(files.ca_path, std::span(&authority.certificate, 1));
 }
 
-void issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request) {
-  validate_name(request);
-  const TlsFiles authority_files = get_tls_files(directory, kAuthorityName);
-  const auto authority = read_pem_file<CertificatePointer>(authority_files.certificate_path, PEM_read_bio_X509);
-  const auto authority_key = read_pem_file<KeyPointer>(authority_files.key_path, PEM_read_bio_PrivateKey);
+void add_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id) {
+  const TlsFiles files = get_tls_files(directory, kAuthorityName);
+  std::vector<CertificatePointer> certificates = read_certificates(files.ca_path);
+  Authority authority = create_authority(cluster_id);
+  certificates.push_back(std::move(authority.certificate));
+  // In this order, ca.key has its certificate in ca.pem at every instant.
+  write_certificates(files.ca_path, certificates);
+  write_key(files.key_path, *authority.key);
+}
 
+std::size_t remove_old_certificate_authorities(const std::filesystem::path& directory) {
+  const Authority authority = read_authority(directory);
+  std::vector<std::string> names = list_certificate_names(directory);
+  std::erase_if(names, [&](const std::string& name) {
+    const auto path = get_tls_files(directory, name).certificate_path;
+    return X509_verify(read_pem_file<CertificatePointer>(path, PEM_read_bio_X509).get(), authority.key.get()) == 1;
+  });
+  if (!names.empty()) {
+    throw_error(
+        "these certificates are not from the CA of ca.key, and would stop working: {}; issue them again, or "
+        "delete them from {}",
+        fmt::join(names, ", "), directory.native());
+  }
+  const std::filesystem::path path = get_tls_files(directory, kAuthorityName).ca_path;
+  const std::size_t old_count = read_certificates(path).size() - 1;
+  write_certificates(path, std::span(&authority.certificate, 1));
+  return old_count;
+}
+
+std::vector<std::string> list_certificate_names(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
+    const std::filesystem::path& path = entry.path();
+    if (path.extension() == ".pem" && path.stem() != kAuthorityName) names.push_back(path.stem());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<std::string> issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request) {
+  validate_name(request);
+  const Authority authority = read_authority(directory);
   const TlsFiles files = get_tls_files(directory, request.name);
-  const bool has_key = std::filesystem::exists(files.key_path);
-  const KeyPointer key = has_key ? read_pem_file<KeyPointer>(files.key_path, PEM_read_bio_PrivateKey) : generate_key();
+  // Certificates are public, so with the previous key, whoever had obtained that key could use the new certificate.
+  const KeyPointer key = generate_key();
   const CertificatePointer certificate = create_certificate(*key, request.cluster_id, request.validity_days);
-  add_subject_field(*certificate, NID_organizationalUnitName, get_name(request.role));
-  add_subject_field(*certificate, NID_commonName, request.name);
-  add_extension(*certificate, *authority, NID_basic_constraints, "critical,CA:FALSE");
-  add_extension(*certificate, *authority, NID_key_usage, "critical,digitalSignature");
-  add_extension(*certificate, *authority, NID_ext_key_usage,
-                request.role == CertificateRole::kPeer ? "serverAuth,clientAuth" : "clientAuth");
-  sign_certificate(*certificate, *authority, *authority_key);
-  write_files(files, *certificate, has_key ? nullptr : key.get());
+  set_subject(*certificate, files.certificate_path, request);
+  std::vector<std::string> roles = CertificateSubject(*certificate).get_roles();
+  const bool is_peer = std::ranges::count(roles, get_name(CertificateRole::kPeer)) > 0;
+  X509& issuer = *authority.certificate;
+  add_extension(*certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
+  add_extension(*certificate, issuer, NID_key_usage, "critical,digitalSignature");
+  add_extension(*certificate, issuer, NID_ext_key_usage, is_peer ? "serverAuth,clientAuth" : "clientAuth");
+  sign_certificate(*certificate, issuer, *authority.key);
+  write_key(files.key_path, *key);
+  write_certificates(files.certificate_path, std::span(&certificate, 1));
+  return roles;
 }
 
 }  // namespace flatlog

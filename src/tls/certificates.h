@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "flatlog/types.h"
 
@@ -33,15 +35,26 @@ std::string get_node_certificate_name(ReplicaId id);
 // either file exists.
 void create_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id);
 
+// Appends a new CA to ca.pem, and replaces ca.key with its key.
+void add_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id);
+
+// Leaves only the CA of ca.key in ca.pem, and returns the number of removed ones. Throws Error if a certificate in
+// `directory` is from another CA.
+std::size_t remove_old_certificate_authorities(const std::filesystem::path& directory);
+
+// Returns each NAME for which `directory` has NAME.pem, except "ca", in order.
+std::vector<std::string> list_certificate_names(const std::filesystem::path& directory);
+
 struct CertificateRequest {
   ClusterId cluster_id = 0;
-  CertificateRole role = CertificateRole::kClient;
+  // Without one, an existing certificate keeps its subject, and a new one gets the role that its name implies:
+  // peer for node-<id>, subscriber and admin for those names, and otherwise client.
+  std::optional<CertificateRole> role;
   std::string name;  // 1 to 64 letters, digits, '-', '_' and '.'. For kPeer, get_node_certificate_name.
   int validity_days = 825;
 };
 
-// Writes <name>.pem and <name>.key with mode 0600, signed by the CA in `directory`. An existing
-// certificate is renewed and keeps its key.
-void issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request);
+// Writes <name>.pem and a new <name>.key with mode 0600, signed with ca.key in `directory`. Returns its roles.
+std::vector<std::string> issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request);
 
 }  // namespace flatlog

@@ -55,10 +55,13 @@ CertificateSubject::CertificateSubject(const X509& certificate) {
   names_ = get_field_values(name, NID_commonName);
 }
 
+bool CertificateSubject::has_cluster_id(ClusterId cluster_id) const {
+  return std::ranges::count(organizations_, std::to_string(cluster_id)) > 0;
+}
+
 std::string CertificateSubject::check_role(ClusterId cluster_id, CertificateRole role) const {
-  const std::string organization = std::to_string(cluster_id);
-  if (std::ranges::count(organizations_, organization) == 0) {
-    return fmt::format("cluster_id {0} needs a certificate with O={0}, not \"{1}\"", organization, text_);
+  if (!has_cluster_id(cluster_id)) {
+    return fmt::format("cluster_id {0} needs a certificate with O={0}, not \"{1}\"", cluster_id, text_);
   }
   if (std::ranges::count(roles_, get_name(role)) == 0) {
     return fmt::format("role {0} needs a certificate with OU={0}, not \"{1}\"", get_name(role), text_);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <utility>
 
 #include "base/check.h"
 #include "base/logging.h"
@@ -77,15 +78,21 @@ SslPointer TlsContext::create_ssl() {
 void TlsContext::reload_changed_files() {
   std::string file_versions = read_file_versions();
   if (file_versions == file_versions_) return;
-  file_versions_ = std::move(file_versions);
   try {
     ContextPointer context = load_context();
+    // load_context checks this only for a node.
+    if (X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context.get()))) > 0) {
+      throw_error("{} is not yet valid", files_.certificate_path.native());
+    }
     const std::scoped_lock lock(mutex_);
     context_.swap(context);
   } catch (const Error& error) {
-    log_message(LogLevel::kError, "keeping the previous TLS certificates: {}", error.what());
+    if (std::exchange(refused_file_versions_, file_versions) != file_versions) {
+      log_message(LogLevel::kError, "keeping the previous TLS certificates: {}", error.what());
+    }
     return;
   }
+  file_versions_ = std::move(file_versions);
   log_message(LogLevel::kInfo, "reloaded TLS certificate {}", files_.certificate_path.native());
 }
 

@@ -19,8 +19,9 @@ class TlsContext {
 
   SslPointer create_ssl();
 
-  // Loads the files again if they changed. If they are invalid, logs why and keeps the previous
-  // ones. Established connections are not affected. Only one thread may call it.
+  // Loads the files again if they differ from those in use. If they are invalid, logs why and keeps the previous ones
+  // until a later call, since time alone can make a certificate valid. Established connections are not affected.
+  // Only one thread may call it.
   void reload_changed_files();
 
  private:
@@ -35,7 +36,8 @@ class TlsContext {
   ClusterId cluster_id_;
   ReplicaId node_id_;
   CertificateExpiries* expiries_;
-  std::string file_versions_;
+  std::string file_versions_;          // Of the files in use.
+  std::string refused_file_versions_;  // Of the files whose refusal was last logged.
   std::mutex mutex_;
   ContextPointer context_;
 };

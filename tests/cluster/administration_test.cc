@@ -1,4 +1,5 @@
 #include <csignal>
+#include <fstream>
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
@@ -59,6 +60,35 @@ TEST(AdministrationTest, NewReplicaReplacesTheLeaderUnderLoad) {
   cluster.get_nodes().kill_node((old_id % 3) + 1);
   load.wait_for_acknowledgements(kDepositCount);
   expect_consistent_state(cluster, load.finish_load(), 2);
+}
+
+TEST(AdministrationTest, ClusterRestartsAfterEveryFoundingMemberIsReplaced) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 5);
+  cluster.configure_new_replica(2);
+  cluster.run_request({"admin", "add-learner", "--replica", "2"});
+  cluster.get_nodes().start_node(2);
+  cluster.wait_for_convergence();
+  cluster.run_request({"admin", "promote", "--replica", "2"});
+  cluster.run_request({"admin", "remove", "--replica", "1"});
+  wait_until("another leader", [&] { return cluster.wait_for_leader() == 2; });
+  cluster.get_nodes().kill_node(1);
+  cluster.get_nodes().remove_marker(1);
+
+  std::string text = read_file(cluster.get_config_path());
+  const std::size_t start = text.find("\n[[replica]]");
+  std::ofstream(cluster.get_config_path()) << text.erase(start, text.rfind("\n[[replica]]") - start);
+  cluster.get_nodes().reload_config();
+  cluster.get_nodes().kill_node(2);
+  cluster.get_nodes().start_node(2);
+  EXPECT_EQ(cluster.read_balance(1), 5);
+}
+
+TEST(AdministrationTest, InitLeavesMemberSlotForReplacement) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT(run_flatlog({"init", "--directory", directory.get_path(), "--replicas", "9"}), FailsWith("8"));
+  EXPECT_THAT(run_flatlog({"init", "--directory", directory.get_path(), "--replicas", "8"}), Succeeds());
 }
 
 TEST(AdministrationTest, IdOfARemovedMemberIsNotReused) {

@@ -133,7 +133,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"Syntax", make_text("tls: true"), 2, "TOML"},
         {"RepeatedKey", make_text("cluster_id = 9"), 2, "cluster_id"},
         {"Empty", "", 1, "cluster_id is missing"},
-        {"NoReplica", "cluster_id = 9", 1, "0 founding members"},
+        {"NoReplica", "cluster_id = 9", 1, "there is no replica"},
         {"UnknownKey", make_text("election_timeout = 5"), 2, "did you mean election_timeout_ms?"},
         {"UnknownTable", make_text("[threads]"), 2, "unknown table [threads]"},
         {"UnknownNodeKey", make_text("", "colour = 1"), 7, "unknown key 'colour'"},

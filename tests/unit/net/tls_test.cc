@@ -1,3 +1,5 @@
+#include <openssl/pem.h>
+
 #include <fstream>
 
 #include "net/linux_connection.h"
@@ -156,6 +158,27 @@ TEST_F(TlsTest, ChangedFilesAreReloadedAndInvalidOnesIgnored) {
   std::ofstream(node_files_.certificate_path) << "not a certificate";
   EXPECT_TRUE(wait_until([] { return count_log_lines("keeping the previous TLS certificates") > 0; }));
   EXPECT_EQ(dial_server(foreign_client).status, DialStatus::kConnected);
+}
+
+TEST_F(TlsTest, RenewalIsLoadedOnceItBecomesValid) {
+  TlsContext context(node_files_, kClusterId, 1);
+  const auto open_file = [](const fs::path& path, const char* mode) {
+    return BioPointer(BIO_new_file(path.c_str(), mode));
+  };
+  const OpensslPointer<X509, X509_free> renewal(
+      PEM_read_bio_X509(open_file(node_files_.certificate_path, "r").get(), nullptr, nullptr, nullptr));
+  const OpensslPointer<EVP_PKEY, EVP_PKEY_free> authority_key(
+      PEM_read_bio_PrivateKey(open_file(directory_.get_path() / "ca.key", "r").get(), nullptr, nullptr, nullptr));
+  X509_gmtime_adj(X509_getm_notBefore(renewal.get()), 2);
+  ASSERT_GT(X509_sign(renewal.get(), authority_key.get(), nullptr), 0);
+  ASSERT_EQ(PEM_write_bio_X509(open_file(node_files_.certificate_path, "w").get(), renewal.get()), 1);
+
+  EXPECT_TRUE(wait_until([&] {
+    context.reload_changed_files();
+    return X509_cmp(SSL_get_certificate(context.create_ssl().get()), renewal.get()) == 0;
+  }));
+  EXPECT_LT(X509_cmp_current_time(X509_get0_notBefore(renewal.get())), 0);
+  EXPECT_LE(count_log_lines("keeping the previous TLS certificates"), 1);
 }
 
 TEST_F(TlsTest, CorruptRecordClosesWithoutAllocatingOrFaulting) {

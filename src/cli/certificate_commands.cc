@@ -1,0 +1,100 @@
+#include "cli/certificate_commands.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "base/check.h"
+#include "cli/built_in_types.h"
+#include "cli/common_options.h"
+#include "tls/certificates.h"
+
+namespace flatlog {
+namespace {
+
+struct CertificateArguments {
+  std::filesystem::path config_path;
+  CertificateRequest request;
+  ReplicaId id = 0;
+  bool renews_all = false;
+  bool is_json = false;
+};
+
+void run_issue_certificate(const Config& config, const CertificateArguments& arguments) {
+  CertificateRequest request = arguments.request;
+  request.cluster_id = config.cluster_id;
+  if (arguments.id != 0) {
+    request.name = get_node_certificate_name(arguments.id);
+    request.role = CertificateRole::kPeer;
+  }
+  for (const std::string& name :
+       arguments.renews_all ? list_certificate_names(config.tls.directory) : std::vector{request.name}) {
+    request.name = name;
+    const std::string roles = fmt::to_string(fmt::join(issue_certificate(config.tls.directory, request), ","));
+    const TlsFiles files = get_tls_files(config.tls.directory, name);
+    if (arguments.is_json) {
+      print_json({{"certificate", files.certificate_path}, {"key", files.key_path}, {"role", roles}});
+    } else {
+      fmt::print("Wrote {} and {}, with the role {}.\n", files.certificate_path.string(), files.key_path.string(),
+                 roles);
+    }
+  }
+}
+
+void print_authority_result(const Config& config, const CertificateArguments& arguments, std::string_view action) {
+  const std::filesystem::path path = get_tls_files(config.tls.directory, {}).ca_path;
+  if (arguments.is_json) {
+    print_json({{"ca", path}});
+  } else {
+    fmt::print("{} {}. Copy that file to every machine.\n", action, path.string());
+  }
+}
+
+void run_add_authority(const Config& config, const CertificateArguments& arguments) {
+  add_certificate_authority(config.tls.directory, config.cluster_id);
+  print_authority_result(config, arguments, "Added a CA to");
+}
+
+void run_remove_authorities(const Config& config, const CertificateArguments& arguments) {
+  const std::size_t removed_count = remove_old_certificate_authorities(config.tls.directory);
+  if (removed_count == 0)
+    throw_error("ca.pem has only one CA, so nothing is revoked; run `flatlog admin add-ca` first");
+  print_authority_result(config, arguments, "Left only the newest CA in");
+}
+
+void add_issue_options(CLI::App& command, CertificateArguments& arguments) {
+  static const std::map<std::string, CertificateRole> roles = {{"client", CertificateRole::kClient},
+                                                               {"subscriber", CertificateRole::kSubscriber},
+                                                               {"admin", CertificateRole::kAdmin}};
+  CLI::App* subject = command.add_option_group("Subject")->require_option(1);
+  CLI::Option* name = subject->add_option("--name", arguments.request.name, "A client, subscriber or administrator");
+  add_replica_option(*subject, arguments.id, "A replica or observer");
+  subject->add_flag("--all", arguments.renews_all, "Every certificate in tls_directory");
+  command
+      .add_option_function<std::string>(
+          "--role", [&arguments](const std::string& role) { arguments.request.role = roles.at(role); },
+          "The role of --name; without it, a renewal keeps its roles")
+      ->check(CLI::IsMember(roles))
+      ->needs(name);
+  add_decimal_option(command, "--days", arguments.request.validity_days, "Until it expires", 1, 36'500)
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_certificate_subcommands(CLI::App& admin) {
+  auto arguments = std::make_shared<CertificateArguments>();
+  const auto add_subcommand = [&](const std::string& name, const std::string& description, auto* run_command) {
+    CLI::App* command = admin.add_subcommand(name, description);
+    add_config_option(*command, arguments->config_path);
+    add_json_flag(*command, arguments->is_json);
+    return command->callback([=] { run_command(load_checked_config(arguments->config_path), *arguments); });
+  };
+  add_issue_options(
+      *add_subcommand("issue-certificate", "Issue or renew a certificate, with a new key", run_issue_certificate),
+      *arguments);
+  add_subcommand("add-ca", "Append a new CA to ca.pem, and issue with it from now on", run_add_authority);
+  add_subcommand("remove-old-cas", "Revoke every certificate that is not from the newest CA", run_remove_authorities);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,48 @@
+#include <list>
+
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+using testing::StartsWith;
+
+class MetricsPortTest : public testing::Test {
+ protected:
+  MetricsPortTest() { cluster.start_cluster(); }
+
+  void send_request_start(const LoopbackSocket& connection, std::string_view text) const {
+    ASSERT_TRUE(connection.connect_to_port(port));
+    connection.send_bytes(std::as_bytes(std::span(text)));
+  }
+
+  TestCluster cluster{{.replica_count = 1}};
+  std::uint16_t port = cluster.get_node(1).metrics_port;
+};
+
+TEST_F(MetricsPortTest, OversizedRequestIsRefusedBeforeItEnds) {
+  std::string request = "GET /livez HTTP/1.1\r\nHost: localhost\r\nX-Long: ";
+  request.resize(16 * kKibibyte, 'a');
+  const LoopbackSocket long_header;
+  send_request_start(long_header, request);
+  EXPECT_THAT(long_header.receive_bytes(12), testing::AnyOf("HTTP/1.1 431", ""));
+
+  const LoopbackSocket long_body;
+  send_request_start(long_body, "POST /livez HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000000\r\n\r\n");
+  EXPECT_EQ(long_body.receive_bytes(12), "HTTP/1.1 501");
+  EXPECT_THAT(fetch_http(port, "/livez"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(MetricsPortTest, UnfinishedRequestsDoNotBlockOthers) {
+  std::list<LoopbackSocket> connections(300);
+  for (const LoopbackSocket& connection : connections) send_request_start(connection, "GET /livez HTTP/1.1\r\n");
+  EXPECT_THAT(fetch_http(port, "/livez"), StartsWith("HTTP/1.1 200"));
+  // That answer did not have to wait for a timeout: the newest of the others is still open.
+  const std::string_view request_end = "Host: localhost\r\n\r\n";
+  connections.back().send_bytes(std::as_bytes(std::span(request_end)));
+  EXPECT_EQ(connections.back().receive_bytes(12), "HTTP/1.1 200");
+  EXPECT_EQ(connections.front().receive_bytes(12), "");
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test

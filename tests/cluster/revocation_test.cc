@@ -1,0 +1,123 @@
+// Runs the revocation procedure of docs/security.md, with its commands taken from that file.
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "cluster/deposit_load.h"
+#include "cluster/test_cluster.h"
+#include "tls/certificates.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> read_documented_steps() {
+  const std::string text = read_file(fs::path(FLATLOG_SOURCE_DIRECTORY) / "docs/security.md");
+  const std::size_t section_start = text.find("\n## Revoke\n");
+  const std::size_t section_end = text.find("\n## ", section_start + 1);
+  const std::string_view fence = "```sh\n";
+  std::vector<std::string> steps;
+  for (std::size_t start = text.find(fence, section_start); start < section_end; start = text.find(fence, start)) {
+    start += fence.size();
+    steps.push_back(text.substr(start, text.find("```", start) - start));
+  }
+  return steps;
+}
+
+// The cluster's directory stands for all machines, and operator_directory for the one that keeps ca.key.
+class RevocationTest : public testing::Test {
+ protected:
+  RevocationTest() {
+    EXPECT_THAT(cluster.run_command({"admin", "issue-certificate", "--name", "gateway-7"}), Succeeds());
+    EXPECT_THAT(cluster.run_command({"admin", "issue-certificate", "--name", "alice", "--role", "admin"}), Succeeds());
+    fs::copy(cluster.get_config_path(), operator_directory.get_path());
+    fs::copy(installed_path, issued_path);
+    cluster.start_cluster();
+  }
+
+  [[nodiscard]] int run_step(const std::string& commands) const {
+    const std::string script = fmt::format("cd '{}'\nPATH='{}':$PATH\n{}", operator_directory.get_path().string(),
+                                           fs::path(FLATLOG_EXECUTABLE).parent_path().string(), commands);
+    return ChildProcess({.arguments = {"/bin/sh", "-e", "-c", script}}).wait_for_exit();
+  }
+
+  void install_file(const std::string& name, const std::string& installed_name) const {
+    fs::copy(issued_path / name, installed_path / "temporary");
+    fs::rename(installed_path / "temporary", installed_path / installed_name);
+  }
+
+  std::size_t count_reloads(ReplicaId id) {
+    const std::string log = read_file(cluster.get_nodes().get_log_path(id));
+    std::size_t reload_count = 0;
+    for (std::size_t offset = 0; (offset = log.find("reloaded TLS", offset)) != std::string::npos; ++offset)
+      ++reload_count;
+    return reload_count;
+  }
+
+  // Waits for the reloads, where the procedure waits a second.
+  void install_files(const std::vector<std::string>& names) {
+    const std::array reload_counts = {count_reloads(1), count_reloads(2), count_reloads(3)};
+    for (const std::string& name : names) install_file(name, name);
+    for (const ReplicaId id : {1, 2, 3}) {
+      wait_until("the reload", [&] { return count_reloads(id) > reload_counts.at(id - 1); });
+    }
+  }
+
+  CommandResult read_balance_as(const std::string& name) const {
+    return cluster.run_command({"ledger", "balance", "--account", "1", "--certificate", name});
+  }
+
+  TestCluster cluster{{.init_arguments = {"--tls"}}};
+  TemporaryDirectory operator_directory;
+  fs::path installed_path = cluster.get_directory() / "tls";
+  fs::path issued_path = operator_directory.get_path() / "tls";
+};
+
+TEST_F(RevocationTest, DocumentedProcedureRevokesOldKeysAndKeepsRolesAndSessions) {
+  const std::vector<std::string> steps = read_documented_steps();
+  ASSERT_EQ(steps.size(), 3);
+  cluster.deposit_amount(1, 5);
+  install_file("node-1.key", "leaked.key");
+  DepositLoad load(cluster);
+  load.wait_for_acknowledgements(100);
+
+  EXPECT_NE(run_step(steps[2]), 0) << "there is no old CA yet";
+  ASSERT_EQ(run_step(steps[0]), 0);
+  install_files({"ca.pem"});
+  EXPECT_NE(run_step(steps[2]), 0) << "the certificates in use are still from the old CA";
+  ASSERT_EQ(run_step(steps[1]), 0);
+  std::vector<std::string> names;
+  for (const std::string& name : list_certificate_names(issued_path))
+    names.insert(names.end(), {name + ".key", name + ".pem"});
+  install_files(names);
+  EXPECT_THAT(read_balance_as("gateway-7"), Succeeds());
+  ASSERT_EQ(run_step(steps[2]), 0);
+  install_files({"ca.pem"});
+  EXPECT_THAT(read_balance_as("gateway-7"), testing::AnyOf(FailsWith("CA"), FailsWith("unknown ca")));
+  for (const ReplicaId id : {1, 2, 3}) cluster.restart_node(id);
+
+  load.wait_for_acknowledgements(100);
+  expect_consistent_state(cluster, load.finish_load(), 3);
+  install_file("node-1.pem", "leaked.pem");
+  EXPECT_THAT(read_balance_as("leaked"), FailsWith("key values mismatch"));
+  cluster.run_request({"admin", "snapshot", "--certificate", "alice"});
+  const std::string index = cluster.deposit_amount(1, 5).at("index").dump();
+  EXPECT_THAT(cluster.run_command({"tail", "--from", index, "--to", index}), Succeeds());
+}
+
+TEST_F(RevocationTest, IssuesWithCaThatWasAppendedByHand) {
+  const TemporaryDirectory other;
+  create_certificate_authority(other.get_path(), cluster.get_nodes().get_config().cluster_id);
+  fs::copy(other.get_path() / "ca.key", issued_path / "ca.key", fs::copy_options::overwrite_existing);
+  const Arguments arguments = {"admin",  "issue-certificate", "--name",
+                               "client", "--config",          operator_directory.get_path() / "cluster.toml"};
+  EXPECT_THAT(run_flatlog(arguments), FailsWith("is not the key of any CA"));
+  std::ofstream(issued_path / "ca.pem", std::ios::app) << read_file(other.get_path() / "ca.pem");
+  ASSERT_THAT(run_flatlog(arguments), Succeeds());
+  install_files({"ca.pem", "client.key", "client.pem"});
+  EXPECT_EQ(cluster.deposit_amount(1, 5).at("available"), 5);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
