@@ -55,11 +55,11 @@ class MetricsServer::Endpoint {
     for (const addrinfo* address = addresses; address != nullptr && !daemon_; address = address->ai_next) {
       const unsigned flags = MHD_USE_EPOLL_INTERNAL_THREAD | (address->ai_family == AF_INET6 ? MHD_USE_DUAL_STACK : 0);
       // The library stops accepting at its own limit, which leaves room for the connections that are being closed.
-      daemon_.reset(MHD_start_daemon(flags, port, nullptr, nullptr, handle_request, this,   //
-                                     MHD_OPTION_SOCK_ADDR, address->ai_addr,                //
-                                     MHD_OPTION_CONNECTION_LIMIT, 2 * kMaxConnectionCount,  //
+      daemon_.reset(MHD_start_daemon(flags, port, nullptr, nullptr, handle_request, this,       //
+                                     MHD_OPTION_SOCK_ADDR, address->ai_addr,                    //
+                                     MHD_OPTION_CONNECTION_LIMIT, 2 * kMaxConnectionCount,      //
                                      MHD_OPTION_CONNECTION_MEMORY_LIMIT, kMaxHttpRequestBytes,  //
-                                     MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,    //
+                                     MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,        //
                                      MHD_OPTION_NOTIFY_CONNECTION, track_connection, this, MHD_OPTION_END));
     }
     freeaddrinfo(addresses);
