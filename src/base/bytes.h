@@ -1,6 +1,8 @@
 // Conversions between fixed-layout structs and bytes. All formats are little-endian.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <type_traits>
@@ -44,6 +46,14 @@ void store_struct(MutableBytes bytes, const T& value) {
 inline void copy_bytes(MutableBytes destination, Bytes source) {
   CHECK(destination.size() >= source.size());
   if (!source.empty()) std::memcpy(destination.data(), source.data(), source.size());
+}
+
+// Like load_struct, for a T that has grown at its end: the fields that `bytes` lacks are zero.
+template <FixedLayout T>
+T load_extended_struct(Bytes bytes) {
+  std::array<std::byte, sizeof(T)> extended{};
+  copy_bytes(extended, bytes.first(std::min(bytes.size(), sizeof(T))));
+  return load_struct<T>(extended);
 }
 
 constexpr std::size_t round_up(std::size_t value, std::size_t multiple) {

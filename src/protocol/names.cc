@@ -2,6 +2,7 @@
 #include <array>
 
 #include "protocol/admin_messages.h"
+#include "protocol/result_record.h"
 
 namespace flatlog {
 namespace {
@@ -38,6 +39,10 @@ const char* get_name(Role role) noexcept {
 
 const char* get_name(RecoveryState state) noexcept {
   return find_name(state, std::array{"verified", "unverified", "damaged"});
+}
+
+const char* get_name(ResultState state) noexcept {
+  return find_name(state, std::array{"consistent", "disputed", "outvoted", "diverged"});
 }
 
 const char* get_recovery_state_name(const ReplicaStatus& status) noexcept {

@@ -7,8 +7,10 @@
 
 #include "base/units.h"
 #include "protocol/admin_messages.h"
+#include "protocol/clock_anchor.h"
 #include "protocol/entry.h"
 #include "protocol/frame.h"
+#include "protocol/result_record.h"
 
 namespace flatlog {
 
@@ -21,6 +23,7 @@ enum class PeerMessageType : std::uint16_t {
   kAppendResponse = 6,
   kTimeoutNow = 7,  // Only a PeerHeader.
   kSettingsReport = 8,
+  kClockNotice = 9,  // Only to a peer of feature level 1.
 };
 
 // Even types answer a request, or go to the leader.
@@ -37,7 +40,8 @@ struct PeerHeader {
   std::uint8_t is_disk_stalled = 0;
   std::uint8_t is_log_full = 0;
   std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
-  std::array<std::uint8_t, 4> reserved{};
+  ResultState result_state = ResultState::kConsistent;
+  std::array<std::uint8_t, 3> reserved{};
 };
 static_assert(sizeof(PeerHeader) == 32);
 
@@ -54,6 +58,7 @@ struct VoteResponse {
   std::uint64_t candidate_incarnation_id = 0;
   Nanoseconds wall_time_ns = 0;
   std::uint64_t is_granted = 0;
+  ClockAnchor clock_anchor;  // Absent below feature level 1.
 };
 
 // Followed by entries. Without any, it is a heartbeat.
@@ -83,10 +88,23 @@ struct AppendResponse {
   AppendStatus status = AppendStatus::kAccepted;
 };
 
+struct ClockNotice {
+  PeerHeader header;
+  ClockAnchor anchor;
+};
+
+struct MemberReport {
+  std::uint64_t max_state_machine_version = 0;
+  ResultProbe probe;
+  Nanoseconds wall_time_ns = 0;
+  Term clock_term = 0;  // Of its ClockAnchor.
+};
+
 // A follower's local settings, from which the leader derives the cluster's.
 struct SettingsReport {
   PeerHeader header;
   ClusterSettings settings;
+  MemberReport member;  // Absent below feature level 1.
 };
 
 inline constexpr std::size_t kMaxPeerFrameBytes = 64 * kKibibyte;

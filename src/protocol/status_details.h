@@ -6,9 +6,11 @@
 #include <cstdint>
 #include <string>
 
+#include "base/units.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry.h"
 #include "protocol/host_status.h"
+#include "protocol/result_record.h"
 
 namespace flatlog {
 
@@ -41,6 +43,8 @@ struct ArchiveStatus {
   std::uint64_t segment_count = 0;
 };
 
+inline constexpr Nanoseconds kMaxWallClockOffsetNs = 5 * kSecond;
+
 // Fields are only appended, and zero must mean "unknown": that is what a reader gets from an older node.
 struct StatusDetails {
   std::array<char, 16> version{};  // Of the node's executable, padded with zeros.
@@ -50,16 +54,24 @@ struct StatusDetails {
   HostStatus host;
   std::uint64_t snapshot_size_bytes = 0;
   ArchiveStatus archive;
+  StateMachineVersion state_machine_version = 0;      // In force at applied_index.
+  StateMachineVersion min_state_machine_version = 0;  // The range that the executable implements.
+  StateMachineVersion max_state_machine_version = 0;
+  ResultState result_state = ResultState::kConsistent;
+  std::uint8_t reserved = 0;
+  Index confirmed_result_index = 0;  // The node's results before it are those that the cluster recorded.
+  Nanoseconds log_time_ns = 0;
+  Nanoseconds wall_clock_offset_ns = 0;  // The node's wall clock minus log time.
+  Nanoseconds log_time_slowdown_ns = 0;  // What log time has yet to lose by running at half speed.
 
+  [[nodiscard]] bool has_clock_disagreement() const {
+    return wall_clock_offset_ns > kMaxWallClockOffsetNs || wall_clock_offset_ns < -kMaxWallClockOffsetNs;
+  }
   [[nodiscard]] std::string get_version() const { return decode_text(version); }
 };
 static_assert(sizeof(ReplyHeader) + sizeof(StatusDetails) <= kMaxReplyBytes);
 
 // Accepts the payload of any version: missing fields are zero, and unknown ones are ignored.
-inline StatusDetails decode_status_details(Bytes payload) {
-  std::array<std::byte, sizeof(StatusDetails)> bytes{};
-  copy_bytes(bytes, payload.first(std::min(payload.size(), bytes.size())));
-  return load_struct<StatusDetails>(bytes);
-}
+inline StatusDetails decode_status_details(Bytes payload) { return load_extended_struct<StatusDetails>(payload); }
 
 }  // namespace flatlog

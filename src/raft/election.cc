@@ -9,7 +9,6 @@ namespace flatlog {
 namespace {
 
 constexpr int kMaxBackoffExponent = 4;
-constexpr Nanoseconds kMaxWallTimeNs = 9'000'000'000 * kSecond;  // Keeps log time from overflowing.
 
 }  // namespace
 
@@ -26,6 +25,8 @@ bool Raft::can_campaign() const {
       log_.get_membership().has_voter(options_.id) || log_.get_committed_membership().has_voter(options_.id);
   // So may a learner, if a candidate counts it as a voter through a promotion that it has not received.
   const bool is_blocking_learner = peers_.get_local().is_member && outdated_candidate_term_ == state_.term;
+  // A diverged replica campaigns only if its log blocks another candidate, and then hands over leadership.
+  if (peers_.get_local().has_diverged() && outdated_candidate_term_ != state_.term) return false;
   return (is_voter || is_blocking_learner) && !peers_.get_local().is_damaged() && !disk_.is_stalled && !is_stopping_ &&
          !is_installing_;
 }
@@ -138,7 +139,11 @@ InputStatus Raft::handle_vote_request(Peer& peer, const VoteRequest& request) {
   const VoteResponse response{
       make_header(is_pre_vote ? PeerMessageType::kPreVoteResponse : PeerMessageType::kVoteResponse,
                   sizeof(VoteResponse)),
-      request.proposed_term, candidate, host_.get_wall_ns(), is_granted ? 1U : 0U};
+      request.proposed_term,
+      candidate,
+      host_.get_wall_ns(),
+      is_granted ? 1U : 0U,
+      log_clock_.export_anchor(monotonic_ns_)};
   host_.send_frame(peer, view_bytes(response));
   return InputStatus::kDone;
 }
@@ -154,7 +159,8 @@ void Raft::handle_vote_response(Peer& peer, const VoteResponse& response) {
     peer.vote.is_granted = true;
     peer.vote.is_granted_verified |= peer.is_verified() || is_mutation_active("count_unverified_votes");
     peer.vote.is_granted_as_recorded |= response.header.incarnation_id == peer.recorded_incarnation_id;
-    peer.vote.wall_offset_ns = std::clamp<Nanoseconds>(response.wall_time_ns, 0, kMaxWallTimeNs) - monotonic_ns_;
+    peer.vote.wall_offset_ns = clamp_time_ns(response.wall_time_ns) - monotonic_ns_;
+    peer.vote.clock_anchor = import_anchor(response.clock_anchor, monotonic_ns_);
   }
   count_votes();
 }

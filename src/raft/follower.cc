@@ -34,6 +34,7 @@ InputStatus Raft::handle_append_request(Peer& peer, const AppendRequest& request
   if (role_ != Role::kFollower || leader_id_ != peer.id) become_follower(peer.id);
   failed_candidacy_count_ = 0;
   leader_contact_ns_ = now_ns_;
+  if (request.header.feature_level == 0) adopt_clock_anchor({ClockSource::kWallClocks, state_.term});
   reset_election_deadline();
   is_fetch_needed_ = request.is_fetch_needed != 0;
   session_.stream_id = request.stream_id;
@@ -108,12 +109,7 @@ void Raft::run_follower() {
 }
 
 void Raft::send_append_response(const Peer& peer, AppendStatus status) {
-  if (now_ns_ >= session_.next_report_ns) {
-    const SettingsReport report{make_header(PeerMessageType::kSettingsReport, sizeof(SettingsReport)),
-                                options_.local_settings};
-    host_.send_frame(peer, view_bytes(report));
-    session_.next_report_ns = now_ns_ + options_.election_timeout_ns;
-  }
+  if (now_ns_ >= session_.next_report_ns) send_settings_report(peer);
   // Committed entries match the log of every leader of this term or a later one.
   const Index received_index = std::max(session_.matched_index, log_.get_commit_index());
   const Index match_index =

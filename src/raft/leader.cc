@@ -1,6 +1,4 @@
 // Appending, replication, commit, read confirmation and check-quorum.
-#include <limits>
-
 #include "base/logging.h"
 #include "base/mutation.h"
 #include "raft/raft.h"
@@ -35,14 +33,11 @@ void Raft::become_leader() {
   rejoin_index_ = 0;
   has_quorum_log_space_ = true;
 
-  // Log time catches up with an outage, but only as far as the clocks of a majority agree.
-  const Nanoseconds wall_offset_ns = peers_.get_quorum_value([](const Peer& peer) {
-    return peer.vote.is_granted ? peer.vote.wall_offset_ns : std::numeric_limits<Nanoseconds>::min();
-  });
-  log_clock_.start_at(std::max(log_.get_last_timestamp_ns(), monotonic_ns_ + wall_offset_ns), monotonic_ns_);
+  start_log_clock();
 
   peers_.get_local().progress = {.settings = options_.local_settings};
   for (Peer* peer : peers_.get_others()) reset_progress(*peer);
+  send_clock_notices();
   term_start_index_ = log_.get_last_index() + 1;
   if (log_.get_last_index() == 0) {
     const Membership founding_membership = log_.get_membership();
@@ -91,11 +86,13 @@ void Raft::append_incarnation_records() {
 
 bool Raft::can_serve() const {
   const bool has_committed = log_.get_commit_index() >= term_start_index_ || is_mutation_active("serve_before_no_op");
-  return is_leader() && is_verified() && has_committed && !is_transferring() && !is_stopping_;
+  return is_leader() && is_verified() && has_committed && !is_transferring() && !is_stopping_ &&
+         result_state_ == ResultState::kConsistent;
 }
 
 bool Raft::is_newly_elected() const {
-  return is_leader() && now_ns_ < quorum_deadline_ns_ && is_verified() && !is_transferring() && !is_stopping_;
+  return is_leader() && now_ns_ < quorum_deadline_ns_ && is_verified() && !is_transferring() && !is_stopping_ &&
+         result_state_ == ResultState::kConsistent;
 }
 
 bool Raft::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes) const {
@@ -182,7 +179,7 @@ void Raft::advance_commit() {
 
 void Raft::run_leader_timers() {
   next_timer_ns_ = now_ns_ + options_.heartbeat_interval_ns;
-  log_clock_.slew_toward(host_.get_wall_ns(), monotonic_ns_);
+  run_log_clock();
   Peer::Progress& local = peers_.get_local().progress;
   local.last_response_ns = now_ns_;
   if (is_verified()) local.verified_response_ns = now_ns_;

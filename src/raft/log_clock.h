@@ -1,30 +1,46 @@
 #pragma once
 
-#include <algorithm>
+#include <optional>
 
-#include "flatlog/types.h"
+#include "base/units.h"
+#include "protocol/clock_anchor.h"
 
 namespace flatlog {
 
-// A leader's source of entry timestamps. It runs on the monotonic clock, so a jump of the wall clock
-// changes only its speed, by at most 10%.
+// The longest outage that wall clocks can establish without an operator.
+inline constexpr Nanoseconds kMaxOutageStepNs = 600 * kSecond;
+
+// Limits a time from a frame or a wall clock, so that log time cannot overflow.
+Nanoseconds clamp_time_ns(Nanoseconds time_ns);
+// Converts an anchor that was just received to the local monotonic clock.
+ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns);
+// Returns the anchor that reflects more of the leaders' decisions. Of two copies of one anchor, it returns the one
+// that was delayed less.
+const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second);
+
+// Log time as one replica knows it. It runs on the monotonic clock. A leader steers it, and followers copy it, so
+// that the next leader continues it. docs/consensus.md has the rules.
 class LogClock {
  public:
-  void start_at(Nanoseconds log_time_ns, Nanoseconds monotonic_ns) {
-    offset_ns_ = log_time_ns - monotonic_ns;
-    last_slew_ns_ = monotonic_ns;
-  }
+  [[nodiscard]] const ClockAnchor& get_anchor() const { return anchor_; }
+  void set_anchor(const ClockAnchor& anchor) { anchor_ = anchor; }
+  // Returns the anchor as a frame carries it.
+  [[nodiscard]] ClockAnchor export_anchor(Nanoseconds monotonic_ns) const;
+  [[nodiscard]] bool is_known() const { return anchor_.source == ClockSource::kLeader; }
+  // Precondition: is_known().
+  [[nodiscard]] Nanoseconds get_log_time_ns(Nanoseconds monotonic_ns) const { return monotonic_ns + anchor_.offset_ns; }
 
-  void slew_toward(Nanoseconds wall_ns, Nanoseconds monotonic_ns) {
-    const Nanoseconds limit_ns = (monotonic_ns - last_slew_ns_) / 10;
-    offset_ns_ += std::clamp(wall_ns - get_log_time_ns(monotonic_ns), -limit_ns, limit_ns);
-    last_slew_ns_ = monotonic_ns;
-  }
+  // ---- Leader. `error_ns` is the wall clocks' time minus log time. ----
 
-  [[nodiscard]] Nanoseconds get_log_time_ns(Nanoseconds monotonic_ns) const { return monotonic_ns + offset_ns_; }
+  // Continues from the anchor. `wall_time_ns` is what a majority of wall clocks have reached.
+  void start_term(Term term, Nanoseconds last_timestamp_ns, Nanoseconds wall_time_ns, Nanoseconds monotonic_ns);
+  // Corrects drift, and carries out a slowdown.
+  void slew_time(std::optional<Nanoseconds> error_ns, Nanoseconds monotonic_ns);
+  // Steps forward, or starts a slowdown. An `error_ns` of 0 ends a slowdown.
+  void remove_error(Nanoseconds error_ns);
 
  private:
-  Nanoseconds offset_ns_ = 0;
+  ClockAnchor anchor_;
   Nanoseconds last_slew_ns_ = 0;
 };
 

@@ -34,6 +34,7 @@ struct Peer {
     bool is_granted_verified = false;
     bool is_granted_as_recorded = false;
     Nanoseconds wall_offset_ns = 0;  // Its wall clock minus the local monotonic clock.
+    ClockAnchor clock_anchor;
   } vote;
 
   // The leader's record, reset for each term and each incarnation.
@@ -52,9 +53,14 @@ struct Peer {
     std::uint64_t verified_read_round = 0;
     Nanoseconds verified_response_ns = 0;
     ClusterSettings settings;  // state_machine_id is 0 until it reports.
+    MemberReport report;
+    Nanoseconds report_ns = 0;       // When both arrived.
+    Nanoseconds wall_offset_ns = 0;  // report.wall_time_ns minus the local monotonic clock at that time.
+    Nanoseconds next_clock_notice_ns = 0;
   } progress;
 
   [[nodiscard]] bool is_verified() const { return header.recovery_state == RecoveryState::kVerified && !is_superseded; }
+  [[nodiscard]] bool has_diverged() const { return header.result_state >= ResultState::kOutvoted; }
   [[nodiscard]] bool is_damaged() const { return header.recovery_state == RecoveryState::kDamaged; }
 };
 

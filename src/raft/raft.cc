@@ -14,7 +14,7 @@ std::size_t get_fixed_size(PeerMessageType type) {
       return sizeof(VoteRequest);
     case PeerMessageType::kPreVoteResponse:
     case PeerMessageType::kVoteResponse:
-      return sizeof(VoteResponse);
+      return offsetof(VoteResponse, clock_anchor);
     case PeerMessageType::kAppendRequest:
       return sizeof(AppendRequest);
     case PeerMessageType::kAppendResponse:
@@ -22,7 +22,9 @@ std::size_t get_fixed_size(PeerMessageType type) {
     case PeerMessageType::kTimeoutNow:
       return sizeof(PeerHeader);
     case PeerMessageType::kSettingsReport:
-      return sizeof(SettingsReport);
+      return offsetof(SettingsReport, member);
+    case PeerMessageType::kClockNotice:
+      return sizeof(ClockNotice);
   }
   return kMaxPeerFrameBytes + 1;
 }
@@ -88,7 +90,8 @@ PeerHeader Raft::make_header(PeerMessageType type, std::size_t size_bytes) const
           .recovery_state = saved_state_.recovery_state,
           .is_disk_stalled = disk_.is_stalled,
           .is_log_full = disk_.is_log_full,
-          .feature_level = kFeatureLevel};
+          .feature_level = kFeatureLevel,
+          .result_state = result_state_};
 }
 
 bool Raft::has_cluster_feature_level(std::uint8_t feature_level) const {
@@ -128,13 +131,17 @@ InputStatus Raft::dispatch_frame(Peer& peer, const PeerHeader& header, Bytes fra
       if (is_current && is_leader()) handle_append_response(peer, load_struct<AppendResponse>(frame));
       break;
     case PeerMessageType::kSettingsReport:
-      if (is_current && is_leader()) peer.progress.settings = load_struct<SettingsReport>(frame).settings;
+      if (is_current && is_leader()) handle_settings_report(peer, load_extended_struct<SettingsReport>(frame));
+      break;
+    case PeerMessageType::kClockNotice:
+      if (is_current && !is_leader())
+        adopt_clock_anchor(import_anchor(load_struct<ClockNotice>(frame).anchor, monotonic_ns_));
       break;
     case PeerMessageType::kTimeoutNow:
       if (is_current && peer.id == leader_id_ && can_campaign()) start_candidacy(/*is_transfer=*/true);
       break;
     default:
-      handle_vote_response(peer, load_struct<VoteResponse>(frame));
+      handle_vote_response(peer, load_extended_struct<VoteResponse>(frame));
   }
   return InputStatus::kDone;
 }

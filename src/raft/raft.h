@@ -25,6 +25,8 @@ struct RaftOptions {
   std::size_t max_append_bytes = 0;  // Entries per frame; at least kMaxEntryBytes.
   ClusterSettings local_settings;
   std::uint64_t random_seed = 0;
+  StateMachineVersion min_state_machine_version = 1;
+  StateMachineVersion max_state_machine_version = 1;
 };
 
 struct VoteState {
@@ -53,6 +55,8 @@ class RaftHost {
   // The log was truncated or reset to `index` while all of it was durable.
   virtual void restart_writer(Index index) = 0;
   [[nodiscard]] virtual Nanoseconds get_wall_ns() const = 0;
+  // For restore_clock_anchor in the next process of the same boot.
+  virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
 };
 
 enum class InputStatus : std::uint8_t {
@@ -147,6 +151,22 @@ class Raft {
   // Returns the settings that all members support, if they differ from `current`.
   [[nodiscard]] std::optional<ClusterSettings> find_new_settings(const ClusterSettings& current) const;
 
+  // ---- Reports (member_reports.cc) ----
+
+  // A replica serves only while it is kConsistent. From kOutvoted on, it hands over leadership and avoids it.
+  void set_result_state(ResultState state);
+  [[nodiscard]] ResultState get_result_state() const { return result_state_; }
+  // A follower sends a new probe with its next response.
+  void report_result_probe(const ResultProbe& probe);
+
+  // ---- Log time (log_time.cc) ----
+
+  void restore_clock_anchor(const ClockAnchor& anchor) { log_clock_.set_anchor(anchor); }
+  [[nodiscard]] const LogClock& get_log_clock() const { return log_clock_; }
+  // Leader only. Steps log time forward to a majority's wall clocks, or slows it until they reach it. A cancellation
+  // only ends such a slowdown.
+  Reason adopt_wall_clocks(bool is_cancellation);
+
  private:
   // raft.cc
   [[nodiscard]] bool is_vote_unsaved() const;
@@ -225,6 +245,21 @@ class Raft {
   void transfer_if_unfit();
   Reason append_membership(const Membership& membership);
 
+  // member_reports.cc
+  void send_settings_report(const Peer& leader);
+  void handle_settings_report(Peer& peer, const SettingsReport& report);
+  [[nodiscard]] bool has_current_report(const Peer& peer) const;
+  // Returns the id of the state machine in the version that should follow `current_id`.
+  [[nodiscard]] std::uint64_t select_state_machine_id(std::uint64_t current_id) const;
+
+  // log_time.cc
+  void start_log_clock();
+  void run_log_clock();
+  void send_clock_notices();
+  void adopt_clock_anchor(const ClockAnchor& anchor);
+  // Returns the wall clocks' time minus log time, as far as a majority of them agree. Nullopt if too few have reported.
+  [[nodiscard]] std::optional<Nanoseconds> find_clock_error_ns() const;
+
   const RaftOptions options_;
   ReplicatedLog& log_;
   RaftHost& host_;
@@ -241,6 +276,9 @@ class Raft {
   Nanoseconds now_ns_ = 0;
   Nanoseconds bare_majority_deadline_ns_ = 0;
   bool is_stopping_ = false;
+  ResultState result_state_ = ResultState::kConsistent;
+  ResultProbe result_probe_;
+  LogClock log_clock_;
 
   // Election.
   Nanoseconds election_deadline_ns_ = 0;
@@ -270,7 +308,6 @@ class Raft {
   bool is_repair_allowed_ = false;
 
   // Leader.
-  LogClock log_clock_;
   Index term_start_index_ = 0;
   Index rejoin_index_ = 0;
   bool is_rejoin_round_needed_ = false;

@@ -75,7 +75,7 @@ struct Replica::Parts final : StatusSource {
     create_peer_agents(environment);
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, client_channels, peer_router, fetch_channel,
-                       snapshotter, environment.process, status, details},
+                       snapshotter, environment.process, status, details, environment.devices.marker},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();

@@ -29,6 +29,9 @@ struct PublishedState {
   // The precondition of Storage::begin_repair holds. On an observer, the fetcher stores it.
   mutable std::atomic<bool> is_repair_allowed = false;
 
+  // Set for good once the serving or the background instance has other results than the cluster.
+  mutable std::atomic<bool> has_diverged = false;
+
   // The fetcher stores these, for the stream server's staleness_ns.
   mutable std::atomic<bool> is_fetching = false;
   mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.

@@ -39,7 +39,9 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .max_append_bytes =
               std::clamp(config.queue_size_bytes / 8, kMaxEntryBytes, kMaxPeerFrameBytes - sizeof(AppendRequest)),
           .local_settings = parts.state.get_local_settings(),
-          .random_seed = random_seed};
+          .random_seed = random_seed,
+          .min_state_machine_version = parts.state.get_type().min_version,
+          .max_state_machine_version = parts.state.get_type().max_version};
 }
 
 VoteState get_vote_state(const HardState& state) {
@@ -69,9 +71,12 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       raft_(make_raft_options(parts, random_seed), log_, *this),
       replies_(parts.client_channels, raft_, parts.state, config_, arena),
       admission_(parts.replica, parts.published.faults, parts.client_channels, raft_, log_, parts.state, replies_,
-                 arena) {}
+                 arena),
+      auditor_(parts.replica, raft_, log_, parts.state, replies_),
+      clock_keeper_(parts.replica, parts.marker) {}
 
 void Sequencer::recover() {
+  raft_.restore_clock_anchor(clock_keeper_.recover_anchor());
   const RecoveredState recovered = parts_.replica.storage.recover(*this);
   details_.local_settings = parts_.state.get_local_settings();
   hard_state_ = recovered.hard_state;
@@ -128,6 +133,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
 
   if (!is_installing_) {
     work_count += apply_entries();
+    auditor_.check_applied_entries();
     work_count += replies_.complete_queries();
   }
   replies_.publish_replies();
@@ -280,6 +286,7 @@ std::size_t Sequencer::publish_notice() {
 void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
   admission_.run_timers();
+  if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
   store_if_changed(has_follower_quorum_, raft_.has_follower_quorum());
   publish_status(now_ns);
   log_wait_reason(now_ns);
@@ -292,6 +299,8 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
 
 void Sequencer::publish_status(Nanoseconds now_ns) {
   raft_.fill_status(status_);
+  // Readiness checks and rolling restarts wait for the verified state.
+  if (raft_.get_peers().get_local().has_diverged()) status_.recovery_state = RecoveryState::kUnverified;
   status_.is_serving = admission_.is_serving() ? 1 : 0;
   if (!is_installing_) {
     const ReplicatedState& state = parts_.state;
@@ -302,7 +311,11 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
     status_.window_slot_count = state.get_sessions().get_window_slot_count();
     status_.state_machine_occupancy = state.get_state_machine().get_occupancy();
     status_.settings = state.get_settings();
+    // Tools of version 0.1 know the id only without a version in it.
+    if (state.get_version() != 0) status_.settings.state_machine_id = state.get_local_settings().state_machine_id;
+    auditor_.fill_details(details_);
   }
+  clock_keeper_.fill_details(raft_, details_);
   parts_.snapshotter.fill_status(status_, now_ns);
   const StorageStatistics& storage = parts_.replica.storage.get_statistics();
   status_.first_retained_index = std::min(storage.first_retained_index.load(), parts_.ring.get_first_index());

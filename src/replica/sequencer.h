@@ -6,9 +6,11 @@
 #include "base/agent.h"
 #include "raft/raft.h"
 #include "replica/admission.h"
+#include "replica/clock_keeper.h"
 #include "replica/peer_router.h"
 #include "replica/replica.h"
 #include "replica/reply_router.h"
+#include "replica/result_auditor.h"
 #include "replica/snapshotter.h"
 
 namespace flatlog {
@@ -26,6 +28,7 @@ struct SequencerParts {
   const ProcessStatistics& process;
   Seqlock<ReplicaStatus>& status;
   Seqlock<StatusDetails>& details;  // The fields that only the sequencer knows.
+  MarkerPage& marker;
 };
 
 // The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
@@ -52,6 +55,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
   void restart_writer(Index index) override;
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
+  void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
   void load_snapshot(SnapshotReader& reader) override;
   void replay_entry(const Entry& entry) override;
 
@@ -77,6 +81,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Raft raft_;
   ReplyRouter replies_;
   Admission admission_;
+  ResultAuditor auditor_;
+  ClockKeeper clock_keeper_;
 
   DiskState disk_;
   HardState hard_state_;  // Saved, or being saved.

@@ -65,6 +65,8 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
 void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
+  // The newest snapshot and the log after it stay, so that a correct executable can replay them.
+  if (replica_.published.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
   if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > applied_index) {
     return run_as_owner(&Snapshotter::load_snapshot);
@@ -117,6 +119,10 @@ bool Snapshotter::apply_entries(Index last_index) {
     const std::optional<Entry> entry = take_entry(entries);
     CHECK(entry.has_value());
     state_.apply_entry(*entry);
+    if (state_.get_result_checker().get_divergence()) {
+      replica_.published.has_diverged = true;
+      break;
+    }
     applied_bytes_ += get_entry_size(entry->payload.size());
     if (entry->header.type == EntryType::kCommand && entry->header.index > recovered_index_) {
       result_counter_.count_result(state_.get_last_result().get_result(), now_ns);
@@ -174,6 +180,7 @@ void Snapshotter::write_snapshot() {
   });
   state_.save_snapshot(*writer);
   const SnapshotInfo info = writer->finish_content(state_.get_applied_id());
+  if (replica_.published.has_diverged) return;
   writer->publish_snapshot();
   applied_bytes_ = 0;
   snapshot_count_.add();

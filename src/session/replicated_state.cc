@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "protocol/state_machine_id.h"
 #include "session/checksum_output.h"
 
 namespace flatlog {
@@ -26,6 +27,16 @@ StateMachineOptions merge_options(const StateMachineType& type, const StateMachi
   return merged;
 }
 
+void check_version(const StateMachineType& type, StateMachineVersion version, Index index) {
+  if (version >= type.min_version && version <= type.max_version) return;
+  throw_error(
+      "state machine \"{}\" has version {} at index {}, but this executable implements versions {} to {}; run one that "
+      "implements version {}{}",
+      type.name, version, index, type.min_version, type.max_version, version,
+      version < type.min_version ? " until the cluster has a later version, and then run `flatlog admin snapshot`"
+                                 : "");
+}
+
 void check_capacity(std::string_view name, std::uint64_t logged_value, std::uint64_t local_value) {
   if (logged_value <= local_value) return;
   throw_error("the cluster uses {0}={1}, but this replica has {0}={2}; set it to at least {1} and start again", name,
@@ -39,8 +50,13 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
     : type_(type),
       state_machine_(type.create(merge_options(type, options), arena)),
       sessions_(arena, limits.max_sessions, limits.max_window_slots),
-      local_settings_{compute_checksum(std::as_bytes(std::span(type.name))) | 1, limits.max_sessions,
-                      limits.max_window_slots, state_machine_->get_local_settings()} {}
+      local_settings_{compute_name_id(type.name), limits.max_sessions, limits.max_window_slots,
+                      state_machine_->get_local_settings()} {
+  if (type.min_version == 0 || type.min_version > type.max_version) {
+    throw_error("state machine \"{}\" has min_version={} and max_version={}; expected 1 <= min_version <= max_version",
+                type.name, type.min_version, type.max_version);
+  }
+}
 
 [[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
   const EntryHeader& header = entry.header;
@@ -69,6 +85,7 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
     case EntryType::kNoOp:
       if (const auto record = decode_incarnation_record(header))
         extension_.incarnations.store_record(*record, membership_);
+      check_results(header);
       break;
     case EntryType::kCheckpoint:
       break;
@@ -95,6 +112,18 @@ void ReplicatedState::apply_command(const Entry& entry) {
   last_result_slot_ = &slot;
 }
 
+[[gnu::noinline]] void ReplicatedState::check_results(const EntryHeader& header) {
+  const std::optional<ResultRecord> record = decode_result_record(header);
+  if (!record) return;
+  result_checker_.check_record(*record, header.index, progress_.result_checksum);
+  if (const auto& divergence = result_checker_.get_divergence(); divergence && throws_on_divergence_) {
+    throw_error(
+        "a command between index {} and {} has another result than the cluster recorded, so this executable's version "
+        "{} of state machine \"{}\" differs from the cluster's; use the executable that the cluster ran",
+        divergence->last_matching_index, divergence->expected.index, version_, type_.name);
+  }
+}
+
 std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
   std::size_t entry_count = 0;
   std::size_t command_count = 0;
@@ -112,17 +141,20 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
 }
 
 [[gnu::noinline]] void ReplicatedState::apply_settings(const ClusterSettings& settings) {
-  if (settings.state_machine_id != local_settings_.state_machine_id) {
+  const std::optional<StateMachineVersion> version =
+      decode_version(local_settings_.state_machine_id, settings.state_machine_id);
+  if (!version) {
     throw_error("the log belongs to a state machine other than \"{}\"; run the one that the cluster was created with",
                 type_.name);
   }
+  check_version(type_, *version, progress_.applied_id.index);
   check_capacity("max_sessions", settings.max_sessions, local_settings_.max_sessions);
   check_capacity("max_window_slots", settings.max_window_slots, local_settings_.max_window_slots);
   for (std::size_t index = 0; index < type_.capacity_names.size(); ++index) {
     check_capacity(type_.capacity_names[index], settings.state_machine.capacities[index],
                    local_settings_.state_machine.capacities[index]);
   }
-  if (progress_.settings.state_machine_id == 0) state_machine_->apply_version(1);
+  if (std::exchange(version_, *version) != *version) state_machine_->apply_version(*version);
   progress_.settings = settings;
   state_machine_->apply_settings(settings.state_machine);
 }
@@ -156,10 +188,9 @@ void ReplicatedState::load_snapshot(SnapshotInput& input) {
   if (version == kStateFormatVersion) load_extension(input);
   input.read_bytes(view_mutable_bytes(progress_));
   const bool has_settings = progress_.settings.state_machine_id != 0;
-  if (has_settings) {
-    state_machine_->apply_version(1);
-    apply_settings(progress_.settings);
-  }
+  result_checker_ = {};
+  version_ = 0;
+  if (has_settings) apply_settings(progress_.settings);
   sessions_.load_snapshot(input);
   if (has_settings) state_machine_->load_snapshot(input);
 }

@@ -7,6 +7,7 @@
 #include "protocol/entry.h"
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
+#include "session/result_checker.h"
 #include "session/session_table.h"
 
 namespace flatlog {
@@ -28,7 +29,7 @@ class ReplicatedState {
                   Arena& arena);
 
   // Applies the next committed entry. Returns the new session's id for a registration, and 0 otherwise.
-  // Throws Error if the entry sets a capacity above this instance's, or names another state machine.
+  // Throws Error if the entry sets a capacity or a version that this instance lacks, or names another state machine.
   SessionId apply_entry(const Entry& entry);
 
   // Prefetches for the first kPrefetchGroupSize of `entries`, and removes them. Returns their count.
@@ -39,6 +40,9 @@ class ReplicatedState {
   // Returns the checksum of the bytes that save_snapshot writes, without the membership and the incarnations, so
   // that a restored cluster has the checksum of its origin.
   [[nodiscard]] std::uint64_t compute_state_checksum() const;
+
+  // From now on, apply_entry throws Error for a result checksum in the log that this instance did not reproduce.
+  void throw_on_divergence() { throws_on_divergence_ = true; }
 
   // For restoring a backup as a new cluster.
   void replace_membership(const Membership& membership) {
@@ -52,6 +56,10 @@ class ReplicatedState {
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
   [[nodiscard]] std::uint64_t get_result_checksum() const { return progress_.result_checksum; }
+  [[nodiscard]] const ResultChecker& get_result_checker() const { return result_checker_; }
+  [[nodiscard]] const StateMachineType& get_type() const { return type_; }
+  // The version in force, or 0 before the first settings entry.
+  [[nodiscard]] StateMachineVersion get_version() const { return version_; }
   // Precondition: the last applied entry is a command.
   [[nodiscard]] const WindowSlot& get_last_result() const { return *last_result_slot_; }
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
@@ -78,6 +86,7 @@ class ReplicatedState {
   };
 
   void apply_command(const Entry& entry);
+  void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
   void load_extension(SnapshotInput& input);
   void save_state(SnapshotOutput& output) const;
@@ -88,6 +97,9 @@ class ReplicatedState {
   ClusterSettings local_settings_;
   Progress progress_;
   const WindowSlot* last_result_slot_ = nullptr;
+  ResultChecker result_checker_;
+  StateMachineVersion version_ = 0;
+  bool throws_on_divergence_ = false;
   Membership membership_;
   SnapshotExtension extension_;
   mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.

@@ -17,19 +17,21 @@ struct MarkerState {
   std::array<std::uint8_t, 7> reserved{};
 };
 
-// The page holds a store count and two alternating states, so a kill never leaves a partial state.
-class Marker {
+// From `kOffsetBytes` on, the page holds a store count and two alternating states, so a kill never leaves a partial
+// state.
+template <FixedLayout State, std::size_t kOffsetBytes>
+class MarkerRecord {
  public:
-  explicit Marker(MarkerPage& page) : bytes_(page.get_bytes()) {}
+  explicit MarkerRecord(MarkerPage& page) : bytes_(page.get_bytes().subspan(kOffsetBytes)) {}
 
   // Returns nullopt after a reboot.
-  [[nodiscard]] std::optional<MarkerState> load_state() const {
+  [[nodiscard]] std::optional<State> load_state() const {
     const std::uint64_t store_count = get_store_count().load(std::memory_order_acquire);
     if (store_count == 0) return std::nullopt;
-    return load_struct<MarkerState>(get_copy(store_count));
+    return load_struct<State>(get_copy(store_count));
   }
 
-  void store_state(const MarkerState& state) {
+  void store_state(const State& state) {
     const std::uint64_t store_count = get_store_count().load(std::memory_order_relaxed) + 1;
     store_struct(get_copy(store_count), state);
     get_store_count().store(store_count, std::memory_order_release);
@@ -40,10 +42,12 @@ class Marker {
     return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(bytes_.data()));
   }
   [[nodiscard]] MutableBytes get_copy(std::uint64_t store_count) const {
-    return bytes_.subspan(sizeof(store_count) + (store_count % 2 * sizeof(MarkerState)));
+    return bytes_.subspan(sizeof(store_count) + (store_count % 2 * sizeof(State)));
   }
 
   MutableBytes bytes_;
 };
+
+using Marker = MarkerRecord<MarkerState, 0>;
 
 }  // namespace flatlog

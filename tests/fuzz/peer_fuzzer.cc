@@ -67,7 +67,7 @@ class FuzzedReplica final : public RaftHost {
   // Returns a frame that a correct peer could send now.
   std::vector<std::byte> create_frame(Bytes& input) const {
     const auto choice = take_value<std::uint8_t>(input);
-    const auto type = static_cast<PeerMessageType>(1 + choice % 8);
+    const auto type = static_cast<PeerMessageType>(1 + choice % 9);
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
     const PeerHeader header{make_frame_header(type, 0), term, kIncarnationId, RecoveryState::kVerified};
     const Index last_index = log_.get_last_index();
@@ -85,6 +85,8 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(AppendResponse{header, last_request_.stream_id, 0, last_index, last_index});
       case PeerMessageType::kSettingsReport:
         return encode_struct(SettingsReport{header});
+      case PeerMessageType::kClockNotice:
+        return encode_struct(ClockNotice{header, {ClockSource::kLeader, term, now_ns_, now_ns_}});
       case PeerMessageType::kTimeoutNow:
         break;
     }

@@ -29,7 +29,7 @@ struct SimulatedNode::Process {
       : config(node.environment_.config),
         endpoint(node.environment_.network,
                  {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
-        replica(config, node.id_, node.environment_.type,
+        replica(config, node.id_, *node.type_,
                 {.arena = arena,
                  .devices = {node.disk_, node.disk_, node.marker_, node.clock_},
                  .network = endpoint,
@@ -208,7 +208,7 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
 
 HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
   crash_process();
-  HostImage host{disk_.copy_image(), marker_, min_verified_index_};
+  HostImage host{disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_};
   lose_power();
   replace_disk(disk);
   return host;
@@ -217,6 +217,8 @@ HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
 void SimulatedNode::return_to_host(const HostImage& host) {
   replace_disk(host.disk);
   marker_ = host.marker;
+  if (environment_.network.is_host_powered_off(id_)) environment_.network.power_on_host(id_);
+  clock_.set_monotonic_offset(host.monotonic_offset_ns);
   min_verified_index_ = host.min_verified_index;
 }
 
@@ -226,6 +228,10 @@ bool SimulatedNode::has_follower_quorum() const { return is_leader() && process_
 
 ReplicaStatus SimulatedNode::get_status() const {
   return process_ && !process_->agents.empty() ? process_->replica.get_status() : ReplicaStatus{};
+}
+
+StatusDetails SimulatedNode::get_details() const {
+  return process_ && !process_->agents.empty() ? process_->replica.get_details() : StatusDetails{};
 }
 
 bool SimulatedNode::is_executing() const {

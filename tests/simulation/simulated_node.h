@@ -34,6 +34,7 @@ struct NodeEnvironment {
 struct HostImage {
   DiskImage disk;
   SimulatedMarkerPage marker;
+  Nanoseconds monotonic_offset_ns = 0;
   Index min_verified_index = 0;
 };
 
@@ -58,6 +59,8 @@ class SimulatedNode {
   void pause_random_thread(Nanoseconds duration_ns);
   // Pauses the task that has `name` in ReplicaAgents::tasks. A `duration_ns` of 0 resumes it.
   void pause_task(std::string_view name, Nanoseconds duration_ns);
+  // Replaces the executable from the next start on. `type` outlives this node.
+  void set_state_machine_type(const StateMachineType& type) { type_ = &type; }
   // Runs after the process exits by itself: after a shutdown, a disk error or a SimulatedCrash.
   void set_exit_callback(std::function<void()> callback) { exit_callback_ = std::move(callback); }
 
@@ -89,6 +92,7 @@ class SimulatedNode {
   [[nodiscard]] bool has_follower_quorum() const;
   // Default-initialized while the process is down or recovers.
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] StatusDetails get_details() const;
   // True during a call into this node's agents or tasks.
   [[nodiscard]] bool is_executing() const;
 
@@ -110,6 +114,7 @@ class SimulatedNode {
 
   ReplicaId id_;
   NodeEnvironment environment_;
+  const StateMachineType* type_ = &environment_.type;
   Scheduler& scheduler_;
   SimulatedClock clock_;
   SimulatedClock disk_clock_;  // Has no timer slack.

@@ -58,7 +58,14 @@ void Scenario::commit_commands(std::size_t count, std::size_t size_bytes) {
 void Scenario::converge_cluster() {
   commit_commands(1);
   const Index index = get_history().get_applied_commands().back().index;
-  wait_until("all nodes converge", [&] { return cluster_->is_converged(index); });
+  Index record_index = 0;
+  wait_until("the log records the command's result", [&] {
+    const ReplicaId leader_id = cluster_->find_leader();
+    if (leader_id == 0) return false;
+    record_index = get_status(leader_id).applied_index;
+    return get_node(leader_id).get_details().confirmed_result_index > index;
+  });
+  wait_until("all nodes converge", [&] { return cluster_->is_converged(record_index); });
 }
 
 void Scenario::expect_no_service() {

@@ -40,7 +40,8 @@ class Scenario : public testing::Test {
   Status wait_for_outcome(CommandId id);
   // One at a time.
   void commit_commands(std::size_t count, std::size_t size_bytes = 64);
-  // Commits a command, and waits until every node has applied it and every member is verified.
+  // Commits a command, and waits until every node has applied it and the record of its result, and every member is
+  // verified.
   void converge_cluster();
   // Expects that no replica serves during several recovery timeouts.
   void expect_no_service();

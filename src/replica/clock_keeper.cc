@@ -1,0 +1,53 @@
+#include "replica/clock_keeper.h"
+
+#include <cstdlib>
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+// A notice that waited for a paused process is outdated, so a change is logged only after this many election timeouts.
+constexpr int kLogDelayFactor = 3;
+
+}  // namespace
+
+ClockAnchor ClockKeeper::recover_anchor() {
+  std::optional<ClockAnchor> anchor = record_.load_state();
+  if (!anchor) {
+    // Only flatlog 0.1 leaves a marker without an anchor.
+    anchor = {.source = Marker(page_).load_state() ? ClockSource::kWallClocks : ClockSource::kNone};
+  } else if (anchor->source == ClockSource::kLeader &&
+             replica_.clock.get_monotonic_ns() + anchor->offset_ns < anchor->origin_time_ns) {
+    anchor = ClockAnchor{};  // The process has another monotonic clock, as in a new time namespace.
+  }
+  save_anchor(*anchor);
+  return *anchor;
+}
+
+void ClockKeeper::fill_details(const Raft& raft, StatusDetails& details) {
+  const LogClock& clock = raft.get_log_clock();
+  if (!clock.is_known()) {
+    details.log_time_ns = details.wall_clock_offset_ns = details.log_time_slowdown_ns = 0;
+    return;
+  }
+  details.log_time_ns = clock.get_log_time_ns(replica_.clock.get_monotonic_ns());
+  details.wall_clock_offset_ns = clamp_time_ns(replica_.clock.get_wall_ns()) - details.log_time_ns;
+  details.log_time_slowdown_ns = clock.get_anchor().slowdown_ns;
+
+  const Nanoseconds now_ns = raft.get_running_time_ns();
+  if (details.has_clock_disagreement() == is_disagreeing_) last_steady_ns_ = now_ns;
+  if (now_ns - last_steady_ns_ < kLogDelayFactor * replica_.config.election_timeout_ns) return;
+  is_disagreeing_ = !is_disagreeing_;
+  if (is_disagreeing_) {
+    log_message(LogLevel::kWarning,
+                "the wall clock of replica {} is {} s {} log time; correct the clock or, if it is right, run `flatlog "
+                "admin adopt-wall-clocks`",
+                replica_.id, std::abs(details.wall_clock_offset_ns) / kSecond,
+                details.wall_clock_offset_ns > 0 ? "ahead of" : "behind");
+  } else {
+    log_message(LogLevel::kInfo, "the wall clock of replica {} agrees with log time again", replica_.id);
+  }
+}
+
+}  // namespace flatlog

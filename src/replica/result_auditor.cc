@@ -1,0 +1,126 @@
+#include "replica/result_auditor.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+// Records are at least this fraction of the election timeout apart.
+constexpr int kRecordIntervalDivisor = 4;
+// A probe without a majority is replaced after this many election timeouts, for voters that started after it.
+constexpr int kProbeTimeoutFactor = 2;
+
+constexpr const char* kConsequence =
+    "it keeps replicating the log, but answers no client and saves no snapshot; see \"Diverged results\" in "
+    "docs/runbook.md";
+
+}  // namespace
+
+void ResultAuditor::handle_divergence() {
+  const std::optional<Divergence>& divergence = state_.get_result_checker().get_divergence();
+  if (!divergence || raft_.get_result_state() == ResultState::kDiverged) return;
+  log_message(LogLevel::kError,
+              "replica {} has diverged: a command between index {} and {} has another result than the cluster recorded "
+              "(result_checksum={:016x}, expected {:016x}); {}",
+              replica_.id, divergence->last_matching_index, divergence->expected.index, divergence->own_checksum,
+              divergence->expected.checksum, kConsequence);
+  change_state(ResultState::kDiverged);
+}
+
+void ResultAuditor::change_state(ResultState state) {
+  raft_.set_result_state(state);
+  if (state >= ResultState::kOutvoted) replica_.published.has_diverged = true;
+  if (state != ResultState::kConsistent) replies_.abort_deferred();
+}
+
+void ResultAuditor::run_timers(bool has_log_space) {
+  check_applied_entries();
+  if (replica_.published.has_diverged && raft_.get_result_state() < ResultState::kOutvoted) {
+    log_message(LogLevel::kError,
+                "replica {} has diverged: its background instance has other results than the cluster recorded; {}",
+                replica_.id, kConsequence);
+    change_state(ResultState::kDiverged);
+  }
+  raft_.report_result_probe(state_.get_result_checker().get_probe());
+  const bool is_auditing = raft_.is_leader() && state_.get_applied_id().index >= raft_.get_term_start_index() &&
+                           raft_.get_result_state() < ResultState::kOutvoted &&
+                           state_.get_result_checksum() != state_.get_result_checker().get_recorded_checksum();
+  if (is_auditing) return run_leader(has_log_space);
+  wait_start_ns_ = raft_.get_running_time_ns();
+  if (raft_.get_result_state() == ResultState::kDisputed) change_state(ResultState::kConsistent);
+}
+
+void ResultAuditor::run_leader(bool has_log_space) {
+  const Nanoseconds now_ns = raft_.get_running_time_ns();
+  const Nanoseconds timeout_ns = replica_.config.election_timeout_ns;
+  const Term term = raft_.get_vote_state().term;
+  const Index applied_index = state_.get_applied_id().index;
+  if (record_id_.term == term && record_id_.index > applied_index) {
+    wait_start_ns_ = now_ns;
+    return;
+  }
+  const ResultProbe& probe = state_.get_result_checker().get_probe();
+  const bool is_confirmed = probe.index != 0 && count_votes(probe);
+  const PeerTable& peers = raft_.get_peers();
+  const bool can_majority_report =
+      peers.count_voters([](const Peer& peer) { return peer.header.feature_level > 0; }) >= peers.get_quorum_size();
+  const bool is_due = is_confirmed ? now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor
+                                   : probe.index == 0 || now_ns - wait_start_ns_ >= kProbeTimeoutFactor * timeout_ns;
+  if (!is_due || !can_majority_report || raft_.get_result_state() >= ResultState::kOutvoted || !has_log_space ||
+      !raft_.has_quorum_log_space() || !raft_.has_room_for(0) || raft_.is_transferring()) {
+    return;
+  }
+  ResultRecord record;
+  if (is_confirmed) {
+    record = {probe, applied_index == log_.get_last_index() && probe.checksum == state_.get_result_checksum()};
+  }
+  record_id_ = {raft_.append_entry(encode_result_record(record), {}), term};
+  record_time_ns_ = wait_start_ns_ = now_ns;
+}
+
+bool ResultAuditor::count_votes(const ResultProbe& probe) {
+  // A voter that contradicts the log has no vote, or a majority that replays differently would overrule what clients
+  // were told.
+  const auto has_vote = [](const Peer& peer) { return peer.header.result_state != ResultState::kDiverged; };
+  const auto count_reports = [&](bool is_equal) {
+    return raft_.get_peers().count_voters([&](const Peer& peer) {
+      const ResultProbe& reported = peer.id == replica_.id ? probe : peer.progress.report.probe;
+      return has_vote(peer) && reported.index == probe.index && (reported.checksum == probe.checksum) == is_equal;
+    });
+  };
+  const std::size_t voter_count = raft_.get_peers().count_voters(has_vote);
+  const std::size_t quorum_size = voter_count / 2 + 1;
+  const std::size_t dissent_count = count_reports(/*is_equal=*/false);
+  const bool is_confirmed = count_reports(/*is_equal=*/true) >= quorum_size;
+  if (voter_count - dissent_count < quorum_size && dissent_count > 0) {
+    log_message(LogLevel::kError, "replica {} has diverged: {} of {} voters have other results before index {}; {}",
+                replica_.id, dissent_count, voter_count, probe.index, kConsequence);
+    change_state(ResultState::kOutvoted);
+    return false;
+  }
+  // The other reports get a record interval to arrive.
+  const Nanoseconds wait_ns = raft_.get_running_time_ns() - wait_start_ns_;
+  if (!is_confirmed && wait_ns < replica_.config.election_timeout_ns / kRecordIntervalDivisor) return false;
+  const ResultState state = is_confirmed || dissent_count == 0 ? ResultState::kConsistent : ResultState::kDisputed;
+  if (state == raft_.get_result_state()) return is_confirmed;
+  if (state == ResultState::kDisputed) {
+    log_message(LogLevel::kError,
+                "replica {} stops answering: {} of {} voters have other results before index {}, and too few have "
+                "reported to tell which are right; start the missing voters",
+                replica_.id, dissent_count, voter_count, probe.index);
+  } else {
+    log_message(LogLevel::kInfo, "replica {} answers again: its results are no longer disputed", replica_.id);
+  }
+  change_state(state);
+  return is_confirmed;
+}
+
+void ResultAuditor::fill_details(StatusDetails& details) const {
+  details.state_machine_version = state_.get_version();
+  details.min_state_machine_version = state_.get_type().min_version;
+  details.max_state_machine_version = state_.get_type().max_version;
+  details.result_state = raft_.get_result_state();
+  details.confirmed_result_index = state_.get_result_checker().get_last_matching_index();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/status_details.h"
+#include "raft/raft.h"
+#include "replica/replica_view.h"
+#include "replica/reply_router.h"
+
+namespace flatlog {
+
+// Keeps a replica whose results differ from the cluster's from answering. A leader collects the voters' result
+// checksums and logs the one that a majority has; every replica compares its own with the log, on replay too.
+// docs/consensus.md describes the protocol. No method may be called while a snapshot is being installed.
+class ResultAuditor {
+ public:
+  ResultAuditor(const ReplicaView& replica, Raft& raft, const ReplicatedLog& log, const ReplicatedState& state,
+                ReplyRouter& replies)
+      : replica_(replica), raft_(raft), log_(log), state_(state), replies_(replies) {}
+
+  // Call after applying entries, before anything is answered from them.
+  void check_applied_entries() {
+    if (state_.get_result_checker().get_divergence()) [[unlikely]] {
+      handle_divergence();
+    }
+  }
+  // Call about once per heartbeat interval.
+  void run_timers(bool has_log_space);
+  void fill_details(StatusDetails& details) const;
+
+ private:
+  void handle_divergence();
+  void run_leader(bool has_log_space);
+  // Returns whether a majority confirms `probe`. Otherwise it may change the result state.
+  bool count_votes(const ResultProbe& probe);
+  void change_state(ResultState state);
+
+  const ReplicaView replica_;
+  Raft& raft_;
+  const ReplicatedLog& log_;
+  const ReplicatedState& state_;
+  ReplyRouter& replies_;
+  EntryId record_id_;               // Of the last record appended, without its checksum.
+  Nanoseconds record_time_ns_ = 0;  // When it was appended.
+  Nanoseconds wait_start_ns_ = 0;   // Since when the leader has needed the votes on the last probe.
+};
+
+}  // namespace flatlog

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/result_record.h"
+
+namespace flatlog {
+
+// A result checksum in the log that an instance did not reproduce.
+struct Divergence {
+  ResultProbe expected;
+  std::uint64_t own_checksum = 0;
+  Index last_matching_index = 0;  // The first differing result lies after it. 0 if unknown.
+};
+
+// Compares one instance's results with the records in the log. Snapshots do not hold it: the checksum is chained, so
+// a record that cannot be compared is covered by the next one.
+class ResultChecker {
+ public:
+  // `checksum` is the instance's own at `index`, where `record` is.
+  void check_record(const ResultRecord& record, Index index, std::uint64_t checksum) {
+    const ResultProbe& expected = record.confirmed;
+    if (expected.index != 0 && (record.is_current || expected.index == probe_.index) && !divergence_) {
+      const std::uint64_t own_checksum = record.is_current ? checksum : probe_.checksum;
+      if (own_checksum == expected.checksum) {
+        last_matching_index_ = expected.index;
+      } else {
+        divergence_ = {expected, own_checksum, last_matching_index_};
+      }
+    }
+    if (record.is_current) recorded_checksum_ = expected.checksum;
+    probe_ = {index, checksum};
+  }
+
+  // The probe at the last record.
+  [[nodiscard]] const ResultProbe& get_probe() const { return probe_; }
+  // The checksum in the last record that had is_current set.
+  [[nodiscard]] std::uint64_t get_recorded_checksum() const { return recorded_checksum_; }
+  [[nodiscard]] Index get_last_matching_index() const { return last_matching_index_; }
+  [[nodiscard]] const std::optional<Divergence>& get_divergence() const { return divergence_; }
+
+ private:
+  std::optional<Divergence> divergence_;
+  ResultProbe probe_;
+  std::uint64_t recorded_checksum_ = 0;
+  Index last_matching_index_ = 0;
+};
+
+}  // namespace flatlog
