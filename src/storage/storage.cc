@@ -4,7 +4,6 @@
 #include <string>
 
 #include "base/logging.h"
-#include "base/mutation.h"
 #include "storage/directory.h"
 #include "storage/log_scan.h"
 #include "storage/segment_log_reader.h"
@@ -16,7 +15,6 @@ namespace {
 
 // Returns why the disk is not the one that the marker describes, or an empty string.
 std::string compare_marker(const MarkerState& marker, const MetadataRecord& record, LogPosition end_position) {
-  if (is_mutation_active("ignore_marker")) return {};
   if (marker.incarnation_id != record.incarnation_id) return "it is not the directory that this host last used";
   if (marker.metadata_sequence <= record.sequence && marker.log_position <= end_position) return {};
   return fmt::format("it ends at metadata record {} and log position {}, but record {} and position {} were durable",
