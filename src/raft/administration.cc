@@ -32,7 +32,7 @@ Reason Raft::start_transfer(ReplicaId target_id) {
   for (const Peer* peer : peers_.get_voters()) {
     const bool is_eligible =
         target_id == 0 ? peer->id != options_.id && peer->header.is_log_full == 0 : peer->id == target_id;
-    if (!is_eligible || !is_caught_up(*peer)) continue;
+    if (!is_eligible || !is_caught_up(*peer) || peer->has_diverged()) continue;
     if (target == nullptr || std::pair(peer->progress.match_index, peer->progress.last_response_ns) >
                                  std::pair(target->progress.match_index, target->progress.last_response_ns)) {
       target = peer;
@@ -69,9 +69,10 @@ void Raft::stop_campaigning() {
 
 void Raft::transfer_if_unfit() {
   if (is_transferring()) return;
-  // A removed replica or a learner leads until its entries are committed.
-  const bool must_hand_over = !log_.has_uncommitted_membership() && !log_.get_membership().has_voter(options_.id) &&
-                              log_.get_commit_index() >= term_start_index_;
+  // A removed replica, a learner or a diverged replica leads until its entries are committed.
+  const bool is_unfit = (!log_.has_uncommitted_membership() && !log_.get_membership().has_voter(options_.id)) ||
+                        peers_.get_local().has_diverged();
+  const bool must_hand_over = is_unfit && log_.get_commit_index() >= term_start_index_;
   if (must_hand_over || is_stopping_) {
     // One transfer is attempted. Without a target, or after it failed, the others hold an election.
     if (transfer_deadline_ns_ + 2 * options_.heartbeat_interval_ns >= now_ns_ || start_transfer(0) != Reason::kNone) {
@@ -158,6 +159,7 @@ std::optional<ClusterSettings> Raft::find_new_settings(const ClusterSettings& cu
   settings.max_sessions = std::max(settings.max_sessions, current.max_sessions);
   settings.max_window_slots = std::max(settings.max_window_slots, current.max_window_slots);
   std::ranges::transform(capacities, current.state_machine.capacities, capacities.begin(), std::ranges::max);
+  settings.state_machine_id = select_state_machine_id(current.state_machine_id);
   if (settings == current) return std::nullopt;
   return settings;
 }
