@@ -36,3 +36,13 @@ function(flatlog_name_target target name)
   add_library(flatlog::${name} ALIAS ${target})
   set_target_properties(${target} PROPERTIES EXPORT_NAME ${name})
 endfunction()
+
+# Lets the modules that have been added so far be linked into a shared library. Their functions are still inlined.
+function(flatlog_make_libraries_position_independent)
+  get_directory_property(targets BUILDSYSTEM_TARGETS)
+  list(REMOVE_ITEM targets flatlog_allocation_counter)
+  foreach(target IN LISTS targets)
+    set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+    target_compile_options(${target} PRIVATE -fno-semantic-interposition)
+  endforeach()
+endfunction()

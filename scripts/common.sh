@@ -26,16 +26,20 @@ install_packages() {
   fi
 }
 
+# Also installs the packages that are named as arguments.
+install_client_packages() {
+  if [[ $(uname -m) == x86_64 ]]; then set -- libipsec-mb-dev "$@"; fi
+  install_packages g++ cmake ninja-build pkgconf libfmt-dev libssl-dev libtomlplusplus-dev libxxhash-dev "$@"
+}
+
 install_build_packages() {
-  install_packages g++ cmake ninja-build pkgconf libcli11-dev libfmt-dev libmicrohttpd-dev libssl-dev \
-    libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
-  if [[ $(uname -m) == x86_64 ]]; then install_packages libipsec-mb-dev; fi
+  install_client_packages libcli11-dev libmicrohttpd-dev liburing-dev nlohmann-json3-dev
 }
 
 install_test_packages() {
   install_build_packages
   install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-xxhash \
-    python3-pip python3-setuptools python3-wheel gnuplot-nox patch
+    python3-pip python3-setuptools python3-wheel gnuplot-nox patch git golang-go openjdk-17-jdk-headless
 }
 
 # Prints CMAKE_BUILD_PARALLEL_LEVEL if it is set. Otherwise allows one compiler per core and per GiB of

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Checks the format and the lint rules of all tracked C++, Python, shell and alert rule files.
+# Checks the format and the lint rules of all tracked C, C++, Go, Java, Python, shell and alert rule files.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
@@ -19,8 +19,14 @@ check_files() {
   git ls-files -z -- "${patterns[@]}" | xargs --null --no-run-if-empty "$@"
 }
 
-check_files '*.cc' '*.h' -- clang-format-19 --dry-run --Werror
+check_files '*.c' '*.cc' '*.h' -- clang-format-19 --dry-run --Werror
 check_files '*.sh' .ci/run 'packaging/debian/*' -- shellcheck --external-sources --source-path=scripts
+check_files '*.go' -- gofmt -d | { ! grep -v '^Checking'; }
+check_files '*.java' ':!*/module-info.java' -- javac -Xlint:all -Werror -d build/lint_classes
+# go vet needs only the header.
+mkdir -p build/lint_pkgconfig
+printf 'Name: flatlog\nDescription: Header\nVersion: 1\nCflags: -I%s\nLibs:\n' "$PWD/include" > build/lint_pkgconfig/flatlog.pc
+(cd clients/go/flatlog && PKG_CONFIG_PATH=$OLDPWD/build/lint_pkgconfig go vet ./...)
 check_files '*.py' -- /usr/bin/python3 -m flake8
 check_files '*.py' ':!tests/*' ':!*/tests/*' -- /usr/bin/python3 -m mypy --strict
 

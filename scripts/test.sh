@@ -1,13 +1,13 @@
 #!/bin/bash
-# Installs the missing packages, builds everything and runs the C++ and Python tests.
+# Installs the missing packages, builds everything and runs the tests of every language.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 install_test_packages
 test_preset release
 
-# One process per suite, because two have a module named local_cluster.
-for suite in clients/python/tests tests/acceptance tests/scripts; do
+# One process per suite, because several have a module named local_cluster.
+for suite in clients/python/tests tests/clients tests/acceptance tests/scripts; do
   # Debian's interpreter, which sees Debian's pytest.
   FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
     /usr/bin/python3 -m pytest -q "$suite"

@@ -1,10 +1,12 @@
 #!/bin/bash
 # Checks that a 3-replica cluster commits commands when flatlog comes from `cmake --install`, from the
-# Debian package, and from FetchContent (of the last commit). Each runs outside the checkout.
+# Debian package, and from FetchContent (of the last commit), and that the client libraries work from a package that is
+# built from a clone. Each runs outside the checkout.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-install_packages dpkg-dev file git
+install_test_packages
+install_packages dpkg-dev file
 scripts/build.sh
 
 checkout=$PWD
@@ -56,6 +58,9 @@ expect_output() {
 # Builds the CMake project $1 into $2, with the remaining arguments as options.
 build_example() {
   cmake -S "$1" -B "$2" -G Ninja --log-level=WARNING "${@:3}" > /dev/null
+  # The default target builds only what the project links.
+  ninja -C "$2" -t commands > commands.txt
+  expect_output '^0$' awk '/flatlog_(bench|cli)\.dir/ { ++count } END { print count + 0 }' commands.txt
   cmake --build "$2" --target id_allocator --parallel "$(get_job_count)"
 }
 
@@ -92,4 +97,15 @@ build_example fetch_content fetched -DFLATLOG_GIT_URL="file://$checkout" \
   -DFLATLOG_GIT_TAG="$(git -C "$checkout" rev-parse HEAD)"
 check_example fetched/id_allocator/id_allocator
 
-echo "All three ways to install flatlog work"
+echo "Checking the client package, built from a git URL"
+git clone --quiet "file://$checkout" clone
+# Unoptimized, which halves the build time.
+(cd clone && cmake --preset clients --log-level=WARNING -DFLATLOG_BUILD_JAVA=ON -DCMAKE_CXX_FLAGS_RELEASE= > /dev/null)
+clone/scripts/build_clients.sh --java > /dev/null
+expect_output '^$' find clone/build/clients -name 'libflatlog_raft*' -o -name 'libflatlog_replica*'
+cpack --config clone/build/clients/CPackConfig.cmake -B "$PWD/package" > /dev/null
+dpkg-deb --extract package/flatlog-client_*.deb client_root
+FLATLOG_PREFIX=$PWD/client_root/usr FLATLOG_EXECUTABLE=$PWD/root/usr/bin/flatlog PYTHONPATH=$PWD/clone/clients/python \
+  /usr/bin/python3 -m pytest -q clone/tests/clients/test_guides.py
+
+echo "Every way to install flatlog works"

@@ -1,3 +1,7 @@
 add_executable(subscriber_benchmark subscriber_benchmark.cc)
 flatlog_set_compile_options(subscriber_benchmark)
 target_link_libraries(subscriber_benchmark PRIVATE flatlog_stream flatlog_client CLI11::CLI11)
+
+add_executable(client_benchmark client_benchmark.cc)
+flatlog_set_compile_options(client_benchmark)
+target_link_libraries(client_benchmark PRIVATE flatlog::c flatlog::client flatlog::ledger)

@@ -1,0 +1,3 @@
+module flatlog.internal/flatlog.git/clients/go/flatlog
+
+go 1.19

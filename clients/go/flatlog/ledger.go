@@ -1,0 +1,123 @@
+package flatlog
+
+// #include <flatlog/flatlog.h>
+import "C"
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+	"unsafe"
+)
+
+const (
+	requestBytes    = C.sizeof_flatlog_ledger_request
+	maxRequestBytes = 512
+	resultBytes     = 17
+	holdBytes       = 25
+)
+
+// ID identifies a hold or a deposit.
+type ID struct{ Low, High uint64 }
+
+// NewID returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry.
+func NewID() ID { return convertID(C.flatlog_ledger_generate_id()) }
+
+// String returns the hexadecimal form that the command line accepts.
+func (id ID) String() string { return fmt.Sprintf("0x%016x%016x", id.High, id.Low) }
+
+func convertID(id C.flatlog_ledger_id) ID { return ID{uint64(id.low), uint64(id.high)} }
+
+// Request is a command or query of the ledger. docs/ledger.md says which fields each operation uses.
+type Request struct {
+	Operation Operation
+	ID        ID
+	AccountID uint64
+	// Amount is in minor units.
+	Amount uint64
+	// TimeoutMillis is the lifetime of a hold. 0 selects the cluster's default.
+	TimeoutMillis uint32
+}
+
+// Append appends the 40-byte wire form to buffer. User data may follow it, up to 512 bytes in all.
+func (r Request) Append(buffer []byte) []byte {
+	id := C.flatlog_ledger_id{C.uint64_t(r.ID.Low), C.uint64_t(r.ID.High)}
+	encoded := C.flatlog_ledger_make_request(C.uint8_t(r.Operation), id, C.uint64_t(r.AccountID), C.uint64_t(r.Amount))
+	encoded.timeout_ms = C.uint32_t(r.TimeoutMillis)
+	return append(buffer, (*[requestBytes]byte)(unsafe.Pointer(&encoded))[:]...)
+}
+
+// DecodeRequest decodes the payload of an Event. It fails for a payload that the ledger declined for its size.
+func DecodeRequest(payload []byte) (Request, error) {
+	if len(payload) < requestBytes || len(payload) > maxRequestBytes {
+		return Request{}, fmt.Errorf("flatlog: a payload of %d bytes is not a ledger request", len(payload))
+	}
+	return Request{
+		Operation:     Operation(payload[0]),
+		TimeoutMillis: binary.LittleEndian.Uint32(payload[4:]),
+		AccountID:     binary.LittleEndian.Uint64(payload[8:]),
+		ID:            ID{binary.LittleEndian.Uint64(payload[16:]), binary.LittleEndian.Uint64(payload[24:])},
+		Amount:        binary.LittleEndian.Uint64(payload[32:]),
+	}, nil
+}
+
+// Result is the ledger's answer. docs/ledger.md says for which codes the account's amounts are set.
+type Result struct {
+	Code      ResultCode
+	Available uint64
+	Held      uint64
+	// Hold is set by a successful OperationGetHold.
+	Hold Hold
+}
+
+// Hold describes a hold. The fields other than State are zero unless it is HoldOpen.
+type Hold struct {
+	State     HoldState
+	AccountID uint64
+	Amount    uint64
+	Deadline  time.Time
+}
+
+// DecodeResult decodes the result of a Completion or an Event.
+func DecodeResult(bytes []byte) (Result, error) {
+	if len(bytes) < resultBytes {
+		return Result{}, fmt.Errorf("flatlog: a result of %d bytes is not from the ledger", len(bytes))
+	}
+	result := Result{
+		Code:      ResultCode(bytes[0]),
+		Available: binary.LittleEndian.Uint64(bytes[1:]),
+		Held:      binary.LittleEndian.Uint64(bytes[9:]),
+	}
+	if hold := bytes[resultBytes:]; len(hold) == holdBytes {
+		result.Hold.State = HoldState(hold[0])
+		if result.Hold.State == HoldOpen {
+			result.Hold.AccountID = binary.LittleEndian.Uint64(hold[1:])
+			result.Hold.Amount = binary.LittleEndian.Uint64(hold[9:])
+			result.Hold.Deadline = time.Unix(0, int64(binary.LittleEndian.Uint64(hold[17:])))
+		}
+	}
+	return result, nil
+}
+
+// WasApplied reports whether a command with this result has taken effect exactly once, now or as an earlier original.
+func (code ResultCode) WasApplied(operation Operation) bool {
+	return bool(C.flatlog_ledger_was_applied(C.uint8_t(operation), C.uint8_t(code)))
+}
+
+// SubmitLedger sends request as a command or a query, by its operation. Pass the result to DecodeResult.
+func (c *Client) SubmitLedger(ctx context.Context, request Request) *Call {
+	if request.Operation == OperationBalance || request.Operation == OperationGetHold {
+		return c.SubmitQuery(ctx, request.Append(nil))
+	}
+	return c.SubmitCommand(ctx, request.Append(nil))
+}
+
+// ExecuteLedger returns the ledger's answer to request. A decline is a Result, not an error.
+func (c *Client) ExecuteLedger(ctx context.Context, request Request) (Result, error) {
+	completion, err := c.SubmitLedger(ctx, request).Wait(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	return DecodeResult(completion.Result())
+}

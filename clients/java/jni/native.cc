@@ -1,0 +1,130 @@
+// The native methods of flatlog.Native. Structs are passed as bytes, and decoded in Java.
+#include <jni.h>
+
+#include <array>
+#include <bit>
+#include <string>
+#include <vector>
+
+#include "flatlog/flatlog.h"
+
+namespace {
+
+template <typename Struct>
+Struct* get_address(JNIEnv* environment, jobject direct_buffer) {
+  return static_cast<Struct*>(environment->GetDirectBufferAddress(direct_buffer));
+}
+
+flatlog_client* get_client(jlong handle) { return std::bit_cast<flatlog_client*>(handle); }
+flatlog_subscription* get_subscription(jlong handle) { return std::bit_cast<flatlog_subscription*>(handle); }
+
+std::string copy_string(JNIEnv* environment, jbyteArray bytes) {
+  std::string text(environment->GetArrayLength(bytes), '\0');
+  environment->GetByteArrayRegion(bytes, 0, static_cast<jsize>(text.size()), reinterpret_cast<jbyte*>(text.data()));
+  return text;
+}
+
+void append_bytes(std::vector<jbyte>& output, const void* bytes, std::size_t size_bytes) {
+  output.insert(output.end(), static_cast<const jbyte*>(bytes), static_cast<const jbyte*>(bytes) + size_bytes);
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+
+JNIEXPORT jlong Java_flatlog_Native_openClient(JNIEnv* environment, jclass, jbyteArray config_path,
+                                               jbyteArray certificate_name, jlong connect_timeout_ns, jint window_size,
+                                               jobject error) {
+  const std::string name = copy_string(environment, certificate_name);
+  const flatlog_client_options options{name.c_str(), connect_timeout_ns, static_cast<uint32_t>(window_size)};
+  return std::bit_cast<jlong>(flatlog_client_open(copy_string(environment, config_path).c_str(), &options,
+                                                  get_address<flatlog_error>(environment, error)));
+}
+
+// The caller has checked `offset` and `length` against the array.
+JNIEXPORT jint Java_flatlog_Native_submitRequest(JNIEnv* environment, jclass, jlong handle, jbyteArray payload,
+                                                 jint offset, jint length, jlong token, jlong timeout_ns, jint flags) {
+  if (length > FLATLOG_MAX_COMMAND_BYTES) return FLATLOG_REASON_COMMAND_TOO_LARGE;
+  // Pinning the array instead would delay garbage collection while this thread waits for the mutex.
+  std::array<jbyte, FLATLOG_MAX_COMMAND_BYTES> copy;
+  environment->GetByteArrayRegion(payload, offset, length, copy.data());
+  return flatlog_client_submit(get_client(handle), copy.data(), length, token, timeout_ns, flags);
+}
+
+JNIEXPORT jint Java_flatlog_Native_pollCompletions(JNIEnv* environment, jclass, jlong handle, jobject completions,
+                                                   jint capacity, jlong timeout_ns) {
+  return flatlog_client_poll(get_client(handle), get_address<flatlog_completion>(environment, completions), capacity,
+                             timeout_ns);
+}
+
+JNIEXPORT void Java_flatlog_Native_describeCluster(JNIEnv* environment, jclass, jlong handle, jobject error) {
+  flatlog_client_describe_cluster(get_client(handle), get_address<flatlog_error>(environment, error));
+}
+
+JNIEXPORT void Java_flatlog_Native_shutDownClient(JNIEnv*, jclass, jlong handle) {
+  flatlog_client_shut_down(get_client(handle));
+}
+
+JNIEXPORT void Java_flatlog_Native_closeClient(JNIEnv*, jclass, jlong handle) {
+  flatlog_client_close(get_client(handle));
+}
+
+JNIEXPORT void Java_flatlog_Native_generateId(JNIEnv* environment, jclass, jlongArray low_and_high) {
+  const auto id = std::bit_cast<std::array<jlong, 2>>(flatlog_ledger_generate_id());
+  environment->SetLongArrayRegion(low_and_high, 0, id.size(), id.data());
+}
+
+JNIEXPORT void Java_flatlog_Native_encodeRequest(JNIEnv* environment, jclass, jbyteArray output, jint operation,
+                                                 jlong id_low, jlong id_high, jlong account_id, jlong amount,
+                                                 jint timeout_ms) {
+  flatlog_ledger_request request = flatlog_ledger_make_request(
+      operation, {static_cast<uint64_t>(id_low), static_cast<uint64_t>(id_high)}, account_id, amount);
+  request.timeout_ms = timeout_ms;
+  environment->SetByteArrayRegion(output, 0, sizeof(request), reinterpret_cast<const jbyte*>(&request));
+}
+
+JNIEXPORT jboolean Java_flatlog_Native_wasApplied(JNIEnv*, jclass, jint operation, jint code) {
+  return flatlog_ledger_was_applied(operation, code);
+}
+
+JNIEXPORT jlong Java_flatlog_Native_openSubscription(JNIEnv* environment, jclass, jbyteArray config_path,
+                                                     jlong first_index, jlong last_index, jlong unavailable_timeout_ns,
+                                                     jboolean includes_results, jobject error) {
+  const flatlog_subscription_options options{static_cast<uint64_t>(first_index), static_cast<uint64_t>(last_index),
+                                             unavailable_timeout_ns, includes_results};
+  return std::bit_cast<jlong>(flatlog_subscription_open(copy_string(environment, config_path).c_str(), &options,
+                                                        get_address<flatlog_error>(environment, error)));
+}
+
+// Returns each flatlog_event followed by its payload and its result, or null on failure.
+JNIEXPORT jbyteArray Java_flatlog_Native_readEvents(JNIEnv* environment, jclass, jlong handle, jlong timeout_ns,
+                                                    jobject error) {
+  const flatlog_event* events = nullptr;
+  const int64_t event_count = flatlog_subscription_read(get_subscription(handle), &events, timeout_ns,
+                                                        get_address<flatlog_error>(environment, error));
+  if (event_count < 0) return nullptr;
+  std::vector<jbyte> bytes;
+  for (const flatlog_event* event = events; event != events + event_count; ++event) {
+    append_bytes(bytes, event, sizeof(*event));
+    append_bytes(bytes, event->payload, event->payload_size_bytes);
+    append_bytes(bytes, event->result, event->result_size_bytes);
+  }
+  jbyteArray array = environment->NewByteArray(static_cast<jsize>(bytes.size()));
+  if (array != nullptr) environment->SetByteArrayRegion(array, 0, static_cast<jsize>(bytes.size()), bytes.data());
+  return array;
+}
+
+JNIEXPORT jboolean Java_flatlog_Native_isFinished(JNIEnv*, jclass, jlong handle) {
+  return flatlog_subscription_is_finished(get_subscription(handle));
+}
+
+JNIEXPORT jlong Java_flatlog_Native_getNextIndex(JNIEnv*, jclass, jlong handle) {
+  return static_cast<jlong>(flatlog_subscription_get_next_index(get_subscription(handle)));
+}
+
+JNIEXPORT void Java_flatlog_Native_closeSubscription(JNIEnv*, jclass, jlong handle) {
+  flatlog_subscription_close(get_subscription(handle));
+}
+}
+// NOLINTEND(readability-identifier-naming)

@@ -1,0 +1,133 @@
+package flatlog;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.locks.StampedLock;
+
+/**
+ * One session, driven by the caller. Submitting and polling allocate nothing. Any thread may submit while one thread
+ * polls. Retries, timeouts and keep-alives happen inside {@link #poll}, so keep calling it while idle.
+ *
+ * <p>The submit methods copy the bytes. They return {@link Reason#NONE} if exactly one completion with {@code token}
+ * will follow. Otherwise nothing was sent: WINDOW_FULL and QUEUE_FULL are temporary, and COMMAND_TOO_LARGE is not.
+ */
+public final class EventLoop implements AutoCloseable {
+  private static final int BATCH_SIZE = 256;
+
+  private final long timeoutNanos;
+  // Native calls hold the read lock, so that close() cannot free the handle during one.
+  private final StampedLock handleLock = new StampedLock();
+  private long handle;
+
+  // Guarded by this.
+  private final ByteBuffer batchBuffer = Native.allocateStruct(BATCH_SIZE * Completion.SIZE_BYTES);
+  private final Completion[] batch = new Completion[BATCH_SIZE];
+  private int batchCount;
+  private int nextBatchIndex;
+
+  private EventLoop(long handle, long timeoutNanos) {
+    this.handle = handle;
+    this.timeoutNanos = timeoutNanos;
+    Arrays.setAll(batch, index -> new Completion(batchBuffer, index * Completion.SIZE_BYTES));
+  }
+
+  /** Blocks until the session is registered. {@code configPath} is the cluster's cluster.toml. */
+  public static EventLoop open(Path configPath, ClientOptions options) throws FlatlogException {
+    long timeoutNanos = Native.requirePositive("timeout", options.timeout());
+    ByteBuffer error = Native.allocateError();
+    long handle = Native.openClient(Native.encodeString(configPath), Native.encodeString(options.certificateName()),
+        timeoutNanos, options.windowSize(), error);
+    if (handle == 0) {
+      throw Native.decodeError(error);
+    }
+    return new EventLoop(handle, timeoutNanos);
+  }
+
+  /** Sends a command at once. */
+  public Reason submitCommand(long token, byte[] command, int offset, int length) {
+    return submitRequest(token, command, offset, length, 0);
+  }
+
+  /** Sends a command at the next poll, in one write with the others. */
+  public Reason queueCommand(long token, byte[] command, int offset, int length) {
+    return submitRequest(token, command, offset, length, Native.SUBMIT_DEFERRED);
+  }
+
+  /** Sends a linearizable read at once. */
+  public Reason submitQuery(long token, byte[] query, int offset, int length) {
+    return submitRequest(token, query, offset, length, Native.SUBMIT_QUERY);
+  }
+
+  /** Returns the next completion, which is valid until the next call, or null if none arrived in time. */
+  public synchronized Completion poll(long maxWaitNanos) {
+    if (nextBatchIndex >= batchCount) {
+      long stamp = handleLock.readLock();
+      try {
+        batchCount = Native.pollCompletions(getHandle(), batchBuffer, BATCH_SIZE, maxWaitNanos);
+      } finally {
+        handleLock.unlockRead(stamp);
+      }
+      nextBatchIndex = 0;
+    }
+    return nextBatchIndex < batchCount ? batch[nextBatchIndex++] : null;
+  }
+
+  /** Explains {@link Status#NOT_LEADER}: returns a {@link RejectedException} or an {@link UnavailableException}. */
+  public FlatlogException describeCluster() {
+    ByteBuffer error = Native.allocateError();
+    long stamp = handleLock.readLock();
+    try {
+      Native.describeCluster(getHandle(), error);
+    } finally {
+      handleLock.unlockRead(stamp);
+    }
+    return Native.decodeError(error);
+  }
+
+  /** Closes the session. The outcome of an unfinished command is unknown. */
+  @Override
+  public void close() {
+    shutDown();
+    long stamp = handleLock.writeLock();
+    Native.closeClient(handle);
+    handle = 0;
+    handleLock.unlockWrite(stamp);
+  }
+
+  /** Refuses further requests. The unfinished ones still complete. */
+  void shutDown() {
+    long stamp = handleLock.readLock();
+    if (handle != 0) {
+      Native.shutDownClient(handle);
+    }
+    handleLock.unlockRead(stamp);
+  }
+
+  /** Returns true once a poll has found the loop shut down, with no unfinished request. */
+  synchronized boolean isDrained() {
+    return batchCount == Native.SHUT_DOWN;
+  }
+
+  Reason submitRequest(long token, byte[] payload, int offset, int length, int flags) {
+    Objects.checkFromIndexSize(offset, length, payload.length);
+    long stamp = handleLock.readLock();
+    try {
+      int reason = Native.submitRequest(getHandle(), payload, offset, length, token, timeoutNanos, flags);
+      if (reason == Native.SHUT_DOWN) {
+        throw new IllegalStateException("the client is closed");
+      }
+      return Reason.decode((byte) reason);
+    } finally {
+      handleLock.unlockRead(stamp);
+    }
+  }
+
+  private long getHandle() {
+    if (handle == 0) {
+      throw new IllegalStateException("the client is closed");
+    }
+    return handle;
+  }
+}

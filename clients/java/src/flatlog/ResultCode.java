@@ -1,0 +1,55 @@
+package flatlog;
+
+/** OK, or why the ledger declined a request. See docs/ledger.md. */
+public enum ResultCode {
+  OK(0),
+  MALFORMED_REQUEST(1),
+  UNKNOWN_ACCOUNT(2),
+  INSUFFICIENT_FUNDS(3),
+  BALANCE_OVERFLOW(4),
+  DUPLICATE_HOLD(5),
+  UNKNOWN_HOLD(6),
+  HOLD_RELEASED(7),
+  HOLD_SETTLED(8),
+  HOLD_EXPIRED(9),
+  SETTLE_ABOVE_HOLD(10),
+  ACCOUNTS_FULL(11),
+  HOLDS_FULL(12),
+  EARLY_RELEASES_FULL(13),
+  DUPLICATE_DEPOSIT(14),
+  ID_CONFLICT(15),
+  ID_TOO_OLD(16),
+  ID_TOO_NEW(17),
+  HOLD_MISMATCH(18),
+  DEPOSITS_FULL(19),
+  /** A value that a later version of flatlog added. */
+  UNRECOGNIZED(255);
+
+  private static final ResultCode[] BY_VALUE = Enums.indexByValue(values(), constant -> constant.value, UNRECOGNIZED);
+
+  final int value;
+
+  ResultCode(int value) {
+    this.value = value;
+  }
+
+  /** Returns the constant for a code's number on the wire. */
+  public static ResultCode decode(byte value) {
+    return BY_VALUE[Byte.toUnsignedInt(value)];
+  }
+
+  /** Returns the code's number on the wire. */
+  public int getValue() {
+    return value;
+  }
+
+  /** Returns the code of a ledger request whose status is OK. It does not allocate. */
+  public static ResultCode of(Completion completion) {
+    return decode(completion.getResultByte(0));
+  }
+
+  /** Returns whether a command with this result has taken effect exactly once, now or as an earlier original. */
+  public boolean wasApplied(Operation operation) {
+    return Native.wasApplied(operation.value, value);
+  }
+}

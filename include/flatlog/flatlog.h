@@ -1,0 +1,263 @@
+// The C API, in libflatlog.so. docs/c.md is the guide.
+//
+// The ABI is stable: later versions add functions and constants, and give meanings to reserved fields, but
+// change no layout. Zero-initialize options; 0 and NULL select the defaults. Expect constants that are not listed.
+#pragma once
+
+// NOLINTBEGIN(modernize-*,readability-identifier-naming)
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum { FLATLOG_MAX_COMMAND_BYTES = 4096, FLATLOG_MAX_RESULT_BYTES = 64 };
+
+// Errors
+
+enum flatlog_error_code {
+  FLATLOG_ERROR_NONE = 0,
+  FLATLOG_ERROR_OTHER = 1,             // An invalid option or file, or a lack of resources.
+  FLATLOG_ERROR_UNAVAILABLE = 2,       // No node served before the timeout.
+  FLATLOG_ERROR_REJECTED = 3,          // The replicas refuse the client's certificate or cluster id.
+  FLATLOG_ERROR_NOT_RETAINED = 4,      // No node has the subscription's next entry.
+  FLATLOG_ERROR_INDEX_BEYOND_LOG = 5,  // The subscription's position comes from another cluster.
+};
+
+// Set by a call that fails. A NULL pointer to it is allowed.
+typedef struct flatlog_error {
+  uint64_t first_available_index;  // With FLATLOG_ERROR_NOT_RETAINED.
+  uint32_t code;
+  char message[2036];  // NUL-terminated.
+} flatlog_error;
+
+// Commands and queries
+
+// FLATLOG_STATUS_OK: applied exactly once. FLATLOG_STATUS_OUTCOME_UNKNOWN: applied at most once, possibly later.
+// Any other status: never applied.
+enum flatlog_status {
+  FLATLOG_STATUS_OK = 0,
+  FLATLOG_STATUS_BUSY = 1,
+  FLATLOG_STATUS_NOT_LEADER = 2,
+  FLATLOG_STATUS_OUTCOME_UNKNOWN = 3,
+  FLATLOG_STATUS_SESSION_EXPIRED = 4,
+  FLATLOG_STATUS_RESULT_DISCARDED = 5,
+  FLATLOG_STATUS_INVALID_REQUEST = 6,
+};
+
+// The reasons that flatlog_client_submit returns. A completion can have any reason of docs/protocol.md.
+enum flatlog_reason {
+  FLATLOG_REASON_NONE = 0,
+  FLATLOG_REASON_WINDOW_FULL = 2,
+  FLATLOG_REASON_QUEUE_FULL = 5,
+  FLATLOG_REASON_COMMAND_TOO_LARGE = 17,
+};
+
+// Returned by flatlog_client_submit and flatlog_client_poll after flatlog_client_shut_down.
+enum { FLATLOG_SHUT_DOWN = -1 };
+
+enum flatlog_submit_flag {
+  FLATLOG_SUBMIT_QUERY = 1,     // A linearizable read instead of a command.
+  FLATLOG_SUBMIT_DEFERRED = 2,  // Send at the next poll or undeferred submit, in one write with other requests.
+};
+
+// One session. Any number of threads may submit while one thread polls. It is unusable after fork().
+typedef struct flatlog_client flatlog_client;
+
+typedef struct flatlog_client_options {
+  const char* certificate_name;  // With TLS, NAME.pem and NAME.key in the TLS directory. Default "client".
+  int64_t connect_timeout_ns;    // Default 5 s.
+  uint32_t window_size;          // From the oldest unfinished command to the newest. Default 256, at most 16,384.
+  uint32_t reserved[11];
+} flatlog_client_options;
+
+typedef struct flatlog_completion {
+  uint64_t token;
+  uint64_t index;  // With FLATLOG_STATUS_OK: the command's entry, or the last entry that the query saw.
+  uint8_t status;
+  uint8_t reason;
+  uint16_t result_size_bytes;
+  uint32_t reserved[3];
+  uint8_t result[FLATLOG_MAX_RESULT_BYTES];
+} flatlog_completion;
+
+// Blocks until the session is registered. `config_path` is the cluster's cluster.toml, and `options` may be NULL.
+// Returns NULL on failure.
+flatlog_client* flatlog_client_open(const char* config_path, const flatlog_client_options* options,
+                                    flatlog_error* error);
+
+// Copies `payload`, and neither allocates nor waits for the cluster. `timeout_ns` includes all retries; 0 is 5 s.
+// Returns FLATLOG_REASON_NONE if exactly one completion with `token` will follow. Otherwise nothing was sent, and
+// the result is another flatlog_reason or FLATLOG_SHUT_DOWN.
+int32_t flatlog_client_submit(flatlog_client* client, const void* payload, size_t size_bytes, uint64_t token,
+                              int64_t timeout_ns, uint32_t flags);
+
+// Stores up to `capacity` completions and returns their count, which is 0 after `timeout_ns` or a signal. Returns
+// FLATLOG_SHUT_DOWN once the client is shut down and every completion was returned. It does not allocate. Retries,
+// timeouts and keep-alives happen inside it, so keep calling it while idle.
+int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completions, size_t capacity,
+                            int64_t timeout_ns);
+
+// Explains FLATLOG_STATUS_NOT_LEADER. Sets FLATLOG_ERROR_REJECTED or FLATLOG_ERROR_UNAVAILABLE, with the state of
+// each replica as the message.
+void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error);
+
+// Refuses further requests, and wakes the polling thread. The unfinished requests still complete.
+void flatlog_client_shut_down(flatlog_client* client);
+
+// Waits up to 250 ms for the leader to close the session, and frees `client`, which may be NULL. The outcome of
+// an unfinished command is unknown. No other call on `client` may be in progress.
+void flatlog_client_close(flatlog_client* client);
+
+// Return static snake_case names, such as "not_leader" and "window_full".
+const char* flatlog_get_status_name(uint8_t status);
+const char* flatlog_get_reason_name(uint8_t reason);
+
+// The ledger, whose rules are in docs/ledger.md
+
+enum flatlog_ledger_operation {
+  FLATLOG_LEDGER_DEPOSIT = 1,
+  FLATLOG_LEDGER_HOLD = 2,
+  FLATLOG_LEDGER_RELEASE = 3,
+  FLATLOG_LEDGER_SETTLE = 4,
+  FLATLOG_LEDGER_BALANCE = 5,   // A query.
+  FLATLOG_LEDGER_GET_HOLD = 6,  // A query.
+};
+
+enum flatlog_ledger_code {
+  FLATLOG_CODE_OK = 0,
+  FLATLOG_CODE_MALFORMED_REQUEST = 1,
+  FLATLOG_CODE_UNKNOWN_ACCOUNT = 2,
+  FLATLOG_CODE_INSUFFICIENT_FUNDS = 3,
+  FLATLOG_CODE_BALANCE_OVERFLOW = 4,
+  FLATLOG_CODE_DUPLICATE_HOLD = 5,
+  FLATLOG_CODE_UNKNOWN_HOLD = 6,
+  FLATLOG_CODE_HOLD_RELEASED = 7,
+  FLATLOG_CODE_HOLD_SETTLED = 8,
+  FLATLOG_CODE_HOLD_EXPIRED = 9,
+  FLATLOG_CODE_SETTLE_ABOVE_HOLD = 10,
+  FLATLOG_CODE_ACCOUNTS_FULL = 11,
+  FLATLOG_CODE_HOLDS_FULL = 12,
+  FLATLOG_CODE_EARLY_RELEASES_FULL = 13,
+  FLATLOG_CODE_DUPLICATE_DEPOSIT = 14,
+  FLATLOG_CODE_ID_CONFLICT = 15,
+  FLATLOG_CODE_ID_TOO_OLD = 16,
+  FLATLOG_CODE_ID_TOO_NEW = 17,
+  FLATLOG_CODE_HOLD_MISMATCH = 18,
+  FLATLOG_CODE_DEPOSITS_FULL = 19,
+};
+
+enum flatlog_hold_state {
+  FLATLOG_HOLD_OPEN = 1,
+  FLATLOG_HOLD_RELEASED = 2,
+  FLATLOG_HOLD_SETTLED = 3,
+  FLATLOG_HOLD_EXPIRED = 4,
+  FLATLOG_HOLD_RELEASED_EARLY = 5,
+};
+
+// The id of a hold or a deposit.
+typedef struct flatlog_ledger_id {
+  uint64_t low;
+  uint64_t high;
+} flatlog_ledger_id;
+
+// The wire format of a request. User data may follow it, up to 512 bytes in all.
+typedef struct flatlog_ledger_request {
+  uint8_t operation;
+  uint8_t flags;
+  uint16_t reserved;
+  uint32_t timeout_ms;  // Of a hold. 0 selects the cluster's default.
+  uint64_t account_id;
+  flatlog_ledger_id id;
+  uint64_t amount;
+} flatlog_ledger_request;
+
+typedef struct flatlog_ledger_result {
+  uint64_t available;
+  uint64_t held;
+  uint8_t code;
+  uint8_t hold_state;  // This field and the following ones are set by a successful FLATLOG_LEDGER_GET_HOLD.
+  uint64_t hold_account_id;
+  uint64_t hold_amount;
+  int64_t hold_deadline_ns;
+} flatlog_ledger_result;
+
+// Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry. Thread-safe.
+flatlog_ledger_id flatlog_ledger_generate_id(void);
+
+// Returns a request with its flags set.
+flatlog_ledger_request flatlog_ledger_make_request(uint8_t operation, flatlog_ledger_id id, uint64_t account_id,
+                                                   uint64_t amount);
+
+// Returns false if `bytes` is too short to be a ledger result.
+bool flatlog_ledger_decode_result(const void* bytes, size_t size_bytes, flatlog_ledger_result* result);
+
+// Returns whether a command with this result code has taken effect exactly once, now or as an earlier original.
+bool flatlog_ledger_was_applied(uint8_t operation, uint8_t code);
+
+const char* flatlog_ledger_get_code_name(uint8_t code);
+
+// Subscriptions
+
+// Reads the committed log in order, and fails over without a gap or duplicate. Not thread-safe.
+typedef struct flatlog_subscription flatlog_subscription;
+
+typedef struct flatlog_subscription_options {
+  uint64_t first_index;            // Default 1.
+  uint64_t last_index;             // Inclusive. By default the subscription never finishes.
+  int64_t unavailable_timeout_ns;  // Default 10 s.
+  // Also deliver each ledger command's result and each expiry. The subscription then keeps a copy of the ledger.
+  uint32_t includes_results;
+  uint32_t reserved[9];
+} flatlog_subscription_options;
+
+enum flatlog_event_type { FLATLOG_EVENT_COMMAND = 1, FLATLOG_EVENT_EXPIRY = 2 };
+
+typedef struct flatlog_expiry {
+  flatlog_ledger_id hold_id;
+  uint64_t account_id;
+  uint64_t amount;
+  int64_t deadline_ns;
+  uint64_t available;  // The account's amounts after the expiry.
+  uint64_t held;
+} flatlog_expiry;
+
+// One entry causes any number of expiries, and then at most one command. Fields that do not apply are 0.
+typedef struct flatlog_event {
+  uint64_t index;
+  int64_t timestamp_ns;  // Log time since the Unix epoch.
+  uint64_t session_id;
+  uint64_t sequence;
+  const uint8_t* payload;
+  const uint8_t* result;
+  uint32_t payload_size_bytes;
+  uint32_t result_size_bytes;
+  flatlog_expiry expiry;
+  uint32_t type;
+  uint32_t reserved[3];
+} flatlog_event;
+
+// Connects on first use. With TLS it presents the certificate "subscriber". Returns NULL on failure.
+flatlog_subscription* flatlog_subscription_open(const char* config_path, const flatlog_subscription_options* options,
+                                                flatlog_error* error);
+
+// Points `events` to the next events, which are valid until the next call, and returns their count. The count is 0
+// after `timeout_ns` or once the subscription is finished. Returns -1 on failure, after which it may be called again.
+int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flatlog_event** events, int64_t timeout_ns,
+                                  flatlog_error* error);
+
+// Returns true once every entry up to last_index was read.
+bool flatlog_subscription_is_finished(const flatlog_subscription* subscription);
+
+// A new subscription with this first_index continues without a gap or duplicate.
+uint64_t flatlog_subscription_get_next_index(const flatlog_subscription* subscription);
+
+// `subscription` may be NULL.
+void flatlog_subscription_close(flatlog_subscription* subscription);
+
+#ifdef __cplusplus
+}
+#endif
+// NOLINTEND(modernize-*,readability-identifier-naming)

@@ -1,0 +1,53 @@
+#include "c_api/errors.h"
+#include "c_api/shared_session.h"
+
+static_assert(sizeof(flatlog_client_options) == 64 && sizeof(flatlog_completion) == 96);
+static_assert(FLATLOG_MAX_COMMAND_BYTES == flatlog::kMaxCommandBytes &&
+              FLATLOG_MAX_RESULT_BYTES == flatlog::kMaxResultBytes);
+
+struct flatlog_client : flatlog::SharedSession {  // NOLINT(readability-identifier-naming)
+  using SharedSession::SharedSession;
+};
+
+flatlog_client* flatlog_client_open(const char* config_path, const flatlog_client_options* options,
+                                    flatlog_error* error) {
+  try {
+    const flatlog_client_options values = options == nullptr ? flatlog_client_options{} : *options;
+    if (config_path == nullptr) flatlog::throw_error("config_path is NULL");
+    if (values.connect_timeout_ns < 0) {
+      flatlog::throw_error("connect_timeout_ns={} is negative", values.connect_timeout_ns);
+    }
+    auto client = std::make_unique<flatlog_client>(config_path, values);
+    if (client->wait_until_ready(values.connect_timeout_ns == 0 ? flatlog::kDefaultRequestTimeoutNs
+                                                                : values.connect_timeout_ns)) {
+      return client.release();
+    }
+    client->describe_cluster(error);
+  } catch (...) {
+    flatlog::store_current_exception(error);
+  }
+  return nullptr;
+}
+
+int32_t flatlog_client_submit(flatlog_client* client, const void* payload, size_t size_bytes, uint64_t token,
+                              int64_t timeout_ns, uint32_t flags) {
+  return client->submit_request({static_cast<const std::byte*>(payload), size_bytes}, token, timeout_ns, flags);
+}
+
+int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completions, size_t capacity,
+                            int64_t timeout_ns) {
+  return client->poll_completions({completions, capacity}, timeout_ns);
+}
+
+void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error) { client->describe_cluster(error); }
+
+void flatlog_client_shut_down(flatlog_client* client) { client->shut_down(); }
+
+void flatlog_client_close(flatlog_client* client) {
+  const std::unique_ptr<flatlog_client> owner(client);
+  if (owner != nullptr) owner->close_session();
+}
+
+const char* flatlog_get_status_name(uint8_t status) { return get_name(static_cast<flatlog::Status>(status)); }
+
+const char* flatlog_get_reason_name(uint8_t reason) { return get_name(static_cast<flatlog::Reason>(reason)); }

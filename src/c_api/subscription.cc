@@ -1,0 +1,109 @@
+#include <algorithm>
+#include <bit>
+#include <variant>
+#include <vector>
+
+#include "base/check.h"
+#include "c_api/errors.h"
+#include "flatlog/audit.h"
+#include "flatlog/subscriber.h"
+
+static_assert(sizeof(flatlog_subscription_options) == 64 && sizeof(flatlog_event) == 128);
+
+namespace flatlog {
+namespace {
+
+using LogReader = std::variant<Subscriber, AuditReader>;
+
+LogReader open_reader(const char* config_path, const flatlog_subscription_options& options) {
+  if (config_path == nullptr) throw_error("config_path is NULL");
+  SubscriberOptions values;
+  if (options.first_index != 0) values.first_index = options.first_index;
+  if (options.last_index != 0) values.last_index = options.last_index;
+  if (options.unavailable_timeout_ns != 0) values.unavailable_timeout_ns = options.unavailable_timeout_ns;
+  if (options.includes_results == 0) return Subscriber(config_path, values);
+  return AuditReader({.config_path = config_path, .unavailable_timeout_ns = values.unavailable_timeout_ns},
+                     values.first_index, values.last_index);
+}
+
+flatlog_event convert_command(const CommandContext& context, Bytes payload, Bytes result) {
+  return {.index = context.index,
+          .timestamp_ns = context.timestamp_ns,
+          .session_id = context.session_id,
+          .sequence = context.sequence,
+          .payload = reinterpret_cast<const std::uint8_t*>(payload.data()),
+          .result = reinterpret_cast<const std::uint8_t*>(result.data()),
+          .payload_size_bytes = static_cast<std::uint32_t>(payload.size()),
+          .result_size_bytes = static_cast<std::uint32_t>(result.size()),
+          .type = FLATLOG_EVENT_COMMAND};
+}
+
+flatlog_event convert_expiry(const CommandContext& context, const ledger::Expiry& expiry) {
+  return {.index = context.index,
+          .timestamp_ns = context.timestamp_ns,
+          .expiry = {.hold_id = std::bit_cast<flatlog_ledger_id>(expiry.hold.hold_id),
+                     .account_id = expiry.hold.account_id,
+                     .amount = expiry.hold.amount,
+                     .deadline_ns = expiry.hold.deadline_ns,
+                     .available = expiry.available,
+                     .held = expiry.held},
+          .type = FLATLOG_EVENT_EXPIRY};
+}
+
+void append_events(Subscriber& reader, Nanoseconds timeout_ns, std::vector<flatlog_event>& events) {
+  for (const CommittedCommand& command : reader.read_commands(timeout_ns)) {
+    events.push_back(convert_command(command.context, command.payload, {}));
+  }
+}
+
+void append_events(AuditReader& reader, Nanoseconds timeout_ns, std::vector<flatlog_event>& events) {
+  for (const AuditEvent& event : reader.read_events(timeout_ns)) {
+    events.push_back(event.type == AuditEventType::kExpiry
+                         ? convert_expiry(event.context, event.expiry)
+                         : convert_command(event.context, event.payload, event.result));
+  }
+}
+
+}  // namespace
+}  // namespace flatlog
+
+struct flatlog_subscription {  // NOLINT(readability-identifier-naming)
+  flatlog::LogReader reader;
+  std::vector<flatlog_event> events;
+};
+
+flatlog_subscription* flatlog_subscription_open(const char* config_path, const flatlog_subscription_options* options,
+                                                flatlog_error* error) {
+  try {
+    return new flatlog_subscription{
+        flatlog::open_reader(config_path, options == nullptr ? flatlog_subscription_options{} : *options)};
+  } catch (...) {
+    flatlog::store_current_exception(error);
+    return nullptr;
+  }
+}
+
+int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flatlog_event** events, int64_t timeout_ns,
+                                  flatlog_error* error) {
+  try {
+    subscription->events.clear();
+    std::visit(
+        [&](auto& reader) { flatlog::append_events(reader, std::max<int64_t>(timeout_ns, 0), subscription->events); },
+        subscription->reader);
+    *events = subscription->events.data();
+    return std::ssize(subscription->events);
+  } catch (...) {
+    flatlog::store_current_exception(error);
+    return -1;
+  }
+}
+
+bool flatlog_subscription_is_finished(const flatlog_subscription* subscription) {
+  return std::visit([](const auto& reader) { return reader.is_finished(); }, subscription->reader);
+}
+
+uint64_t flatlog_subscription_get_next_index(const flatlog_subscription* subscription) {
+  return std::visit([](const auto& reader) { return reader.get_next_index(); }, subscription->reader);
+}
+
+void flatlog_subscription_close(flatlog_subscription* subscription) { delete subscription; }

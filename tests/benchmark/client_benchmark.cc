@@ -1,0 +1,115 @@
+// The baseline of scripts/benchmark_clients.sh. Usage: client_benchmark CLUSTER_TOML loop|threads RATE
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <vector>
+
+#include "flatlog/client.h"
+#include "flatlog/flatlog.h"
+#include "flatlog/ledger.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::uint64_t kWarmupSeconds = 1;
+constexpr std::uint64_t kMeasuredSeconds = 2;
+constexpr Nanoseconds kSecondNs = 1'000'000'000;
+
+Nanoseconds read_clock_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+
+// A command's token is its number, which determines its due time.
+class OpenLoopRun {
+ public:
+  explicit OpenLoopRun(std::uint64_t rate) : rate_(rate), latencies_ns_(rate * (kWarmupSeconds + kMeasuredSeconds)) {}
+
+  // A refused command is offered again, and stays due at its original time.
+  template <typename Submit>
+  void submit_due_commands(Submit submit) {
+    while (!is_submitted() && get_due_time_ns(next_token_) <= read_clock_ns()) {
+      ledger::encode_request(ledger::make_deposit({}, next_token_ % 1000, 1), command_);
+      if (!submit(next_token_, command_)) return;
+      ++next_token_;
+    }
+  }
+
+  void record_completion(std::uint64_t token, bool is_ok) {
+    latencies_ns_[token] = read_clock_ns() - get_due_time_ns(token);
+    failure_count_ += is_ok ? 0 : 1;
+    ++completed_count_;
+  }
+
+  [[nodiscard]] bool is_submitted() const { return next_token_ == latencies_ns_.size(); }
+  [[nodiscard]] bool is_completed() const { return completed_count_ == latencies_ns_.size(); }
+
+  void print_report() {
+    const auto measured = std::span(latencies_ns_).subspan(rate_ * kWarmupSeconds);
+    std::ranges::sort(measured);
+    fmt::print("p50_us={} p99_us={} max_us={} failures={}\n", measured[measured.size() / 2] / 1000,
+               measured[measured.size() * 99 / 100] / 1000, measured.back() / 1000, failure_count_);
+  }
+
+ private:
+  [[nodiscard]] Nanoseconds get_due_time_ns(std::uint64_t token) const { return start_ns_ + token * kSecondNs / rate_; }
+
+  std::uint64_t rate_;
+  std::vector<Nanoseconds> latencies_ns_;
+  Nanoseconds start_ns_ = read_clock_ns();
+  std::array<std::byte, 64> command_{};
+  std::uint64_t next_token_ = 0;
+  alignas(64) std::uint64_t completed_count_ = 0;
+  std::uint64_t failure_count_ = 0;
+};
+
+void run_loop(const char* config_path, std::uint64_t rate) {
+  Client client(config_path);
+  const std::unique_ptr<EventLoop> loop = client.create_event_loop();
+  const SessionHandle session = loop->open_session({.window_size = kMaxWindowSize});
+  if (!loop->wait_until_ready(5 * kSecondNs)) throw Error(loop->describe_replicas());
+  OpenLoopRun run(rate);
+  while (!run.is_completed()) {
+    run.submit_due_commands([&](std::uint64_t token, Bytes command) {
+      return loop->submit_command(session, command, {.token = token, .defers_send = true}).is_accepted();
+    });
+    for (const Completion& completion : loop->poll(0)) {
+      run.record_completion(completion.token, completion.status == Status::kOk && completion.result[0] == std::byte{0});
+    }
+  }
+  loop->close_all_sessions(kSecondNs);
+  run.print_report();
+}
+
+void run_threads(const char* config_path, std::uint64_t rate) {
+  const flatlog_client_options options{.window_size = kMaxWindowSize};
+  flatlog_error error;
+  flatlog_client* client = flatlog_client_open(config_path, &options, &error);
+  if (client == nullptr) throw Error(error.message);
+  OpenLoopRun run(rate);
+  std::thread poller([&] {
+    std::array<flatlog_completion, 256> completions;
+    while (!run.is_completed()) {
+      const std::size_t count = flatlog_client_poll(client, completions.data(), completions.size(), kSecondNs);
+      for (const flatlog_completion& completion : std::span(completions).first(count)) {
+        run.record_completion(completion.token, completion.status == FLATLOG_STATUS_OK && completion.result[0] == 0);
+      }
+    }
+  });
+  while (!run.is_submitted()) {
+    run.submit_due_commands([&](std::uint64_t token, Bytes command) {
+      return flatlog_client_submit(client, command.data(), command.size(), token, 0, 0) == FLATLOG_REASON_NONE;
+    });
+  }
+  poller.join();
+  flatlog_client_close(client);
+  run.print_report();
+}
+
+}  // namespace
+}  // namespace flatlog
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 4) return 2;
+  const auto run = std::string_view(arguments[2]) == "loop" ? flatlog::run_loop : flatlog::run_threads;
+  run(arguments[1], std::stoull(arguments[3]));
+}

@@ -1,0 +1,86 @@
+"""The example gateway, through kill -9 of itself and of the leader."""
+
+import random
+import subprocess
+import time
+
+import pytest
+from local_cluster import TIMEOUT_S
+
+from flatlog import Client, Ledger
+
+ACCOUNT_IDS = range(1, 21)
+EMPTY_ACCOUNT_ID = 99
+OPENING_BALANCE = 10**9
+PAYMENT_COUNT = 20_000
+RECORD_BYTES = 32
+
+
+@pytest.fixture(scope="module", params=["cpp", "java"])
+def gateway_command(request, installation, tmp_path_factory):
+    example_directory = installation.prefix / "share/doc/flatlog/examples/gateway"
+    if request.param == "cpp":
+        return installation.build_cmake(example_directory, tmp_path_factory.mktemp("cpp"))
+    return installation.build_java(example_directory / "Gateway.java", tmp_path_factory.mktemp("java"))
+
+
+def read_balances(cluster):
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        results = {account_id: Ledger(client).get_balance(account_id) for account_id in ACCOUNT_IDS}
+    return {account_id: (result.available, result.held) for account_id, result in results.items()}
+
+
+def compute_balances(payments):
+    charges = {account_id: sum(amount for payer_id, amount in payments if payer_id == account_id)
+               for account_id in ACCOUNT_IDS}
+    return {account_id: (OPENING_BALANCE - charge, 0) for account_id, charge in charges.items()}
+
+
+def wait_for_records(process, journal_path, record_count):
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while not journal_path.exists() or journal_path.stat().st_size < record_count * RECORD_BYTES:
+        assert process.poll() in (None, 0) and time.monotonic() < deadline_s
+        time.sleep(0.0005)
+
+
+def test_each_payment_is_charged_once(gateway_command, start_cluster, tmp_path):
+    cluster = start_cluster(max_holds=131072, segment_size_mib=8)
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        for account_id in ACCOUNT_IDS:
+            Ledger(client).deposit(account_id, OPENING_BALANCE)
+    generator = random.Random(1)
+    payments = [(generator.choice([*ACCOUNT_IDS, EMPTY_ACCOUNT_ID]), generator.randrange(1, 1000))
+                for _ in range(PAYMENT_COUNT)]
+    (tmp_path / "payments").write_text("".join(f"{account_id} {amount}\r\n" for account_id, amount in payments))
+    journal_path = tmp_path / "journal"
+    command = [*gateway_command, cluster.config_path, tmp_path / "payments", journal_path]
+
+    for record_count in (2000, 5000, 8000, 11000):
+        leader_id = cluster.wait_for_leader()
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                if record_count == 8000:
+                    wait_for_records(process, journal_path, 6500)
+                    cluster.kill_replica(leader_id)
+                wait_for_records(process, journal_path, record_count)
+            finally:
+                process.kill()
+
+    outcomes = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines()
+    assert outcomes == [
+        f"{account_id} {amount} {'declined unknown_account' if account_id == EMPTY_ACCOUNT_ID else 'charged ok'}"
+        for account_id, amount in payments
+    ]
+    assert read_balances(cluster) == compute_balances(payments)
+
+    # The worst crash: every id is durable, and no outcome is.
+    records = journal_path.read_bytes()
+    journal_path.write_bytes(b"".join(records[offset:offset + 16] + bytes(16)
+                                      for offset in range(0, len(records), RECORD_BYTES)))
+    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines() == outcomes
+    assert read_balances(cluster) == compute_balances(payments)
+
+    # Without its ids, the gateway charges again, and the balances show it.
+    journal_path.unlink()
+    subprocess.run(command, stdout=subprocess.DEVNULL, timeout=TIMEOUT_S, check=True)
+    assert read_balances(cluster) == compute_balances(2 * payments)
