@@ -96,6 +96,12 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
   return report;
 }
 
+const char* get_state_name(const NodeStatus& node) {
+  if (node.details && node.details->result_state != ResultState::kConsistent)
+    return get_name(node.details->result_state);
+  return node.status.role == Role::kObserver ? "-" : get_name(node.status.recovery_state);
+}
+
 std::string format_node_table(const NodeStatuses& nodes) {
   constexpr std::string_view kRowFormat = "{:>4}  {:<21}  {:<13}  {:<10}  {:>6}  {:>12}  {:>12}  {:>12}  {:>10}  {}\n";
   std::string text = fmt::format(kRowFormat, "ID", "ADDRESS", "ROLE", "STATE", "TERM", "COMMIT", "APPLIED", "SNAPSHOT",
@@ -104,9 +110,8 @@ std::string format_node_table(const NodeStatuses& nodes) {
     const ReplicaStatus& status = node.status;
     if (has_answered(node)) {
       text += fmt::format(kRowFormat, node.id, format_address(node.address), get_name(status.role),
-                          status.role == Role::kObserver ? "-" : get_name(status.recovery_state), status.term,
-                          status.commit_index, status.applied_index, status.snapshot_index, status.hot_path_allocations,
-                          get_version(node).value_or("-"));
+                          get_state_name(node), status.term, status.commit_index, status.applied_index,
+                          status.snapshot_index, status.hot_path_allocations, get_version(node).value_or("-"));
     } else {
       text += fmt::format("{:>4}  {:<21}  unreachable: {}\n", node.id, format_address(node.address), node.error);
     }

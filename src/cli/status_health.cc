@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <map>
 #include <set>
 #include <vector>
@@ -161,6 +162,55 @@ void check_disks(const Json& report, Warnings& warnings) {
   }
 }
 
+void check_results(const Json& report, Warnings& warnings) {
+  NodesByValue states;
+  for (const Json& node : select_all_nodes(report, "result_state")) {
+    if (node["result_state"] != get_name(ResultState::kConsistent)) states[node["result_state"]].push_back(node["id"]);
+  }
+  if (states.empty()) return;
+  warnings.push_back(
+      fmt::format("the state machine's results differ between nodes ({}), and these answer no client. See "
+                  "\"Diverged results\" in docs/runbook.md",
+                  describe_values(states)));
+}
+
+void check_clocks(const Json& report, Warnings& warnings) {
+  NodesByValue offsets;
+  for (const Json& node : select_all_nodes(report, "log_time")) {
+    const Nanoseconds offset_ns = node["log_time"]["wall_clock_offset_ns"];
+    if (std::abs(offset_ns) <= kMaxWallClockOffsetNs) continue;
+    offsets[fmt::format("{:+.0f} s", static_cast<double>(offset_ns) / kSecond)].push_back(node["id"]);
+  }
+  if (offsets.empty()) return;
+  warnings.push_back(
+      fmt::format("wall clocks differ from log time by {}. Correct them or, if they are right, run `flatlog admin "
+                  "adopt-wall-clocks`",
+                  describe_values(offsets)));
+}
+
+// Returns the highest version in force, and the highest that each node implements unless all are at it.
+std::string describe_state_machine(const Json& report) {
+  StateMachineVersion version = 0;
+  NodesByValue limits;
+  for (const Json& node : select_all_nodes(report, "state_machine")) {
+    version = std::max<StateMachineVersion>(version, node["state_machine"]["version"]);
+    limits[node["state_machine"]["max_version"].dump()].push_back(node["id"]);
+  }
+  if (limits.size() == 1 && limits.contains(fmt::to_string(version))) return fmt::format("version {}", version);
+  return fmt::format("version {}; the executables implement up to {}", version, describe_values(limits));
+}
+
+std::string describe_log_time(const Json& report) {
+  const Nodes nodes = select_all_nodes(report, "log_time");
+  if (nodes.empty()) return "unknown";
+  const auto leader = std::ranges::find_if(nodes, [&](const Json& node) { return node["id"] == report["leader_id"]; });
+  const Json& log_time = (leader != nodes.end() ? *leader : nodes.front())["log_time"];
+  const std::string text = format_time(log_time["time_ns"].get<Nanoseconds>() / kSecond);
+  if (log_time["slowdown_ns"] == 0) return text;
+  return fmt::format("{}, at half speed until it has lost {} s", text,
+                     log_time["slowdown_ns"].get<Nanoseconds>() / kSecond);
+}
+
 std::string describe_declines(const Json& declines) {
   std::vector<std::string> parts;
   for (const auto& [name, decline] : declines.items()) {
@@ -203,8 +253,8 @@ std::optional<std::string> get_version(const NodeStatus& node) {
 
 Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   Json result;
-  for (const char* field :
-       {"version", "settings", "results", "certificates", "disks", "snapshot_size_bytes", "archive"}) {
+  for (const char* field : {"version", "settings", "results", "certificates", "disks", "snapshot_size_bytes", "archive",
+                            "state_machine", "result_state", "confirmed_result_index", "log_time"}) {
     result[field] = nullptr;
   }
   if (const auto version = get_version(node)) result["version"] = *version;
@@ -227,6 +277,16 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   for (const auto& [directory, space] : list_disks(details)) {
     result["disks"][directory] = {{"free_bytes", space.free_bytes}, {"size_bytes", space.size_bytes}};
   }
+  result["state_machine"] = {{"version", details.state_machine_version},
+                             {"min_version", details.min_state_machine_version},
+                             {"max_version", details.max_state_machine_version}};
+  result["result_state"] = get_name(details.result_state);
+  result["confirmed_result_index"] = details.confirmed_result_index;
+  if (details.log_time_ns != 0) {
+    result["log_time"] = {{"time_ns", details.log_time_ns},
+                          {"wall_clock_offset_ns", details.wall_clock_offset_ns},
+                          {"slowdown_ns", details.log_time_slowdown_ns}};
+  }
   result["snapshot_size_bytes"] = details.snapshot_size_bytes;
   if (const ArchiveStatus& archive = details.archive; archive.next_index != 0) {
     result["archive"] = {{"index", archive.next_index - 1},
@@ -238,6 +298,8 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
 
 void add_health_json(Json& report, std::int64_t now_s) {
   Warnings warnings;
+  check_results(report, warnings);
+  check_clocks(report, warnings);
   if (const NodesByValue versions = group_by_version(report); versions.size() > 1) {
     warnings.push_back(fmt::format("the versions differ: {}. Finish the upgrade", describe_values(versions)));
   }
@@ -259,6 +321,8 @@ std::string format_health(const Json& report) {
         fmt::format("\nSettings:      {}\nDeclines:      {}\nArchive:       {}\nCertificates:  {}\nDisks:         {}\n",
                     format_fields(settings), describe_declines(report["declines"]), describe_archive(report["archive"]),
                     describe_certificates(report), describe_disks(report));
+    text += fmt::format("State machine: {}\nLog time:      {}\n", describe_state_machine(report),
+                        describe_log_time(report));
   }
   if (!report["warnings"].empty()) text += '\n';
   for (const Json& warning : report["warnings"]) text += fmt::format("WARNING: {}.\n", warning.get<std::string>());

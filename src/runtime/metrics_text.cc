@@ -169,6 +169,24 @@ void add_result_metrics(MetricsWriter& writer, const StatusDetails& details, con
   }
 }
 
+void add_version_metrics(MetricsWriter& writer, const StatusDetails& details) {
+  writer.add_gauge("state_machine_version", details.state_machine_version, "The state machine's version in force.");
+  writer.add_gauge("state_machine_max_version", details.max_state_machine_version,
+                   "The highest version of the state machine that the node's executable implements.");
+  writer.start_family("result_state", "gauge", "1 for the outcome of comparing the node's results with the others'.");
+  for (const ResultState state :
+       {ResultState::kConsistent, ResultState::kDisputed, ResultState::kOutvoted, ResultState::kDiverged}) {
+    writer.add_sample(format_label("state", get_name(state)), state == details.result_state);
+  }
+}
+
+void add_clock_metrics(MetricsWriter& writer, const StatusDetails& details) {
+  writer.add_gauge("wall_clock_offset_seconds", convert_to_seconds(details.wall_clock_offset_ns),
+                   "The node's wall clock minus log time. 0 while the node does not know log time.");
+  writer.add_gauge("log_time_slowdown_seconds", convert_to_seconds(details.log_time_slowdown_ns),
+                   "What log time has yet to lose by running at half speed.");
+}
+
 void add_setting_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics, const StateMachineType& type) {
   writer.start_family("build_info", "gauge", "1, with the version of the node's executable.");
   writer.add_sample(format_label("version", metrics.details.get_version()), 1);
@@ -239,6 +257,8 @@ std::string format_metrics(const ReplicaMetrics& metrics, const StateMachineType
   add_storage_metrics(writer, metrics);
   add_table_metrics(writer, status, type);
   add_result_metrics(writer, metrics.details, type);
+  add_version_metrics(writer, metrics.details);
+  add_clock_metrics(writer, metrics.details);
   add_setting_metrics(writer, metrics, type);
   add_host_metrics(writer, metrics);
   if (status.role != Role::kObserver) add_archive_metrics(writer, metrics.details.archive);
