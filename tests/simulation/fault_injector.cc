@@ -14,7 +14,7 @@ constexpr Nanoseconds kAdminTimeoutNs = 300 * kMillisecond;
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
-                             std::vector<SimulatedSubscriber*> subscribers)
+                             std::vector<SimulatedSubscriber*> subscribers, FaultSet fault_set)
     : cluster_(cluster),
       clients_(std::move(clients)),
       subscribers_(std::move(subscribers)),
@@ -59,6 +59,17 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
   while (faults_.empty()) {
     for (const Fault& fault : all_faults) {
       if (draw_chance(enable_probability)) faults_.insert(faults_.end(), draw_uniform(get_random(), 1U, 4U), fault);
+    }
+  }
+  if (fault_set == FaultSet::kWithStorageFaults) {
+    for (const Fault& fault :
+         {Fault{"slow writes", &FaultInjector::delay_some_writes},
+          Fault{"leader change during a slow write", &FaultInjector::depose_leader_during_slow_write},
+          Fault{"read errors", &FaultInjector::fail_block_reads},
+          Fault{"full snapshot volume", &FaultInjector::fill_snapshot_volumes},
+          Fault{"missing volume", &FaultInjector::start_without_volume},
+          Fault{"missing volumes on all nodes", &FaultInjector::start_all_without_volumes}}) {
+      if (draw_chance(0.6)) faults_.insert(faults_.end(), draw_uniform(get_random(), 2U, 8U), fault);
     }
   }
   for (SimulatedNode& node : cluster_.get_nodes()) {
@@ -356,6 +367,14 @@ void FaultInjector::return_majority_member(SimulatedNode& /*node*/) {
 }
 
 void FaultInjector::flip_disk_bits(SimulatedNode& node) {
+  corrupt_disk(node, [&](const std::string& name, std::size_t offset) {
+    log_message(LogLevel::kInfo, "a bit flips in {} at offset {}", name, offset);
+    node.get_disk().flip_bit(name, offset, draw_uniform(get_random(), 0U, 7U));
+  });
+}
+
+void FaultInjector::corrupt_disk(SimulatedNode& node,
+                                 const std::function<void(const std::string&, std::size_t)>& corrupt_byte) {
   if (!try_record_data_loss(node, true)) return;
   const DiskImage image = node.get_disk().copy_image();
   for (int count = draw_uniform(get_random(), 1, 4); count > 0 && !image.empty(); --count) {
@@ -365,8 +384,7 @@ void FaultInjector::flip_disk_bits(SimulatedNode& node) {
     const std::size_t alignment = std::size_t{512} << (3 * draw_uniform(get_random(), 0, 2));
     std::size_t offset = get_random()() % content.size();
     if (draw_chance(0.6)) offset = offset / alignment * alignment + offset % 80;
-    log_message(LogLevel::kInfo, "a bit flips in {} at offset {}", name, offset);
-    node.get_disk().flip_bit(name, offset, draw_uniform(get_random(), 0U, 7U));
+    corrupt_byte(name, offset);
   }
   // A running replica may meet the corruption before a restart does.
   if (node.is_running()) node.allow_error_exit();

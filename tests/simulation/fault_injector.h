@@ -11,11 +11,16 @@
 
 namespace flatlog {
 
+enum class FaultSet : std::uint8_t {
+  kBasic,
+  kWithStorageFaults,  // Adds single slow writes, read errors, full snapshot volumes and missing volumes.
+};
+
 class FaultInjector {
  public:
   // Enables a random subset of the faults, with random weights. `clients` and `subscribers` are targets too.
   FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
-                std::vector<SimulatedSubscriber*> subscribers);
+                std::vector<SimulatedSubscriber*> subscribers, FaultSet fault_set);
 
   // Blocks for `duration_ns`.
   void inject_faults(Nanoseconds duration_ns);
@@ -64,6 +69,9 @@ class FaultInjector {
   ReplicaIds draw_voters(ReplicaId first_id, std::size_t count);
   void start_admin_fiber(std::function<void(AdminClient&)> body);
 
+  // Calls `corrupt_byte` with a few random file names and offsets, and stops the node later.
+  void corrupt_disk(SimulatedNode& node, const std::function<void(const std::string&, std::size_t)>& corrupt_byte);
+
   void crash_node(SimulatedNode& node);
   void crash_at_disk_operation(SimulatedNode& node);
   void power_off_node(SimulatedNode& node);
@@ -93,6 +101,14 @@ class FaultInjector {
   void request_checkpoint(SimulatedNode& node);
   void change_membership(SimulatedNode& node);
   void grow_capacities(SimulatedNode& node);
+
+  // storage_faults.cc
+  void delay_some_writes(SimulatedNode& node);
+  void depose_leader_during_slow_write(SimulatedNode& node);
+  void fail_block_reads(SimulatedNode& node);
+  void fill_snapshot_volumes(SimulatedNode& first_node);
+  void start_without_volume(SimulatedNode& node);
+  void start_all_without_volumes(SimulatedNode& node);
 
   SimulatedCluster& cluster_;
   std::vector<SimulatedClient*> clients_;

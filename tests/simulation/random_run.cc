@@ -10,6 +10,8 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kRecoveryTimeoutNs = 30 * kSecond;
+// Lower seeds give all of their time to the other faults.
+constexpr std::uint64_t kFirstStorageFaultSeed = 1'000'000;
 constexpr std::uint32_t kLargestWindowSize = 128;
 
 template <typename T>
@@ -122,9 +124,9 @@ class Workload {
 
 class RandomRun {
  public:
-  explicit RandomRun(const ClusterOptions& options) : cluster_(options), workload_(cluster_) {
+  RandomRun(const ClusterOptions& options, FaultSet fault_set) : cluster_(options), workload_(cluster_) {
     if (cluster_.get_scheduler().draw_chance(0.4)) subscribers_.push_back(&cluster_.add_subscriber());
-    injector_ = std::make_unique<FaultInjector>(cluster_, workload_.get_clients(), subscribers_);
+    injector_ = std::make_unique<FaultInjector>(cluster_, workload_.get_clients(), subscribers_, fault_set);
   }
 
   RunSummary run_phases() {
@@ -267,7 +269,8 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   Random random(seed);
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
-  return RandomRun(options).run_phases();
+  return RandomRun(options, seed < kFirstStorageFaultSeed ? FaultSet::kBasic : FaultSet::kWithStorageFaults)
+      .run_phases();
 }
 
 }  // namespace flatlog

@@ -13,6 +13,7 @@
 #include <future>
 #include <set>
 
+#include "backends.h"
 #include "base/units.h"
 #include "disk/linux_file.h"
 #include "disk/write_backend.h"
@@ -70,6 +71,16 @@ TEST_F(LinuxDiskTest, WritesRenamesAndReadsToTheEndOfTheFile) {
   fs::resize_file(path_ / "new", kBlockBytes + 100);
   EXPECT_EQ(file->read_at(0, std::as_writable_bytes(std::span(blocks))), kBlockBytes + 100);
   EXPECT_EQ(file->get_size_bytes(), kBlockBytes + 100);
+}
+
+TEST_F(LinuxDiskTest, ReadErrorAndLackOfSpaceHaveTypesOfTheirOwn) {
+  Block block;
+  const auto open_file = [](const char* path) {
+    return LinuxFile(FileDescriptor(open(path, O_RDWR | O_CLOEXEC)), path, nullptr);
+  };
+  // Address 0 is not mapped, which gives EIO.
+  EXPECT_THROW(open_file("/proc/self/mem").read_at(0, block.bytes), UnreadableBlock);
+  EXPECT_THROW(open_file("/dev/full").write_at(0, block.bytes), DiskFull);
 }
 
 TEST_F(LinuxDiskTest, WriterExcludesEveryoneAndReadersExcludeWriters) {
@@ -147,13 +158,6 @@ TEST_F(LinuxDiskTest, ExhaustedLockLimitIsReportedWhenTheQueueIsCreated) {
     _exit(disk->create_write_queue(1) != nullptr ? 0 : 1);
   };
   EXPECT_EXIT(create_queue(), testing::ExitedWithCode(0), "uses Linux AIO.*RLIMIT_MEMLOCK=4096 bytes");
-}
-
-bool is_io_uring_allowed() {
-  io_uring ring{};
-  if (io_uring_queue_init(1, &ring, 0) != 0) return false;
-  io_uring_queue_exit(&ring);
-  return true;
 }
 
 // On tmpfs the flags of a file alone decide whether its writes need a kernel worker.
@@ -360,10 +364,7 @@ TEST_P(WriteQueueTest, ShortWriteFails) {
   EXPECT_TRUE(is_reported);
 }
 
-constexpr std::array kBackendNames{"Aio", "IoUring", "Blocking"};
-INSTANTIATE_TEST_SUITE_P(Backends, WriteQueueTest,
-                         testing::Values(DiskBackend::kAio, DiskBackend::kIoUring, DiskBackend::kBlocking),
-                         [](const auto& parameter) { return kBackendNames.at(parameter.index); });
+INSTANTIATE_TEST_SUITE_P(Backends, WriteQueueTest, get_all_backends(), get_backend_name);
 
 class MarkerPageTest : public testing::Test {
  protected:
