@@ -2,6 +2,7 @@
 #include "cli/built_in_types.h"
 #include "cli/commands.h"
 #include "cli/completion_output.h"
+#include "cli/standard_output.h"
 #include "cli/text_encoding.h"
 
 namespace flatlog {
@@ -14,23 +15,36 @@ struct LedgerArguments {
   ledger::Request fields;
 };
 
+enum class Presence : std::uint8_t { kAbsent, kOptional, kRequired };
+using enum Presence;
+
 struct LedgerSubcommand {
   const char* name;
   Operation operation;
-  bool has_account;
-  bool has_hold_id;
-  bool has_amount;
+  Presence account;
+  Presence id;
+  Presence amount;
   const char* description;
 };
 
 constexpr std::array<LedgerSubcommand, 6> kSubcommands = {{
-    {"deposit", Operation::kDeposit, true, false, true, "Add funds to an account, creating it if needed"},
-    {"hold", Operation::kHold, true, true, true, "Reserve funds"},
-    {"release", Operation::kRelease, false, true, false, "Return a hold's funds"},
-    {"settle", Operation::kSettle, false, true, true, "Debit up to a hold's amount, and release the remainder"},
-    {"balance", Operation::kBalance, true, false, false, "Read an account's available and held amounts"},
-    {"get-hold", Operation::kGetHold, false, true, false, "Read a hold's state"},
+    {"deposit", Operation::kDeposit, kRequired, kOptional, kRequired, "Add funds to an account, creating it if needed"},
+    {"hold", Operation::kHold, kRequired, kRequired, kRequired, "Reserve funds"},
+    {"release", Operation::kRelease, kOptional, kRequired, kOptional, "Return all of a hold's funds"},
+    {"settle", Operation::kSettle, kOptional, kRequired, kRequired,
+     "Debit up to a hold's amount, and release the remainder"},
+    {"balance", Operation::kBalance, kRequired, kAbsent, kAbsent, "Read an account's available and held amounts"},
+    {"get-hold", Operation::kGetHold, kAbsent, kRequired, kAbsent, "Read a hold's state"},
 }};
+
+const char* explain_decline(const ledger::Request& request, ledger::ResultCode code) {
+  if (ledger::was_applied(request.operation, code)) return "an earlier command with this id was applied";
+  if (code == ledger::ResultCode::kIdTooOld) return "the outcome of an earlier command with this id is unknown";
+  if (code == ledger::ResultCode::kMalformedRequest && request.flags != 0) {
+    return "deposit ids and time-ordered ids need ledger version 2, so upgrade every member first";
+  }
+  return "docs/ledger.md explains each decline";
+}
 
 void add_hold_details(Json& report, const ledger::HoldDetails& details) {
   report["hold_state"] = get_name(details.state);
@@ -48,8 +62,10 @@ void run_ledger(const LedgerArguments& arguments) {
     throw_error(R"(this cluster has state_machine = "{}", not "ledger"; use `flatlog submit`)", config.state_machine);
   }
   BlockingClient client(request.config_path, {request.certificate_name});
-  const Bytes bytes = get_bytes(arguments.fields);
-  const Completion completion = arguments.fields.operation >= Operation::kBalance
+  ledger::Request fields = arguments.fields;
+  fields.flags = ledger::get_flags(fields.operation, fields.hold_id);
+  const Bytes bytes = get_bytes(fields);
+  const Completion completion = fields.operation >= Operation::kBalance
                                     ? client.execute_query(bytes, request.get_timeout_ns())
                                     : client.execute_command(bytes, request.get_timeout_ns());
   const std::optional<ledger::Result> result = ledger::decode_result(completion.get_result());
@@ -61,23 +77,22 @@ void run_ledger(const LedgerArguments& arguments) {
   report_completion(request, report, completion, client);
   if (!result) throw_error("the reply is not a ledger result; check state_machine in the replicas' configuration");
   if (result->code != ledger::ResultCode::kOk) {
-    throw_error("the ledger declined the request with {}; docs/ledger.md explains each decline",
-                get_name(result->code));
+    throw_error("the ledger declined the request with {}; {}", get_name(result->code),
+                explain_decline(fields, result->code));
   }
 }
 
-void add_hold_id_option(CLI::App& command, ledger::HoldId& hold_id) {
-  const auto read_hold_id = [&hold_id](const std::string& text) {
+CLI::Option* add_id_option(CLI::App& command, const std::string& name, ledger::HoldId& hold_id,
+                           const std::string& description) {
+  const auto read_hold_id = [name, &hold_id](const std::string& text) {
     const std::optional<ledger::HoldId> parsed = parse_hold_id(text);
     if (!parsed) {
       throw CLI::ValidationError(
-          "--hold-id", fmt::format("'{}' is not valid; use a decimal integer from 0 to {}", text, ~Unsigned128{0}));
+          name, fmt::format("'{}' is not valid; use a decimal integer from 0 to {}", text, ~Unsigned128{0}));
     }
     hold_id = *parsed;
   };
-  command.add_option_function<std::string>("--hold-id", read_hold_id, "The hold, a 128-bit integer")
-      ->required()
-      ->type_name("UINT");
+  return command.add_option_function<std::string>(name, read_hold_id, description)->type_name("UINT");
 }
 
 void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand) {
@@ -85,9 +100,26 @@ void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand)
   ledger::Request& fields = arguments->fields;
   fields.operation = subcommand.operation;
   CLI::App* command = parent.add_subcommand(subcommand.name, subcommand.description);
-  if (subcommand.has_account) add_decimal_option(*command, "--account", fields.account_id, "The account")->required();
-  if (subcommand.has_hold_id) add_hold_id_option(*command, fields.hold_id);
-  if (subcommand.has_amount) add_decimal_option(*command, "--amount", fields.amount, "In minor units")->required();
+  if (subcommand.account != kAbsent) {
+    const bool is_required = subcommand.account == kRequired;
+    add_decimal_option(*command, "--account", fields.account_id,
+                       is_required ? "The account" : "Decline unless the hold has this account")
+        ->required(is_required);
+  }
+  if (subcommand.id == kRequired) {
+    add_id_option(*command, "--hold-id", fields.hold_id,
+                  "The hold, a 128-bit integer from `flatlog ledger generate-id`")
+        ->required();
+  } else if (subcommand.id == kOptional) {
+    add_id_option(*command, "--id", fields.hold_id,
+                  "From `flatlog ledger generate-id`; a repeat with the same nonzero id is not applied");
+  }
+  if (subcommand.amount != kAbsent) {
+    const bool is_required = subcommand.amount == kRequired;
+    add_decimal_option(*command, "--amount", fields.amount,
+                       is_required ? "In minor units" : "Decline unless the hold has this amount")
+        ->required(is_required);
+  }
   if (subcommand.operation == Operation::kHold) {
     add_decimal_option(*command, "--hold-timeout-ms", fields.timeout_ms,
                        "Until the hold expires; the default is default_hold_timeout_ms", 1);
@@ -96,11 +128,23 @@ void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand)
   command->callback([arguments] { run_ledger(*arguments); });
 }
 
+void add_generate_id_subcommand(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("generate-id", "Print a new time-ordered id for a hold or deposit");
+  const CLI::Option* json_flag = command->add_flag("--json", "Print JSON");
+  command->callback([json_flag] {
+    fmt::memory_buffer id;
+    append_hold_id(id, ledger::generate_id());
+    const std::string text = fmt::to_string(id);
+    write_standard_output(json_flag->count() != 0 ? fmt::format("{{\"id\":{}}}\n", text) : text + "\n");
+  });
+}
+
 }  // namespace
 
 void add_ledger_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("ledger", "Send one command or query to the ledger")->require_subcommand(1);
   for (const LedgerSubcommand& subcommand : kSubcommands) add_ledger_subcommand(*command, subcommand);
+  add_generate_id_subcommand(*command);
 }
 
 }  // namespace flatlog

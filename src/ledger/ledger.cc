@@ -119,7 +119,7 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
               [observer = std::move(observer)](const StateMachineOptions& options, std::pmr::memory_resource& memory) {
                 return std::make_unique<Ledger>(read_options(options), observer, memory);
               },
-          .max_version = 1,
+          .max_version = Ledger::kMaxVersion,
           .result_names = get_result_names(),
           .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms"}};
 }

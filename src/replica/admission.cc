@@ -6,8 +6,6 @@ namespace {
 constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
 // This fraction of the log is reserved for the entries that elections need.
 constexpr std::size_t kLogReserveDivisor = 8;
-// No-ops per heartbeat interval while the state machine has overdue timer work.
-constexpr int kOverdueNoOpCount = 256;
 constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
 
 }  // namespace
@@ -79,7 +77,7 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
     }
     channel->requests.release_records();
   }
-  return request_count;
+  return request_count + drain_overdue_timers();
 }
 
 std::size_t Admission::admit_group(RecordQueue& queue) {
@@ -336,11 +334,22 @@ void Admission::expire_sessions() {
 void Admission::advance_log_time() {
   const bool is_idle = timer_last_index_ == log_.get_last_index() && timer_last_index_ == state_.get_applied_id().index;
   const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
-  if (is_idle && deadline_ns <= raft_.get_log_time_ns()) {
-    const int no_op_count = deadline_ns <= state_.get_timestamp_ns() ? kOverdueNoOpCount : 1;
-    for (int count = 0; count < no_op_count && raft_.has_room_for(0); ++count) raft_.append_entry(EntryType::kNoOp);
-  }
+  if (is_idle && deadline_ns <= raft_.get_log_time_ns() && raft_.has_room_for(0)) raft_.append_entry(EntryType::kNoOp);
   timer_last_index_ = log_.get_last_index();
+}
+
+// Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.
+std::size_t Admission::drain_overdue_timers() {
+  if (!is_serving() || state_.get_state_machine().get_next_deadline() > state_.get_timestamp_ns()) {
+    timer_pacer_.stop_pacing();
+    return 0;
+  }
+  const std::size_t count =
+      timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  std::size_t appended_count = 0;
+  for (; appended_count < count && check_space(0, 0) == Reason::kNone; ++appended_count)
+    raft_.append_entry(EntryType::kNoOp);
+  return appended_count;
 }
 
 }  // namespace flatlog

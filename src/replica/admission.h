@@ -7,6 +7,7 @@
 #include "replica/replica_view.h"
 #include "replica/reply_router.h"
 #include "replica/session_evictor.h"
+#include "replica/timer_pacer.h"
 
 namespace flatlog {
 
@@ -56,6 +57,7 @@ class Admission {
   Index close_session(Session& session);
   void expire_sessions();
   void advance_log_time();
+  std::size_t drain_overdue_timers();
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
   [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;
@@ -85,6 +87,7 @@ class Admission {
   EntryId settings_id_;     // Of the last settings entry appended, without its checksum.
   Term overflow_term_ = 0;  // The last term in which postponed requests filled half of a queue.
   Index timer_last_index_ = 0;
+  TimerPacer timer_pacer_;
   std::size_t expiry_cursor_ = 0;
 };
 

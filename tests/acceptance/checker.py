@@ -148,6 +148,8 @@ class Checker:
         model = LedgerModel()
         for entry in self.log:
             model.advance_time(entry.timestamp_ns)
+            if entry.entry_type == EntryType.SETTINGS:
+                model.apply_settings(entry.payload)
             result = model.apply_command(entry.payload) if entry.entry_type == EntryType.COMMAND else None
             for attempt, reply in replies_by_index.pop(entry.log_index, []):
                 command = (attempt.session_id, attempt.sequence, attempt.payload)

@@ -1,11 +1,21 @@
-"""The ledger of docs/ledger.md, without capacities and retention, which the recorder's workload does not reach."""
+"""Both versions of the ledger of docs/ledger.md.
+
+The only limit is max_remembered_ids. The recorder's workload reaches neither the other capacities, nor the limit on
+sources, nor the retention time of version 1.
+"""
 
 import heapq
 import struct
+from collections import defaultdict, deque
 from dataclasses import dataclass
 from enum import IntEnum
 
-REQUEST = struct.Struct("<B3xIQ16sQ")
+import xxhash
+
+REQUEST = struct.Struct("<BB2xIQ16sQ")
+SETTINGS = struct.Struct("<Q48xQ")  # state_machine_id and max_remembered_ids.
+VERSION_1_ID = xxhash.xxh3_64_intdigest(b"ledger") | 1
+TIME_ORDERED_MARKER = 0xF1A71D
 MAX_BALANCE = 2**63 - 1
 DEFAULT_HOLD_TIMEOUT_MS = 604_800_000
 MAX_EXPIRIES_PER_ENTRY = 4
@@ -15,7 +25,8 @@ HoldState = IntEnum("HoldState", "OPEN RELEASED SETTLED EXPIRED RELEASED_EARLY")
 Code = IntEnum(
     "Code",
     "OK MALFORMED_REQUEST UNKNOWN_ACCOUNT INSUFFICIENT_FUNDS BALANCE_OVERFLOW DUPLICATE_HOLD UNKNOWN_HOLD "
-    "HOLD_RELEASED HOLD_SETTLED HOLD_EXPIRED SETTLE_ABOVE_HOLD",
+    "HOLD_RELEASED HOLD_SETTLED HOLD_EXPIRED SETTLE_ABOVE_HOLD ACCOUNTS_FULL HOLDS_FULL EARLY_RELEASES_FULL "
+    "DUPLICATE_DEPOSIT ID_CONFLICT ID_TOO_OLD ID_TOO_NEW HOLD_MISMATCH",
     start=0,
 )
 CLOSED_HOLD_CODES = {
@@ -33,17 +44,34 @@ class Account:
 
 
 @dataclass(slots=True)
-class Hold:
-    state: HoldState
-    account_id: int = 0
-    amount: int = 0
+class Record:
+    """The first hold, release or deposit with an id, and what has happened since."""
+
+    account_id: int
+    amount: int
+    is_forgettable: bool
+    code: Code = Code.OK
+    state: HoldState | None = None  # None for a deposit or a declined hold.
     deadline_ns: int = 0
+    debit: int = 0
+    has_fields: bool = True  # False once version 1 has closed it.
+
+
+RecordKey = tuple[bool, int]  # Whether it is a deposit's, and the id.
+
+
+def make_time_ordered_id(time_ns: int, source: int) -> int:
+    return time_ns << 64 | TIME_ORDERED_MARKER << 40 | source
 
 
 def encode_operation(
-    operation: Operation, account_id: int = 0, hold_id: int = 0, amount: int = 0, timeout_ms: int = 0
+    operation: Operation, account_id: int = 0, hold_id: int = 0, amount: int = 0, timeout_ms: int = 0, flags: int = 0
 ) -> bytes:
-    return REQUEST.pack(operation, timeout_ms, account_id, hold_id.to_bytes(16, "little"), amount)
+    return REQUEST.pack(operation, flags, timeout_ms, account_id, hold_id.to_bytes(16, "little"), amount)
+
+
+def are_set_and_different(left: int, right: int) -> bool:
+    return 0 not in (left, right) and left != right
 
 
 def encode_result(code: Code, account: Account | None = None) -> bytes:
@@ -52,56 +80,104 @@ def encode_result(code: Code, account: Account | None = None) -> bytes:
 
 class LedgerModel:
     def __init__(self) -> None:
+        self.version = 1
+        self.max_remembered_ids = 0
         self.accounts: dict[int, Account] = {}
-        self.holds: dict[bytes, Hold] = {}
-        self.deadlines: list[tuple[int, bytes]] = []
+        self.records: dict[RecordKey, Record] = {}
+        self.remembered: deque[RecordKey] = deque()
+        self.watermarks: dict[int, int] = defaultdict(int)  # The highest forgotten id of each source.
+        self.deadlines: list[tuple[int, int]] = []
         self.time_ns = 0
         self.last_start_ns = 0
+
+    def apply_settings(self, payload: bytes) -> None:
+        state_machine_id, self.max_remembered_ids = SETTINGS.unpack_from(payload)
+        self.version = 1 + (state_machine_id - VERSION_1_ID) // 2
 
     def advance_time(self, time_ns: int) -> None:
         """Runs the sweep that precedes each log entry."""
         self.time_ns = time_ns
         expiry_count = 0
         while self.deadlines and self.deadlines[0][0] <= time_ns and expiry_count < MAX_EXPIRIES_PER_ENTRY:
-            hold = self.holds[heapq.heappop(self.deadlines)[1]]
-            if hold.state == HoldState.OPEN:
-                self._close_hold(hold, HoldState.EXPIRED)
+            hold_id = heapq.heappop(self.deadlines)[1]
+            if (hold := self.records.get((False, hold_id))) and hold.state == HoldState.OPEN:
+                self._close_hold(hold_id, HoldState.EXPIRED)
                 expiry_count += 1
 
     def apply_command(self, command: bytes) -> bytes:
-        operation, timeout_ms, account_id, hold_id, amount = REQUEST.unpack_from(command)
-        if operation == Operation.DEPOSIT:
+        operation, flags, timeout_ms, account_id, id_bytes, amount = REQUEST.unpack_from(command)
+        if operation > Operation.SETTLE or flags >= self.version:
+            return encode_result(Code.MALFORMED_REQUEST)
+        hold_id = int.from_bytes(id_bytes, "little")
+        is_deposit = operation == Operation.DEPOSIT
+        if is_deposit and (self.version == 1 or hold_id == 0):
             return self._apply_deposit(account_id, amount)
-        if operation == Operation.HOLD:
-            return self._apply_hold(account_id, hold_id, amount, timeout_ms or DEFAULT_HOLD_TIMEOUT_MS)
-        if operation == Operation.RELEASE:
-            return self._apply_close(hold_id, HoldState.RELEASED, 0)
+        key = (is_deposit, hold_id)
+        if original := self.records.get(key):
+            if operation > Operation.HOLD:
+                return self._apply_close(hold_id, operation == Operation.SETTLE, account_id, amount)
+            return self._answer_repeat(original, is_deposit, account_id, amount)
+        if self._is_too_old(hold_id):
+            return encode_result(Code.ID_TOO_OLD)
         if operation == Operation.SETTLE:
-            return self._apply_close(hold_id, HoldState.SETTLED, amount)
-        return encode_result(Code.MALFORMED_REQUEST)
+            return encode_result(Code.UNKNOWN_HOLD)
+        record = Record(account_id, amount, self._is_forgettable(hold_id))
+        if operation == Operation.RELEASE:
+            record.state, result = HoldState.RELEASED_EARLY, encode_result(Code.OK)
+        elif is_deposit:
+            result = self._apply_deposit(account_id, amount)
+        else:
+            result = self._apply_hold(hold_id, record, timeout_ms or DEFAULT_HOLD_TIMEOUT_MS)
+        record.code = Code(result[0])
+        if record.code == Code.OK or self.version >= 2:
+            self.records[key] = record
+            if record.state != HoldState.OPEN:
+                self._remember_record(key)
+        return result
 
     def execute_query(self, query: bytes) -> bytes:
-        operation, _, account_id, hold_id, _ = REQUEST.unpack_from(query)
+        operation, _, _, account_id, id_bytes, _ = REQUEST.unpack_from(query)
         if operation == Operation.BALANCE:
             account = self.accounts.get(account_id)
             return encode_result(Code.OK if account else Code.UNKNOWN_ACCOUNT, account)
-        hold = self.holds.get(hold_id)
-        if hold is None:
-            return encode_result(Code.UNKNOWN_HOLD)
+        hold_id = int.from_bytes(id_bytes, "little")
+        hold = self.records.get((False, hold_id))
+        if hold is None or hold.state is None:
+            return encode_result(Code.ID_TOO_OLD if hold is None and self._is_too_old(hold_id) else Code.UNKNOWN_HOLD)
         state = HoldState.EXPIRED if self._is_overdue(hold) else hold.state
         if state != HoldState.OPEN:
             return encode_result(Code.OK) + struct.pack("<B24x", state)
         details = struct.pack("<BQQq", state, hold.account_id, hold.amount, hold.deadline_ns)
         return encode_result(Code.OK, self.accounts[hold.account_id]) + details
 
-    def _is_overdue(self, hold: Hold) -> bool:
+    def _is_forgettable(self, hold_id: int) -> bool:
+        return self.version >= 2 and hold_id % 2**64 >> 40 == TIME_ORDERED_MARKER and 0 < hold_id >> 64 < 2**63
+
+    def _is_too_old(self, hold_id: int) -> bool:
+        return self._is_forgettable(hold_id) and hold_id <= self.watermarks[hold_id % 2**40]
+
+    def _is_overdue(self, hold: Record) -> bool:
         return hold.state == HoldState.OPEN and hold.deadline_ns <= self.time_ns
 
-    def _close_hold(self, hold: Hold, state: HoldState, debit: int = 0) -> None:
+    def _remember_record(self, key: RecordKey) -> None:
+        record = self.records[key]
+        if self.version == 1:
+            record.has_fields, record.account_id, record.amount = False, 0, 0
+        if record.is_forgettable:
+            self.remembered.append(key)
+        if len(self.remembered) > self.max_remembered_ids:
+            oldest_key = self.remembered.popleft()
+            del self.records[oldest_key]
+            source = oldest_key[1] % 2**40
+            self.watermarks[source] = max(self.watermarks[source], oldest_key[1])
+
+    def _close_hold(self, hold_id: int, state: HoldState, debit: int = 0) -> None:
+        hold = self.records[False, hold_id]
         account = self.accounts[hold.account_id]
         account.held -= hold.amount
         account.available += hold.amount - debit
-        hold.state = state
+        hold.state, hold.debit = state, debit
+        self._remember_record((False, hold_id))
 
     def _apply_deposit(self, account_id: int, amount: int) -> bytes:
         account = self.accounts.get(account_id, Account())
@@ -111,35 +187,55 @@ class LedgerModel:
         self.accounts[account_id] = account
         return encode_result(Code.OK, account)
 
-    def _apply_hold(self, account_id: int, hold_id: bytes, amount: int, timeout_ms: int) -> bytes:
-        if hold := self.holds.get(hold_id):
-            return encode_result(Code.HOLD_RELEASED if hold.state == HoldState.RELEASED_EARLY else Code.DUPLICATE_HOLD)
-        account = self.accounts.get(account_id)
+    def _apply_hold(self, hold_id: int, hold: Record, timeout_ms: int) -> bytes:
+        account = self.accounts.get(hold.account_id)
         if account is None:
             return encode_result(Code.UNKNOWN_ACCOUNT)
-        if amount > account.available:
+        if hold.amount > account.available:
             return encode_result(Code.INSUFFICIENT_FUNDS, account)
-        account.available -= amount
-        account.held += amount
+        account.available -= hold.amount
+        account.held += hold.amount
         self.last_start_ns = max(self.time_ns, self.last_start_ns + 1)
-        deadline_ns = self.last_start_ns + timeout_ms * 1_000_000
-        self.holds[hold_id] = Hold(HoldState.OPEN, account_id, amount, deadline_ns)
-        heapq.heappush(self.deadlines, (deadline_ns, hold_id))
+        hold.state, hold.deadline_ns = HoldState.OPEN, self.last_start_ns + timeout_ms * 1_000_000
+        heapq.heappush(self.deadlines, (hold.deadline_ns, hold_id))
         return encode_result(Code.OK, account)
 
-    def _apply_close(self, hold_id: bytes, state: HoldState, debit: int) -> bytes:
-        hold = self.holds.get(hold_id)
-        if hold is None:
-            if state == HoldState.SETTLED:
-                return encode_result(Code.UNKNOWN_HOLD)
-            self.holds[hold_id] = Hold(HoldState.RELEASED_EARLY)
-            return encode_result(Code.OK)
+    def _answer_repeat(self, original: Record, is_deposit: bool, account_id: int, amount: int) -> bytes:
+        if original.state == HoldState.RELEASED_EARLY:
+            is_conflict = original.account_id not in (0, account_id) or original.amount not in (0, amount)
+            return encode_result(Code.ID_CONFLICT if is_conflict else Code.HOLD_RELEASED)
+        if self.version >= 2 and original.has_fields and (original.account_id, original.amount) != (account_id, amount):
+            return encode_result(Code.ID_CONFLICT)
+        if original.code == Code.OK:
+            return encode_result(Code.DUPLICATE_DEPOSIT if is_deposit else Code.DUPLICATE_HOLD)
+        has_amounts = original.code != Code.UNKNOWN_ACCOUNT
+        return encode_result(original.code, self.accounts.get(account_id) if has_amounts else None)
+
+    def _find_contradiction(self, hold: Record, is_settle: bool, account_id: int, amount: int) -> bytes | None:
+        if hold.state == HoldState.RELEASED_EARLY:
+            is_conflict = any(map(are_set_and_different, (hold.account_id, hold.amount), (account_id, amount)))
+            return encode_result(Code.ID_CONFLICT) if is_conflict and not is_settle else None
+        if account_id not in (0, hold.account_id) or (not is_settle and amount not in (0, hold.amount)):
+            return encode_result(Code.HOLD_MISMATCH)
+        if is_settle and amount > hold.amount:
+            return encode_result(Code.SETTLE_ABOVE_HOLD, self.accounts[hold.account_id])
+        if is_settle and hold.state == HoldState.SETTLED and amount != hold.debit:
+            return encode_result(Code.ID_CONFLICT)
+        return None
+
+    def _apply_close(self, hold_id: int, is_settle: bool, account_id: int, amount: int) -> bytes:
+        hold = self.records[False, hold_id]
+        if hold.state is None and is_settle:
+            return encode_result(Code.UNKNOWN_HOLD)
+        if self.version >= 2 and hold.has_fields:
+            if decline := self._find_contradiction(hold, is_settle, account_id, amount):
+                return decline
         if self._is_overdue(hold):
-            self._close_hold(hold, HoldState.EXPIRED)
+            self._close_hold(hold_id, HoldState.EXPIRED)
         if hold.state != HoldState.OPEN:
-            return encode_result(CLOSED_HOLD_CODES[hold.state])
+            return encode_result(Code.OK if hold.state is None else CLOSED_HOLD_CODES[hold.state])
         account = self.accounts[hold.account_id]
-        if debit > hold.amount:
+        if is_settle and amount > hold.amount:
             return encode_result(Code.SETTLE_ABOVE_HOLD, account)
-        self._close_hold(hold, state, debit)
+        self._close_hold(hold_id, HoldState.SETTLED if is_settle else HoldState.RELEASED, amount if is_settle else 0)
         return encode_result(Code.OK, account)

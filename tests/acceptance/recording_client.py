@@ -7,7 +7,7 @@ import time
 from collections import deque
 
 from history import Attempt, History
-from ledger_model import MAX_BALANCE, Operation, encode_operation
+from ledger_model import MAX_BALANCE, Operation, encode_operation, make_time_ordered_id
 from wire import CONNECTION_ERRORS, Channel, ClusterFile, Reply, Status, decode_reply, encode_request, read_frame
 
 ACCOUNT_COUNT = 100
@@ -17,27 +17,48 @@ CONNECTION_IDS = itertools.count(1)
 REQUEST_NUMBERS = itertools.count(1)  # The `sequence` of requests other than commands.
 
 
+def make_id(number: int) -> int:
+    """One id in eight is not time-ordered. The others come from three sources, whose clocks are decades apart."""
+    return number if number % 8 == 0 else make_time_ordered_id(1 + number + number % 3 * 2**60, source=number % 3)
+
+
 class Workload:
-    """Ledger requests of 64 to 512 bytes that contend for a few accounts and the most recent holds."""
+    """Ledger requests of 64 to 512 bytes that contend for a few accounts and the most recent ids.
+
+    Some repeat an earlier command under a new sequence number, as a restarted gateway does.
+    """
 
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)
-        self.last_hold_id = 64
+        self.last_id_number = 64
+        self.recent_requests: deque[bytes] = deque(maxlen=1000)
 
     def _choose_account_id(self) -> int:
         return int(ACCOUNT_COUNT * self.random.random() ** 4)
 
     def _choose_hold_id(self) -> int:
-        return self.last_hold_id + self.random.randint(-64, 1)
+        return make_id(self.last_id_number + self.random.randint(-64, 1))
+
+    def _create_request(self) -> bytes:
+        operation = self.random.choices(list(Operation)[:5], weights=(20, 40, 15, 24, 1))[0]
+        account_id, hold_id = self._choose_account_id(), self._choose_hold_id()
+        amount = MAX_BALANCE + 1 if self.random.random() < 0.01 else self.random.randrange(1000)
+        if operation == Operation.HOLD and self.random.random() < 0.95:
+            self.last_id_number += 1
+            hold_id = make_id(self.last_id_number)
+        elif operation == Operation.DEPOSIT and self.random.random() < 0.5:
+            hold_id = 0
+        elif operation in (Operation.RELEASE, Operation.SETTLE) and self.random.random() < 0.9:
+            account_id, amount = 0, amount if operation == Operation.SETTLE else 0
+        timeout_ms = self.random.choice((0, 5, 50, 1000))
+        return encode_operation(operation, account_id, hold_id, amount, timeout_ms, int(self.random.random() < 0.1))
 
     def create_command(self) -> bytes:
-        operation = self.random.choices(list(Operation)[:5], weights=(20, 40, 15, 24, 1))[0]
-        hold_id = self._choose_hold_id()
-        if operation == Operation.HOLD and self.random.random() < 0.95:
-            hold_id = self.last_hold_id = self.last_hold_id + 1
-        amount = MAX_BALANCE + 1 if self.random.random() < 0.01 else self.random.randrange(1000)
-        timeout_ms = self.random.choice((0, 5, 50, 1000))
-        request = encode_operation(operation, self._choose_account_id(), hold_id, amount, timeout_ms)
+        if self.recent_requests and self.random.random() < 0.1:
+            request = self.random.choice(self.recent_requests)
+        else:
+            request = self._create_request()
+            self.recent_requests.append(request)
         return request + self.random.randbytes(self.random.randint(24, 472))
 
     def create_query(self) -> bytes:

@@ -1,6 +1,10 @@
 """Requests and results of the ledger state machine, as specified in docs/ledger.md."""
 
+import os
+import secrets
 import struct
+import threading
+import time
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -10,9 +14,12 @@ from .protocol import check_range
 
 _MAX_REQUEST_BYTES = 512
 _MAX_U64 = 2**64 - 1
-_REQUEST = struct.Struct("<B3xIQQQQ")
+_REQUEST = struct.Struct("<BB2xIQQQQ")
 _BALANCE = struct.Struct("<BQQ")
 _HOLD = struct.Struct("<BQQq")
+_REQUIRES_VERSION_2 = 1
+_TIME_ORDERED_MARKER = 0xF1A71D
+_SOURCE_BITS = 40
 
 
 class Operation(IntEnum):
@@ -41,6 +48,12 @@ class Code(IntEnum):
     ACCOUNTS_FULL = 11
     HOLDS_FULL = 12
     EARLY_RELEASES_FULL = 13
+    DUPLICATE_DEPOSIT = 14
+    ID_CONFLICT = 15
+    ID_TOO_OLD = 16
+    ID_TOO_NEW = 17
+    HOLD_MISMATCH = 18
+    DEPOSITS_FULL = 19
 
 
 class HoldState(IntEnum):
@@ -52,7 +65,10 @@ class HoldState(IntEnum):
 
 
 class Request(NamedTuple):
-    """Amounts are integers in minor units. A hold with `timeout_ms` 0 gets the cluster's default."""
+    """Amounts are integers in minor units. A hold with `timeout_ms` 0 gets the cluster's default.
+
+    A deposit's id is in `hold_id`, and 0 means none.
+    """
 
     operation: Operation
     account_id: int = 0
@@ -72,13 +88,57 @@ class Hold(NamedTuple):
 
 
 class Result(NamedTuple):
-    """`hold` is set only by a successful `get_hold`."""
+    """True only if `code` is OK. `hold` is set only by a successful `get_hold`."""
 
     code: Code
     available: int
     held: int
     log_index: int
     hold: Hold | None = None
+
+    def __bool__(self) -> bool:
+        return self.code is Code.OK
+
+
+class _IdGenerator:
+    def __init__(self) -> None:
+        self.draw_source()
+        # A child that kept its parent's source could generate the same ids.
+        os.register_at_fork(after_in_child=self.draw_source)
+
+    def draw_source(self) -> None:
+        self._lock = threading.Lock()
+        self._low_half = _TIME_ORDERED_MARKER << _SOURCE_BITS | secrets.randbits(_SOURCE_BITS)
+        self._last_time_ns = 0
+
+    def generate_id(self) -> int:
+        with self._lock:
+            time_ns = self._last_time_ns = max(time.time_ns(), self._last_time_ns + 1)
+        return time_ns << 64 | self._low_half
+
+
+_ID_GENERATOR = _IdGenerator()
+_REPEAT_CODES = {
+    Operation.DEPOSIT: Code.DUPLICATE_DEPOSIT,
+    Operation.HOLD: Code.DUPLICATE_HOLD,
+    Operation.RELEASE: Code.HOLD_RELEASED,
+    Operation.SETTLE: Code.HOLD_SETTLED,
+}
+
+
+def generate_id() -> int:
+    """Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry."""
+    return _ID_GENERATOR.generate_id()
+
+
+def is_time_ordered(hold_id: int) -> bool:
+    """Only time-ordered ids are ever forgotten. Any other id uses space permanently."""
+    return (hold_id & _MAX_U64) >> _SOURCE_BITS == _TIME_ORDERED_MARKER and 0 < hold_id >> 64 < 2**63
+
+
+def was_applied(operation: Operation, code: Code) -> bool:
+    """Returns whether a command with this code has taken effect exactly once, now or as an earlier original."""
+    return code in (Code.OK, _REPEAT_CODES.get(operation))
 
 
 def encode_request(request: Request) -> bytes:
@@ -89,15 +149,19 @@ def encode_request(request: Request) -> bytes:
     check_range("amount", amount, 0, _MAX_U64)
     check_range("timeout_ms", timeout_ms, 0, 2**32 - 1)
     check_range("len(user_data)", len(user_data), 0, _MAX_REQUEST_BYTES - _REQUEST.size)
-    return _REQUEST.pack(operation, timeout_ms, account_id, hold_id & _MAX_U64, hold_id >> 64, amount) + user_data
+    # Version 1 of the ledger could apply a repeat of these commands, and the flag makes it decline them.
+    has_deposit_id = operation == Operation.DEPOSIT and hold_id != 0
+    flags = _REQUIRES_VERSION_2 if has_deposit_id or (operation <= Operation.SETTLE and is_time_ordered(hold_id)) else 0
+    fields = _REQUEST.pack(operation, flags, timeout_ms, account_id, hold_id & _MAX_U64, hold_id >> 64, amount)
+    return fields + user_data
 
 
 def decode_request(payload: bytes) -> Request:
     """Decodes a subscribed command. Raises ValueError if it is malformed: the log has declined commands too."""
     check_range("len(payload)", len(payload), _REQUEST.size, _MAX_REQUEST_BYTES)
-    if any(payload[1:4]):
-        raise ValueError(f"the reserved bytes {payload[1:4].hex()} of a ledger request are not 0")
-    operation, timeout_ms, account_id, hold_id_low, hold_id_high, amount = _REQUEST.unpack_from(payload)
+    if payload[1] > _REQUIRES_VERSION_2 or any(payload[2:4]):
+        raise ValueError(f"the flags and reserved bytes {payload[1:4].hex()} of a ledger request have an unknown bit")
+    operation, _, timeout_ms, account_id, hold_id_low, hold_id_high, amount = _REQUEST.unpack_from(payload)
     hold_id = hold_id_high << 64 | hold_id_low
     return Request(Operation(operation), account_id, hold_id, amount, timeout_ms, payload[_REQUEST.size :])
 
@@ -116,27 +180,28 @@ def decode_result(completion: Completion) -> Result:
 
 
 class Ledger:
-    """Blocking ledger calls. A decline is a Result whose `code` is not OK; exceptions are those of Client."""
+    """Blocking ledger calls. A decline is a false Result with its `code`; exceptions are those of Client."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
 
-    def deposit(self, account_id: int, amount: int, *, user_data: bytes = b"") -> Result:
-        """Adds `amount` to the account, which is created if needed."""
-        return self._execute_command(Request(Operation.DEPOSIT, account_id, amount=amount, user_data=user_data))
+    def deposit(self, account_id: int, amount: int, *, deposit_id: int = 0, user_data: bytes = b"") -> Result:
+        """Adds `amount` to the account, which is created if needed. A nonzero `deposit_id` is applied only once."""
+        check_range("deposit_id", deposit_id, 0, 2**128 - 1)
+        return self._execute_command(Request(Operation.DEPOSIT, account_id, deposit_id, amount, user_data=user_data))
 
     def hold(self, account_id: int, hold_id: int, amount: int, *, timeout_ms: int = 0,
              user_data: bytes = b"") -> Result:
         """Moves `amount` from `available` to `held`, until it is settled, released or `timeout_ms` passes."""
         return self._execute_command(Request(Operation.HOLD, account_id, hold_id, amount, timeout_ms, user_data))
 
-    def release(self, hold_id: int, *, user_data: bytes = b"") -> Result:
-        """Returns the hold's amount to `available`."""
-        return self._execute_command(Request(Operation.RELEASE, hold_id=hold_id, user_data=user_data))
+    def release(self, hold_id: int, *, account_id: int = 0, amount: int = 0, user_data: bytes = b"") -> Result:
+        """Returns the hold's whole amount to `available`. A nonzero `account_id` or `amount` must be the hold's."""
+        return self._execute_command(Request(Operation.RELEASE, account_id, hold_id, amount, user_data=user_data))
 
-    def settle(self, hold_id: int, amount: int, *, user_data: bytes = b"") -> Result:
-        """Debits `amount` and releases the remainder of the hold."""
-        return self._execute_command(Request(Operation.SETTLE, hold_id=hold_id, amount=amount, user_data=user_data))
+    def settle(self, hold_id: int, amount: int, *, account_id: int = 0, user_data: bytes = b"") -> Result:
+        """Debits `amount` and releases the remainder of the hold. A nonzero `account_id` must be the hold's."""
+        return self._execute_command(Request(Operation.SETTLE, account_id, hold_id, amount, user_data=user_data))
 
     def get_balance(self, account_id: int) -> Result:
         return self._execute_query(Request(Operation.BALANCE, account_id))

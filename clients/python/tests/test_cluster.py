@@ -45,6 +45,7 @@ def test_ledger_operations_agree_with_the_command_line(start_cluster):
         assert ledger.hold(1, 6, 701).code is Code.INSUFFICIENT_FUNDS
         hold = ledger.get_hold(hold_id).hold
         assert ledger.settle(hold_id, 100)[:3] == (Code.OK, 900, 0)
+        assert not ledger.release(hold_id)
         assert ledger.release(hold_id).code is Code.HOLD_SETTLED
         assert ledger.get_balance(1)[:3] == (Code.OK, 900, 0)
         with pytest.raises(ValueError, match="amount=-1"):

@@ -50,7 +50,10 @@ class MemorySnapshot final : public SnapshotOutput, public SnapshotInput {
 // Calls a ledger in the order that a replica does.
 class TestLedger {
  public:
-  explicit TestLedger(const StateMachineOptions& options) : machine_(get_ledger_type().create(options, arena_)) {
+  explicit TestLedger(const StateMachineOptions& options, StateMachineVersion version = 1,
+                      const StateMachineType& type = get_ledger_type())
+      : machine_(type.create(options, arena_)) {
+    machine_->apply_version(version);
     machine_->apply_settings(machine_->get_local_settings());
   }
 
