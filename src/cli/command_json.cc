@@ -24,14 +24,16 @@ void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& req
   const fmt::appender appender(output);
   const Operation operation = request.operation;
   fmt::format_to(appender, FMT_COMPILE(",\"operation\":\"{}\""), get_name(operation));
-  if (operation == Operation::kDeposit || operation == Operation::kHold) {
+  if (operation <= Operation::kHold || request.account_id != 0) {
     fmt::format_to(appender, FMT_COMPILE(",\"account\":{}"), request.account_id);
   }
-  if (operation != Operation::kDeposit) {
-    output.append(std::string_view(",\"hold_id\":"));
+  if (operation != Operation::kDeposit || request.hold_id != ledger::HoldId{}) {
+    output.append(std::string_view(operation == Operation::kDeposit ? ",\"id\":" : ",\"hold_id\":"));
     append_hold_id(output, request.hold_id);
   }
-  if (operation != Operation::kRelease) fmt::format_to(appender, FMT_COMPILE(",\"amount\":{}"), request.amount);
+  if (operation != Operation::kRelease || request.amount != 0) {
+    fmt::format_to(appender, FMT_COMPILE(",\"amount\":{}"), request.amount);
+  }
   if (operation == Operation::kHold) fmt::format_to(appender, FMT_COMPILE(",\"timeout_ms\":{}"), request.timeout_ms);
   if (!user_data.empty()) append_hex_field(output, "user_data_hex", user_data);
 }

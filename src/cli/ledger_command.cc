@@ -130,7 +130,7 @@ void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand)
 
 void add_generate_id_subcommand(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand("generate-id", "Print a new time-ordered id for a hold or deposit");
-  const CLI::Option* json_flag = command->add_flag("--json", "Print JSON");
+  const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
   command->callback([json_flag] {
     fmt::memory_buffer id;
     append_hold_id(id, ledger::generate_id());

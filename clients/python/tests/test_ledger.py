@@ -1,0 +1,55 @@
+"""Ledger ids and results. Only the last test needs a cluster."""
+
+import os
+import time
+
+from flatlog import Client, Ledger
+from flatlog.ledger import (
+    Code, Operation, Request, Result, decode_request, encode_request, generate_id, is_time_ordered, was_applied,
+)
+
+
+def test_only_an_ok_result_is_true():
+    assert [code for code in Code if Result(code, 1, 1, 1)] == [Code.OK]
+
+
+def test_ids_increase_although_the_clock_steps_back(monkeypatch):
+    first_id = generate_id()
+    monkeypatch.setattr(time, "time_ns", lambda: 0)
+    assert first_id < generate_id() < generate_id()
+    assert is_time_ordered(generate_id()) and not is_time_ordered(7) and not is_time_ordered(first_id % 2**64)
+
+
+def test_forked_child_has_another_source():
+    parent_id = generate_id()
+    if (child_pid := os.fork()) == 0:
+        os._exit(generate_id() % 2**64 == parent_id % 2**64)
+    assert os.waitpid(child_pid, 0)[1] == 0
+
+
+def test_only_commands_that_version_1_could_repeat_have_the_flag():
+    ordered_id = generate_id()
+    cases = [
+        (Operation.DEPOSIT, 0, 0), (Operation.DEPOSIT, 7, 1), (Operation.HOLD, 7, 0), (Operation.HOLD, ordered_id, 1),
+        (Operation.SETTLE, ordered_id, 1), (Operation.GET_HOLD, ordered_id, 0),
+    ]
+    for operation, hold_id, expected_flags in cases:
+        request = Request(operation, hold_id=hold_id)
+        assert encode_request(request)[1] == expected_flags
+        assert decode_request(encode_request(request)) == request
+
+
+def test_restarted_gateway_credits_each_refund_once(start_cluster):
+    cluster = start_cluster()
+    refund_ids = [generate_id() for _ in range(20)] + [7]
+    for expected_code in (Code.OK, Code.DUPLICATE_DEPOSIT):
+        with Client(cluster.config_path) as client:
+            ledger = Ledger(client)
+            assert {ledger.deposit(1, 10, deposit_id=refund_id).code for refund_id in refund_ids} == {expected_code}
+            assert was_applied(Operation.DEPOSIT, expected_code)
+            assert ledger.get_balance(1).available == 210
+    with Client(cluster.config_path) as client:
+        ledger, hold_id = Ledger(client), generate_id()
+        assert ledger.hold(1, hold_id, 100)
+        assert ledger.release(hold_id, amount=30).code is Code.HOLD_MISMATCH
+        assert ledger.settle(hold_id, 30, account_id=2).code is Code.HOLD_MISMATCH

@@ -1,0 +1,86 @@
+// The ledger's promises about repeats and expiry, on real processes.
+#include "flatlog/ledger.h"
+
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <thread>
+
+#include "cluster/test_cluster.h"
+#include "flatlog/client.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+std::string generate_id_text() {
+  const std::string line = run_flatlog({"ledger", "generate-id"}).output;
+  return line.substr(0, line.find('\n'));
+}
+
+ledger::Result execute_command(BlockingClient& client, const ledger::Request& request) {
+  const auto result = ledger::decode_result(client.execute_command(get_bytes(request), kTimeoutNs).get_result());
+  if (!result) throw Error("the command has no result");
+  return *result;
+}
+
+TEST(LedgerClusterTest, RepeatsAreDeclinedBeforeAndAfterTheirIdsAreForgotten) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"max_remembered_ids=4"}});
+  const ReplicaId id = cluster.start_cluster();
+  const std::string deposit_id = generate_id_text();
+  const std::string hold_id = generate_id_text();
+  const std::vector<std::pair<Arguments, std::string>> commands{
+      {{"ledger", "deposit", "--account", "6", "--amount", "10000", "--id", deposit_id}, "duplicate_deposit"},
+      {{"ledger", "hold", "--account", "6", "--amount", "2500", "--hold-id", hold_id}, "duplicate_hold"},
+      {{"ledger", "settle", "--account", "6", "--amount", "2500", "--hold-id", hold_id}, "hold_settled"}};
+  for (const auto& [command, code] : commands) cluster.run_request(command);
+  for (const auto& [command, code] : commands) EXPECT_THAT(cluster.run_command(command), FailsWith(code));
+  EXPECT_THAT(cluster.run_command({"ledger", "release", "--hold-id", hold_id, "--amount", "300"}),
+              FailsWith("hold_mismatch"));
+
+  for (int count = 0; count < 4; ++count) cluster.run_request({"ledger", "release", "--hold-id", generate_id_text()});
+  const Json last = cluster.deposit_amount(7, 1);
+  EXPECT_THAT(cluster.run_command({"tail", "--from", "1", "--to", last.at("index").dump()}).output,
+              HasSubstr(R"("account":6,"id":)" + deposit_id));
+  cluster.run_request({"admin", "snapshot"});
+  cluster.restart_node(id);
+  for (const auto& [command, code] : commands) EXPECT_THAT(cluster.run_command(command), FailsWith("id_too_old"));
+  EXPECT_EQ(cluster.read_balance(6), 7500);
+}
+
+TEST(LedgerClusterTest, OverdueHoldsDrainWithoutWaitingForCommands) {
+  constexpr std::size_t kHoldCount = 20'000;
+  TestCluster cluster({.overrides = {"max_holds=20000"}});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, kHoldCount);
+  Client client(cluster.get_config_path());
+  const std::unique_ptr<EventLoop> loop =
+      client.create_event_loop({.max_requests = 256, .payload_pool_bytes = kMebibyte});
+  const SessionHandle session = loop->open_session({.window_size = 256});
+  for (std::size_t open_count = 0, unfinished_count = 0; open_count < kHoldCount;) {
+    for (; open_count + unfinished_count < kHoldCount; ++unfinished_count) {
+      const ledger::Request hold = ledger::make_hold(ledger::generate_id(), 1, 1, 1000);
+      if (!loop->submit_command(session, get_bytes(hold), {.timeout_ns = kTimeoutNs}).is_accepted()) break;
+    }
+    for (const Completion& completion : loop->poll(10 * kMillisecond)) {
+      --unfinished_count;
+      open_count += completion.status == Status::kOk ? 1 : 0;
+    }
+  }
+
+  // The commands keep the leader from being idle. By themselves, they would expire kMaxTimersPerEntry holds each.
+  const auto last_deadline = std::chrono::steady_clock::now() + 1s;
+  BlockingClient blocking_client(cluster.get_config_path());
+  std::size_t late_command_count = 0;
+  while (execute_command(blocking_client, ledger::make_deposit({}, 1, 0)).held != 0) {
+    late_command_count += std::chrono::steady_clock::now() > last_deadline ? 1 : 0;
+    ASSERT_LT(late_command_count, kHoldCount / ledger::kMaxTimersPerEntry / 10);
+    std::this_thread::sleep_for(2ms);
+  }
+  EXPECT_EQ(cluster.read_balance(1), kHoldCount);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
