@@ -14,7 +14,7 @@
 namespace flatlog::bench {
 namespace {
 
-constexpr Nanoseconds kHoldRetentionNs = kSecond;
+constexpr Nanoseconds kRememberedDurationNs = kSecond;
 constexpr std::uint64_t kSpareHoldCount = 65'536;
 constexpr std::uint64_t kSpareConnectionCount = 96;  // Funding, monitoring, admin and faults.
 constexpr std::size_t kManySessionCount = 18'000;
@@ -143,10 +143,11 @@ std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {
   const std::vector<std::uint32_t> windows = compute_window_sizes(workload, std::numeric_limits<std::uint64_t>::max());
   const std::uint64_t window_slot_count = std::accumulate(windows.begin(), windows.end(), kSpareWindowSlotCount);
-  const std::uint64_t hold_count =
-      compute_table_size(compute_peak_hold_rate(workload), kHoldTimeoutNs + kHoldRetentionNs);
+  const std::uint64_t hold_count = compute_table_size(compute_peak_hold_rate(workload), kHoldTimeoutNs);
+  const std::uint64_t remembered_count = compute_table_size(
+      compute_peak_hold_rate(workload) + compute_peak_early_release_rate(workload), kRememberedDurationNs);
   const double snapshot_bytes = (static_cast<double>(workload.account_count) * kSnapshotBytesPerAccount) +
-                                (static_cast<double>(hold_count) * kSnapshotBytesPerHold) +
+                                (static_cast<double>(hold_count + remembered_count) * kSnapshotBytesPerHold) +
                                 (static_cast<double>(window_slot_count) * kSnapshotBytesPerWindowSlot);
   const std::uint64_t log_bytes = compute_log_bytes(workload, shape, budget, snapshot_bytes);
   const std::uint64_t segment_bytes =
@@ -166,13 +167,11 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
       fmt::format("segment_size_mib={}", segment_bytes / kMebibyte),
       fmt::format("segment_count={}", std::max(kMinSegmentCount, (log_bytes + (segment_bytes / 2)) / segment_bytes)),
       fmt::format("ledger.max_accounts={}", workload.account_count),
-      fmt::format("ledger.max_holds={}", hold_count),
-      fmt::format("ledger.max_remembered_ids={}",
-                  compute_table_size(compute_peak_hold_rate(workload) + compute_peak_early_release_rate(workload),
-                                     kHoldRetentionNs)),
-      fmt::format("ledger.max_early_releases={}",
-                  compute_table_size(compute_peak_early_release_rate(workload), kHoldRetentionNs)),
-      fmt::format("ledger.closed_hold_retention_ms={}", kHoldRetentionNs / kMillisecond),
+      // Every id is time-ordered, so the tables for other ids stay empty.
+      "ledger.max_holds=1",
+      "ledger.max_early_releases=1",
+      fmt::format("ledger.reserved_time_ordered_holds={}", hold_count),
+      fmt::format("ledger.max_remembered_ids={}", remembered_count),
       fmt::format("fault_injection={}", !workload.faults.empty()),
   };
   if (shape.profile == Profile::kEmulated) {
