@@ -30,7 +30,8 @@ def open_client(cluster, **options):
 
 
 def make_deposits(count, user_data=b""):
-    return [encode_request(Request(Operation.DEPOSIT, 1, number, 1, user_data=user_data)) for number in range(count)]
+    """They have no id, so only the session deduplicates them. The ignored timeout_ms makes each distinct."""
+    return [encode_request(Request(Operation.DEPOSIT, 1, 0, 1, number, user_data)) for number in range(count)]
 
 
 def test_ledger_operations_agree_with_the_command_line(start_cluster):
