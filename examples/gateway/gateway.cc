@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <flatlog/client.h>
 #include <flatlog/ledger.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -40,7 +39,7 @@ class Journal {
  public:
   explicit Journal(const std::filesystem::path& path) : descriptor_(open(path.c_str(), O_RDWR | O_CREAT, 0600)) {
     require_success(descriptor_ >= 0, "cannot open the journal");
-    require_success(flock(descriptor_, LOCK_EX | LOCK_NB) == 0, "another gateway has the journal");
+    require_success(lockf(descriptor_, F_TLOCK, 0) == 0, "another gateway has the journal");
     const int directory = open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY);
     require_success(fsync(directory) == 0 && close(directory) == 0, "cannot sync the journal's directory");
   }

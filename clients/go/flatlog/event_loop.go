@@ -4,10 +4,15 @@ package flatlog
 #include <stdlib.h>
 #include <flatlog/flatlog.h>
 
-// With a typed pointer, cgo does not check the payload for Go pointers.
-static int32_t submit_bytes(flatlog_client* client, const uint8_t* payload, size_t size_bytes, uint64_t token,
-                            int64_t timeout_ns, uint32_t flags) {
-  return flatlog_client_submit(client, payload, size_bytes, token, timeout_ns, flags);
+// cgo checks each argument whose target may hold pointers, and allocates to do so. These types need no check.
+static int32_t submit_request(uintptr_t client, const uint8_t* payload, size_t size_bytes, uint64_t token,
+                              int64_t timeout_ns, uint32_t flags) {
+  return flatlog_client_submit((flatlog_client*)client, payload, size_bytes, token, timeout_ns, flags);
+}
+
+static int32_t poll_completions(uintptr_t client, flatlog_completion* completions, size_t capacity,
+                                int64_t timeout_ns) {
+  return flatlog_client_poll((flatlog_client*)client, completions, capacity, timeout_ns);
 }
 */
 import "C"
@@ -124,7 +129,7 @@ func (l *EventLoop) Poll(maxWait time.Duration) ([]Completion, error) {
 		return nil, ErrClosed
 	}
 	output := (*C.flatlog_completion)(unsafe.Pointer(&l.completions[0]))
-	count := C.flatlog_client_poll(l.handle, output, pollBatchSize, C.int64_t(maxWait))
+	count := C.poll_completions(l.handleAddress(), output, pollBatchSize, C.int64_t(maxWait))
 	if count == C.FLATLOG_SHUT_DOWN {
 		return nil, ErrClosed
 	}
@@ -162,6 +167,10 @@ func (l *EventLoop) shutDown() {
 	}
 }
 
+func (l *EventLoop) handleAddress() C.uintptr_t {
+	return C.uintptr_t(uintptr(unsafe.Pointer(l.handle)))
+}
+
 func (l *EventLoop) submitRequest(token uint64, payload []byte, timeout time.Duration, flags uint32) error {
 	l.handleLock.RLock()
 	defer l.handleLock.RUnlock()
@@ -172,8 +181,8 @@ func (l *EventLoop) submitRequest(token uint64, payload []byte, timeout time.Dur
 	if len(payload) > 0 {
 		data = (*C.uint8_t)(&payload[0])
 	}
-	reason := C.submit_bytes(l.handle, data, C.size_t(len(payload)), C.uint64_t(token), C.int64_t(timeout),
-		C.uint32_t(flags))
+	reason := C.submit_request(l.handleAddress(), data, C.size_t(len(payload)), C.uint64_t(token),
+		C.int64_t(timeout), C.uint32_t(flags))
 	switch reason {
 	case C.FLATLOG_REASON_NONE:
 		return nil

@@ -119,5 +119,9 @@ func (c *Client) ExecuteLedger(ctx context.Context, request Request) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	return DecodeResult(completion.Result())
+	result, err := DecodeResult(completion.Result())
+	if err != nil {
+		return Result{}, newOutcomeUnknownError(err) // Another state machine has applied it.
+	}
+	return result, nil
 }
