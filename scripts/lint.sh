@@ -21,7 +21,8 @@ check_files() {
 
 check_files '*.c' '*.cc' '*.h' -- clang-format-19 --dry-run --Werror
 check_files '*.sh' .ci/run 'packaging/debian/*' -- shellcheck --external-sources --source-path=scripts
-check_files '*.go' -- gofmt -d | { ! grep -v '^Checking'; }
+# gofmt succeeds whether or not it prints a difference.
+check_files '*.go' -- gofmt -d | awk '{ print } END { exit NR > 1 }'
 check_files '*.java' ':!*/module-info.java' -- javac -Xlint:all -Werror -d build/lint_classes
 # go vet needs only the header.
 mkdir -p build/lint_pkgconfig
