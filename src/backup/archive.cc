@@ -1,4 +1,6 @@
 // Continuously copies a running cluster's committed entries into an archive.
+#include <thread>
+
 #include "backup/archive_writer.h"
 #include "base/logging.h"
 #include "config/config_file.h"
@@ -9,6 +11,17 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kSyncIntervalNs = 100 * kMillisecond;
+
+// After a restart of the hosts, a node that retains more than the others may still be starting. Without a leader no
+// entry is recycled, so waiting for it loses nothing.
+bool is_gap_decidable(RemoteLog& log) {
+  const RemoteLog::CommitState state = log.query_commit_state();
+  if (state.has_leader || state.replica_count == log.get_config().count_replicas()) return true;
+  log_message(LogLevel::kWarning,
+              "no reachable node retains the archive's next entry; waiting for a leader or for all replicas");
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  return false;
+}
 
 void skip_gap(EntryStream& stream, ArchiveWriter& writer, const ArchiveOptions& options,
               const IndexNotRetained& error) {
@@ -57,19 +70,24 @@ bool append_interval(EntryStream& stream, ArchiveWriter& writer) {
 Index run_archive(const std::filesystem::path& config_path, const std::filesystem::path& directory,
                   const ArchiveOptions& options) {
   RemoteLog log(load_config(config_path));
-  log.query_commit_index();  // A wrong configuration fails here; later outages are waited out.
+  log.query_commit_state();  // A wrong configuration fails here; later outages are waited out.
   ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
                        options.file_size_bytes);
   EntryStream stream = log.open_stream({.last_index = options.last_index});
   stream.seek_after_entry(writer.get_last_id());
   ArchiveReporter reporter = log.create_archive_reporter();
+  Index decidable_index = 0;  // A gap at this index is final, since the cluster was up before the last attempt.
   do {
     try {
-      // The entries go first, because the nodes recycle the oldest ones during a download.
-      if (append_interval(stream, writer)) store_missing_snapshot(log, writer);
-    } catch (const IndexNotRetained& error) {
-      writer.sync_entries();
-      skip_gap(stream, writer, options, error);
+      try {
+        // The entries go first, because the nodes recycle the oldest ones during a download.
+        if (append_interval(stream, writer)) store_missing_snapshot(log, writer);
+      } catch (const IndexNotRetained& error) {
+        writer.sync_entries();
+        const Index next_index = stream.get_next_index();
+        const Index previous_index = std::exchange(decidable_index, is_gap_decidable(log) ? next_index : 0);
+        if (previous_index == next_index && decidable_index == next_index) skip_gap(stream, writer, options, error);
+      }
     } catch (const ClusterUnavailable& error) {
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());

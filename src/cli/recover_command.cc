@@ -27,16 +27,25 @@ struct RecoverArguments {
 };
 
 // A copy of a cluster that can still commit would diverge from it.
-void check_majority_is_lost(const Config& config) {
-  ClusterConnection connection(config, "client", Channel::kClient);
-  const NodeStatuses nodes = connection.get_client().get_statuses(kStatusTimeoutNs);
+void check_majority_is_lost(const NodeStatuses& nodes) {
+  const Membership& membership = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
+                                   return node.status.commit_index;
+                                 })->status.membership;
+  const std::size_t voter_count = std::ranges::count_if(nodes, [&](const NodeStatus& node) {
+    return has_answered(node) && membership.has_voter(node.id) && node.status.recovery_state != RecoveryState::kDamaged;
+  });
+  if (voter_count < membership.get_quorum_size() && find_serving_leader(nodes) == 0) return;
+  throw_error(
+      "the cluster has not lost its majority, and can continue; see `flatlog status`, or copy it with `flatlog "
+      "backup`");
+}
+
+void check_survivors_have_entries(const NodeStatuses& nodes, const std::vector<ReplicaId>& survivor_ids) {
   for (const NodeStatus& node : nodes) {
-    if (!has_answered(node)) continue;
-    const WaitReason reason = node.status.wait_reason;
-    if (node.status.is_serving == 0 && reason != WaitReason::kBareMajority) continue;
-    throw_error("the cluster has not lost its majority: replica {} {}", node.id,
-                node.status.is_serving != 0 ? "is serving; to copy the cluster, use `flatlog backup`"
-                                            : fmt::format("reports that {}", get_explanation(reason)));
+    if (!has_answered(node) || node.status.last_index > 0 || std::ranges::count(survivor_ids, node.id) == 0) continue;
+    throw_error(
+        "survivor {} has no entries; wait until it has read its disk, or restart it with all its volumes mounted",
+        node.id);
   }
 }
 
@@ -110,7 +119,10 @@ void run_recover(const RecoverArguments& arguments) {
   if (fs::exists(fs::symlink_status(directory))) {
     throw_error("{} exists; the new cluster needs a new --directory", directory.string());
   }
-  check_majority_is_lost(old_config);
+  const NodeStatuses nodes =
+      ClusterConnection(old_config, "client", Channel::kClient).get_client().get_statuses(kStatusTimeoutNs);
+  check_majority_is_lost(nodes);
+  check_survivors_have_entries(nodes, arguments.survivor_ids);
   try {
     create_cluster(arguments, old_config);
   } catch (const std::exception&) {

@@ -15,7 +15,7 @@ StreamConnection RemoteLog::connect_to_node(const NodeConfig& node, StreamFrameT
 }
 
 // A subscription from kMaxIndex gets only heartbeats.
-LogEnd RemoteLog::query_commit_state(const NodeConfig& node) {
+LogEnd RemoteLog::query_node(const NodeConfig& node) {
   StreamConnection connection = connect_to_node(node, StreamFrameType::kSubscribe);
   for (;;) {
     if (const std::optional<StreamFrame> frame = connection.read_frame(kNoDeadline)) {
@@ -24,19 +24,21 @@ LogEnd RemoteLog::query_commit_state(const NodeConfig& node) {
   }
 }
 
-Index RemoteLog::query_commit_index() {
-  std::optional<Index> commit_index;
+RemoteLog::CommitState RemoteLog::query_commit_state() {
+  CommitState state;
   std::string causes;
   for (const NodeConfig& node : config_.nodes) {
     if (node.is_observer) continue;
     try {
-      commit_index = std::max(commit_index.value_or(0), query_commit_state(node).commit_index);
+      const LogEnd log_end = query_node(node);
+      state = {std::max(state.commit_index, log_end.commit_index), state.replica_count + 1,
+               state.has_leader || log_end.is_up_to_date};
     } catch (const StreamFailure& failure) {
       causes += fmt::format("\n  {}", failure.what());
     }
   }
-  if (!commit_index) throw ClusterUnavailable("no replica answers; check that the cluster runs" + causes);
-  return *commit_index;
+  if (state.replica_count == 0) throw ClusterUnavailable("no replica answers; check that the cluster runs" + causes);
+  return state;
 }
 
 std::vector<LogEnd> RemoteLog::read_log_ends() {
@@ -50,7 +52,7 @@ std::vector<LogEnd> RemoteLog::read_log_ends() {
         log_ends.push_back(read_log_end(connection));
       } catch (const StreamFailure& failure) {
         if (failure.get_reason() != DisconnectReason::kInvalidRequest) throw;
-        log_ends.push_back(query_commit_state(node));
+        log_ends.push_back(query_node(node));
         if (node.is_observer) return;  // It holds only committed entries.
         causes += fmt::format("\n  node {} runs version 0.1; restart it with this version", node.id);
         has_refusal = true;

@@ -23,9 +23,16 @@ class RemoteLog {
     return {config_, *network_, clock_, std::move(options)};
   }
 
-  // Returns the highest commit index among the replicas that answer, which covers every command
-  // acknowledged before the call if the leader is among them. Throws ClusterUnavailable if none answers.
-  Index query_commit_index();
+  // Of the replicas that answer.
+  struct CommitState {
+    Index commit_index = 0;  // The highest. It covers every acknowledged command if the leader answers.
+    std::size_t replica_count = 0;
+    bool has_leader = false;
+  };
+
+  // Throws ClusterUnavailable if no replica answers.
+  CommitState query_commit_state();
+  Index query_commit_index() { return query_commit_state().commit_index; }
 
   // Returns the ends of the reachable nodes' logs. Every command that was acknowledged before the call, and that one
   // of these nodes holds, is in one of them or at or below a commit_index. Throws ClusterUnavailable if no node
@@ -38,7 +45,7 @@ class RemoteLog {
 
  private:
   StreamConnection connect_to_node(const NodeConfig& node, StreamFrameType type);
-  LogEnd query_commit_state(const NodeConfig& node);
+  LogEnd query_node(const NodeConfig& node);
 
   Config config_;
   LinuxClock clock_;

@@ -80,6 +80,12 @@ TEST(DisasterTest, RecoverBuildsClusterFromTheBestOfTwoSurvivors) {
   restart_only(cluster, {lagging_id});
   EXPECT_THAT(cluster.run_command(arguments), FailsWith(fmt::format("survivor {} does not answer", current_id)));
   EXPECT_FALSE(fs::exists(new_directory));
+  const fs::path volume_path = cluster.get_node(current_id).data_directory;
+  fs::rename(volume_path, directory.get_path() / "unmounted");
+  restart_only(cluster, {lagging_id, current_id});
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("volumes mounted"));
+  cluster.get_nodes().kill_node(current_id);
+  fs::rename(directory.get_path() / "unmounted", volume_path);
   restart_only(cluster, {lagging_id, current_id});
   ASSERT_THAT(cluster.run_command(arguments), Succeeds());
 
@@ -122,6 +128,29 @@ TEST(DisasterTest, AllowGapSkipsOnlyWhatNoNodeRetains) {
   ASSERT_THAT(restored.run_command({"restore", "--from", archive}), Succeeds());
   restored.get_nodes().start_nodes();
   EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
+}
+
+TEST(DisasterTest, AllowGapWaitsForReplicasThatHaveNotStartedYet) {
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path() / "archive";
+  TestCluster cluster;
+  cluster.start_cluster();
+  const ReplicaId long_log_id = cluster.find_follower();
+  cluster.set_key("segment_count", "64");
+  cluster.restart_node(long_log_id);
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const std::string last_index = cluster.deposit_amount(1, 1).at("index").dump();
+  cluster.wait_for_convergence();
+  ASSERT_EQ(cluster.get_node_status(long_log_id).at("first_retained_index"), 1);
+  const ReplicaId short_log_id = (long_log_id % 3) + 1;
+  restart_only(cluster, {short_log_id});
+
+  FlatlogProcess archiver(
+      {"archive", "--config", cluster.get_config_path(), "--directory", archive, "--allow-gap", "--to", last_index});
+  archiver.wait_for_output("Archived");
+  cluster.get_nodes().start_node(long_log_id);
+  EXPECT_THAT(archiver.wait_for_result(), Succeeds());
+  EXPECT_THAT(run_flatlog({"read-archive", "--directory", archive, "--from", "1", "--to", last_index}), Succeeds());
 }
 
 TEST(DisasterTest, SubscriberThatReadLostCommandsGetsErrorHoweverFarTheRestoredLogGrows) {

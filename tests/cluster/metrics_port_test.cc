@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <list>
 
 #include "cluster/test_cluster.h"
@@ -20,12 +22,17 @@ class MetricsPortTest : public testing::Test {
   std::uint16_t port = cluster.get_node(1).metrics_port;
 };
 
-TEST_F(MetricsPortTest, OversizedRequestIsRefusedBeforeItEnds) {
-  std::string request = "GET /livez HTTP/1.1\r\nHost: localhost\r\nX-Long: ";
-  request.resize(16 * kKibibyte, 'a');
+TEST_F(MetricsPortTest, OversizedRequestIsNotBuffered) {
+  const auto read_peak_memory_kib = [&] {
+    const std::string status = read_file(fmt::format("/proc/{}/status", cluster.get_nodes().get_process_id(1)));
+    return std::stoul(status.substr(status.find(':', status.find("VmHWM")) + 1));
+  };
+  const std::size_t initial_memory_kib = read_peak_memory_kib();
   const LoopbackSocket long_header;
-  send_request_start(long_header, request);
+  send_request_start(long_header, "GET /livez HTTP/1.1\r\nHost: localhost\r\nX-Long: " +
+                                      std::string(64 * kMebibyte, 'a') + "\r\n\r\n");
   EXPECT_THAT(long_header.receive_bytes(12), testing::AnyOf("HTTP/1.1 431", ""));
+  EXPECT_LT(read_peak_memory_kib(), initial_memory_kib + (16 * kMebibyte / kKibibyte));
 
   const LoopbackSocket long_body;
   send_request_start(long_body, "POST /livez HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000000\r\n\r\n");
