@@ -29,6 +29,10 @@ enum class PeerMessageType : std::uint16_t {
 // Even types answer a request, or go to the leader.
 constexpr bool is_response(std::uint16_t type) { return type % 2 == 0; }
 
+constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
+  return static_cast<PeerMessageType>(static_cast<std::uint16_t>(request_type) + 1);
+}
+
 // Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2.
 inline constexpr std::uint8_t kFeatureLevel = 1;
 
@@ -41,7 +45,8 @@ struct PeerHeader {
   std::uint8_t is_log_full = 0;
   std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
   ResultState result_state = ResultState::kConsistent;
-  std::array<std::uint8_t, 3> reserved{};
+  std::uint8_t ring_size_log2 = 0;  // Of the sender's entry ring in bytes. 0 below feature level 1.
+  std::array<std::uint8_t, 2> reserved{};
 };
 static_assert(sizeof(PeerHeader) == 32);
 

@@ -1,7 +1,6 @@
-// Receiving entries: from the leader, as committed entries from any node, or as a snapshot.
-#include "base/mutation.h"
+#include "raft/follower.h"
+
 #include "base/prefetch.h"
-#include "raft/raft.h"
 
 namespace flatlog {
 namespace {
@@ -23,146 +22,159 @@ void prefetch_ahead(Bytes& unprefetched, Bytes unread) {
 
 }  // namespace
 
-InputStatus Raft::handle_append_request(Peer& peer, const AppendRequest& request, Bytes entries) {
-  if (request.header.term < state_.term && !is_mutation_active("accept_stale_leader")) {
-    const AppendResponse response{.header = make_header(PeerMessageType::kAppendResponse, sizeof(AppendResponse)),
-                                  .status = AppendStatus::kMismatch};
-    host_.send_frame(peer, view_bytes(response));
-    return InputStatus::kDone;
-  }
-  if (is_leader()) return InputStatus::kRejected;
-  if (role_ != Role::kFollower || leader_id_ != peer.id) become_follower(peer.id);
-  failed_candidacy_count_ = 0;
-  leader_contact_ns_ = now_ns_;
-  if (request.header.feature_level == 0) adopt_clock_anchor({ClockSource::kWallClocks, state_.term});
-  reset_election_deadline();
-  is_fetch_needed_ = request.is_fetch_needed != 0;
-  session_.stream_id = request.stream_id;
-  session_.is_response_due |=
-      request.read_round > session_.read_round || now_ns_ >= session_.next_response_ns || entries.empty();
-  session_.read_round = std::max(session_.read_round, request.read_round);
-  session_.rejoin_index = request.rejoin_index;
-  session_.recorded_incarnation_id = request.recipient_incarnation_id;
+void Follower::handle_append_request(const Peer& leader, const AppendRequest& request, Bytes entries) {
+  CHECK_EQ(leader.id, leader_id_);
+  if (request.header.feature_level == 0) adopt_clock_anchor({ClockSource::kWallClocks, context_.state.term});
+  context_.is_fetch_needed = request.is_fetch_needed != 0;
+  stream_id_ = request.stream_id;
+  // Heartbeats and read rounds are answered without waiting for the disk, so a slow write causes no election.
+  is_response_due_ |= request.read_round > read_round_ || context_.now_ns >= next_response_ns_ || entries.empty();
+  read_round_ = std::max(read_round_, request.read_round);
+  rejoin_index_ = request.rejoin_index;
+  recorded_incarnation_id_ = request.recipient_incarnation_id;
+  if (context_.is_installing) return send_response(leader, AppendStatus::kBusy);
 
-  const AppendStatus status = is_installing_ ? AppendStatus::kBusy : accept_entries(request, entries);
-  if (!is_installing_) {
-    const Index limit = is_mutation_active("commit_unmatched_entries") ? log_.get_last_index() : session_.matched_index;
-    log_.advance_commit(std::min(request.commit_index, limit));
-  }
-  if (status != AppendStatus::kAccepted) send_append_response(peer, status);
-  return InputStatus::kDone;
+  const AppendStatus status = accept_entries(request, entries);
+  // Entries above the matched index may be from another leader, and are not the ones that it committed (Raft paper,
+  // figure 2, AppendEntries step 5).
+  context_.log.advance_commit(std::min(request.commit_index, matched_index_));
+  if (status != AppendStatus::kAccepted) send_response(leader, status);
 }
 
-[[gnu::flatten]] AppendStatus Raft::accept_entries(const AppendRequest& request, Bytes entries) {
+// The checksums are chained, so one equal entry id proves that the logs are equal up to it (Raft paper, section 5.3).
+[[gnu::flatten]] AppendStatus Follower::accept_entries(const AppendRequest& request, Bytes entries) {
+  const ReplicatedLog& log = context_.log;
   const EntryId& previous_id = request.previous_id;
   // Entries below the ring are committed, and accept_entry verifies the chain that continues them.
-  if (previous_id.index >= log_.get_base_index()) {
-    if (!log_.contains_entry(previous_id)) {
-      if (previous_id.index <= log_.get_commit_index()) throw_conflict(previous_id.index);
+  if (previous_id.index >= log.get_base_index()) {
+    if (!log.contains_entry(previous_id)) {
+      if (previous_id.index <= log.get_commit_index()) throw_conflict(previous_id.index);
       return AppendStatus::kMismatch;
     }
-    session_.matched_index = std::max(session_.matched_index, previous_id.index);
+    matched_index_ = std::max(matched_index_, previous_id.index);
   }
   // Another core may have received the frame.
   Bytes unprefetched = entries;
   while (const std::optional<Entry> entry = take_entry(entries)) {
     prefetch_ahead(unprefetched, entries);
-    if (entry->header.index < log_.get_base_index()) continue;
+    if (entry->header.index < log.get_base_index()) continue;
     const AppendStatus status = accept_entry(*entry);
     if (status != AppendStatus::kAccepted) return status;
-    session_.matched_index = std::max(session_.matched_index, entry->header.index);
+    matched_index_ = std::max(matched_index_, entry->header.index);
   }
   return AppendStatus::kAccepted;
 }
 
-// Makes the log contain `entry`, truncating it only at a real conflict.
-AppendStatus Raft::accept_entry(const Entry& entry) {
+// Makes the log contain `entry`. It truncates only at a real conflict, because a repeated or delayed request must not
+// remove entries that were acknowledged since.
+AppendStatus Follower::accept_entry(const Entry& entry) {
+  ReplicatedLog& log = context_.log;
   const Index index = entry.header.index;
-  if (index > log_.get_last_index()) {
-    if (!verify_entry(entry, log_.get_last_id())) return AppendStatus::kMismatch;
+  if (index > log.get_last_index()) {
+    if (!verify_entry(entry, log.get_last_id())) return AppendStatus::kMismatch;
   } else {
-    if (log_.contains_entry(entry.get_id())) return AppendStatus::kAccepted;
-    if (index <= log_.get_base_index() || !verify_entry(entry, log_.get_ring().get_entry_id(index - 1))) {
+    if (log.contains_entry(entry.get_id())) return AppendStatus::kAccepted;
+    if (index <= log.get_base_index() || !verify_entry(entry, log.get_ring().get_entry_id(index - 1))) {
       return AppendStatus::kMismatch;
     }
-    if (index <= log_.get_commit_index()) throw_conflict(index);
+    if (index <= log.get_commit_index()) throw_conflict(index);
     // With no write in flight, no completion can refer to a truncated entry.
     if (!is_writer_idle()) return AppendStatus::kBusy;
-    log_.truncate_entries(index - 1);
-    host_.restart_writer(index - 1);
-    disk_.durable_index = index - 1;
-    session_.matched_index = std::min(session_.matched_index, index - 1);
+    log.truncate_entries(index - 1);
+    restart_writer(index - 1);
+    matched_index_ = std::min(matched_index_, index - 1);
   }
-  if (log_.get_ring().get_free_bytes() < get_entry_size(entry.payload.size())) return AppendStatus::kBusy;
-  log_.append_entry(entry.header, entry.payload);
+  if (log.get_ring().get_free_bytes() < get_entry_size(entry.payload.size())) return AppendStatus::kBusy;
+  log.append_entry(entry.header, entry.payload);
   return AppendStatus::kAccepted;
 }
 
-void Raft::run_follower() {
-  if (leader_id_ == 0 || disk_.is_read_only) return;
-  session_.matched_index = std::max(session_.matched_index, log_.get_commit_index());
-  const Index match_index = std::min(session_.matched_index, disk_.durable_index);
-  verify_at(session_.rejoin_index, session_.recorded_incarnation_id, match_index);
-  if (session_.is_response_due || match_index > session_.acknowledged_index) {
-    send_append_response(peers_.get_or_add_peer(leader_id_), AppendStatus::kAccepted);
+void Follower::restart_writer(Index index) {
+  context_.host.restart_writer(index);
+  context_.disk.durable_index = index;
+}
+
+void Follower::run_cycle() {
+  if (leader_id_ == 0 || context_.disk.is_read_only) return;
+  matched_index_ = std::max(matched_index_, context_.log.get_commit_index());
+  const Index match_index = std::min(matched_index_, context_.disk.durable_index);
+  if (!context_.is_verified()) context_.verify_incarnation(rejoin_index_, recorded_incarnation_id_, match_index);
+  if (is_response_due_ || match_index > acknowledged_index_) {
+    send_response(context_.peers.get_or_add_peer(leader_id_), AppendStatus::kAccepted);
   }
 }
 
-void Raft::send_append_response(const Peer& peer, AppendStatus status) {
-  if (now_ns_ >= session_.next_report_ns) send_settings_report(peer);
-  // Committed entries match the log of every leader of this term or a later one.
-  const Index received_index = std::max(session_.matched_index, log_.get_commit_index());
-  const Index match_index =
-      is_mutation_active("acknowledge_before_sync") ? received_index : std::min(received_index, disk_.durable_index);
-  const AppendResponse response{make_header(PeerMessageType::kAppendResponse, sizeof(AppendResponse)),
-                                session_.stream_id,
-                                session_.read_round,
-                                received_index,
-                                match_index,
-                                status};
-  host_.send_frame(peer, view_bytes(response));
-  session_.acknowledged_index = match_index;
-  session_.is_response_due = false;
-  session_.next_response_ns = now_ns_ + options_.heartbeat_interval_ns;
+void Follower::send_response(const Peer& leader, AppendStatus status) {
+  if (context_.now_ns >= next_report_ns_) send_report(leader);
+  // Committed entries match the log of every leader of this term or a later one (Raft paper, section 5.4.3).
+  const Index received_index = std::max(matched_index_, context_.log.get_commit_index());
+  CHECK_LE(received_index, context_.log.get_last_index());
+  // The leader counts the match index towards a commit, so it covers only what survives a power loss.
+  const Index match_index = std::min(received_index, context_.disk.durable_index);
+  const AppendResponse response{
+      .header = context_.make_header(PeerMessageType::kAppendResponse, sizeof(AppendResponse)),
+      .stream_id = stream_id_,
+      .read_round = read_round_,
+      .received_index = received_index,
+      .match_index = match_index,
+      .status = status};
+  context_.host.send_frame(leader, view_bytes(response));
+  acknowledged_index_ = match_index;
+  is_response_due_ = false;
+  next_response_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
 }
 
-// Adopting the source's term first keeps a deposed leader from replacing or contradicting these entries.
-InputStatus Raft::handle_committed_entries(Term term, Bytes entries) {
-  if (!observe_term(term) || is_installing_) return InputStatus::kRetry;
-  if (role_ == Role::kCandidate || is_leader()) return InputStatus::kRejected;
+void Follower::send_report(const Peer& leader) {
+  const RaftOptions& options = context_.options;
+  const SettingsReport report{context_.make_header(PeerMessageType::kSettingsReport, sizeof(SettingsReport)),
+                              options.local_settings,
+                              {options.max_state_machine_version, context_.result_probe, context_.host.get_wall_ns(),
+                               context_.log_clock.get_anchor().term}};
+  context_.host.send_frame(leader, view_bytes(report));
+  next_report_ns_ = context_.now_ns + options.election_timeout_ns;
+}
+
+void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {
+  const ClockAnchor& known = context_.log_clock.get_anchor();
+  if (anchor.term == known.term && anchor.origin_time_ns <= known.origin_time_ns) return;
+  if (anchor.term != known.term) request_report();
+  context_.log_clock.set_anchor(anchor);
+  context_.host.save_clock_anchor(anchor);
+}
+
+InputStatus Follower::accept_committed_entries(Term source_term, Bytes entries) {
+  CHECK_LE(source_term, context_.state.term);
+  if (context_.is_installing) return InputStatus::kRetry;
   while (const std::optional<Entry> entry = take_entry(entries)) {
-    if (entry->header.index < log_.get_base_index()) continue;
-    const AppendStatus status = entry->header.term > term ? AppendStatus::kMismatch : accept_entry(*entry);
+    if (entry->header.index < context_.log.get_base_index()) continue;
+    const AppendStatus status = entry->header.term > source_term ? AppendStatus::kMismatch : accept_entry(*entry);
     if (status == AppendStatus::kBusy) return InputStatus::kRetry;
     if (status == AppendStatus::kMismatch) return InputStatus::kRejected;
-    log_.advance_commit(entry->header.index);
+    context_.log.advance_commit(entry->header.index);
   }
   return entries.empty() ? InputStatus::kDone : InputStatus::kRejected;
 }
 
-InputStatus Raft::begin_install(Term term, const EntryId& last_id) {
-  if (!observe_term(term)) return InputStatus::kRetry;
-  if (role_ == Role::kCandidate || is_leader() || last_id.index <= log_.get_commit_index()) {
-    return InputStatus::kRejected;
-  }
-  if (log_.contains_entry(last_id)) {
-    // The entries after it may have been acknowledged, so the log must stay.
-    log_.advance_commit(last_id.index);
+InputStatus Follower::begin_install(const EntryId& last_id) {
+  if (last_id.index <= context_.log.get_commit_index()) return InputStatus::kRejected;
+  // The entries after it may have been acknowledged, so the log must stay (Raft paper, figure 13, step 6).
+  if (context_.log.contains_entry(last_id)) {
+    context_.log.advance_commit(last_id.index);
     return InputStatus::kRejected;
   }
   // A writer that waits for log space needs a local snapshot, which a pending install prevents.
-  if (!is_writer_idle()) return disk_.is_log_full ? InputStatus::kRejected : InputStatus::kRetry;
-  role_ = Role::kFollower;
-  is_installing_ = true;
+  if (!is_writer_idle()) return context_.disk.is_log_full ? InputStatus::kRejected : InputStatus::kRetry;
+  context_.is_installing = true;
   return InputStatus::kDone;
 }
 
-void Raft::finish_install(const SnapshotBase& base) {
-  log_.reset_to_snapshot(base);
-  host_.restart_writer(base.last_id.index);
-  disk_.durable_index = base.last_id.index;
-  session_.matched_index = base.last_id.index;
-  is_installing_ = false;
+void Follower::finish_install(const SnapshotBase& base) {
+  CHECK(context_.is_installing);
+  CHECK_GT(base.last_id.index, context_.log.get_commit_index());
+  context_.log.reset_to_snapshot(base);
+  restart_writer(base.last_id.index);
+  matched_index_ = base.last_id.index;
+  context_.is_installing = false;
 }
 
 }  // namespace flatlog

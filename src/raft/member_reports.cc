@@ -1,6 +1,6 @@
-// What followers tell the leader about their state machines, and the version that the leader derives from it.
+#include "raft/member_reports.h"
+
 #include "protocol/state_machine_id.h"
-#include "raft/raft.h"
 
 namespace flatlog {
 namespace {
@@ -10,49 +10,56 @@ constexpr int kReportLifetimeFactor = 3;
 
 }  // namespace
 
-void Raft::set_result_state(ResultState state) {
-  result_state_ = state;
-  peers_.get_local().header.result_state = state;
+void MemberReports::record_report(const Peer& peer, const SettingsReport& report) {
+  reports_[context_.peers.get_slot_index(peer)] = {report.settings, report.member, context_.now_ns,
+                                                   clamp_time_ns(report.member.wall_time_ns) - context_.monotonic_ns};
 }
 
-void Raft::report_result_probe(const ResultProbe& probe) {
-  if (probe == result_probe_) return;
-  result_probe_ = probe;
-  session_.next_report_ns = 0;
+bool MemberReports::has_current_report(const Peer& peer) const {
+  const Nanoseconds arrival_ns = get_report(peer).arrival_ns;
+  return arrival_ns != 0 && context_.now_ns - arrival_ns < kReportLifetimeFactor * context_.options.election_timeout_ns;
 }
 
-void Raft::send_settings_report(const Peer& leader) {
-  const SettingsReport report{
-      make_header(PeerMessageType::kSettingsReport, sizeof(SettingsReport)),
-      options_.local_settings,
-      {options_.max_state_machine_version, result_probe_, host_.get_wall_ns(), log_clock_.get_anchor().term}};
-  host_.send_frame(leader, view_bytes(report));
-  session_.next_report_ns = now_ns_ + options_.election_timeout_ns;
+// A capacity never exceeds what a member has reserved, and never shrinks below what the log may already use.
+std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSettings& current) const {
+  const bool is_first = current.state_machine_id == 0;
+  const ClusterSettings& local = context_.options.local_settings;
+  ClusterSettings settings = local;
+  auto& capacities = settings.state_machine.capacities;
+  for (const Peer* peer : context_.peers.get_others()) {
+    const ClusterSettings& reported = get_report(*peer).settings;
+    if (reported.state_machine_id != settings.state_machine_id) {
+      // A new cluster does not wait for a member that has another state machine or has stopped answering.
+      if (is_first && (reported.state_machine_id != 0 || !context_.is_answering(*peer))) continue;
+      return std::nullopt;
+    }
+    settings.max_sessions = std::min(settings.max_sessions, reported.max_sessions);
+    settings.max_window_slots = std::min(settings.max_window_slots, reported.max_window_slots);
+    std::ranges::transform(capacities, reported.state_machine.capacities, capacities.begin(), std::ranges::min);
+    if (!is_first && reported.state_machine.parameters != local.state_machine.parameters) {
+      settings.state_machine.parameters = current.state_machine.parameters;
+    }
+  }
+  settings.max_sessions = std::max(settings.max_sessions, current.max_sessions);
+  settings.max_window_slots = std::max(settings.max_window_slots, current.max_window_slots);
+  std::ranges::transform(capacities, current.state_machine.capacities, capacities.begin(), std::ranges::max);
+  settings.state_machine_id = select_state_machine_id(current.state_machine_id);
+  if (settings == current) return std::nullopt;
+  return settings;
 }
 
-void Raft::handle_settings_report(Peer& peer, const SettingsReport& report) {
-  Peer::Progress& progress = peer.progress;
-  progress.settings = report.settings;
-  progress.report = report.member;
-  progress.report_ns = now_ns_;
-  progress.wall_offset_ns = clamp_time_ns(report.member.wall_time_ns) - monotonic_ns_;
-}
-
-bool Raft::has_current_report(const Peer& peer) const {
-  return peer.progress.report_ns != 0 &&
-         now_ns_ - peer.progress.report_ns < kReportLifetimeFactor * options_.election_timeout_ns;
-}
-
-std::uint64_t Raft::select_state_machine_id(std::uint64_t current_id) const {
-  const std::uint64_t name_id = options_.local_settings.state_machine_id;
-  std::uint64_t version = options_.max_state_machine_version;
-  for (const Peer* peer : peers_.get_others()) {
+std::uint64_t MemberReports::select_state_machine_id(std::uint64_t current_id) const {
+  const RaftOptions& options = context_.options;
+  const std::uint64_t name_id = options.local_settings.state_machine_id;
+  std::uint64_t version = options.max_state_machine_version;
+  for (const Peer* peer : context_.peers.get_others()) {
     // A member that has stopped may come back with an earlier executable.
     if (current_id != 0 && !has_current_report(*peer)) return current_id;
-    if (peer->progress.settings.state_machine_id != name_id) continue;
-    version = std::min(version, peer->progress.report.max_state_machine_version);
+    const Report& report = get_report(*peer);
+    if (report.settings.state_machine_id == name_id)
+      version = std::min(version, report.member.max_state_machine_version);
   }
-  const StateMachineVersion lowest = decode_version(name_id, current_id).value_or(options_.min_state_machine_version);
+  const StateMachineVersion lowest = decode_version(name_id, current_id).value_or(options.min_state_machine_version);
   return encode_state_machine_id(name_id, std::max(static_cast<StateMachineVersion>(version), lowest));
 }
 

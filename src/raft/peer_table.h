@@ -14,52 +14,27 @@ namespace flatlog {
 // The members, this replica, and room for senders that the local membership does not list yet.
 inline constexpr std::size_t kPeerSlotCount = kMaxMembers + 3;
 
+// One value for each slot of the PeerTable.
+template <typename T>
+using PerPeer = std::array<T, kPeerSlotCount>;
+
 // What a replica knows about another one, or about itself, so that a quorum is one loop over Peers.
 struct Peer {
   ReplicaId id = 0;  // 0 if the slot is free.
   bool is_member = false;
+  std::uint64_t logged_incarnation_id = 0;  // From its latest record in the local log, or 0.
 
   // From its latest message.
   PeerHeader header;
-  bool is_superseded = false;  // The local log named another incarnation of it.
   Nanoseconds last_message_ns = 0;
   Nanoseconds first_unanswered_ns = 0;  // The first request since its last message with a working disk, or 0.
 
-  // Fixed when a candidacy or a rejoin round starts.
-  bool is_in_recovery_set = false;
-  std::uint64_t recorded_incarnation_id = 0;
-
-  struct Vote {
-    bool is_granted = false;
-    bool is_granted_verified = false;
-    bool is_granted_as_recorded = false;
-    Nanoseconds wall_offset_ns = 0;  // Its wall clock minus the local monotonic clock.
-    ClockAnchor clock_anchor;
-  } vote;
-
-  // The leader's record, reset for each term and each incarnation.
-  struct Progress {
-    Index next_index = 1;
-    std::uint64_t stream_id = 0;
-    bool is_fetching = false;
-    Nanoseconds resume_ns = 0;  // No entries are sent before this time.
-    Nanoseconds last_send_ns = 0;
-    Index sent_commit_index = 0;
-    std::uint64_t sent_read_round = 0;
-    Index match_index = 0;
-    Nanoseconds last_response_ns = 0;
-    // From responses that were sent in the verified state.
-    Index verified_match_index = 0;
-    std::uint64_t verified_read_round = 0;
-    Nanoseconds verified_response_ns = 0;
-    ClusterSettings settings;  // state_machine_id is 0 until it reports.
-    MemberReport report;
-    Nanoseconds report_ns = 0;       // When both arrived.
-    Nanoseconds wall_offset_ns = 0;  // report.wall_time_ns minus the local monotonic clock at that time.
-    Nanoseconds next_clock_notice_ns = 0;
-  } progress;
-
-  [[nodiscard]] bool is_verified() const { return header.recovery_state == RecoveryState::kVerified && !is_superseded; }
+  [[nodiscard]] bool is_superseded() const {
+    return logged_incarnation_id != 0 && logged_incarnation_id != header.incarnation_id;
+  }
+  [[nodiscard]] bool is_verified() const {
+    return header.recovery_state == RecoveryState::kVerified && !is_superseded();
+  }
   [[nodiscard]] bool has_diverged() const { return header.result_state >= ResultState::kOutvoted; }
   [[nodiscard]] bool is_damaged() const { return header.recovery_state == RecoveryState::kDamaged; }
 };
@@ -101,7 +76,7 @@ class PeerTable {
   }
 
  private:
-  std::array<Peer, kPeerSlotCount> slots_{};
+  PerPeer<Peer> slots_{};
   std::array<Peer*, kMaxMembers> voters_{};
   std::array<Peer*, kMaxMembers> others_{};
   std::size_t voter_count_ = 0;

@@ -1,8 +1,8 @@
-// The cycle, message dispatch and the rules that all roles share.
+// The cycle, message dispatch, and the transitions to the follower role.
 #include "raft/raft.h"
 
 #include "base/logging.h"
-#include "base/mutation.h"
+#include "raft/read_only_follower.h"
 
 namespace flatlog {
 namespace {
@@ -31,114 +31,141 @@ std::size_t get_fixed_size(PeerMessageType type) {
 
 }  // namespace
 
-Raft::Raft(const RaftOptions& options, ReplicatedLog& log, RaftHost& host)
-    : options_(options), log_(log), host_(host), peers_(options.id), random_(options.random_seed) {}
-
 void Raft::start(const VoteState& state) {
-  state_ = state;
-  is_first_start_ = log_.get_last_index() == 0;
-  // Running time starts late enough that the time 0, which means never, has expired for every timeout.
-  now_ns_ = 2 * std::max(options_.election_timeout_ns, options_.recovery_timeout_ns);
+  CHECK_NE(state.incarnation_id, 0);
+  CHECK_GE(state.term, context_.log.get_last_id().term);
+  context_.state = state;
+  context_.now_ns = 2 * std::max(context_.options.election_timeout_ns, context_.options.recovery_timeout_ns);
+  recovery_.record_start();
   handle_state_saved(state);
-  synchronize_membership();
-  reset_election_deadline();
+  synchronize_with_log();
+  timer_.reset_deadline();
 }
 
 void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   // A longer gap is this replica's own pause, which says nothing about the others.
-  const Nanoseconds elapsed_ns = std::max<Nanoseconds>(monotonic_ns - monotonic_ns_, 0);
-  now_ns_ += std::min(elapsed_ns, 2 * options_.heartbeat_interval_ns);
-  monotonic_ns_ += elapsed_ns;
-  has_new_responses_ |= disk.durable_index != disk_.durable_index;
-  disk_ = disk;
+  const Nanoseconds elapsed_ns = std::max<Nanoseconds>(monotonic_ns - context_.monotonic_ns, 0);
+  context_.now_ns += std::min(elapsed_ns, 2 * context_.options.heartbeat_interval_ns);
+  context_.monotonic_ns += elapsed_ns;
+  if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();
+  context_.disk = disk;
 }
 
 void Raft::end_cycle() {
-  synchronize_membership();
-  retire_superseded_incarnation();
-  if (options_.is_observer || is_vote_unsaved()) return;
+  synchronize_with_log();
+  if (context_.options.is_observer || context_.is_vote_unsaved()) return;
   if (!is_leader()) {
-    run_follower();
-    run_election_timers();
+    if (auto* follower = std::get_if<Follower>(&role_)) follower->run_cycle();
+    run_election();
   }
-  if (is_leader()) run_leader();
+  if (is_leader() && get_leader().run_cycle() == Leader::Verdict::kStepDown) become_follower(0);
 }
 
 void Raft::handle_state_saved(const VoteState& state) {
-  if (state.term != saved_state_.term || state.voted_for != saved_state_.voted_for) {
+  const VoteState& previous = context_.saved_state;
+  CHECK_GE(state.term, previous.term);
+  CHECK_LE(state.term, context_.state.term);
+  if (state.term != previous.term || state.voted_for != previous.voted_for) {
     // The time that the write took does not count against the candidate that this replica voted for.
-    if (state.voted_for != 0) reset_election_deadline();
-  } else if (state.recovery_state == RecoveryState::kVerified && !is_verified()) {
-    log_message(LogLevel::kInfo, "replica {} is verified at index {}", options_.id, log_.get_last_index());
-    session_.is_response_due = true;
+    if (state.voted_for != 0) timer_.reset_deadline();
+  } else if (state.recovery_state == RecoveryState::kVerified && !context_.is_verified()) {
+    log_message(LogLevel::kInfo, "replica {} is verified at index {}", context_.options.id,
+                context_.log.get_last_index());
+    if (auto* follower = std::get_if<Follower>(&role_)) follower->request_response();
   }
-  saved_state_ = state;
-  peers_.get_local().header = make_header({}, 0);
-  has_new_responses_ = true;
+  context_.saved_state = state;
+  context_.peers.get_local().header = context_.make_header({}, 0);
+  if (is_leader()) get_leader().request_commit_check();
 }
 
-bool Raft::is_vote_unsaved() const {
-  if (state_.incarnation_id != saved_state_.incarnation_id) return true;
-  if (is_mutation_active("vote_before_sync")) return false;
-  return state_.term != saved_state_.term || state_.voted_for != saved_state_.voted_for;
+// The latest membership and incarnation records apply as soon as they are in the log (dissertation, section 4.1).
+void Raft::synchronize_with_log() {
+  const ReplicatedLog& log = context_.log;
+  const std::uint64_t log_version = log.get_membership_version() + log.get_incarnation_version();
+  if (log_version == log_version_) return;
+  log_version_ = log_version;
+  // Only a follower receives entries, so no ballot mixes the votes of two memberships.
+  CHECK(is_leader() || std::holds_alternative<Follower>(role_));
+  context_.peers.set_membership(log.get_membership());
+  for (Peer* peer : context_.peers.get_others()) peer->logged_incarnation_id = log.find_incarnation_id(peer->id);
+  retire_superseded_incarnation();
 }
 
-PeerHeader Raft::make_header(PeerMessageType type, std::size_t size_bytes) const {
-  return {.frame = make_frame_header(type, size_bytes),
-          .term = state_.term,
-          .incarnation_id = state_.incarnation_id,
-          .recovery_state = saved_state_.recovery_state,
-          .is_disk_stalled = disk_.is_stalled,
-          .is_log_full = disk_.is_log_full,
-          .feature_level = kFeatureLevel,
-          .result_state = result_state_};
-}
-
-bool Raft::has_cluster_feature_level(std::uint8_t feature_level) const {
-  return std::ranges::all_of(peers_.get_others(),
-                             [&](const Peer* peer) { return peer->header.feature_level >= feature_level; });
+// Another incarnation of this replica ran on another host, so this disk is old although it matches the marker.
+// The new id cannot be verified by a round that started earlier.
+void Raft::retire_superseded_incarnation() {
+  VoteState& state = context_.state;
+  const std::uint64_t logged_id = context_.log.find_incarnation_id(context_.options.id);
+  if (state.recovery_state != RecoveryState::kVerified || logged_id == 0 || logged_id == state.incarnation_id) return;
+  log_message(LogLevel::kWarning, "replica {} has run on another host or directory since it was verified, and rejoins",
+              context_.options.id);
+  state.recovery_state = RecoveryState::kUnverified;
+  state.incarnation_id = context_.random() | 1;
 }
 
 InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
-  if (frame.size() < sizeof(PeerHeader) || sender_id == 0 || sender_id == options_.id) return InputStatus::kRejected;
+  if (frame.size() < sizeof(PeerHeader) || sender_id == 0 || sender_id == context_.options.id) {
+    return InputStatus::kRejected;
+  }
   const auto header = load_struct<PeerHeader>(frame);
   if (frame.size() < get_fixed_size(PeerMessageType{header.frame.type}) || header.incarnation_id == 0 ||
       header.recovery_state > RecoveryState::kDamaged) {
     return InputStatus::kRejected;
   }
-  retire_superseded_incarnation();
+  synchronize_with_log();
   // No message is handled, and so none is answered, until the term and the vote are durable.
-  if (is_vote_unsaved()) return InputStatus::kRetry;
-  synchronize_membership();
-  Peer& peer = peers_.get_or_add_peer(sender_id);
+  if (context_.is_vote_unsaved()) return InputStatus::kRetry;
+  Peer& peer = context_.peers.get_or_add_peer(sender_id);
   record_message(peer, header);
-  if (!disk_.is_read_only) return dispatch_frame(peer, header, frame);
-  handle_frame_read_only(peer, header, frame);
+  if (!context_.disk.is_read_only) return dispatch_frame(peer, header, frame);
+  refuse_request(context_, peer, frame);
+  if (is_repair_permit(context_, frame)) {
+    is_repair_allowed_ = true;
+    follow_leader(peer.id);
+    timer_.reset_deadline();
+  }
   return InputStatus::kDone;
 }
 
-InputStatus Raft::dispatch_frame(Peer& peer, const PeerHeader& header, Bytes frame) {
+void Raft::record_message(Peer& peer, const PeerHeader& header) {
+  const bool is_new_incarnation = header.incarnation_id != peer.header.incarnation_id;
+  peer.header = header;
+  peer.last_message_ns = context_.now_ns;
+  // A peer that can send but not receive sends only requests, and must leave the recovery set too.
+  if (header.is_disk_stalled == 0 && is_response(header.frame.type)) peer.first_unanswered_ns = 0;
+  if (!is_leader()) return;
+  if (is_new_incarnation) get_leader().forget_incarnation(peer);
+  get_leader().handle_message(peer);
+}
+
+InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Bytes frame) {
   const PeerMessageType type{header.frame.type};
+  // These may be refused without adopting their term.
   if (type == PeerMessageType::kPreVoteRequest || type == PeerMessageType::kVoteRequest) {
     return handle_vote_request(peer, load_struct<VoteRequest>(frame));
   }
   if (!observe_term(header.term)) return InputStatus::kRetry;
-  const bool is_current = header.term == state_.term;
+  // A message of an earlier term describes another leader's log, and only a pre-vote may be granted from there.
+  const bool is_current = header.term == context_.state.term;
+  Leader* leader = is_current ? std::get_if<Leader>(&role_) : nullptr;
+  Follower* follower = is_current ? std::get_if<Follower>(&role_) : nullptr;
   switch (type) {
     case PeerMessageType::kAppendRequest:
       return handle_append_request(peer, load_struct<AppendRequest>(frame), frame.subspan(sizeof(AppendRequest)));
     case PeerMessageType::kAppendResponse:
-      if (is_current && is_leader()) handle_append_response(peer, load_struct<AppendResponse>(frame));
+      if (leader != nullptr) leader->handle_append_response(peer, load_struct<AppendResponse>(frame));
       break;
     case PeerMessageType::kSettingsReport:
-      if (is_current && is_leader()) handle_settings_report(peer, load_extended_struct<SettingsReport>(frame));
+      if (leader != nullptr) leader->get_reports().record_report(peer, load_extended_struct<SettingsReport>(frame));
       break;
     case PeerMessageType::kClockNotice:
-      if (is_current && !is_leader())
-        adopt_clock_anchor(import_anchor(load_struct<ClockNotice>(frame).anchor, monotonic_ns_));
+      if (follower == nullptr) break;
+      follower->adopt_clock_anchor(import_anchor(load_struct<ClockNotice>(frame).anchor, context_.monotonic_ns));
       break;
     case PeerMessageType::kTimeoutNow:
-      if (is_current && peer.id == leader_id_ && can_campaign()) start_candidacy(/*is_transfer=*/true);
+      if (follower != nullptr && follower->get_leader_id() == peer.id && can_campaign()) {
+        become_candidate(CandidacyCause::kTransfer);
+      }
       break;
     default:
       handle_vote_response(peer, load_extended_struct<VoteResponse>(frame));
@@ -146,108 +173,119 @@ InputStatus Raft::dispatch_frame(Peer& peer, const PeerHeader& header, Bytes fra
   return InputStatus::kDone;
 }
 
-void Raft::record_request(Peer& peer) const {
-  if (peer.first_unanswered_ns == 0) peer.first_unanswered_ns = now_ns_;
-}
-
-void Raft::record_message(Peer& peer, const PeerHeader& header) {
-  const bool is_new_incarnation = header.incarnation_id != peer.header.incarnation_id;
-  peer.header = header;
-  peer.is_superseded = log_.is_superseded(peer.id, header.incarnation_id);
-  peer.last_message_ns = now_ns_;
-  // A peer that can send but not receive sends only requests, and must leave the recovery set too.
-  if (header.is_disk_stalled == 0 && is_response(header.frame.type)) peer.first_unanswered_ns = 0;
-  if (!is_leader()) return;
-  if (is_new_incarnation) reset_progress(peer);
-  if (peer.is_member && !peer.is_verified() && header.incarnation_id != peer.recorded_incarnation_id) {
-    is_rejoin_round_needed_ = true;
+InputStatus Raft::handle_append_request(const Peer& peer, const AppendRequest& request, Bytes entries) {
+  // The refusal carries the current term, which makes the deposed leader step down (Raft paper, section 5.1).
+  if (request.header.term < context_.state.term) {
+    const AppendResponse refusal{
+        .header = context_.make_header(PeerMessageType::kAppendResponse, sizeof(AppendResponse)),
+        .status = AppendStatus::kMismatch};
+    context_.host.send_frame(peer, view_bytes(refusal));
+    return InputStatus::kDone;
   }
+  if (is_leader()) return InputStatus::kRejected;
+  Follower& follower = follow_leader(peer.id);
+  timer_.record_leader_contact();
+  follower.handle_append_request(peer, request, entries);
+  return InputStatus::kDone;
 }
 
 bool Raft::observe_term(Term term) {
-  if (term > state_.term) {
+  if (term > context_.state.term) {
     become_follower(0);
-    state_.term = term;
-    state_.voted_for = 0;
-    session_ = {};
+    context_.state.term = term;
+    context_.state.voted_for = 0;
   }
-  return !is_vote_unsaved();
+  return !context_.is_vote_unsaved();
+}
+
+Follower& Raft::follow_leader(ReplicaId leader_id) {
+  if (get_leader_id() != leader_id) {
+    log_message(LogLevel::kInfo, "replica {} follows replica {} in term {}", context_.options.id, leader_id,
+                context_.state.term);
+    // Requests from before this leader say nothing about the replicas in the next election.
+    for (Peer* peer : context_.peers.get_others()) peer->first_unanswered_ns = 0;
+    recovery_.forget_rounds();
+    deferred_term_ = 0;
+    become_follower(leader_id);
+  }
+  return std::get<Follower>(role_);
 }
 
 void Raft::become_follower(ReplicaId leader_id) {
   if (is_leader()) {
-    log_message(LogLevel::kInfo, "replica {} stops leading term {}", options_.id, state_.term);
-    transfer_target_id_ = 0;
-    reset_election_deadline();
-  } else if (leader_id != 0 && leader_id != leader_id_) {
-    log_message(LogLevel::kInfo, "replica {} follows replica {} in term {}", options_.id, leader_id, state_.term);
-    // Requests from before this leader say nothing about the replicas in the next election.
-    for (Peer* peer : peers_.get_others()) peer->first_unanswered_ns = 0;
-    disconnected_leader_id_ = 0;
-    deferred_term_ = 0;
+    log_message(LogLevel::kInfo, "replica {} stops leading term {}", context_.options.id, context_.state.term);
+    recovery_.forget_rounds();
+    timer_.reset_deadline();
   }
-  role_ = Role::kFollower;
-  leader_id_ = leader_id;
+  role_.emplace<Follower>(context_, leader_id);
 }
 
-void Raft::synchronize_membership() {
-  if (membership_version_ == log_.get_membership_version()) return;
-  membership_version_ = log_.get_membership_version();
-  peers_.set_membership(log_.get_membership());
-  // Votes that were collected under another membership do not count.
-  if (!is_leader()) role_ = Role::kFollower;
+// Adopting the source's term first keeps a deposed leader from replacing or contradicting what the source sends.
+InputStatus Raft::prepare_catch_up(Term source_term) {
+  if (!observe_term(source_term)) return InputStatus::kRetry;
+  if (std::holds_alternative<PreCandidate>(role_)) become_follower(0);
+  return std::holds_alternative<Follower>(role_) ? InputStatus::kDone : InputStatus::kRejected;
 }
 
-// Another incarnation of this replica ran on another host, so this disk is old although it matches the marker.
-// The new id cannot be verified by a round that started earlier.
-void Raft::retire_superseded_incarnation() {
-  if (state_.recovery_state != RecoveryState::kVerified || !log_.is_superseded(options_.id, state_.incarnation_id))
-    return;
-  log_message(LogLevel::kWarning, "replica {} has run on another host or directory since it was verified, and rejoins",
-              options_.id);
-  state_.recovery_state = RecoveryState::kUnverified;
-  state_.incarnation_id = random_() | 1;
+InputStatus Raft::handle_committed_entries(Term term, Bytes entries) {
+  const InputStatus status = prepare_catch_up(term);
+  return status == InputStatus::kDone ? std::get<Follower>(role_).accept_committed_entries(term, entries) : status;
 }
 
-// A replica has forgotten nothing once it durably holds a committed entry that was created after
-// its incarnation started.
-void Raft::verify_at(Index rejoin_index, std::uint64_t recorded_incarnation_id, Index match_index) {
-  if (rejoin_index == 0 || match_index < rejoin_index) return;
-  if (state_.recovery_state == RecoveryState::kVerified) return;
-  // No entry commits with this incarnation before a majority knows that it supersedes the earlier ones.
-  const bool is_logged = log_.find_incarnation_id(options_.id) == state_.incarnation_id &&
-                         (!log_.has_uncommitted_incarnation(options_.id) || is_mutation_active("verify_before_commit"));
-  if (log_.has_incarnation_records() && !is_logged && !is_mutation_active("verify_other_incarnation")) return;
-  if (recorded_incarnation_id == state_.incarnation_id || is_mutation_active("verify_other_incarnation")) {
-    state_.recovery_state = RecoveryState::kVerified;
-  }
+InputStatus Raft::begin_install(Term term, const EntryId& last_id) {
+  const InputStatus status = prepare_catch_up(term);
+  return status == InputStatus::kDone ? std::get<Follower>(role_).begin_install(last_id) : status;
+}
+
+Index Raft::append_entry(EntryType type, Bytes payload) {
+  CHECK(is_leader());
+  return context_.append_entry(type, payload);
+}
+
+void Raft::set_result_state(ResultState state) {
+  context_.result_state = state;
+  context_.peers.get_local().header.result_state = state;
+}
+
+void Raft::report_result_probe(const ResultProbe& probe) {
+  if (probe == context_.result_probe) return;
+  context_.result_probe = probe;
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->request_report();
+}
+
+ReplicaId Raft::get_leader_id() const {
+  if (const auto* follower = std::get_if<Follower>(&role_)) return follower->get_leader_id();
+  return is_leader() ? context_.options.id : 0;
 }
 
 void Raft::fill_status(ReplicaStatus& status) const {
-  const Membership& membership = log_.get_membership();
-  status.id = options_.id;
-  status.leader_id = leader_id_;
-  status.role = role_ == Role::kFollower && !membership.has_voter(options_.id) ? Role::kLearner : role_;
-  if (options_.is_observer) status.role = Role::kObserver;
-  status.recovery_state = saved_state_.recovery_state;
-  status.wait_reason = get_wait_reason();
-  status.term = saved_state_.term;
-  status.last_index = log_.get_last_index();
-  status.durable_index = disk_.durable_index;
-  status.commit_index = log_.get_commit_index();
+  const RaftOptions& options = context_.options;
+  const Membership& membership = context_.log.get_membership();
+  status.id = options.id;
+  status.leader_id = get_leader_id();
+  status.role = std::array{Role::kFollower, Role::kPreCandidate, Role::kCandidate, Role::kLeader}[role_.index()];
+  if (status.role == Role::kFollower && !membership.has_voter(options.id)) status.role = Role::kLearner;
+  if (options.is_observer) status.role = Role::kObserver;
+  status.recovery_state = context_.saved_state.recovery_state;
+  status.wait_reason = options.is_observer || status.leader_id != 0 ? WaitReason::kNone : recovery_.get_wait_reason();
+  status.term = context_.saved_state.term;
+  status.last_index = context_.log.get_last_index();
+  status.durable_index = context_.disk.durable_index;
+  status.commit_index = context_.log.get_commit_index();
   status.election_count = election_count_;
   status.membership = membership;
   status.peers = {};
   for (std::size_t index = 0; index < membership.get_members().size(); ++index) {
-    const Peer* peer = peers_.find_peer(membership.members[index].id);
+    const Peer* peer = context_.peers.find_peer(membership.members[index].id);
     if (peer == nullptr) continue;
-    status.peers[index] = {
-        .id = peer->id,
-        .recovery_state =
-            peer->is_verified() || peer->is_damaged() ? peer->header.recovery_state : RecoveryState::kUnverified,
-        .is_answering = peer->id == options_.id || now_ns_ - peer->last_message_ns < options_.election_timeout_ns,
-        .is_catching_up = is_leader() && peer->progress.is_fetching,
-        .match_index = is_leader() ? peer->progress.match_index : 0};
+    const Progress progress = is_leader() ? get_leader().get_replicator().get_progress(*peer) : Progress();
+    status.peers[index] = {.id = peer->id,
+                           .recovery_state = peer->is_verified() || peer->is_damaged() ? peer->header.recovery_state
+                                                                                       : RecoveryState::kUnverified,
+                           .is_answering = context_.is_local(*peer) ||
+                                           context_.now_ns - peer->last_message_ns < options.election_timeout_ns,
+                           .is_catching_up = progress.is_fetching,
+                           .match_index = progress.match_index};
   }
 }
 

@@ -22,9 +22,10 @@ void ReplicatedLog::add_incarnation_record(Index index, const IncarnationRecord&
       recent_records_[uncommitted_count++] = recent;
     }
   }
-  CHECK(uncommitted_count < recent_records_.size());
+  CHECK_LT(uncommitted_count, recent_records_.size());
   recent_records_[uncommitted_count] = {index, record};
   recent_count_ = uncommitted_count + 1;
+  ++incarnation_version_;
 }
 
 std::uint64_t ReplicatedLog::find_incarnation_id(ReplicaId id) const {
@@ -35,11 +36,6 @@ std::uint64_t ReplicatedLog::find_incarnation_id(ReplicaId id) const {
   return incarnations_.find_incarnation_id(id);
 }
 
-bool ReplicatedLog::is_superseded(ReplicaId id, std::uint64_t incarnation_id) const {
-  const std::uint64_t logged_id = find_incarnation_id(id);
-  return logged_id != 0 && logged_id != incarnation_id;
-}
-
 bool ReplicatedLog::has_uncommitted_incarnation(ReplicaId id) const {
   return std::ranges::any_of(get_recent_records(), [&](const RecentRecord& recent) {
     return recent.record.replica_id == id && recent.index > commit_index_;
@@ -47,9 +43,10 @@ bool ReplicatedLog::has_uncommitted_incarnation(ReplicaId id) const {
 }
 
 void ReplicatedLog::truncate_entries(Index last_index) {
-  CHECK(last_index >= commit_index_);
+  CHECK_GE(last_index, commit_index_);
   ring_.truncate_entries(last_index);
   while (recent_count_ > 0 && recent_records_[recent_count_ - 1].index > last_index) --recent_count_;
+  ++incarnation_version_;
   if (membership_index_ <= last_index) return;
   membership_ = previous_membership_;
   membership_index_ = 0;
@@ -62,6 +59,7 @@ void ReplicatedLog::reset_to_snapshot(const SnapshotBase& base) {
   last_timestamp_ns_ = base.timestamp_ns;
   incarnations_ = base.incarnations;
   recent_count_ = 0;
+  ++incarnation_version_;
   membership_ = base.membership;
   membership_index_ = 0;
   ++membership_version_;

@@ -45,10 +45,10 @@ class ReplicatedLog {
 
   // The latest incarnation record of a replica also applies from the moment it is appended. Returns 0 without one.
   [[nodiscard]] std::uint64_t find_incarnation_id(ReplicaId id) const;
-  // Returns whether the log names an incarnation of `id` other than `incarnation_id`.
-  [[nodiscard]] bool is_superseded(ReplicaId id, std::uint64_t incarnation_id) const;
   [[nodiscard]] bool has_incarnation_records() const { return recent_count_ > 0 || !incarnations_.is_empty(); }
   [[nodiscard]] bool has_uncommitted_incarnation(ReplicaId id) const;
+  // Increases whenever find_incarnation_id may change.
+  [[nodiscard]] std::uint64_t get_incarnation_version() const { return incarnation_version_; }
 
   // Precondition: `entry` follows the last one and fits in the ring.
   void append_entry(const EntryHeader& header, Bytes payload) {
@@ -93,6 +93,7 @@ class ReplicatedLog {
   IncarnationTable incarnations_;                           // Committed records only.
   std::array<RecentRecord, kMaxMembers> recent_records_{};  // The later ones, in index order.
   std::size_t recent_count_ = 0;
+  std::uint64_t incarnation_version_ = 0;
 };
 
 }  // namespace flatlog

@@ -56,7 +56,7 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     work_count += maintain_link(link);
     if (link.target.id == 0) continue;
     for (Stream* stream : {&link.dialed, &link.accepted}) {
-      const std::size_t send_count = send_frames(link, *stream);
+      const std::size_t send_count = send_frames(link, *stream->queue, select_carrier(link, *stream));
       work_count += send_count;
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
       // A send takes microseconds, so acknowledgements that arrived meanwhile do not wait for the next one.
@@ -144,7 +144,9 @@ std::size_t PeerAgent::finish_dial(Link& link) {
                 "replica {} cannot connect to replica {}: {}", replica_.id, link.target.id, result.error);
   }
   link.last_dial_status = result.status;
-  if (result.status == DialStatus::kRefused) report_event(link, InboundRecord::Event::kExit);
+  // A peer that is still connected has only moved to another address.
+  if (result.status == DialStatus::kRefused && link.accepted.connection == nullptr)
+    report_event(link, InboundRecord::Event::kExit);
   return 1;
 }
 
@@ -169,25 +171,31 @@ void PeerAgent::close_stream(Link& link, Stream& stream) const {
 // A later append would cancel a pre-vote to which the other followers have already deferred.
 void PeerAgent::handle_remote_close(Link& link, Stream& stream) {
   close_stream(link, stream);
-  if (&stream == &link.accepted) report_event(link, InboundRecord::Event::kDisconnect);
+  if (link.accepted.connection == nullptr) report_event(link, InboundRecord::Event::kDisconnect);
 }
 
-std::size_t PeerAgent::send_frames(Link& link, Stream& stream) {
+// While one replica cannot dial the other, as after a change of address, their one connection carries all frames.
+PeerAgent::Stream& PeerAgent::select_carrier(Link& link, Stream& stream) {
+  Stream& other = &stream == &link.dialed ? link.accepted : link.dialed;
+  return stream.connection == nullptr && other.connection != nullptr ? other : stream;
+}
+
+std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& stream) {
   std::size_t work_count = 0;
   if (stream.unsent.empty()) {
     std::size_t size_bytes = 0;
     while (size_bytes + kMaxPeerFrameBytes <= stream.output.size()) {
-      const Bytes record = stream.queue->peek_record();
+      const Bytes record = queue.peek_record();
       if (record.empty()) break;
       const auto outbound = load_struct<OutboundRecord>(record);
       if (faults_.network_delay_ns > 0 && now_ns_ < outbound.queued_ns + faults_.network_delay_ns) break;
       if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
         size_bytes += encode_record(record, stream.output.subspan(size_bytes, kMaxPeerFrameBytes));
       }
-      stream.queue->pop_record();
+      queue.pop_record();
       ++work_count;
     }
-    stream.queue->release_records();
+    queue.release_records();
     stream.unsent = stream.output.first(size_bytes);
     if (size_bytes == 0) return work_count;
   }

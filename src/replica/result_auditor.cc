@@ -84,7 +84,7 @@ bool ResultAuditor::count_votes(const ResultProbe& probe) {
   const auto has_vote = [](const Peer& peer) { return peer.header.result_state != ResultState::kDiverged; };
   const auto count_reports = [&](bool is_equal) {
     return raft_.get_peers().count_voters([&](const Peer& peer) {
-      const ResultProbe& reported = peer.id == replica_.id ? probe : peer.progress.report.probe;
+      const ResultProbe& reported = peer.id == replica_.id ? probe : raft_.get_report(peer).probe;
       return has_vote(peer) && reported.index == probe.index && (reported.checksum == probe.checksum) == is_equal;
     });
   };

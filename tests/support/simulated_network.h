@@ -63,6 +63,9 @@ class SimulatedNetwork {
   void unblock_all_links();
   [[nodiscard]] bool is_link_blocked(HostId source, HostId destination) const;
 
+  // Delays everything that `host_id` sends by `delay_ns` more.
+  void set_host_delay(HostId host_id, Nanoseconds delay_ns) { host_delays_ns_[host_id] = delay_ns; }
+
   // Closes the host's connections at both ends, and discards the bytes in flight.
   void reset_connections(HostId host_id);
   void reset_random_connection();
@@ -95,6 +98,7 @@ class SimulatedNetwork {
   FrameFilter frame_filter_;
   std::set<Link> blocked_links_;
   std::set<HostId> powered_off_hosts_;
+  std::map<HostId, Nanoseconds> host_delays_ns_;
   std::vector<std::pair<Address, HostId>> known_addresses_;
   std::vector<SimulatedEndpoint*> endpoints_;
   std::vector<SimulatedSocket*> sockets_;

@@ -100,7 +100,8 @@ void SimulatedSocket::send_frames(Bytes bytes) {
 
 void SimulatedSocket::enqueue_segment(Bytes bytes) {
   input_.insert(input_.end(), bytes.begin(), bytes.end());
-  segments_.push_back({network_.scheduler_.get_now_ns() + network_.draw_delay_ns(), bytes.size()});
+  const Nanoseconds delay_ns = network_.draw_delay_ns() + network_.host_delays_ns_[remote_host_id_];
+  segments_.push_back({network_.scheduler_.get_now_ns() + delay_ns, bytes.size()});
   if (segments_.size() == 1) delivery_timer_.schedule_at(segments_.front().arrival_ns);
 }
 

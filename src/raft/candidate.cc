@@ -1,0 +1,92 @@
+#include "raft/candidate.h"
+
+namespace flatlog {
+
+bool Ballot::send_due_requests(std::uint64_t is_transfer) {
+  if (context_.now_ns < next_request_ns_) return false;
+  const VoteRequest request{context_.make_header(request_type_, sizeof(VoteRequest)), proposed_term_,
+                            context_.log.get_last_id(), is_transfer};
+  for (Peer* peer : context_.peers.get_voters()) {
+    Vote& vote = votes_[context_.peers.get_slot_index(*peer)];
+    if (context_.is_local(*peer)) {
+      vote = {.is_granted = true,
+              .is_granted_verified = context_.is_verified(),
+              .is_granted_as_recorded = true,
+              .wall_offset_ns = context_.host.get_wall_ns() - context_.monotonic_ns};
+    } else if (!vote.is_granted) {
+      context_.record_request(*peer);
+      context_.host.send_frame(*peer, view_bytes(request));
+    }
+  }
+  next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+  return true;
+}
+
+bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
+  // A replica that was rolled back can campaign for one term twice. Only the incarnation id tells the ballots apart.
+  if (PeerMessageType{response.header.frame.type} != get_response_type(request_type_) ||
+      response.proposed_term != proposed_term_ || response.candidate_incarnation_id != context_.state.incarnation_id) {
+    return false;
+  }
+  Vote& vote = votes_[context_.peers.get_slot_index(peer)];
+  vote.is_refused = response.is_granted == 0 && !vote.is_granted;
+  if (response.is_granted == 0) return true;
+  vote.is_granted = true;
+  vote.is_granted_verified |= peer.is_verified();
+  vote.is_granted_as_recorded |= response.header.incarnation_id == recovery_.get_recorded_incarnation_id(peer);
+  vote.wall_offset_ns = clamp_time_ns(response.wall_time_ns) - context_.monotonic_ns;
+  vote.clock_anchor = import_anchor(response.clock_anchor, context_.monotonic_ns);
+  return true;
+}
+
+// Two majorities share a voter, and a verified voter remembers its one vote of this term. So a term has at most one
+// leader (Raft paper, section 5.2).
+bool Ballot::has_verified_majority() const {
+  const PeerTable& peers = context_.peers;
+  return peers.count_voters([&](const Peer& peer) { return get_vote(peer).is_granted_verified; }) >=
+         peers.get_quorum_size();
+}
+
+bool PreCandidate::handle_response(const Peer& peer, const VoteResponse& response) {
+  if (!ballot_.record_response(peer, response)) return false;
+  // A voter that objects may have entries that this log lacks, so it is never left out for being slow.
+  if (response.is_granted == 0) recovery_.record_completion(peer);
+  return true;
+}
+
+bool PreCandidate::has_won() const {
+  return ballot_.has_verified_majority() ||
+         recovery_.has_prospective_quorum([&](const Peer& peer) { return ballot_.get_vote(peer).is_granted; });
+}
+
+Candidate::Candidate(RaftContext& context, RecoveryQuorum& recovery, CandidacyCause cause)
+    : context_(context),
+      recovery_(recovery),
+      cause_(cause),
+      start_ns_(context.now_ns),
+      ballot_(context, recovery, PeerMessageType::kVoteRequest, context.state.term + 1) {
+  CHECK(!context.is_installing && !context.peers.get_local().is_damaged());
+  ++context.state.term;
+  context.state.voted_for = context.state.incarnation_id;
+  recovery.start_round();
+}
+
+bool Candidate::handle_response(const Peer& peer, const VoteResponse& response) {
+  if (!ballot_.record_response(peer, response)) return false;
+  recovery_.record_completion(peer);
+  return true;
+}
+
+bool Candidate::has_won() const {
+  return ballot_.has_verified_majority() ||
+         recovery_.has_quorum([&](const Peer& peer) { return ballot_.get_vote(peer).is_granted_as_recorded; });
+}
+
+bool Candidate::is_awaiting_recovery_set() const {
+  const PeerTable& peers = context_.peers;
+  const auto has_granted = [&](const Peer& peer) { return ballot_.get_vote(peer).is_granted; };
+  return peers.count_voters(has_granted) >= peers.get_quorum_size() && !recovery_.has_set_changed() &&
+         recovery_.has_quorum([&](const Peer& peer) { return !ballot_.get_vote(peer).is_refused; });
+}
+
+}  // namespace flatlog

@@ -1,0 +1,86 @@
+// The two roles that collect votes. Raft replaces either one when the membership changes, so all votes of a ballot
+// belong to one set of voters, and the log does not change during it.
+#pragma once
+
+#include "raft/raft_context.h"
+#include "raft/recovery_quorum.h"
+
+namespace flatlog {
+
+struct Vote {
+  bool is_refused = false;
+  bool is_granted = false;
+  // Each describes one response. A vote is never upgraded when its sender is verified later.
+  bool is_granted_verified = false;
+  bool is_granted_as_recorded = false;  // By the incarnation that the round recorded.
+  Nanoseconds wall_offset_ns = 0;       // The voter's wall clock minus the local monotonic clock.
+  ClockAnchor clock_anchor;
+};
+
+// The requests and responses of one pre-vote or vote.
+class Ballot {
+ public:
+  Ballot(RaftContext& context, RecoveryQuorum& recovery, PeerMessageType request_type, Term proposed_term)
+      : context_(context), recovery_(recovery), request_type_(request_type), proposed_term_(proposed_term) {}
+
+  // Asks the voters that have not granted, once per heartbeat interval. Returns whether that was due.
+  // Precondition: the term and the vote are durable, so that this replica's own vote may count.
+  bool send_due_requests(std::uint64_t is_transfer);
+  // Returns false, and ignores `response`, if it answers another ballot.
+  bool record_response(const Peer& peer, const VoteResponse& response);
+  [[nodiscard]] const Vote& get_vote(const Peer& peer) const { return votes_[context_.peers.get_slot_index(peer)]; }
+  [[nodiscard]] bool has_verified_majority() const;
+
+ private:
+  RaftContext& context_;
+  RecoveryQuorum& recovery_;
+  PeerMessageType request_type_;
+  Term proposed_term_;
+  PerPeer<Vote> votes_{};
+  Nanoseconds next_request_ns_ = 0;
+};
+
+// Asks whether it could win the next term, without changing any term or vote. A replica that is cut off therefore
+// cannot depose a leader when it returns (dissertation, section 9.6).
+class PreCandidate {
+ public:
+  PreCandidate(RaftContext& context, RecoveryQuorum& recovery)
+      : recovery_(recovery), ballot_(context, recovery, PeerMessageType::kPreVoteRequest, context.state.term + 1) {}
+
+  // Each of these returns whether has_won may have changed.
+  bool send_due_requests() { return ballot_.send_due_requests(0); }
+  bool handle_response(const Peer& peer, const VoteResponse& response);
+  [[nodiscard]] bool has_won() const;
+
+ private:
+  RecoveryQuorum& recovery_;
+  Ballot ballot_;
+};
+
+enum class CandidacyCause : std::uint8_t { kPreVote, kTransfer };
+
+// Starts the next term, votes for itself, and collects votes (Raft paper, section 5.2).
+class Candidate {
+ public:
+  Candidate(RaftContext& context, RecoveryQuorum& recovery, CandidacyCause cause);
+
+  // Each of these returns whether has_won may have changed.
+  bool send_due_requests() { return ballot_.send_due_requests(cause_ == CandidacyCause::kTransfer ? 1 : 0); }
+  bool handle_response(const Peer& peer, const VoteResponse& response);
+  [[nodiscard]] bool has_won() const;
+
+  // Returns whether a majority has voted for it, and it waits only for slower members of the recovery set. Another
+  // candidacy would have to wait for them as well, so this one outlasts the election timeout.
+  [[nodiscard]] bool is_awaiting_recovery_set() const;
+  [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
+  [[nodiscard]] Nanoseconds get_duration_ns() const { return context_.now_ns - start_ns_; }
+
+ private:
+  RaftContext& context_;
+  RecoveryQuorum& recovery_;
+  CandidacyCause cause_;
+  Nanoseconds start_ns_;
+  Ballot ballot_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "raft/raft_context.h"
+
+namespace flatlog {
+
+// Decides when a replica that does not lead starts a pre-vote. It affects availability only, never safety.
+class ElectionTimer {
+ public:
+  explicit ElectionTimer(RaftContext& context) : context_(context) {}
+
+  [[nodiscard]] bool is_expired() const { return context_.now_ns >= deadline_ns_; }
+  // Draws a random timeout, so that one replica usually starts before the others (Raft paper, section 5.2).
+  void reset_deadline();
+  // Sets the next deadline after an expiry.
+  void handle_expiry();
+  void record_candidacy();
+  void record_victory() { failed_candidacy_count_ = 0; }
+
+  // An append request of the current term has arrived.
+  void record_leader_contact();
+  [[nodiscard]] bool has_recent_leader_contact() const;
+
+  // The leader's connection has closed. Pre-votes start at once, but the connection may only have been reset.
+  void record_leader_disconnect(ReplicaId leader_id);
+  // The leader whose connection closed, until it is known to be gone or back, or else 0. A candidacy waits for that.
+  [[nodiscard]] ReplicaId get_disconnected_leader_id() const { return disconnected_leader_id_; }
+  void forget_disconnect() { disconnected_leader_id_ = 0; }
+
+ private:
+  RaftContext& context_;
+  Nanoseconds deadline_ns_ = 0;
+  Nanoseconds leader_contact_ns_ = 0;
+  ReplicaId disconnected_leader_id_ = 0;
+  int failed_candidacy_count_ = 0;  // Since the last contact with a leader, including the current one.
+};
+
+}  // namespace flatlog

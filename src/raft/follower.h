@@ -1,0 +1,51 @@
+#pragma once
+
+#include "raft/raft_context.h"
+
+namespace flatlog {
+
+// Receives entries: from the leader, as committed entries from any node, or as a snapshot. Raft replaces it whenever
+// the term or the leader changes, so its fields describe one leader's log. Learners and observers have this role too.
+class Follower {
+ public:
+  // `leader_id` is 0 if no leader is known.
+  Follower(RaftContext& context, ReplicaId leader_id) : context_(context), leader_id_(leader_id) {}
+
+  [[nodiscard]] ReplicaId get_leader_id() const { return leader_id_; }
+  // Acknowledges what has become durable.
+  void run_cycle();
+  void request_response() { is_response_due_ = true; }
+  void request_report() { next_report_ns_ = 0; }
+
+  // Precondition: `leader` leads the current term. Throws Error if its log conflicts with a committed entry.
+  void handle_append_request(const Peer& leader, const AppendRequest& request, Bytes entries);
+  void adopt_clock_anchor(const ClockAnchor& anchor);
+
+  // For these two, the current term is at least `source_term`, and durable.
+  InputStatus accept_committed_entries(Term source_term, Bytes entries);
+  InputStatus begin_install(const EntryId& last_id);
+  void finish_install(const SnapshotBase& base);
+
+ private:
+  AppendStatus accept_entries(const AppendRequest& request, Bytes entries);
+  AppendStatus accept_entry(const Entry& entry);
+  void restart_writer(Index index);
+  [[nodiscard]] bool is_writer_idle() const { return context_.disk.durable_index == context_.log.get_last_index(); }
+  void send_response(const Peer& leader, AppendStatus status);
+  void send_report(const Peer& leader);
+
+  RaftContext& context_;
+  ReplicaId leader_id_;
+  Index matched_index_ = 0;       // The log equals the leader's up to here, durable or not.
+  Index acknowledged_index_ = 0;  // The match index of the last response.
+  std::uint64_t read_round_ = 0;  // The highest one received.
+  // From the latest request.
+  std::uint64_t stream_id_ = 0;
+  Index rejoin_index_ = 0;
+  std::uint64_t recorded_incarnation_id_ = 0;
+  bool is_response_due_ = false;
+  Nanoseconds next_response_ns_ = 0;
+  Nanoseconds next_report_ns_ = 0;
+};
+
+}  // namespace flatlog

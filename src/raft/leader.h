@@ -1,0 +1,101 @@
+#pragma once
+
+#include "raft/candidate.h"
+#include "raft/clock_steering.h"
+#include "raft/leadership_transfer.h"
+#include "raft/member_reports.h"
+#include "raft/rejoin_rounds.h"
+#include "raft/replicator.h"
+
+namespace flatlog {
+
+// The leader of one term. It only appends to its log, and never changes or removes an entry (Raft paper, figure 3).
+class Leader {
+ public:
+  enum class Verdict : std::uint8_t { kContinue, kStepDown };
+
+  // Appends the term's first no-op. Precondition: `candidate` has won.
+  Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& candidate);
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+  ~Leader() = default;
+
+  // ---- Replication (leader.cc) ----
+
+  // Advances the commit index, runs timers and sends what is due.
+  [[nodiscard]] Verdict run_cycle();
+  // Something other than a response may have completed a quorum.
+  void request_commit_check() { needs_commit_check_ = true; }
+  void request_timers() { next_timer_ns_ = context_.now_ns; }
+  void forget_incarnation(const Peer& peer);
+  void handle_message(const Peer& peer) { rounds_.handle_message(peer); }
+  // Precondition: `response` has the current term.
+  void handle_append_response(const Peer& peer, const AppendResponse& response);
+
+  // True if this replica is verified, has committed an entry of its term, and is not handing over leadership.
+  [[nodiscard]] bool can_serve() const;
+  // The same without the entry, within one election timeout of the election.
+  [[nodiscard]] bool is_newly_elected() const;
+  [[nodiscard]] Index get_term_start_index() const { return term_start_index_; }
+  // Returns whether an entry of this size leaves the space that consensus itself needs, even after
+  // `preceding_bytes` of other entries.
+  [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
+  // Returns whether a majority of voters last reported enough free log space.
+  [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
+  // Returns whether the followers that are caught up can commit without this replica's own log writes.
+  [[nodiscard]] bool has_follower_quorum() const;
+
+  // Returns a round that starts after this call. A read is current once that round is confirmed.
+  std::uint64_t request_read_round() { return requested_read_round_ = read_round_ + 1; }
+  [[nodiscard]] std::uint64_t get_confirmed_read_round() const { return confirmed_read_round_; }
+
+  // ---- Membership (membership_changes.cc) ----
+
+  // Each of these appends a membership entry, unless the change is already made, or returns why it cannot.
+  // Precondition: can_serve().
+  Reason add_learner(ReplicaId id, const Address& address);
+  Reason promote_learner(ReplicaId id);
+  Reason remove_member(ReplicaId id);
+
+  // ---- Parts ----
+
+  [[nodiscard]] const Replicator& get_replicator() const { return replicator_; }
+  [[nodiscard]] LeadershipTransfer& get_transfer() { return transfer_; }
+  [[nodiscard]] const LeadershipTransfer& get_transfer() const { return transfer_; }
+  [[nodiscard]] MemberReports& get_reports() { return reports_; }
+  [[nodiscard]] const MemberReports& get_reports() const { return reports_; }
+  [[nodiscard]] ClockSteering& get_clock_steering() { return clock_steering_; }
+
+ private:
+  [[nodiscard]] bool is_fit_to_serve() const;
+  [[nodiscard]] bool has_committed_in_term() const { return context_.log.get_commit_index() >= term_start_index_; }
+  void advance_commit();
+  void confirm_reads();
+  Verdict run_timers();
+  [[nodiscard]] bool has_responding_quorum() const;
+  void update_space_limits();
+  Verdict start_automatic_transfer();
+  Reason append_membership(const Membership& membership);
+
+  RaftContext& context_;
+  const RecoveryQuorum& recovery_;
+  Replicator replicator_;
+  RejoinRounds rounds_;
+  LeadershipTransfer transfer_;
+  MemberReports reports_;
+  ClockSteering clock_steering_;
+
+  Index term_start_index_;  // Entries from here on have the current term.
+  Nanoseconds election_ns_;
+  Nanoseconds first_quorum_check_ns_;
+  Nanoseconds next_timer_ns_;
+  bool needs_commit_check_ = true;
+  bool has_quorum_log_space_ = true;
+  std::size_t max_uncommitted_bytes_ = 0;
+  // confirmed_read_round_ <= read_round_, and requested_read_round_ <= read_round_ + 1.
+  std::uint64_t read_round_ = 0;
+  std::uint64_t requested_read_round_ = 0;
+  std::uint64_t confirmed_read_round_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,53 @@
+#include "raft/leadership_transfer.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+
+bool LeadershipTransfer::has_just_failed() const {
+  return !is_active() && context_.now_ns <= deadline_ns_ + 2 * context_.options.heartbeat_interval_ns;
+}
+
+const Peer* LeadershipTransfer::find_target(ReplicaId target_id) const {
+  const auto get_rank = [&](const Peer& peer) {
+    const Progress& progress = replicator_.get_progress(peer);
+    return std::pair(progress.match_index, progress.last_response_ns);
+  };
+  const Peer* target = nullptr;
+  for (const Peer* peer : context_.peers.get_voters()) {
+    const bool is_eligible =
+        target_id == 0 ? !context_.is_local(*peer) && peer->header.is_log_full == 0 : peer->id == target_id;
+    if (!is_eligible || !replicator_.is_caught_up(*peer) || peer->has_diverged()) continue;
+    if (target == nullptr || get_rank(*peer) > get_rank(*target)) target = peer;
+  }
+  return target;
+}
+
+Reason LeadershipTransfer::start_transfer(ReplicaId target_id) {
+  if (is_active()) return Reason::kChangeInProgress;
+  if (target_id != 0 && !context_.log.get_membership().has_voter(target_id)) return Reason::kUnknownReplica;
+  if (target_id == context_.options.id) return Reason::kNone;
+  const Peer* target = find_target(target_id);
+  if (target == nullptr) return Reason::kReplicaNotCaughtUp;
+  log_message(LogLevel::kInfo, "replica {} transfers leadership to replica {}", context_.options.id, target->id);
+  target_id_ = target->id;
+  deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
+  next_request_ns_ = context_.now_ns;
+  return Reason::kNone;
+}
+
+void LeadershipTransfer::run_cycle() {
+  if (context_.now_ns >= deadline_ns_) {
+    log_message(LogLevel::kWarning, "replica {} abandons the transfer to replica {}", context_.options.id, target_id_);
+    target_id_ = 0;
+    return;
+  }
+  // Waiting for the commit as well lets this leader answer every command that it appended.
+  const Peer& target = context_.peers.get_or_add_peer(target_id_);
+  const Index ready_index = std::min(replicator_.get_progress(target).match_index, context_.log.get_commit_index());
+  if (context_.now_ns < next_request_ns_ || ready_index < context_.log.get_last_index()) return;
+  context_.host.send_frame(target, view_bytes(context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader))));
+  next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+}
+
+}  // namespace flatlog

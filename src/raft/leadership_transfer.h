@@ -1,0 +1,32 @@
+#pragma once
+
+#include "raft/replicator.h"
+
+namespace flatlog {
+
+// Hands leadership to a follower without waiting for an election timeout (dissertation, section 3.10). The leader
+// admits nothing meanwhile, so that the target's log can win. The target's election is an ordinary one, so a lost or
+// delayed TimeoutNow cannot affect safety.
+class LeadershipTransfer {
+ public:
+  LeadershipTransfer(RaftContext& context, const Replicator& replicator) : context_(context), replicator_(replicator) {}
+
+  [[nodiscard]] bool is_active() const { return target_id_ != 0; }
+  // Returns whether a transfer was abandoned since the leader's previous timer.
+  [[nodiscard]] bool has_just_failed() const;
+  // `target_id` 0 selects the follower with the longest durable log.
+  Reason start_transfer(ReplicaId target_id);
+  // Precondition: is_active().
+  void run_cycle();
+
+ private:
+  [[nodiscard]] const Peer* find_target(ReplicaId target_id) const;
+
+  RaftContext& context_;
+  const Replicator& replicator_;
+  ReplicaId target_id_ = 0;
+  Nanoseconds deadline_ns_ = 0;
+  Nanoseconds next_request_ns_ = 0;
+};
+
+}  // namespace flatlog

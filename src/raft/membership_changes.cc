@@ -1,0 +1,59 @@
+// A change adds or removes one voter, so every majority of the old voters overlaps every majority of the new ones
+// (dissertation, section 4.1).
+#include "raft/leader.h"
+
+namespace flatlog {
+
+Reason Leader::append_membership(const Membership& membership) {
+  // Two changes that are uncommitted together, also from leaders of different terms, can have disjoint majorities.
+  CHECK_GE(context_.log.get_commit_index(), term_start_index_);
+  if (context_.log.has_uncommitted_membership()) return Reason::kChangeInProgress;
+  if (!has_room_for(sizeof(Membership))) return Reason::kRingFull;
+  context_.append_entry(EntryType::kMembership, view_bytes(membership));
+  context_.peers.set_membership(membership);
+  needs_commit_check_ = true;
+  // The recovery set of an unfinished round belongs to the previous membership.
+  if (rounds_.is_round_pending()) rounds_.start_round();
+  return Reason::kNone;
+}
+
+Reason Leader::add_learner(ReplicaId id, const Address& address) {
+  Membership membership = context_.log.get_membership();
+  const Member learner{id, 0, address};
+  const Member* existing = membership.find_member(id);
+  if (existing != nullptr && *existing == learner) return Reason::kNone;
+  // A removed replica that still runs must not pass for the new one.
+  if (id <= membership.highest_used_id) return Reason::kReplicaIdUsed;
+  if (membership.member_count == kMaxMembers) return Reason::kMemberCountOutOfRange;
+  membership.add_member(learner);
+  const Reason reason = append_membership(membership);
+  if (reason == Reason::kNone) forget_incarnation(context_.peers.get_or_add_peer(id));
+  return reason;
+}
+
+Reason Leader::promote_learner(ReplicaId id) {
+  Membership membership = context_.log.get_membership();
+  if (membership.find_member(id) == nullptr) return Reason::kUnknownReplica;
+  if (membership.has_voter(id)) return Reason::kNone;
+  if (membership.count_voters() >= kMaxVoters) return Reason::kMemberCountOutOfRange;
+  // The larger majority may need it at once.
+  if (!replicator_.is_keeping_up(context_.peers.get_or_add_peer(id))) return Reason::kReplicaNotCaughtUp;
+  std::ranges::find(membership.members, id, &Member::id)->is_voter = 1;
+  return append_membership(membership);
+}
+
+Reason Leader::remove_member(ReplicaId id) {
+  Membership membership = context_.log.get_membership();
+  if (membership.find_member(id) == nullptr) {
+    return id != 0 && id <= membership.highest_used_id ? Reason::kNone : Reason::kUnknownReplica;
+  }
+  membership.remove_member(id);
+  if (membership.count_voters() == 0) return Reason::kMemberCountOutOfRange;
+  // Removing a working voter while others are down would stop the cluster.
+  const std::size_t working_count = context_.peers.count_voters(
+      [&](const Peer& peer) { return peer.id != id && (context_.is_local(peer) || replicator_.is_keeping_up(peer)); });
+  if (working_count < membership.get_quorum_size()) return Reason::kReplicaNotCaughtUp;
+  return append_membership(membership);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,51 @@
+#include "raft/raft_context.h"
+
+#include <bit>
+
+namespace flatlog {
+
+bool RaftContext::is_vote_unsaved() const {
+  if (state.incarnation_id != saved_state.incarnation_id) return true;
+  return state.term != saved_state.term || state.voted_for != saved_state.voted_for;
+}
+
+bool RaftContext::has_cluster_feature_level(std::uint8_t feature_level) const {
+  return std::ranges::all_of(peers.get_others(),
+                             [&](const Peer* peer) { return peer->header.feature_level >= feature_level; });
+}
+
+PeerHeader RaftContext::make_header(PeerMessageType type, std::size_t size_bytes) const {
+  return {.frame = make_frame_header(type, size_bytes),
+          .term = state.term,
+          .incarnation_id = state.incarnation_id,
+          .recovery_state = saved_state.recovery_state,
+          .is_disk_stalled = disk.is_stalled,
+          .is_log_full = disk.is_log_full,
+          .feature_level = kFeatureLevel,
+          .result_state = result_state,
+          .ring_size_log2 = static_cast<std::uint8_t>(std::countr_zero(log.get_ring().get_capacity_bytes()))};
+}
+
+bool RaftContext::is_answering(const Peer& peer) const {
+  return is_local(peer) || peer.first_unanswered_ns == 0 ||
+         now_ns - peer.first_unanswered_ns < options.recovery_timeout_ns;
+}
+
+// The round's no-op was created after this incarnation started, and a quorum that has forgotten nothing committed it.
+// So a log that contains it holds every earlier commit, and no vote of an earlier incarnation can elect anyone.
+void RaftContext::verify_incarnation(Index rejoin_index, std::uint64_t recorded_incarnation_id, Index match_index) {
+  if (is_verified() || rejoin_index == 0 || match_index < rejoin_index) return;
+  if (recorded_incarnation_id != state.incarnation_id) return;
+  // No entry may commit with this incarnation before a majority knows that it supersedes the earlier ones.
+  if (log.has_incarnation_records()) {
+    if (log.find_incarnation_id(options.id) != state.incarnation_id) return;
+    if (log.has_uncommitted_incarnation(options.id)) return;
+  }
+  state.recovery_state = RecoveryState::kVerified;
+}
+
+Index RaftContext::append_entry(EntryType type, Bytes payload) {
+  return append_entry({.payload_checksum = compute_payload_checksum(payload), .type = type}, payload);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "raft/log_clock.h"
+#include "raft/raft_types.h"
+#include "raft/replicated_log.h"
+
+namespace flatlog {
+
+// The state that outlives a change of role, and the rules that hold in every role.
+struct RaftContext {
+  RaftContext(const RaftOptions& raft_options, ReplicatedLog& replicated_log, RaftHost& raft_host)
+      : options(raft_options), log(replicated_log), host(raft_host), peers(options.id), random(options.random_seed) {}
+
+  // A message that depends on the term, the vote or the incarnation id must wait while this is true. Otherwise a crash
+  // would undo a promise that another replica has counted (dissertation, section 3.8).
+  [[nodiscard]] bool is_vote_unsaved() const;
+  // The saved state counts, so that a replica that restarts never has a lower state than its messages had.
+  [[nodiscard]] bool is_verified() const { return saved_state.recovery_state == RecoveryState::kVerified; }
+  [[nodiscard]] bool is_local(const Peer& peer) const { return peer.id == options.id; }
+  [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const;
+  [[nodiscard]] PeerHeader make_header(PeerMessageType type, std::size_t size_bytes) const;
+
+  // Starts the recovery timeout of `peer`, unless an earlier request is unanswered.
+  void record_request(Peer& peer) const {
+    if (peer.first_unanswered_ns == 0) peer.first_unanswered_ns = now_ns;
+  }
+  [[nodiscard]] bool is_answering(const Peer& peer) const;
+
+  // Becomes verified if the committed round at `rejoin_index` recorded this incarnation, and `match_index` covers it.
+  void verify_incarnation(Index rejoin_index, std::uint64_t recorded_incarnation_id, Index match_index);
+
+  // These two are inline because admission calls them for every command. Only a leader may.
+  [[nodiscard]] Nanoseconds get_log_time_ns() const {
+    return std::max(log.get_last_timestamp_ns(), log_clock.get_log_time_ns(monotonic_ns));
+  }
+  Index append_entry(const EntryHeader& fields, Bytes payload);
+  Index append_entry(EntryType type, Bytes payload = {});
+
+  const RaftOptions options;
+  ReplicatedLog& log;
+  RaftHost& host;
+  PeerTable peers;
+  Random random;
+  VoteState state;
+  VoteState saved_state;  // Equal to `state`, or an earlier value of it.
+  DiskState disk;         // durable_index is at most the log's last index.
+  Nanoseconds monotonic_ns = 0;
+  Nanoseconds now_ns = 0;  // monotonic_ns without this replica's own pauses. 0 is earlier than every timeout.
+  LogClock log_clock;
+  ResultState result_state = ResultState::kConsistent;
+  ResultProbe result_probe;
+  Nanoseconds next_automatic_transfer_ns = 0;
+  bool is_stopping = false;
+  bool is_fetch_needed = false;  // From the last leader, so that a fetch continues through an election.
+  bool is_installing = false;    // The log is frozen, and the role is follower.
+};
+
+inline Index RaftContext::append_entry(const EntryHeader& fields, Bytes payload) {
+  const Index index = log.get_last_index() + 1;
+  EntryHeader header{.index = index,
+                     .term = state.term,
+                     .timestamp_ns = get_log_time_ns(),
+                     .session_id = fields.session_id,
+                     .sequence = fields.sequence,
+                     .payload_checksum = fields.payload_checksum,
+                     .commit_distance = static_cast<std::uint32_t>(index - log.get_commit_index()),
+                     .mark_distance = fields.mark_distance,
+                     .payload_size_bytes = static_cast<std::uint16_t>(payload.size()),
+                     .type = fields.type};
+  header.checksum = compute_entry_checksum(header, log.get_last_id().checksum);
+  log.append_entry(header, payload);
+  return header.index;
+}
+
+}  // namespace flatlog

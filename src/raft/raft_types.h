@@ -1,0 +1,63 @@
+// The values that pass between Raft and its owner.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/peer_messages.h"
+#include "raft/peer_table.h"
+
+namespace flatlog {
+
+struct RaftOptions {
+  ReplicaId id = 0;
+  bool is_observer = false;
+  ReplicaId highest_configured_id = 0;  // Of the replicas in cluster.toml, which need not be members yet.
+  Nanoseconds heartbeat_interval_ns = 0;
+  Nanoseconds election_timeout_ns = 0;
+  Nanoseconds recovery_timeout_ns = 0;
+  Nanoseconds disk_stall_timeout_ns = 0;
+  std::size_t max_append_bytes = 0;  // Entries per frame; at least kMaxEntryBytes.
+  ClusterSettings local_settings;
+  std::uint64_t random_seed = 0;
+  StateMachineVersion min_state_machine_version = 1;
+  StateMachineVersion max_state_machine_version = 1;
+};
+
+// The persistent state besides the log (Raft paper, figure 2).
+struct VoteState {
+  Term term = 0;                // Never decreases.
+  std::uint64_t voted_for = 0;  // The candidate's incarnation id. Set at most once per term.
+  RecoveryState recovery_state = RecoveryState::kUnverified;
+  std::uint64_t incarnation_id = 0;
+
+  bool operator==(const VoteState&) const = default;
+};
+
+struct DiskState {
+  Index durable_index = 0;
+  bool is_stalled = false;
+  bool is_log_full = false;
+  bool is_read_only = false;  // The replica is damaged, and nothing can be saved until Raft::is_repair_allowed.
+};
+
+class RaftHost {
+ public:
+  virtual ~RaftHost() = default;
+  // May drop the frame.
+  virtual void send_frame(const Peer& peer, Bytes frame) = 0;
+  // Sends `request` with the ring's entries up to `last_index`. Returns false if the peer's queue is full.
+  virtual bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) = 0;
+  // The log was truncated or reset to `index` while all of it was durable.
+  virtual void restart_writer(Index index) = 0;
+  [[nodiscard]] virtual Nanoseconds get_wall_ns() const = 0;
+  // For Raft::restore_clock_anchor in the next process of the same boot.
+  virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
+};
+
+enum class InputStatus : std::uint8_t {
+  kDone,
+  kRetry,     // Pass the same input again in a later cycle.
+  kRejected,  // The input is corrupt, out of order or obsolete.
+};
+
+}  // namespace flatlog

@@ -1,0 +1,80 @@
+#include "raft/rejoin_rounds.h"
+
+namespace flatlog {
+namespace {
+
+// Rounds are at least this fraction of the election timeout apart, so that uncommitted ones do not fill the ring.
+constexpr int kRoundIntervalDivisor = 4;
+
+}  // namespace
+
+void RejoinRounds::start_round() {
+  is_round_needed_ = context_.log.get_ring().get_free_bytes() < (kMaxMembers + 1) * get_entry_size(0);
+  if (is_round_needed_) return;
+  append_records();
+  // The ids are recorded first, so the no-op is younger than each of those incarnations.
+  recovery_.start_round();
+  rejoin_index_ = context_.append_entry(EntryType::kNoOp);
+  next_round_ns_ = context_.now_ns + context_.options.election_timeout_ns / kRoundIntervalDivisor;
+}
+
+void RejoinRounds::handle_message(const Peer& peer) {
+  is_round_needed_ |= peer.is_member && !peer.is_verified() &&
+                      peer.header.incarnation_id != recovery_.get_recorded_incarnation_id(peer);
+}
+
+void RejoinRounds::run_timer() {
+  if (is_round_pending() && recovery_.has_set_changed()) is_round_needed_ = true;
+  if (needs_first_record() || needs_record(context_.peers.get_local()) ||
+      std::ranges::any_of(context_.peers.get_others(), [&](const Peer* peer) { return needs_record(*peer); })) {
+    is_round_needed_ = true;
+    if (!is_round_pending()) next_round_ns_ = context_.now_ns;
+  }
+}
+
+// A later incarnation may have forgotten a vote that the recorded one gave after the round started.
+bool RejoinRounds::has_stored_round(const Peer& peer) const {
+  return peer.header.incarnation_id == recovery_.get_recorded_incarnation_id(peer) &&
+         replicator_.get_progress(peer).match_index >= rejoin_index_;
+}
+
+void RejoinRounds::handle_acknowledgement(const Peer& peer) {
+  if (replicator_.get_progress(peer).match_index >= rejoin_index_) recovery_.record_completion(peer);
+}
+
+void RejoinRounds::complete_round() {
+  if (is_round_pending() && recovery_.has_quorum([&](const Peer& peer) { return has_stored_round(peer); })) {
+    context_.log.advance_commit(rejoin_index_);
+  }
+  if (context_.is_verified()) return;
+  context_.verify_incarnation(get_committed_index(), context_.state.incarnation_id, context_.disk.durable_index);
+}
+
+// The first incarnation record makes records mandatory, which every member must understand.
+bool RejoinRounds::needs_first_record() const {
+  return !context_.log.has_incarnation_records() && context_.peers.get_local().is_member &&
+         context_.has_cluster_feature_level(1);
+}
+
+// An incarnation is recorded only after it has stored a committed round's no-op. So neither a delayed message nor a
+// brief start on the wrong directory supersedes a working one, and a quorum without it is known to be running.
+bool RejoinRounds::needs_record(const Peer& peer) const {
+  const ReplicatedLog& log = context_.log;
+  return peer.is_member && peer.header.recovery_state != RecoveryState::kVerified && rejoin_index_ != 0 &&
+         std::min(replicator_.get_progress(peer).match_index, log.get_commit_index()) >= rejoin_index_ &&
+         log.has_incarnation_records() && log.find_incarnation_id(peer.id) != peer.header.incarnation_id;
+}
+
+void RejoinRounds::append_records() {
+  const auto append_record = [&](const Peer& peer) {
+    context_.append_entry(encode_incarnation_record({peer.id, peer.header.incarnation_id}), {});
+  };
+  const Peer& local = context_.peers.get_local();
+  if (needs_first_record()) return append_record(local);
+  if (needs_record(local)) append_record(local);
+  for (const Peer* peer : context_.peers.get_others()) {
+    if (needs_record(*peer)) append_record(*peer);
+  }
+}
+
+}  // namespace flatlog

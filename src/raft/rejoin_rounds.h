@@ -1,0 +1,45 @@
+#pragma once
+
+#include "raft/recovery_quorum.h"
+#include "raft/replicator.h"
+
+namespace flatlog {
+
+// The no-ops with which a leader verifies itself and the members that restarted without their markers. A round records
+// each member's incarnation id and then appends a no-op, and replaces the previous round.
+class RejoinRounds {
+ public:
+  RejoinRounds(RaftContext& context, RecoveryQuorum& recovery, const Replicator& replicator)
+      : context_(context), recovery_(recovery), replicator_(replicator) {}
+
+  // Postpones the round if the ring is full.
+  void start_round();
+  void start_due_round() {
+    if (is_round_needed_ && context_.now_ns >= next_round_ns_) start_round();
+  }
+  // Each of these may make a round due.
+  void handle_message(const Peer& peer);
+  void run_timer();
+
+  void handle_acknowledgement(const Peer& peer);
+  // Commits the round if its recovery set has stored it, and then verifies this replica.
+  void complete_round();
+  [[nodiscard]] bool is_round_pending() const { return context_.log.get_commit_index() < rejoin_index_; }
+  // Returns 0 while the round is pending.
+  [[nodiscard]] Index get_committed_index() const { return is_round_pending() ? 0 : rejoin_index_; }
+
+ private:
+  [[nodiscard]] bool has_stored_round(const Peer& peer) const;
+  [[nodiscard]] bool needs_first_record() const;
+  [[nodiscard]] bool needs_record(const Peer& peer) const;
+  void append_records();
+
+  RaftContext& context_;
+  RecoveryQuorum& recovery_;
+  const Replicator& replicator_;
+  Index rejoin_index_ = 0;  // The latest round's no-op, which has the current term. 0 before the first.
+  bool is_round_needed_ = false;
+  Nanoseconds next_round_ns_ = 0;
+};
+
+}  // namespace flatlog

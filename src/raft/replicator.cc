@@ -1,0 +1,137 @@
+#include "raft/replicator.h"
+
+namespace flatlog {
+namespace {
+
+// Distances from the commit index, as fractions of the ring.
+constexpr std::size_t kFetchLagDivisor = 16;   // A follower further behind fetches.
+constexpr std::size_t kResumeLagDivisor = 32;  // A fetching follower this close gets entries again.
+constexpr std::size_t kCaughtUpLagDivisor = 64;
+
+constexpr int kMaxAppendsPerCycle = 8;
+// An idle leader announces a new commit index after this fraction of the heartbeat interval.
+constexpr int kCommitNoticeDivisor = 10;
+
+}  // namespace
+
+Replicator::Replicator(RaftContext& context, const RecoveryQuorum& recovery) : context_(context), recovery_(recovery) {
+  for (const Peer* peer : context.peers.get_others()) reset_progress(*peer);
+}
+
+void Replicator::reset_progress(const Peer& peer) {
+  get_mutable_progress(peer) = {.next_index = context_.log.get_last_index() + 1, .stream_id = ++last_stream_id_};
+}
+
+// The leader writes in parallel with its followers, so it counts only its durable index (dissertation, section 10.2.1).
+void Replicator::record_local_progress(std::uint64_t read_round) {
+  Progress& local = get_mutable_progress(context_.peers.get_local());
+  local.match_index = context_.disk.durable_index;
+  local.last_response_ns = context_.now_ns;
+  if (!context_.is_verified()) return;
+  local.verified_match_index = local.match_index;
+  local.verified_read_round = read_round;
+  local.verified_response_ns = context_.now_ns;
+}
+
+void Replicator::handle_response(const Peer& peer, const AppendResponse& response) {
+  Progress& progress = get_mutable_progress(peer);
+  const Nanoseconds now_ns = context_.now_ns;
+  progress.last_response_ns = now_ns;
+  progress.match_index = std::max(progress.match_index, response.match_index);
+  if (progress.match_index >= progress.target_index) {
+    progress.reached_target_ns = std::exchange(progress.target_ns, now_ns);
+    progress.target_index = context_.log.get_commit_index();
+  }
+  // A replica that may have an old disk may have forgotten a vote for a later leader, so its response proves nothing.
+  if (peer.is_verified()) {
+    progress.verified_response_ns = now_ns;
+    progress.verified_match_index = std::max(progress.verified_match_index, response.match_index);
+    progress.verified_read_round = std::max(progress.verified_read_round, response.read_round);
+  }
+  if (response.stream_id != progress.stream_id) return;
+  const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, kResumeLagDivisor)
+                                                 : response.status != AppendStatus::kAccepted;
+  if (!needs_rewind) return;
+  progress.is_fetching = false;
+  progress.next_index = response.received_index + 1;
+  progress.stream_id = ++last_stream_id_;
+  if (response.status == AppendStatus::kBusy) progress.resume_ns = now_ns + context_.options.heartbeat_interval_ns;
+}
+
+void Replicator::send_appends(const Announcement& announcement) {
+  for (Peer* peer : context_.peers.get_others()) replicate_to(*peer, announcement);
+}
+
+void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
+  Progress& progress = get_mutable_progress(peer);
+  const ReplicatedLog& log = context_.log;
+  // A slow follower holds no ring space, so it can never make the leader refuse commands.
+  if (!progress.is_fetching && !is_lag_below(progress.next_index - 1, kFetchLagDivisor)) {
+    progress.is_fetching = true;
+    progress.stream_id = ++last_stream_id_;
+    progress.last_send_ns = 0;
+  }
+  if (progress.is_fetching) progress.next_index = log.get_last_index() + 1;
+  if (context_.now_ns >= progress.resume_ns) {
+    for (int count = 0; count < kMaxAppendsPerCycle && progress.next_index <= log.get_last_index(); ++count) {
+      const Index last_index = log.get_ring().find_last_fitting(progress.next_index, log.get_last_index(),
+                                                                context_.options.max_append_bytes);
+      if (!send_append(peer, last_index, announcement)) return;
+    }
+  }
+  const bool has_new_commit = progress.sent_commit_index < log.get_commit_index() && !progress.is_fetching;
+  const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
+  const Nanoseconds interval_ns = has_new_commit ? heartbeat_ns / kCommitNoticeDivisor : heartbeat_ns;
+  if (progress.sent_read_round < announcement.read_round || context_.now_ns - progress.last_send_ns >= interval_ns) {
+    send_append(peer, progress.next_index - 1, announcement);
+  }
+}
+
+bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& announcement) {
+  Progress& progress = get_mutable_progress(peer);
+  const AppendRequest request{.header = context_.make_header(PeerMessageType::kAppendRequest, sizeof(AppendRequest)),
+                              .previous_id = context_.log.get_ring().get_entry_id(progress.next_index - 1),
+                              .commit_index = context_.log.get_commit_index(),
+                              .stream_id = progress.stream_id,
+                              .read_round = announcement.read_round,
+                              .rejoin_index = announcement.committed_rejoin_index,
+                              .recipient_incarnation_id = recovery_.get_recorded_incarnation_id(peer),
+                              .is_fetch_needed = progress.is_fetching ? 1U : 0U};
+  context_.record_request(peer);
+  if (!context_.host.send_append(peer, request, last_index)) return false;
+  progress.next_index = last_index + 1;
+  progress.last_send_ns = context_.now_ns;
+  progress.sent_commit_index = request.commit_index;
+  progress.sent_read_round = request.read_round;
+  return true;
+}
+
+// Returns whether the ring holds the entries after `index`, and the committed ones among them take at most
+// 1 / `ring_divisor` of it.
+bool Replicator::is_lag_below(Index index, std::size_t ring_divisor) const {
+  const ReplicatedLog& log = context_.log;
+  if (index >= log.get_commit_index()) return true;
+  const EntryRing& ring = log.get_ring();
+  return index >= log.get_base_index() &&
+         (ring.get_bytes_after(index) - ring.get_bytes_after(log.get_commit_index())) * ring_divisor <=
+             ring.get_capacity_bytes();
+}
+
+bool Replicator::is_healthy(const Peer& peer) const {
+  return peer.is_verified() && peer.header.is_disk_stalled == 0 &&
+         context_.now_ns - get_progress(peer).verified_response_ns < context_.options.election_timeout_ns / 2;
+}
+
+bool Replicator::is_caught_up(const Peer& peer) const {
+  const Progress& progress = get_progress(peer);
+  return is_healthy(peer) && !progress.is_fetching && is_lag_below(progress.match_index, kCaughtUpLagDivisor);
+}
+
+// A distance in bytes depends on the load and on the ring's size, and a member at a constant delay never closes it.
+bool Replicator::is_keeping_up(const Peer& peer) const {
+  const Nanoseconds reached_target_ns = get_progress(peer).reached_target_ns;
+  return is_caught_up(peer) || (is_healthy(peer) && reached_target_ns != 0 &&
+                                context_.now_ns - reached_target_ns < context_.options.disk_stall_timeout_ns);
+}
+
+}  // namespace flatlog

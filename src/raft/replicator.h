@@ -1,0 +1,74 @@
+#pragma once
+
+#include "raft/raft_context.h"
+#include "raft/recovery_quorum.h"
+
+namespace flatlog {
+
+// What a leader knows about one incarnation of a member in this term.
+struct Progress {
+  // ---- Sending ----
+  Index next_index = 1;         // At most the last index + 1. Advances on sending, before any acknowledgement.
+  std::uint64_t stream_id = 0;  // Changes on each rewind. Rejections of other streams are obsolete.
+  bool is_fetching = false;     // It gets only heartbeats, and takes committed entries in the background.
+  Nanoseconds resume_ns = 0;    // No entries are sent before this time.
+  Nanoseconds last_send_ns = 0;
+  Index sent_commit_index = 0;
+  std::uint64_t sent_read_round = 0;
+
+  // ---- From all responses. These never decrease. ----
+  Index match_index = 0;  // Durable there, and equal to the leader's log.
+  Nanoseconds last_response_ns = 0;
+  // The member keeps up if it soon stores what was committed at some time (dissertation, section 4.2.1).
+  Index target_index = 0;
+  Nanoseconds target_ns = 0;          // When target_index was the commit index.
+  Nanoseconds reached_target_ns = 0;  // The target_ns of the last target that it reached.
+
+  // ---- From the responses that were sent in the verified state. Only these count in a normal quorum. ----
+  Index verified_match_index = 0;
+  std::uint64_t verified_read_round = 0;
+  Nanoseconds verified_response_ns = 0;
+};
+
+// What every append request of a cycle announces.
+struct Announcement {
+  std::uint64_t read_round = 0;
+  Index committed_rejoin_index = 0;  // 0 until the latest rejoin round is committed.
+};
+
+// Sends the leader's log to each member in a pipeline, and tracks the responses (Raft paper, section 5.3).
+class Replicator {
+ public:
+  Replicator(RaftContext& context, const RecoveryQuorum& recovery);
+
+  [[nodiscard]] const Progress& get_progress(const Peer& peer) const {
+    return progress_[context_.peers.get_slot_index(peer)];
+  }
+  // For a new member or a new incarnation, which may have lost what its predecessor acknowledged.
+  void reset_progress(const Peer& peer);
+  // Counts the leader's own disk like a follower's response.
+  void record_local_progress(std::uint64_t read_round);
+  // Precondition: `response` has the current term, and acknowledges nothing beyond the log.
+  void handle_response(const Peer& peer, const AppendResponse& response);
+  // Sends each member the entries that it lacks, or a heartbeat if one is due.
+  void send_appends(const Announcement& announcement);
+
+  // Returns whether `peer` is verified and so close to the commit index that it could lead at once.
+  [[nodiscard]] bool is_caught_up(const Peer& peer) const;
+  // Returns whether `peer` is verified and stores entries as fast as they commit, though perhaps with a delay.
+  [[nodiscard]] bool is_keeping_up(const Peer& peer) const;
+
+ private:
+  Progress& get_mutable_progress(const Peer& peer) { return progress_[context_.peers.get_slot_index(peer)]; }
+  [[nodiscard]] bool is_healthy(const Peer& peer) const;
+  [[nodiscard]] bool is_lag_below(Index index, std::size_t ring_divisor) const;
+  void replicate_to(Peer& peer, const Announcement& announcement);
+  bool send_append(Peer& peer, Index last_index, const Announcement& announcement);
+
+  RaftContext& context_;
+  const RecoveryQuorum& recovery_;
+  PerPeer<Progress> progress_{};
+  std::uint64_t last_stream_id_ = 0;
+};
+
+}  // namespace flatlog
