@@ -1,0 +1,254 @@
+"""The ledger's results, expiries and contents, as described in docs/audit.md.
+
+Computing them takes the ledger itself, so this module runs the `flatlog` executable and decodes its output.
+"""
+
+import json
+import math
+import os
+import select
+import subprocess
+import tempfile
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple, Self
+
+from .errors import BeyondLogError, ConfigError, FlatlogError, NotRetainedError
+from .ledger import Code, Operation, Request, Result
+from .protocol import check_range
+from .stream_protocol import MAX_INDEX
+
+Path = str | os.PathLike[str]
+
+_READ_SIZE_BYTES = 1 << 16
+_MAX_TIMEOUT_MS = 2**32 - 1
+_NOT_RETAINED_STATUS = 3
+_BEYOND_LOG_STATUS = 4
+
+
+class Account(NamedTuple):
+    account_id: int
+    available: int
+    held: int
+
+
+class OpenHold(NamedTuple):
+    hold_id: int
+    account_id: int
+    amount: int
+    deadline_ns: int
+
+
+class ListingTotal(NamedTuple):
+    """The last item of a listing."""
+
+    log_index: int
+    timestamp_ns: int
+    account_count: int
+    hold_count: int
+    available: int
+    held: int
+
+
+class CommandEvent(NamedTuple):
+    """A committed command, and the result that its client received. `request` is None if it is malformed."""
+
+    log_index: int
+    timestamp_ns: int
+    session_id: int
+    sequence: int
+    request: Request | None
+    result: Result
+
+
+class ExpiryEvent(NamedTuple):
+    """A hold that expired. `account` has the amounts after its funds returned."""
+
+    log_index: int
+    timestamp_ns: int
+    hold: OpenHold
+    account: Account
+
+
+AuditEvent = CommandEvent | ExpiryEvent
+
+
+def _decode_account(line: dict[str, Any]) -> Account:
+    return Account(line["account"], line["available"], line["held"])
+
+
+def _decode_hold(line: dict[str, Any]) -> OpenHold:
+    return OpenHold(line["hold_id"], line["account"], line["amount"], line["deadline_ns"])
+
+
+def _decode_event(line: dict[str, Any]) -> AuditEvent:
+    operation = line.get("operation")
+    if operation == "expiry":
+        return ExpiryEvent(line["index"], line["timestamp_ns"], _decode_hold(line), _decode_account(line))
+    request = None
+    if operation is not None:
+        request = Request(Operation[operation.upper()], line.get("account", 0), line.get("hold_id", line.get("id", 0)),
+                          line.get("amount", 0), line.get("timeout_ms", 0),
+                          bytes.fromhex(line.get("user_data_hex", "")))
+    result = Result(Code[line["result"].upper()], line["available"], line["held"], line["index"])
+    return CommandEvent(line["index"], line["timestamp_ns"], line["session_id"], line["sequence"], request, result)
+
+
+class _JsonLineProcess:
+    """A `flatlog` command that prints one JSON object per line."""
+
+    def __init__(self, executable: Path, arguments: Sequence[str]) -> None:
+        self.is_finished = False
+        self._partial_line = b""
+        self._error_file = tempfile.TemporaryFile()
+        self._output, output_end = os.pipe()
+        try:
+            # Its own process group keeps a terminal's Ctrl-C, which the caller may handle, from ending it.
+            self._process = subprocess.Popen([executable, *arguments, "--json"], stdin=subprocess.DEVNULL,
+                                             stdout=output_end, stderr=self._error_file, process_group=0)
+        except OSError as error:
+            self._close_files()
+            raise ConfigError(f"cannot run executable={executable!r}: {error.strerror}; install flatlog, or pass the "
+                              "path of its executable") from error
+        finally:
+            os.close(output_end)
+        self._poller = select.poll()
+        self._poller.register(self._output, select.POLLIN)
+
+    def read_lines(self, timeout_s: float, index: int) -> list[dict[str, Any]]:
+        """Returns the lines that one read completes. Raises the command's failure, which concerns `index`."""
+        if not self._poller.poll(None if timeout_s == math.inf else max(timeout_s, 0) * 1000):
+            return []
+        data = os.read(self._output, _READ_SIZE_BYTES)
+        if not data:
+            self._check_exit_status(index)
+            self.is_finished = True
+        complete_lines, _, self._partial_line = (self._partial_line + data).rpartition(b"\n")
+        lines: list[dict[str, Any]] = json.loads(b"[" + complete_lines.replace(b"\n", b",") + b"]")
+        return lines
+
+    def close(self) -> None:
+        self.is_finished = True
+        if not self._error_file.closed:
+            self._process.kill()
+            self._process.wait()
+            self._close_files()
+
+    def _close_files(self) -> None:
+        self._error_file.close()
+        os.close(self._output)
+
+    def _check_exit_status(self, index: int) -> None:
+        exit_status = self._process.wait()
+        if exit_status == 0:
+            return
+        self._error_file.seek(0)
+        message = self._error_file.read().decode(errors="replace").strip()
+        if exit_status == _NOT_RETAINED_STATUS:
+            raise NotRetainedError(index, json.loads(message.splitlines()[-1])["first_available_index"])
+        if exit_status == _BEYOND_LOG_STATUS:
+            raise BeyondLogError(index, json.loads(message.splitlines()[-1])["commit_index"])
+        raise FlatlogError(message or f"flatlog ended with exit_status={exit_status}")
+
+
+def _format_paths(option: str, paths: Sequence[Path]) -> list[str]:
+    if isinstance(paths, str):
+        raise TypeError(f"archives={paths!r} must be a list of directories")
+    return [f"{option}={os.fspath(path)}" for path in paths]
+
+
+class AuditSubscription:
+    """An iterator over ledger commands with their results, and over expiries, in log order. Not thread-safe.
+
+    Reading raises NotRetainedError, with the lowest `first_index` that would work, BeyondLogError, and FlatlogError
+    for any other failure. It waits while the cluster is down.
+    """
+
+    def __init__(self, config_path: Path | None, first_index: int = 1, last_index: int = MAX_INDEX, *,
+                 archives: Sequence[Path] = (), executable: Path = "flatlog") -> None:
+        """Both indexes are inclusive. `archives` supply what no node retains or, without `config_path`, everything."""
+        check_range("first_index", first_index, 1, MAX_INDEX)
+        check_range("last_index", last_index, first_index, MAX_INDEX)
+        if config_path is None:
+            arguments = ["read-archive", *_format_paths("--directory", archives)]
+        else:
+            arguments = ["tail", f"--config={os.fspath(config_path)}", f"--timeout-ms={_MAX_TIMEOUT_MS}",
+                         *_format_paths("--archive", archives)]
+        self._process = _JsonLineProcess(executable,
+                                         [*arguments, "--results", f"--from={first_index}", f"--to={last_index}"])
+        self._ends_by_itself = config_path is None or last_index < MAX_INDEX
+        self._next_index = first_index
+        self._partial_entry: list[AuditEvent] = []
+        self._events: deque[AuditEvent] = deque()
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether every event up to `last_index` has been returned, or the subscription is closed."""
+        return self._process.is_finished and not self._events
+
+    @property
+    def next_index(self) -> int:
+        """After `read_events`, a new subscription with this `first_index` continues without a gap or duplicate."""
+        return self._events[0].log_index if self._events else self._next_index
+
+    def read_events(self, timeout_s: float = math.inf) -> list[AuditEvent]:
+        """Returns all events of the next entries, or an empty list after `timeout_s` or once `is_finished`."""
+        self._fill_queue(time.monotonic() + timeout_s)
+        events = list(self._events)
+        self._events.clear()
+        return events
+
+    def close(self) -> None:
+        self._next_index = self.next_index
+        self._events.clear()
+        self._process.close()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> AuditEvent:
+        self._fill_queue(math.inf)
+        if not self._events:
+            raise StopIteration
+        return self._events.popleft()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _fill_queue(self, deadline_s: float) -> None:
+        while not self._events and not self._process.is_finished:
+            for line in self._process.read_lines(deadline_s - time.monotonic(), self._next_index):
+                self._partial_entry.append(_decode_event(line))
+                if line.get("last_of_index", True):
+                    self._events.extend(self._partial_entry)
+                    self._partial_entry.clear()
+                    self._next_index = line["index"] + 1
+            if self._process.is_finished and not self._ends_by_itself:
+                raise FlatlogError(f"a signal stopped flatlog; subscribe again with first_index={self._next_index}")
+            if time.monotonic() >= deadline_s:
+                return
+
+
+def list_ledger(config_path: Path | None, index: int | None = None, *, archives: Sequence[Path] = (),
+                executable: Path = "flatlog") -> Iterator[Account | OpenHold | ListingTotal]:
+    """Yields every account, every open hold and then the total, as they were after `index`; by default, the latest."""
+    arguments = ["ledger", "list", *_format_paths("--archive", archives)]
+    if config_path is not None:
+        arguments.append(f"--config={os.fspath(config_path)}")
+    if index is not None:
+        check_range("index", index, 1, MAX_INDEX - 1)
+        arguments.append(f"--index={index}")
+    process = _JsonLineProcess(executable, arguments)
+    try:
+        while not process.is_finished:
+            for line in process.read_lines(math.inf, index or 0):
+                if line["type"] == "total":
+                    yield ListingTotal(line["index"], *(line[field] for field in ListingTotal._fields[1:]))
+                else:
+                    yield _decode_account(line) if line["type"] == "account" else _decode_hold(line)
+    finally:
+        process.close()
