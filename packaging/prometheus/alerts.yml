@@ -85,3 +85,83 @@ groups:
         annotations:
           summary: A hot thread allocated from the heap.
           description: Check an embedded state machine; otherwise report a bug.
+      - alert: FlatlogCommandsDeclinedForSpace
+        expr: max by (job, result) (increase(flatlog_results_total{result=~".+_full"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Commands are declined because a table is full.
+          description: Raise the capacity of the table that the result label names.
+      - alert: FlatlogCommandsDeclinedAsInvalid
+        expr: max by (job, result) (increase(flatlog_results_total{result=~"malformed_request|hold_mismatch|id_.+"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Commands are declined for a wrong field or id.
+          description: Find their sessions with `flatlog tail --results`, and check those gateways and their clocks.
+      - alert: FlatlogManyDeclines
+        expr: >-
+          sum by (job) (rate(flatlog_results_total{outcome="declined"}[5m]))
+          > 0.25 * sum by (job) (rate(flatlog_results_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over a quarter of the commands are declined.
+          description: "`flatlog status` counts them by result."
+      - alert: FlatlogCertificateExpiresSoon
+        expr: min by (job, kind, name) (flatlog_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate expires within 30 days.
+          description: Renew it, as docs/security.md describes.
+      - alert: FlatlogCertificateExpires
+        expr: min by (job, kind, name) (flatlog_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: A certificate expires within 3 days, or has expired.
+          description: Renew it now. Open connections continue, but new ones fail.
+      - alert: FlatlogArchiverStopped
+        expr: min by (job) (flatlog_archive_report_age_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: No archiver has reported for 30 s.
+          description: Start it before the log wraps. Delete this rule if the cluster needs no archive.
+      - alert: FlatlogArchiveFallingBehind
+        expr: min by (job) (flatlog_archive_lag_ratio) > 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: The archive is over half of the log behind.
+          description: At a ratio of 1, entries are lost to it. Check the archiver, its disk and its link.
+      - alert: FlatlogDiskAlmostFull
+        expr: flatlog_disk_free_bytes{directory="snapshot"} < ignoring (directory) flatlog_snapshot_size_bytes + 2 ^ 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A disk has less free space than one snapshot and 1 GiB.
+          description: Free some space. Without new snapshots, the log fills.
+      - alert: FlatlogMixedVersions
+        # A node of version 0.1 has no flatlog_build_info.
+        expr: >-
+          count by (job) (count by (job, version) (
+            flatlog_build_info or on (job, instance) flatlog_term
+          )) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes have run different versions for an hour.
+          description: Finish the upgrade. `flatlog status` shows each node's version.
+      - alert: FlatlogSettingsDiffer
+        expr: >-
+          count by (job, key) (count_values by (job, key) ("value",
+            flatlog_setting_configured unless on (job, instance) flatlog_role{role="observer"} == 1
+          )) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The replicas' files disagree on a setting.
+          description: Give every replica the same value. `flatlog status` lists the values.
+      - alert: FlatlogSettingNotInForce
+        expr: flatlog_setting_configured != flatlog_setting_effective and on (job, instance) flatlog_serving == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The leader's file has a value that is not in force.
+          description: A value takes effect once every member runs with it. Check the members' files, and those that are down.

@@ -159,3 +159,149 @@ tests:
             exp_annotations:
               summary: A hot thread allocated from the heap.
               description: Check an embedded state machine; otherwise report a bug.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="holds_full"}', values: 0x4 1+1x40}
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="insufficient_funds"}', values: 0+9x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogCommandsDeclinedForSpace}
+      - eval_time: 10m
+        alertname: FlatlogCommandsDeclinedForSpace
+        exp_alerts:
+          - exp_labels: {job: flatlog, result: holds_full, severity: critical}
+            exp_annotations:
+              summary: Commands are declined because a table is full.
+              description: Raise the capacity of the table that the result label names.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="id_too_old"}', values: 0x4 1+1x40}
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="ok"}', values: 0+9x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogCommandsDeclinedAsInvalid}
+      - eval_time: 10m
+        alertname: FlatlogCommandsDeclinedAsInvalid
+        exp_alerts:
+          - exp_labels: {job: flatlog, result: id_too_old, severity: warning}
+            exp_annotations:
+              summary: Commands are declined for a wrong field or id.
+              description: Find their sessions with `flatlog tail --results`, and check those gateways and their clocks.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="unknown_account",outcome="declined"}', values: 0+1x40 50+50x60}
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="ok",outcome="approved"}', values: 0+10x101}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: FlatlogManyDeclines}
+      - eval_time: 20m
+        alertname: FlatlogManyDeclines
+        exp_alerts:
+          - exp_labels: {job: flatlog, severity: warning}
+            exp_annotations:
+              summary: Over a quarter of the commands are declined.
+              description: "`flatlog status` counts them by result."
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_certificate_expiry_timestamp_seconds{job="flatlog",instance="a",kind="client",name="gateway"}', values: 2592300x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogCertificateExpiresSoon}
+      - eval_time: 10m
+        alertname: FlatlogCertificateExpiresSoon
+        exp_alerts:
+          - exp_labels: {job: flatlog, kind: client, name: gateway, severity: warning}
+            exp_annotations:
+              summary: A certificate expires within 30 days.
+              description: Renew it, as docs/security.md describes.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_certificate_expiry_timestamp_seconds{job="flatlog",instance="a",kind="node",name="node-1"}', values: 259500x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogCertificateExpires}
+      - eval_time: 10m
+        alertname: FlatlogCertificateExpires
+        exp_alerts:
+          - exp_labels: {job: flatlog, kind: node, name: node-1, severity: critical}
+            exp_annotations:
+              summary: A certificate expires within 3 days, or has expired.
+              description: Renew it now. Open connections continue, but new ones fail.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_archive_report_age_seconds{job="flatlog",instance="a"}', values: 1x4 15+15x40}
+      - {series: 'flatlog_archive_report_age_seconds{job="flatlog",instance="b"}', values: 100+15x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogArchiverStopped}
+      - eval_time: 10m
+        alertname: FlatlogArchiverStopped
+        exp_alerts:
+          - exp_labels: {job: flatlog, severity: critical}
+            exp_annotations:
+              summary: No archiver has reported for 30 s.
+              description: Start it before the log wraps. Delete this rule if the cluster needs no archive.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_archive_lag_ratio{job="flatlog",instance="a"}', values: 0.25x4 0.75x40}
+      - {series: 'flatlog_archive_lag_ratio{job="flatlog",instance="b"}', values: 1x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogArchiveFallingBehind}
+      - eval_time: 10m
+        alertname: FlatlogArchiveFallingBehind
+        exp_alerts:
+          - exp_labels: {job: flatlog, severity: critical}
+            exp_annotations:
+              summary: The archive is over half of the log behind.
+              description: At a ratio of 1, entries are lost to it. Check the archiver, its disk and its link.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_disk_free_bytes{job="flatlog",instance="a",directory="snapshot"}', values: 3000000000x44}
+      - {series: 'flatlog_snapshot_size_bytes{job="flatlog",instance="a"}', values: 1000000000x12 2000000000x32}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FlatlogDiskAlmostFull}
+      - eval_time: 10m
+        alertname: FlatlogDiskAlmostFull
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, severity: critical}
+            exp_annotations:
+              summary: A disk has less free space than one snapshot and 1 GiB.
+              description: Free some space. Without new snapshots, the log fills.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_term{job="flatlog",instance="a"}', values: 1x600}
+      - {series: 'flatlog_build_info{job="flatlog",instance="a",version="0.2.0"}', values: 1x600}
+      - {series: 'flatlog_term{job="flatlog",instance="b"}', values: 1x600}
+      - {series: 'flatlog_build_info{job="flatlog",instance="b",version="0.2.0"}', values: 1x280 stale}
+    alert_rule_test:
+      - {eval_time: 65m, alertname: FlatlogMixedVersions}
+      - eval_time: 140m
+        alertname: FlatlogMixedVersions
+        exp_alerts:
+          - exp_labels: {job: flatlog, severity: warning}
+            exp_annotations:
+              summary: The nodes have run different versions for an hour.
+              description: Finish the upgrade. `flatlog status` shows each node's version.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_setting_configured{job="flatlog",instance="a",key="max_holds"}', values: 10x300}
+      - {series: 'flatlog_setting_configured{job="flatlog",instance="b",key="max_holds"}', values: 10x140 20x160}
+      - {series: 'flatlog_setting_configured{job="flatlog",instance="c",key="max_holds"}', values: 30x300}
+      - {series: 'flatlog_role{job="flatlog",instance="c",role="observer"}', values: 1x300}
+    alert_rule_test:
+      - {eval_time: 34m, alertname: FlatlogSettingsDiffer}
+      - eval_time: 70m
+        alertname: FlatlogSettingsDiffer
+        exp_alerts:
+          - exp_labels: {job: flatlog, key: max_holds, severity: warning}
+            exp_annotations:
+              summary: The replicas' files disagree on a setting.
+              description: Give every replica the same value. `flatlog status` lists the values.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_setting_configured{job="flatlog",instance="a",key="max_holds"}', values: 10x140 20x160}
+      - {series: 'flatlog_setting_effective{job="flatlog",instance="a",key="max_holds"}', values: 10x300}
+      - {series: 'flatlog_serving{job="flatlog",instance="a"}', values: 1x300}
+    alert_rule_test:
+      - {eval_time: 34m, alertname: FlatlogSettingNotInForce}
+      - eval_time: 70m
+        alertname: FlatlogSettingNotInForce
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, key: max_holds, severity: warning}
+            exp_annotations:
+              summary: The leader's file has a value that is not in force.
+              description: A value takes effect once every member runs with it. Check the members' files, and those that are down.

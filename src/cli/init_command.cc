@@ -6,11 +6,15 @@
 #include "cli/commands.h"
 #include "cli/init_options.h"
 #include "config/config_file.h"
+#include "config/config_keys.h"
+#include "provision/peak_sizing.h"
+#include "stream/local_state.h"
 
 namespace flatlog {
 namespace {
 
 constexpr std::uint64_t kMaxObserverCount = 10'000;
+constexpr std::uint64_t kExampleRate = 300'000;
 
 struct InitArguments {
   ClusterInitOptions options;
@@ -26,6 +30,27 @@ void warn_of_shared_hosts(const Config& config) {
     fmt::print(stderr, "warning: host {} has {} of the {} voters, so its loss stops the cluster; add --hosts\n", host,
                count, voter_count);
   }
+}
+
+// Returns the memory of the two state instances and the ring, without the queues.
+std::uint64_t estimate_memory_bytes(const Config& config) {
+  const std::vector<StateMachineType> types = get_built_in_types();
+  const StateMachineType* type = find_state_machine_type(config, types);
+  const std::uint64_t state_bytes = type != nullptr ? LocalState(config, *type).arena.get_used_bytes() : 0;
+  return (2 * state_bytes) + (config.ring_size_bytes * 5 / 4);
+}
+
+void print_sizes(const Config& config, std::uint64_t peak_rate) {
+  const auto convert_to_gibibytes = [](std::uint64_t size_bytes) {
+    return static_cast<double>(size_bytes) / kGibibyte;
+  };
+  const std::uint64_t rate = peak_rate > 0 ? peak_rate : kExampleRate;
+  fmt::print(
+      "Each node needs about {:.1f} GiB of memory, and {:.1f} GiB of disk plus two snapshots.\n"
+      "The log holds about {} s at {} commands/s, and an archiver that is down for longer loses entries.\n",
+      convert_to_gibibytes(estimate_memory_bytes(config)),
+      convert_to_gibibytes(config.segment_count * config.segment_size_bytes), estimate_retention_s(config, rate), rate);
+  if (peak_rate == 0) fmt::print("For production, run init with --peak-rate instead.\n");
 }
 
 void print_result(const std::filesystem::path& path, const InitArguments& arguments) {
@@ -44,6 +69,8 @@ void print_result(const std::filesystem::path& path, const InitArguments& argume
   fmt::print("Wrote {}: cluster {}, replicas: {}, observers: {}.\n", path.string(), config.cluster_id, replica_count,
              arguments.options.observer_count);
   if (config.tls.is_enabled) fmt::print("The certificates belong in {}.\n", config.tls.directory.string());
+  if (arguments.options.peak_rate > 0 || !arguments.options.hosts.empty())
+    print_sizes(config, arguments.options.peak_rate);
   if (arguments.options.hosts.empty()) {
     fmt::print("Start it with: flatlog cluster --directory {}\n", arguments.options.directory.string());
   } else {
@@ -69,6 +96,8 @@ void add_init_options(CLI::App& command, ClusterInitOptions& options) {
   add_decimal_option(command, "--fan-out", options.observer_fan_out, "Observers that one node feeds", 1,
                      kMaxObserverCount)
       ->capture_default_str();
+  add_decimal_option(command, "--peak-rate", options.peak_rate, "Size the log and tables for these commands per second",
+                     1, kMaxPeakRate);
   add_set_option(command, options.overrides);
 }
 

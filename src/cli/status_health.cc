@@ -155,8 +155,8 @@ void check_disks(const Json& report, Warnings& warnings) {
       continue;
     }
     warnings.push_back(
-        fmt::format("node {} has {:.1f} GiB free for snapshots, which have {:.1f} GiB. A node stops "
-                    "when a write fails; free some space",
+        fmt::format("node {} has {:.1f} GiB free for snapshots, which have {:.1f} GiB. Without new "
+                    "ones its log fills; free some space",
                     node["id"].dump(), convert_to_gibibytes(disk["free_bytes"]),
                     convert_to_gibibytes(node["snapshot_size_bytes"])));
   }

@@ -27,6 +27,7 @@
 #include "os/socket.h"
 #include "provision/config_writer.h"
 #include "provision/cpu_map.h"
+#include "provision/peak_sizing.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -205,15 +206,17 @@ Config make_config(const ClusterInitOptions& options, const Overrides& overrides
   if (const toml::node* name = overrides.get("state_machine")) set_cluster_key(config, "state_machine", *name);
   const StateMachineType* type = find_state_machine_type(config, options.state_machine_types);
   if (type != nullptr) config.state_machine_options = type->default_options;
+  if (options.peak_rate > 0) size_tables(config, options.peak_rate);
   // In argument order, because a key of the state machine has two spellings.
   for (const std::string& argument : options.overrides) {
     const std::string name = argument.substr(0, argument.find('='));
     apply_override(config, type, name, overrides.at(name));
   }
-  if (type != nullptr) {
-    // The state machine validates its options when it is created. The arena's memory stays untouched.
-    Arena arena;
-    type->create(config.state_machine_options, arena);
+  // The state machine validates its options when it is created. The arena's memory stays untouched.
+  Arena arena;
+  if (type != nullptr) type->create(config.state_machine_options, arena);
+  if (options.peak_rate > 0 && !overrides.contains("segment_count")) {
+    size_log(config, options.peak_rate, arena.get_used_bytes());
   }
   return config;
 }

@@ -23,6 +23,7 @@ struct ClusterInitOptions {
   std::size_t observer_count = 0;      // Their ids follow the replicas'.
   std::size_t observer_fan_out = 4;    // Observers that one node feeds.
   bool use_tls = false;                // Implied by `hosts`, unless insecure=true is set.
+  std::uint64_t peak_rate = 0;  // Commands per second to size for; overrides take precedence. 0 keeps the defaults.
   // Supplies the keys and defaults of the selected state machine's table, if it is among these.
   std::vector<StateMachineType> state_machine_types;
 };

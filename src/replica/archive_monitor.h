@@ -46,7 +46,7 @@ class ArchiveMonitor {
   }
 
  private:
-  static constexpr Nanoseconds kUpdateIntervalNs = 500 * kMillisecond;
+  static constexpr Nanoseconds kUpdateIntervalNs = 100 * kMillisecond;
 
   struct Report {
     ArchiveStatus status;
