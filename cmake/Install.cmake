@@ -15,7 +15,7 @@ if(FLATLOG_BUILD_JAVA)
 endif()
 if(FLATLOG_BUILD_SERVER)
   install(TARGETS flatlog EXPORT flatlogTargets)
-  install(DIRECTORY workloads packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/flatlog
+  install(DIRECTORY workloads packaging/grafana packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/flatlog
           PATTERN *_test.yml EXCLUDE)
   install(FILES packaging/systemd/flatlog@.service packaging/systemd/flatlog-archive.service
           DESTINATION lib/systemd/system)

@@ -42,6 +42,13 @@ install_test_packages() {
     python3-pip python3-setuptools python3-wheel gnuplot-nox patch git golang-go openjdk-17-jdk-headless
 }
 
+# Provides prometheus and promtool in build/prometheus/usr/bin. Installing the package would start a server.
+unpack_prometheus() {
+  [[ ! -x build/prometheus/usr/bin/promtool ]] || return 0
+  mkdir -p build/prometheus
+  (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb .)
+}
+
 # Prints CMAKE_BUILD_PARALLEL_LEVEL if it is set. Otherwise allows one compiler per core and per GiB of
 # available memory.
 get_job_count() {

@@ -31,12 +31,8 @@ printf 'Name: flatlog\nDescription: Header\nVersion: 1\nCflags: -I%s\nLibs:\n' "
 check_files '*.py' -- /usr/bin/python3 -m flake8
 check_files '*.py' ':!tests/*' ':!*/tests/*' -- /usr/bin/python3 -m mypy --strict
 
-# Installing the package that has promtool would start a Prometheus server, so it is only unpacked.
+unpack_prometheus
 promtool=build/prometheus/usr/bin/promtool
-if [[ ! -x $promtool ]]; then
-  mkdir -p build/prometheus
-  (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb .)
-fi
 $promtool check rules packaging/prometheus/alerts.yml
 $promtool test rules packaging/prometheus/alerts_test.yml
 

@@ -12,3 +12,7 @@ for suite in clients/python/tests tests/clients tests/acceptance tests/scripts; 
   FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
     /usr/bin/python3 -m pytest -q "$suite"
 done
+
+unpack_prometheus
+FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python:$PWD/clients/python/tests \
+  /usr/bin/python3 -m pytest -q tests/monitoring

@@ -1,9 +1,8 @@
 // Copies a running cluster's snapshot and log into a new directory.
 #include "flatlog/backup.h"
 
-#include <unistd.h>
-
 #include "backup/archive_writer.h"
+#include "backup/incomplete_backup.h"
 #include "config/config_file.h"
 #include "os/private_directory.h"
 #include "os/scoped_directory.h"
@@ -64,15 +63,14 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::
 }  // namespace
 
 BackupResult create_backup(const fs::path& config_path, const fs::path& directory) {
-  fs::path path = fs::absolute(directory).lexically_normal();
-  if (!path.has_filename()) path = path.parent_path();
+  const fs::path path = normalize_backup_path(directory);
   if (fs::exists(path)) throw_error("{} exists; a backup needs a new directory", path.string());
   RemoteLog log(load_config(config_path));
   const std::vector<LogEnd> log_ends = log.read_log_ends();
   Index min_snapshot_index = 1;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {
-      const fs::path temporary_path = fmt::format("{}.incomplete-{}", path.string(), getpid());
+      const fs::path temporary_path = get_incomplete_backup_path(path);
       if (fs::exists(temporary_path)) {
         throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
       }

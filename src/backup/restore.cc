@@ -34,8 +34,10 @@ void check_directories_are_empty(const NodeConfig& node) {
     if (!fs::exists(directory)) continue;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
       if (entry.is_directory()) continue;  // Such as lost+found.
-      throw_error("{} is not empty; restore needs a cluster that `flatlog init` created and nothing has formatted",
-                  directory.string());
+      throw_error(
+          "{} is not empty; restore needs a cluster that `flatlog init` created and nothing has formatted. "
+          "If an interrupted restore left its files, delete them",
+          directory.string());
     }
   }
 }

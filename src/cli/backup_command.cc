@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "archive/archive_reader.h"
+#include "backup/incomplete_backup.h"
 #include "cli/audit_output.h"
 #include "cli/built_in_types.h"
 #include "cli/command_json.h"
@@ -42,7 +43,17 @@ struct RestoreArguments {
   bool is_json = false;
 };
 
+// The rename comes first, so that the running backup cannot complete with some of its files deleted.
+void discard_backup(const std::filesystem::path& incomplete_path) {
+  const std::filesystem::path discarded_path = incomplete_path.string() + "-discarded";
+  std::error_code error;
+  std::filesystem::rename(incomplete_path, discarded_path, error);
+  if (!error) std::filesystem::remove_all(discarded_path, error);
+}
+
 void run_backup(const BackupArguments& arguments) {
+  exit_on_stop_signal(StopOutcome::kIncomplete,
+                      [path = get_incomplete_backup_path(arguments.directory)] { discard_backup(path); });
   const BackupResult result = create_backup(arguments.config_path, arguments.directory);
   if (arguments.is_json) {
     print_json({{"snapshot_index", result.snapshot_index},
@@ -58,6 +69,8 @@ void run_backup(const BackupArguments& arguments) {
 }
 
 void run_archive_command(ArchiveArguments arguments) {
+  // An archive is valid after any interruption, and continues where its files end.
+  exit_on_stop_signal(arguments.options.last_index == kMaxIndex ? StopOutcome::kSuccess : StopOutcome::kIncomplete);
   std::optional<Index> printed_index;
   const auto print_index = [&](Index index) {
     if (std::exchange(printed_index, index) == index) return;

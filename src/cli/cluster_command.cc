@@ -45,7 +45,11 @@ std::vector<ReplicaId> find_replicas_to_format(const Config& config) {
 class Supervisor {
  public:
   Supervisor(const std::filesystem::path& config_path, bool is_json)
-      : config_path_(config_path), is_json_(is_json), cluster_({.config_path = config_path, .uses_log_files = false}) {}
+      : config_path_(config_path),
+        is_json_(is_json),
+        cluster_({.config_path = config_path, .uses_log_files = false, .on_format_wait = [this] {
+                    if (signals_.wait_for_signal(0)) throw CLI::RuntimeError(0);
+                  }}) {}
 
   void run_nodes() {
     const Config& config = cluster_.get_config();

@@ -50,6 +50,7 @@ int main(int argc, char** argv) {
     if (exit_status == 0) flatlog::check_standard_output();
     return exit_status;
   } catch (const std::exception& error) {
+    flatlog::wait_for_signal_handling();
     std::fprintf(stderr, "flatlog: %s\n", error.what());
     return 1;
   }

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
 #include <system_error>
 #include <thread>
 
@@ -23,6 +24,11 @@ constexpr Nanoseconds kWriteTimeoutNs = kSecond;
 std::atomic<int>& get_write_error() {
   static constinit std::atomic<int> error_number = 0;
   return error_number;
+}
+
+std::mutex& get_signal_mutex() {
+  static constinit std::mutex mutex;
+  return mutex;
 }
 
 // Returns false if another thread still writes after kWriteTimeoutNs.
@@ -64,12 +70,16 @@ void write_standard_output(std::string_view lines) {
   check_standard_output();
 }
 
-void exit_on_stop_signal(StopOutcome outcome) {
-  std::thread([signals = StopSignals(), outcome] {
+void exit_on_stop_signal(StopOutcome outcome, std::function<void()> clean_up) {
+  std::thread([signals = StopSignals(), outcome, clean_up = std::move(clean_up)] {
     const int signal_number = signals.receive_signal();
+    const std::scoped_lock lock(get_signal_mutex());
+    if (clean_up) clean_up();
     if (lock_standard_output() && outcome == StopOutcome::kSuccess) std::_Exit(std::ferror(stdout) == 0 ? 0 : 1);
     signals.end_process(signal_number);
   }).detach();
 }
+
+void wait_for_signal_handling() { const std::scoped_lock lock(get_signal_mutex()); }
 
 }  // namespace flatlog

@@ -1,7 +1,8 @@
-// Failures of standard output, and stopping a command that only prints.
+// Failures of standard output, and stopping a command by a signal.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 namespace flatlog {
@@ -25,7 +26,10 @@ enum class StopOutcome : std::uint8_t {
 };
 
 // Makes SIGINT and SIGTERM end the process between two calls of write_standard_output, and so after a whole line.
-// Call it before starting any thread.
-void exit_on_stop_signal(StopOutcome outcome);
+// Call it before starting any thread. `clean_up` runs first, on another thread, while the command still runs.
+void exit_on_stop_signal(StopOutcome outcome, std::function<void()> clean_up = {});
+
+// Never returns while a signal is being handled, so that an error that `clean_up` causes does not interrupt it.
+void wait_for_signal_handling();
 
 }  // namespace flatlog
