@@ -5,6 +5,7 @@
 #include "cli/command_json.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/standard_output.h"
 #include "disk/linux_disk.h"
 #include "storage/inspect.h"
 
@@ -73,6 +74,7 @@ void print_report_text(const Json& report) {
 void run_inspect(InspectArguments arguments) {
   std::string state_machine;
   std::optional<bool> is_observer;
+  exit_on_stop_signal(StopOutcome::kIncomplete);
   if (!arguments.config_path.empty()) {
     const Config config = load_checked_config(arguments.config_path);
     arguments.data_directory = config.get_node(arguments.id).data_directory;

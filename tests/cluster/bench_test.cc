@@ -95,7 +95,7 @@ delay_us = 40000
 }
 
 TEST_F(BenchTest, RemovesItsDataWhenInterruptedOrKilled) {
-  for (const int signal_number : {SIGINT, SIGKILL}) {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGKILL}) {
     FlatlogProcess process(make_arguments(write_workload("", 600)));
     wait_until("the first data directory", [&] {
       std::error_code error;

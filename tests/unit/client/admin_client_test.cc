@@ -31,6 +31,17 @@ TEST_F(AdminClientTest, StatusesTellUnreachableFromRejected) {
   EXPECT_THAT(nodes[2].error, HasSubstr("cluster_id"));
 }
 
+TEST_F(AdminClientTest, NodeThatRefusesDetailsKeepsItsStatus) {
+  get_replica(1).script_reply(RequestType::kGetStatusDetails, {.status = Status::kInvalidRequest});
+  std::vector<NodeStatus> nodes = admin_.get_statuses(kSecond);
+  kill_replica(2);
+  admin_.fetch_details(nodes, kSecond);
+  EXPECT_EQ(nodes[0].reachability, Reachability::kAnswered);
+  EXPECT_TRUE(nodes[0].is_version_0_1);
+  EXPECT_FALSE(nodes[1].is_version_0_1);
+  EXPECT_FALSE(nodes[0].details || nodes[1].details);
+}
+
 TEST_F(AdminClientTest, SilentNodesShareOneTimeout) {
   get_replica(1).set_paused(true);
   network_.block_link(kClientHost, 2);

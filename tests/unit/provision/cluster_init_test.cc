@@ -37,6 +37,28 @@ class ClusterInitTest : public testing::Test {
           {.name = "ledger", .default_options = {{"max_accounts", 10}, {"max_holds", 20}}, .create = check_options}}};
 };
 
+TEST_F(ClusterInitTest, PeakRateSizesTheLogAndTablesForTenMinutes) {
+  options.peak_rate = 300'000;
+  options.state_machine_types[0].default_options.insert(
+      {{"reserved_time_ordered_holds", 0}, {"max_remembered_ids", 0}});
+  options.overrides = {"max_remembered_ids=5", "segment_size_mib=64"};
+  const Config config = create_config();
+  const std::uint64_t unpadded_bytes = options.peak_rate * (64 + 200) * 600;
+  EXPECT_THAT(config.segment_count * config.segment_size_bytes,
+              testing::AllOf(testing::Gt(unpadded_bytes), testing::Lt(3 * unpadded_bytes)));
+  EXPECT_EQ(config.state_machine_options.at("reserved_time_ordered_holds"), 90'000'000);
+  EXPECT_EQ(config.state_machine_options.at("max_remembered_ids"), 5);
+}
+
+TEST_F(ClusterInitTest, PeakRateKeepsAnExplicitSegmentCountAndRefusesTooManySegments) {
+  options.peak_rate = 300'000;
+  options.state_machine_types.clear();
+  options.overrides = {"state_machine=sequencer", "segment_size_mib=1"};
+  expect_refusal("raise segment_size_mib=1");
+  options.overrides = {"state_machine=sequencer", "segment_count=7"};
+  EXPECT_EQ(create_config().segment_count, 7);
+}
+
 TEST_F(ClusterInitTest, DefaultIsFivePlaintextReplicasOnLoopback) {
   const Config config = create_config();
   EXPECT_EQ(config.get_founding_membership().count_voters(), 5);
