@@ -59,6 +59,8 @@ struct ClusterCounters {
   std::uint64_t election_count = 0;
   std::uint64_t rollover_count = 0;
   std::uint64_t snapshot_count = 0;
+  std::uint64_t log_written_bytes = 0;
+  std::uint64_t snapshot_written_bytes = 0;
   std::uint64_t hot_path_allocations = 0;
   std::uint64_t hot_path_page_faults = 0;
   std::uint64_t hot_path_blocking_switches = 0;

@@ -147,6 +147,7 @@ void GatewayGroup::reconnect_session_if_due(Nanoseconds now_ns) {
     Session& session = sessions_[random_.draw_below(sessions_.size())];
     loop_->reconnect_session(session.handle);
     session.reconnection_end_ns = kEndOfTime;
+    session.has_sent_since_reconnect = false;
   }
   const double rate =
       total_rate * static_cast<double>(sessions_.size()) / static_cast<double>(workload_.connection_count);
@@ -167,19 +168,20 @@ void GatewayGroup::receive_replies(std::size_t sent_count, Nanoseconds timeout_n
 }
 
 void GatewayGroup::submit_request(const BatchedRequest& request, const PreparedRequest& prepared, SendMode mode) {
-  const SessionHandle session = sessions_[request.session_index].handle;
+  Session& session = sessions_[request.session_index];
   Sample& sample = requests_.get_slot(request.number).sample;
   sample.thread_index = thread_index_;
+  sample.is_first_after_reconnect = !std::exchange(session.has_sent_since_reconnect, true);
   sample.send_time_ns = read_monotonic_ns();
   const RequestOptions options{
       .token = request.number, .timeout_ns = kRequestTimeoutNs, .defers_send = mode == SendMode::kDeferred};
-  const SubmitResult result = prepared.is_query() ? loop_->submit_query(session, prepared.payload, options)
-                                                  : loop_->submit_command(session, prepared.payload, options);
+  const SubmitResult result = prepared.is_query() ? loop_->submit_query(session.handle, prepared.payload, options)
+                                                  : loop_->submit_command(session.handle, prepared.payload, options);
   ++unfinished_count_;
   if (!result.is_accepted()) {
     finish_request({.token = request.number, .status = result.status, .reason = result.reason}, sample.send_time_ns);
   } else if (prepared.is_duplicated) {
-    loop_->duplicate_command(session, result.sequence);
+    sample.is_duplicated = loop_->duplicate_command(session.handle, result.sequence);
   }
 }
 

@@ -42,6 +42,7 @@ class alignas(2 * kCacheLineBytes) GatewayGroup {
   struct Session {
     SessionHandle handle;
     Nanoseconds reconnection_end_ns = 0;  // Its first reply since it last reconnected, or kEndOfTime before that.
+    bool has_sent_since_reconnect = true;
   };
 
   BatchedRequest add_next_request();

@@ -46,6 +46,15 @@ std::uint64_t Generator::get_funded_count() const {
   return count;
 }
 
+Nanoseconds Generator::get_session_open_duration_ns() const {
+  Interval total{kEndOfTime, 0};
+  for (const ThreadState& thread : threads_) {
+    total = {std::min(total.start_ns, thread.session_opening.start_ns),
+             std::max(total.end_ns, thread.session_opening.end_ns)};
+  }
+  return total.end_ns - total.start_ns;
+}
+
 std::vector<RequestRing*> Generator::get_request_rings() {
   std::vector<RequestRing*> rings;
   rings.reserve(threads_.size() + groups_.size());
@@ -78,8 +87,10 @@ void Generator::open_sessions(ThreadState& thread, const std::stop_token& stop) 
   poll_until(thread, [](GatewayGroup& group) { return group.get_loop().get_cluster_state().leader_id != 0; }, stop);
   thread.stage = GeneratorStage::kOpeningSessions;
   poll_until(thread, [this](GatewayGroup&) { return get_stage() >= GeneratorStage::kOpeningSessions; }, stop);
+  thread.session_opening.start_ns = read_monotonic_ns();
   for (GatewayGroup* group : thread.groups) group->open_sessions();
   poll_until(thread, &GatewayGroup::are_sessions_ready, stop);
+  thread.session_opening.end_ns = read_monotonic_ns();
   thread.stage = GeneratorStage::kOpeningStandbys;
   poll_until(thread, [](GatewayGroup& group) { return group.get_loop().wait_until_ready(0); }, stop);
 }

@@ -52,6 +52,8 @@ class Generator {
   [[nodiscard]] std::vector<RequestRing*> get_request_rings();
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
   [[nodiscard]] std::size_t get_group_count() const { return groups_.size(); }
+  // From opening the first session until all were connected and registered. Precondition: the stage is at least kReady.
+  [[nodiscard]] Nanoseconds get_session_open_duration_ns() const;
   // From the end of warmup to the last reply. Precondition: the stage is kFinished.
   [[nodiscard]] const ThreadUsage& get_usage(std::size_t thread_index) const { return threads_[thread_index].usage; }
 
@@ -61,6 +63,7 @@ class Generator {
 
     Funder funder;
     std::vector<GatewayGroup*> groups;  // Those that it owns in the scheduler.
+    Interval session_opening;
     ThreadUsage usage;
     std::atomic<GeneratorStage> stage = GeneratorStage::kFunding;
   };

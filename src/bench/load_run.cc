@@ -170,6 +170,7 @@ Json LoadRun::run_workload() {
   Json report = verify_run();
   report["host_steal_ms"] = steal_ms;
   report["generator_threads"] = format_generator_threads(generator_, generator_cpus_);
+  report["session_open_ms"] = convert_to_milliseconds(generator_.get_session_open_duration_ns());
   report["gateway_group_count"] = generator_.get_group_count();
   report.update(collector_.format_report(counters));
   return report;

@@ -15,6 +15,7 @@ void RequestSlot::record_completion(const Completion& completion, Nanoseconds no
   sample.arrival_time_ns = completion.arrival_time_ns == 0 ? now_ns : completion.arrival_time_ns;
   outcome.status = sample.status = completion.status;
   sample.reason = completion.reason;
+  sample.is_retransmitted = completion.attempt_count > (sample.is_duplicated ? 2U : 1U);
   sample.read_time_ns = completion.timing.read_time_ns;
   sample.append_delay_ns = completion.timing.append_delay_ns;
   sample.commit_delay_ns = completion.timing.commit_delay_ns;

@@ -27,6 +27,8 @@ Json format_counters(const CounterHistory& history, const Interval& interval) {
   return {{"election_count", last.election_count - first.election_count},
           {"rollover_count", last.rollover_count - first.rollover_count},
           {"snapshot_count", last.snapshot_count - first.snapshot_count},
+          {"log_written_bytes", last.log_written_bytes - first.log_written_bytes},
+          {"snapshot_written_bytes", last.snapshot_written_bytes - first.snapshot_written_bytes},
           {"hot_path_allocations", last.hot_path_allocations - first.hot_path_allocations},
           {"hot_path_page_faults", last.hot_path_page_faults - first.hot_path_page_faults},
           {"hot_path_blocking_switches", last.hot_path_blocking_switches - first.hot_path_blocking_switches}};
@@ -52,6 +54,7 @@ void RequestStatistics::record_sample(const Sample& sample) {
   client.record_duration(sample.get_latency_ns());
   wire.record_duration(sample.arrival_time_ns - sample.due_time_ns);
   generator_lag.record_duration(sample.send_time_ns - sample.due_time_ns);
+  if (sample.is_retransmitted) ++retransmitted_count;
   if (sample.status == Status::kOk) {
     if (sample.commit_delay_ns > 0) commit.record_duration(sample.commit_delay_ns);
     if (sample.is_declined) ++declined_count;
@@ -71,6 +74,7 @@ void RequestStatistics::merge_statistics(const RequestStatistics& other) {
   busy.merge_histogram(other.busy);
   generator_lag.merge_histogram(other.generator_lag);
   declined_count += other.declined_count;
+  retransmitted_count += other.retransmitted_count;
   miss_count += other.miss_count;
   busy_count += other.busy_count;
   for (const auto& [cause, count] : other.miss_counts) miss_counts[cause] += count;
@@ -83,6 +87,7 @@ Json RequestStatistics::format_report() const {
   }
   return {{"request_count", client.get_count()},
           {"declined_count", declined_count},
+          {"retransmitted_count", retransmitted_count},
           {"miss_count", miss_count},
           {"busy_count", busy_count},
           {"server_busy_count", busy.get_count()},
@@ -116,6 +121,7 @@ void RunStatistics::record_sample(const Sample& sample, const ClusterEvents& eve
   const auto phase_index = static_cast<std::size_t>(phase - phase_intervals_.begin());
   phases_.at(phase_index).record_sample(sample);
   if (!sample.is_reconnecting) not_reconnecting_[phase_index].record_duration(sample.get_latency_ns());
+  if (sample.is_first_after_reconnect) first_after_reconnect_.record_duration(sample.get_latency_ns());
   seconds_[offset_ns / kSecond].record_sample(sample);
   TimelineWindow& window = timeline_[offset_ns / kTimelineWindowNs];
   window.client.record_duration(sample.get_latency_ns());
@@ -228,6 +234,7 @@ Json RunStatistics::format_report(const ClusterEvents& events, const CounterHist
     return left.at("client_us").at("p9999") < right.at("client_us").at("p9999");
   });
   report["outside_faults"] = outside_faults_.format_report();
+  report["first_after_reconnect"] = format_latencies(first_after_reconnect_);
   report["near_rollover"] = format_latencies(near_rollover_);
   report["during_snapshot"] = format_latencies(during_snapshot_);
   report["outside_events"] = format_latencies(outside_events_);

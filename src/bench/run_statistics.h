@@ -27,6 +27,7 @@ struct RequestStatistics {
   Histogram busy;
   Histogram generator_lag;
   std::uint64_t declined_count = 0;
+  std::uint64_t retransmitted_count = 0;
   std::uint64_t miss_count = 0;
   std::uint64_t busy_count = 0;
   std::map<std::pair<Status, Reason>, std::uint64_t> miss_counts;
@@ -67,6 +68,7 @@ class RunStatistics {
   std::vector<Histogram> not_reconnecting_;  // By phase.
   std::vector<RequestStatistics> faults_;
   RequestStatistics outside_faults_;
+  Histogram first_after_reconnect_;
   Histogram near_rollover_;
   Histogram during_snapshot_;
   Histogram outside_events_;

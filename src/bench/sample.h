@@ -21,6 +21,9 @@ struct Sample {
   Reason reason = Reason::kNone;
   bool is_declined : 1 = false;
   bool is_reconnecting : 1 = false;  // Its own session was between a reconnection and the next reply.
+  bool is_first_after_reconnect : 1 = false;
+  bool is_duplicated : 1 = false;     // The workload sent it twice.
+  bool is_retransmitted : 1 = false;  // The client library sent it more often than the workload did.
   std::uint8_t thread_index = 0;
 
   [[nodiscard]] Nanoseconds get_latency_ns() const { return finish_time_ns - due_time_ns; }

@@ -18,6 +18,11 @@ void add_counters(ClusterCounters& totals, const ReplicaStatus& status, const Re
   totals.hot_path_blocking_switches += get_increase(&ReplicaStatus::hot_path_blocking_switches);
 }
 
+void add_counters(ClusterCounters& totals, const StatusDetails& details, const StatusDetails& previous) {
+  totals.log_written_bytes += details.log_written_bytes - previous.log_written_bytes;
+  totals.snapshot_written_bytes += details.snapshot_written_bytes - previous.snapshot_written_bytes;
+}
+
 void merge_interval(std::vector<Interval>& intervals, Interval interval) {
   for (; !intervals.empty() && intervals.back().end_ns >= interval.start_ns; intervals.pop_back()) {
     interval.start_ns = std::min(interval.start_ns, intervals.back().start_ns);
@@ -27,14 +32,15 @@ void merge_interval(std::vector<Interval>& intervals, Interval interval) {
 
 }  // namespace
 
-void StatusHistory::record_status(const ReplicaStatus& status, Nanoseconds time_ns) {
-  const auto [latest, is_first] = latest_.try_emplace(status.id, TimedStatus{status, time_ns});
+void StatusHistory::record_status(const ReplicaStatus& status, Nanoseconds time_ns, const StatusDetails& details) {
+  const auto [latest, is_first] = latest_.try_emplace(status.id, TimedStatus{status, time_ns, details});
   if (is_first) return;
-  TimedStatus previous = std::exchange(latest->second, {status, time_ns});
+  TimedStatus previous = std::exchange(latest->second, {status, time_ns, details});
   if (status.role == Role::kObserver) return;
   if (status.process_id != previous.status.process_id) previous = {{}, time_ns};
   const ClusterCounters previous_totals = totals_;
   add_counters(totals_, status, previous.status);
+  add_counters(totals_, details, previous.details);
   if (totals_ != previous_totals) counter_history_[time_ns] = totals_;
   record_events(status, previous.status, {previous.time_ns, time_ns});
 }

@@ -6,6 +6,7 @@
 
 #include "bench/events.h"
 #include "protocol/admin_messages.h"
+#include "protocol/status_details.h"
 
 namespace flatlog::bench {
 
@@ -15,7 +16,7 @@ class StatusHistory {
   explicit StatusHistory(EventLog& events) : events_(events) {}
 
   // The first status of a node only sets the baseline of its counters.
-  void record_status(const ReplicaStatus& status, Nanoseconds time_ns);
+  void record_status(const ReplicaStatus& status, Nanoseconds time_ns, const StatusDetails& details = {});
 
   // Returns the latest status of each node that has answered since `time_ns`, by id.
   [[nodiscard]] std::vector<ReplicaStatus> get_statuses_since(Nanoseconds time_ns) const;
@@ -25,6 +26,7 @@ class StatusHistory {
   struct TimedStatus {
     ReplicaStatus status;
     Nanoseconds time_ns = 0;
+    StatusDetails details;
   };
 
   void record_events(const ReplicaStatus& status, const ReplicaStatus& previous, const Interval& interval);

@@ -13,10 +13,10 @@ namespace {
 constexpr Nanoseconds kReplyDelayNs = 2 * kMillisecond;
 constexpr Nanoseconds kReplyTimeoutNs = 5 * kSecond;
 
-// Has at most one request outstanding.
+// Has at most one pair of requests outstanding.
 class NodePoller {
  public:
-  NodePoller(Network& network, const NodeConfig& node) : connection_(network, node, kMaxReplyBytes) {}
+  NodePoller(Network& network, const NodeConfig& node) : connection_(network, node, 2 * kMaxReplyBytes) {}
 
   void send_request(Nanoseconds now_ns) {
     FrameConnection* connection = connection_.poll_connection();
@@ -26,8 +26,10 @@ class NodePoller {
       return;
     }
     request_time_ns_ = now_ns;
-    const RequestHeader request{make_frame_header(RequestType::kGetStatus, sizeof(RequestHeader))};
-    if (!connection->append_frame(request) || !connection->write_output()) reset_connection();
+    for (const RequestType type : {RequestType::kGetStatusDetails, RequestType::kGetStatus}) {
+      CHECK(connection->append_frame(RequestHeader{make_frame_header(type, sizeof(RequestHeader))}));
+    }
+    if (!connection->write_output()) reset_connection();
   }
 
   std::optional<ReplicaStatus> receive_status() {
@@ -37,13 +39,23 @@ class NodePoller {
       reset_connection();
       return std::nullopt;
     }
-    const FrameResult reply = connection.take_frame(sizeof(ReplyHeader), kMaxReplyBytes);
-    if (reply.status != FrameStatus::kComplete) return std::nullopt;
-    request_time_ns_ = 0;
-    if (reply.frame.size() != sizeof(ReplyHeader) + sizeof(ReplicaStatus)) return std::nullopt;
-    const auto status = load_struct<ReplicaStatus>(reply.frame.subspan(sizeof(ReplyHeader)));
-    return status.id != 0 ? std::optional(status) : std::nullopt;
+    for (;;) {
+      const FrameResult reply = connection.take_frame(sizeof(ReplyHeader), kMaxReplyBytes);
+      if (reply.status != FrameStatus::kComplete) return std::nullopt;
+      const Bytes payload = reply.frame.subspan(sizeof(ReplyHeader));
+      if (RequestType{load_struct<FrameHeader>(reply.frame).type} == RequestType::kGetStatusDetails) {
+        details_ = decode_status_details(payload);
+        continue;
+      }
+      request_time_ns_ = 0;
+      if (payload.size() != sizeof(ReplicaStatus)) return std::nullopt;
+      const auto status = load_struct<ReplicaStatus>(payload);
+      return status.id != 0 ? std::optional(status) : std::nullopt;
+    }
   }
+
+  // Belongs to the last result of receive_status.
+  [[nodiscard]] const StatusDetails& get_details() const { return details_; }
 
  private:
   void reset_connection() {
@@ -53,6 +65,7 @@ class NodePoller {
 
   PolledConnection connection_;
   Nanoseconds request_time_ns_ = 0;
+  StatusDetails details_;
 };
 
 }  // namespace
@@ -71,7 +84,7 @@ void StatusMonitor::poll_nodes(const Config& config, Network& network, const std
     for (NodePoller& poller : pollers) {
       const std::optional<ReplicaStatus> status = poller.receive_status();
       const std::scoped_lock lock(mutex_);
-      if (status) history_.record_status(*status, read_monotonic_ns());
+      if (status) history_.record_status(*status, read_monotonic_ns(), poller.get_details());
     }
     sleep_for(kPollIntervalNs - kReplyDelayNs);
   }

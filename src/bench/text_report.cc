@@ -33,8 +33,9 @@ std::string format_summary(const Json& report) {
                   format_field(report, "connection_count"), report.at("tls") == true ? "TLS" : "plaintext");
   text += fmt::format("Rate        {}/s offered, {}/s achieved, for {} s\n", format_field(report, "offered_rate"),
                       format_field(report, "achieved_rate"), report.at("duration_s").get<double>());
-  text += fmt::format("Requests    {} due, {} declined, {} missed\n", format_field(report, "request_count"),
-                      format_field(report, "declined_count"), format_field(report, "miss_count"));
+  text += fmt::format("Requests    {} due, {} declined, {} retransmitted, {} missed\n",
+                      format_field(report, "request_count"), format_field(report, "declined_count"),
+                      format_field(report, "retransmitted_count"), format_field(report, "miss_count"));
   for (const Json& miss : report.at("misses")) {
     text += fmt::format("              {} {} ({})\n", format_field(miss, "count"), get_text(miss, "status"),
                         get_text(miss, "reason"));
@@ -42,6 +43,10 @@ std::string format_summary(const Json& report) {
   text += fmt::format("Cluster     {} elections, {} rollovers, {} snapshots, longest commit gap {:.1f} ms\n",
                       format_field(report, "election_count"), format_field(report, "rollover_count"),
                       format_field(report, "snapshot_count"), report.at("max_commit_gap_ms").get<double>());
+  text += fmt::format("Written     {} MB of log and {} MB of snapshots, by all replicas\n",
+                      format_number(report.at("log_written_bytes").get<double>() / 1e6),
+                      format_number(report.at("snapshot_written_bytes").get<double>() / 1e6));
+  text += fmt::format("Sessions    all open after {} ms\n", format_field(report, "session_open_ms"));
   text += fmt::format("Hot path    {} allocations, {} page faults, {} blocking switches\n",
                       format_field(report, "hot_path_allocations"), format_field(report, "hot_path_page_faults"),
                       format_field(report, "hot_path_blocking_switches"));
@@ -74,6 +79,7 @@ std::string format_latencies(const Json& report) {
   text += format_subset_row(fmt::format("client, worst second ({} s)", format_field(worst_second, "start_s")),
                             worst_second);
   if (!report.at("faults").empty()) text += format_subset_row("client, outside faults", report.at("outside_faults"));
+  text += format_subset_row("client, first after reconnect", report.at("first_after_reconnect"));
   text += format_subset_row("client, near a rollover", report.at("near_rollover"));
   text += format_subset_row("client, during a snapshot", report.at("during_snapshot"));
   text += format_subset_row("client, outside all events", report.at("outside_events"));

@@ -124,6 +124,8 @@ struct Replica::Parts final : StatusSource {
     result.result_counts = snapshotter.get_result_counter().get_counts(now_ns);
     result.archive = stream_server.get_archive_status(now_ns);
     result.host = process.host.load();
+    result.log_written_bytes = storage->get_statistics().written_bytes.get();
+    result.snapshot_written_bytes = snapshotter.get_written_bytes();
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     return result;
   }

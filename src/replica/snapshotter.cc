@@ -177,6 +177,7 @@ void Snapshotter::write_snapshot() {
   const std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t size_bytes) {
     if (is_writer_requested_) throw SaveAborted();
     pacer.wait_before_write(size_bytes);
+    written_bytes_.add(size_bytes);
   });
   state_.save_snapshot(*writer);
   const SnapshotInfo info = writer->finish_content(state_.get_applied_id());

@@ -35,6 +35,8 @@ class Snapshotter final : public Task {
 
   // Any thread.
   void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
+  // Of all saves, aborted ones included.
+  [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_.get(); }
   [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:
@@ -69,6 +71,7 @@ class Snapshotter final : public Task {
   std::atomic<bool> is_saving_ = false;
   std::atomic<Nanoseconds> snapshot_time_ns_;
   Counter snapshot_count_;
+  Counter written_bytes_;
   ResultCounter result_counter_;
   Seqlock<StateChecksum> state_checksum_;
 };

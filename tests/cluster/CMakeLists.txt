@@ -10,6 +10,6 @@ target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_provision flatlog_c
 file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(cluster_test ${sources})
 flatlog_set_compile_options(cluster_test)
-target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness GTest::gtest_main)
+target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness flatlog_bench GTest::gtest_main)
 add_dependencies(cluster_test flatlog)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES PROPERTIES LABELS cluster TIMEOUT 300)

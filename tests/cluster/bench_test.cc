@@ -67,6 +67,10 @@ TEST_F(BenchTest, VerifiesARunWithOverlappingFaultsAndRemovesItsData) {
   EXPECT_EQ(report["durable"], true);
   EXPECT_EQ(report["request_count"], 3000);
   EXPECT_GE(report["election_count"], 1);
+  EXPECT_GT(report["retransmitted_count"], 0);
+  EXPECT_GT(report["first_after_reconnect"]["request_count"], 0);
+  EXPECT_GT(report["session_open_ms"], 0);
+  EXPECT_GT(report["log_written_bytes"], 3000 * 64);
   EXPECT_GT(report["wire_us"]["p50"], report["generator_lag_us"]["p50"]);
   EXPECT_LE(report["wire_us"]["p50"], report["client_us"]["p50"]);
   EXPECT_GT(report["verification"]["checked_read_count"], 0);

@@ -161,6 +161,7 @@ TEST(TextReportTest, ShowsMissesFaultsAndVerificationErrors) {
                      {"replica_count", 5},
                      {"connection_count", 2000},
                      {"tls", false},
+                     {"session_open_ms", 1},
                      {"generator_threads", Json::array()},
                      {"verified", false},
                      {"verification", {{"errors", {"a wrong result"}}}}});
@@ -179,6 +180,16 @@ TEST(StatusHistoryTest, KeepsTheCountersOfAKilledProcess) {
   history.record_status({.id = 1, .process_id = 11, .rollover_count = 1, .last_rollover_time_ns = 4}, 4);
   EXPECT_EQ(history.get_counter_history().rbegin()->second.rollover_count, 4);
   EXPECT_THAT(events.copy_events().rollover_times_ns, testing::ElementsAre(2, 4));
+}
+
+TEST(StatusHistoryTest, SumsTheWrittenBytesOfAllProcesses) {
+  EventLog events;
+  StatusHistory history(events);
+  history.record_status({.id = 1, .process_id = 10}, 1, {.log_written_bytes = 100, .snapshot_written_bytes = 10});
+  history.record_status({.id = 1, .process_id = 10}, 2, {.log_written_bytes = 300, .snapshot_written_bytes = 30});
+  history.record_status({.id = 1, .process_id = 11}, 3, {.log_written_bytes = 50, .snapshot_written_bytes = 5});
+  EXPECT_EQ(history.get_counter_history().rbegin()->second.log_written_bytes, 250);
+  EXPECT_EQ(history.get_counter_history().rbegin()->second.snapshot_written_bytes, 25);
 }
 
 TEST(StatusHistoryTest, MergesOverlappingSnapshots) {
