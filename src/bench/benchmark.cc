@@ -25,6 +25,7 @@ constexpr std::size_t kDescriptorsPerSubscriber = 4;
 constexpr double kRatePerSleepingThread = 40'000;
 constexpr std::size_t kMaxGeneratorThreadCount = 24;
 constexpr Nanoseconds kLeaseMarginNs = 1800 * kSecond;
+constexpr Nanoseconds kMaxExpiryWaitNs = 10 * kSecond;
 // A thread's share of time in which it holds a group grows with the rate, and so does the number of groups. Smaller
 // groups would often have no open hold to close.
 constexpr double kRatePerGroup = 1200;
@@ -151,6 +152,7 @@ Json run_load(const Workload& workload, ClusterAccess& access, const LoadOptions
               {"tls", config.tls.is_enabled},
               {"connection_count", workload.connection_count},
               {"account_count", workload.account_count},
+              {"initial_hold_count", workload.initial_hold_count},
               {"standby_connections", options.generator.uses_standby_connections}};
   report.update(LoadRun(workload, access, options).run_workload());
   return report;
@@ -161,7 +163,8 @@ std::uint64_t fit_to_ledger(const Workload& workload, const ReplicaStatus& leade
   const auto get_free_count = [&](std::size_t table) {
     return leader.settings.state_machine.capacities.at(table) - leader.state_machine_occupancy.at(table);
   };
-  const double hold_count = compute_peak_hold_rate(workload) * convert_to_seconds(kHoldTimeoutNs);
+  const double hold_count = static_cast<double>(workload.initial_hold_count) +
+                            (workload.get_peak_hold_rate() * convert_to_seconds(workload.estimate_hold_backlog_ns()));
   if (const std::uint64_t free_count = get_free_count(1) + get_free_count(3);
       hold_count > static_cast<double>(free_count)) {
     fmt::print(stderr,
@@ -202,6 +205,10 @@ Json run_on_new_cluster(const Workload& workload, const BenchClusterOptions& opt
 Json run_on_existing_cluster(Workload workload, const std::filesystem::path& config_path) {
   if (!workload.faults.empty()) fmt::print(stderr, "warning: with --config, the workload's faults are not injected\n");
   workload.faults.clear();
+  if (workload.hold_timeout_ns > kMaxExpiryWaitNs) {
+    fmt::print(stderr, "warning: the run's open holds and its accounts stay in use for hold_timeout_ms = {}\n",
+               workload.hold_timeout_ns / kMillisecond);
+  }
   keep_freed_memory();
   const Config config = load_config(config_path);
   const DescriptorPlan descriptors = reserve_connections(workload, config.count_replicas());
@@ -209,7 +216,8 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
   ClusterAccess access(config_path, nullptr);
   check_capacities(workload, config, wait_for_settings(access));
 
-  AccountLease lease(access.client, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
+  AccountLease lease(access.client,
+                     workload.warmup_ns + workload.get_duration_ns() + workload.hold_timeout_ns + kLeaseMarginNs);
   const ReplicaStatus leader = access.wait_for_leader(lease.get_last_index());
   workload.account_count = fit_to_ledger(workload, leader, lease);
   LoadOptions load_options =
@@ -220,8 +228,10 @@ Json run_on_existing_cluster(Workload workload, const std::filesystem::path& con
   std::uint64_t& max_remembered_ids = load_options.verifier.model.max_remembered_ids;
   max_remembered_ids = std::max(max_remembered_ids, static_cast<std::uint64_t>(workload.get_peak_rate()));
   Json report = run_load(workload, access, load_options);
+  // Otherwise the lease outlasts the holds, so that no later run finds them on its accounts.
+  if (workload.hold_timeout_ns > kMaxExpiryWaitNs) return report;
   const ProgressBar progress("Waiting for the last holds to expire");
-  sleep_for(kHoldTimeoutNs + kSecond);
+  sleep_for(workload.hold_timeout_ns + kSecond);
   lease.release_lease();
   return report;
 }

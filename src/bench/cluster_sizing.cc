@@ -26,11 +26,11 @@ constexpr std::size_t kMinPipelinedCpuCount = 7;
 // Above this rate, the generator and the leader's client agents each need one more CPU.
 constexpr double kHighPipelinedRate = 2'250'000;
 constexpr std::size_t kMinLeaderCpuCount = 8;
-constexpr std::size_t kAccountsPerLoadFactor = 10'000'000;
+constexpr std::size_t kRowsPerLoadFactor = 10'000'000;
 constexpr double kRatePerBackgroundCpu = 150'000;
 
 constexpr double kRingSeconds = 2;
-constexpr double kSavedAccountsPerSecond = 3e6;
+constexpr double kSavedRowsPerSecond = 3e6;
 constexpr std::uint64_t kMinRingBytes = 64 * kMebibyte;
 constexpr double kRingMemoryFraction = 0.1;
 
@@ -52,6 +52,10 @@ constexpr std::uint64_t kMinSegmentCount = 6;
 constexpr std::uint64_t kMinSegmentBytes = 16 * kMebibyte;
 constexpr std::uint64_t kMaxSegmentBytes = 128 * kMebibyte;
 
+std::uint64_t count_state_rows(const Workload& workload) {
+  return workload.account_count + workload.initial_hold_count;
+}
+
 double compute_command_rate(const Phase& phase) { return phase.rate * (1 - phase.get_fraction(Operation::kRead)); }
 
 double compute_entry_bytes_per_s(const Phase& phase) {
@@ -72,7 +76,7 @@ double compute_mean_log_bytes_per_s(const Workload& workload, Profile profile) {
 std::uint64_t compute_ring_bytes(const Workload& workload, std::size_t node_count, const HostBudget& budget) {
   // A snapshotter that falls off the ring during a save has to read the log back from the disk.
   const double duration_s =
-      std::max(kRingSeconds, static_cast<double>(workload.account_count) / kSavedAccountsPerSecond);
+      std::max(kRingSeconds, static_cast<double>(count_state_rows(workload)) / kSavedRowsPerSecond);
   double bytes = 0;
   for (const Phase& phase : workload.phases) bytes = std::max(bytes, compute_entry_bytes_per_s(phase) * duration_s);
   const double limit = static_cast<double>(budget.memory_bytes) * kRingMemoryFraction / static_cast<double>(node_count);
@@ -111,19 +115,13 @@ double compute_peak_early_release_rate(const Workload& workload) {
 
 }  // namespace
 
-double compute_peak_hold_rate(const Workload& workload) {
-  double rate = 0;
-  for (const Phase& phase : workload.phases) rate = std::max(rate, phase.rate * phase.get_fraction(Operation::kHold));
-  return rate;
-}
-
 std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host) {
   if (workload.subscriber_count > kMaxBackgroundSubscriberCount) return {"thread_mode=compact"};
   std::optional<HostCpuPlan> plan = plan_shared_host(host, replica_count);
   if (!plan) return {};
   ThreadConfig& threads = plan->threads;
   const std::size_t consumer_load = workload.observer_count + (workload.subscriber_count / 4);
-  const std::size_t load_factor = 1 + consumer_load + (workload.account_count / kAccountsPerLoadFactor);
+  const std::size_t load_factor = 1 + consumer_load + (count_state_rows(workload) / kRowsPerLoadFactor);
   const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * static_cast<double>(load_factor);
   const auto move_cpus = [&](CpuList& cpus, std::size_t min_count) {
     for (; cpus.size() > min_count && static_cast<double>(threads.background_cpus.size()) < needed_count;
@@ -143,9 +141,11 @@ std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {
   const std::vector<std::uint32_t> windows = compute_window_sizes(workload, std::numeric_limits<std::uint64_t>::max());
   const std::uint64_t window_slot_count = std::accumulate(windows.begin(), windows.end(), kSpareWindowSlotCount);
-  const std::uint64_t hold_count = compute_table_size(compute_peak_hold_rate(workload), kHoldTimeoutNs);
+  const std::uint64_t hold_count =
+      workload.initial_hold_count +
+      compute_table_size(workload.get_peak_hold_rate(), workload.estimate_hold_backlog_ns());
   const std::uint64_t remembered_count = compute_table_size(
-      compute_peak_hold_rate(workload) + compute_peak_early_release_rate(workload), kRememberedDurationNs);
+      workload.get_peak_hold_rate() + compute_peak_early_release_rate(workload), kRememberedDurationNs);
   const double snapshot_bytes = (static_cast<double>(workload.account_count) * kSnapshotBytesPerAccount) +
                                 (static_cast<double>(hold_count + remembered_count) * kSnapshotBytesPerHold) +
                                 (static_cast<double>(window_slot_count) * kSnapshotBytesPerWindowSlot);

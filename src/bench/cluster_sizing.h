@@ -27,9 +27,6 @@ struct ClusterShape {
 // log shrink to fit `budget`.
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget);
 
-// Returns an upper estimate of the holds that the workload creates per second in its busiest phase.
-double compute_peak_hold_rate(const Workload& workload);
-
 // Returns overrides of the CPU map, if the workload needs other than `init`'s. Few pipelined connections
 // need few socket threads, and a high rate needs more CPUs for the snapshotters and the verifier.
 // Each subscriber is a thread, so many of them need the CPUs that dedicated threads would spin on.

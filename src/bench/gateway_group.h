@@ -32,6 +32,7 @@ class alignas(2 * kCacheLineBytes) GatewayGroup {
   // Returns whether every request has its final reply.
   [[nodiscard]] bool is_finished() const { return !next_due_ && unfinished_count_ == 0; }
 
+  [[nodiscard]] const GroupPlan& get_plan() const { return plan_; }
   [[nodiscard]] EventLoop& get_loop() { return *loop_; }
   [[nodiscard]] RequestFactory& get_factory() { return factory_; }
   [[nodiscard]] RequestRing& get_requests() { return requests_; }

@@ -66,9 +66,7 @@ std::vector<RequestRing*> Generator::get_request_rings() {
 void Generator::run_thread(std::size_t thread_index, const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1UL);
   ThreadState& thread = threads_[thread_index];
-  thread.funder.fund_accounts(client_, thread.groups.front()->get_factory(),
-                              workload_.account_count * thread_index / threads_.size(),
-                              workload_.account_count * (thread_index + 1) / threads_.size(), stop);
+  fund_ledger(thread_index, stop);
   open_sessions(thread, stop);
   thread.stage = GeneratorStage::kReady;
   while (warmup_start_ns_ == 0 && !stop.stop_requested()) {
@@ -79,10 +77,34 @@ void Generator::run_thread(std::size_t thread_index, const std::stop_token& stop
   if (++stopped_thread_count_ == threads_.size()) close_sessions();
 }
 
-// All sessions open at once, when every account is funded and every loop knows the leader.
+// Returns when all threads have reached `stage`.
+void Generator::reach_stage(ThreadState& thread, GeneratorStage stage, const std::stop_token& stop) const {
+  thread.stage = stage;
+  while (get_stage() < stage && !stop.stop_requested()) sleep_for(kIdleWaitNs);
+}
+
+void Generator::fund_ledger(std::size_t thread_index, const std::stop_token& stop) {
+  ThreadState& thread = threads_[thread_index];
+  thread.funder.open_session(client_);
+  const std::uint64_t first_index = workload_.account_count * thread_index / threads_.size();
+  const std::uint64_t end_index = workload_.account_count * (thread_index + 1) / threads_.size();
+  RequestFactory& deposit_factory = thread.groups.front()->get_factory();
+  thread.funder.commit_requests(
+      deposit_factory, [&](std::uint64_t index) -> auto& { return deposit_factory.make_deposit(first_index + index); },
+      end_index - first_index, stop);
+  reach_stage(thread, GeneratorStage::kOpeningHolds, stop);
+  for (GatewayGroup* group : thread.groups) {
+    RequestFactory& factory = group->get_factory();
+    thread.funder.commit_requests(
+        factory, [&](std::uint64_t /*index*/) -> auto& { return factory.make_initial_hold(); },
+        group->get_plan().initial_hold_count, stop);
+  }
+  thread.funder.close_session();
+}
+
+// All sessions open at once, when funding has ended and every loop knows the leader.
 void Generator::open_sessions(ThreadState& thread, const std::stop_token& stop) {
-  thread.stage = GeneratorStage::kFindingLeader;
-  while (get_stage() < GeneratorStage::kFindingLeader && !stop.stop_requested()) sleep_for(kIdleWaitNs);
+  reach_stage(thread, GeneratorStage::kFindingLeader, stop);
   for (GatewayGroup* group : thread.groups) group->create_loop(client_, loop_options_);
   poll_until(thread, [](GatewayGroup& group) { return group.get_loop().get_cluster_state().leader_id != 0; }, stop);
   thread.stage = GeneratorStage::kOpeningSessions;

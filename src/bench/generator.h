@@ -25,6 +25,7 @@ struct GeneratorOptions {
 
 enum class GeneratorStage : std::uint8_t {
   kFunding,
+  kOpeningHolds,
   kFindingLeader,
   kOpeningSessions,
   kOpeningStandbys,
@@ -39,8 +40,9 @@ class Generator {
   Generator(const Workload& workload, Client& client, GeneratorOptions options,
             const std::atomic<Index>& verifier_read_index);
 
-  // The body of each thread: funds the accounts, opens the sessions, waits for start_load, sends each request when it
-  // is due, and closes the sessions after a stop request. Throws Error if funding or connecting fails.
+  // The body of each thread: funds the accounts, opens the initial holds and the sessions, waits for start_load, sends
+  // each request when it is due, and closes the sessions after a stop request. Throws Error if funding or connecting
+  // fails.
   void run_thread(std::size_t thread_index, const std::stop_token& stop);
 
   // ---- Any thread ----
@@ -48,6 +50,7 @@ class Generator {
   void start_load(Nanoseconds warmup_start_ns) { warmup_start_ns_ = warmup_start_ns; }
   // Returns the earliest stage of any thread.
   [[nodiscard]] GeneratorStage get_stage() const;
+  // Returns the number of deposits and initial holds that were committed.
   [[nodiscard]] std::uint64_t get_funded_count() const;
   [[nodiscard]] std::vector<RequestRing*> get_request_rings();
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
@@ -68,6 +71,8 @@ class Generator {
     std::atomic<GeneratorStage> stage = GeneratorStage::kFunding;
   };
 
+  void fund_ledger(std::size_t thread_index, const std::stop_token& stop);
+  void reach_stage(ThreadState& thread, GeneratorStage stage, const std::stop_token& stop) const;
   void open_sessions(ThreadState& thread, const std::stop_token& stop);
   void poll_until(ThreadState& thread, const std::function<bool(GatewayGroup&)>& is_done,
                   const std::stop_token& stop) const;

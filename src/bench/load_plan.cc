@@ -31,6 +31,15 @@ void assign_cycle(std::vector<GroupPlan>& plans, std::size_t phase_index, std::u
   }
 }
 
+void assign_initial_holds(std::vector<GroupPlan>& plans, std::uint64_t hold_count) {
+  double end_fraction = 0;
+  for (std::uint64_t assigned_count = 0; GroupPlan & plan : plans) {
+    end_fraction += plan.phases.front().fraction;
+    plan.initial_hold_count = std::llround(end_fraction * static_cast<double>(hold_count)) - assigned_count;
+    assigned_count += plan.initial_hold_count;
+  }
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> compute_window_sizes(const Workload& workload, std::uint64_t max_window_slots) {
@@ -80,6 +89,7 @@ std::vector<GroupPlan> plan_groups(const Workload& workload, std::size_t max_gro
   for (std::size_t phase_index = 0; phase_index < workload.phases.size(); ++phase_index) {
     if (workload.phases[phase_index].arrival != Arrival::kPoisson) assign_cycle(plans, phase_index, workload.seed);
   }
+  assign_initial_holds(plans, workload.initial_hold_count);
   return plans;
 }
 

@@ -9,7 +9,6 @@
 
 namespace flatlog::bench {
 
-inline constexpr Nanoseconds kHoldTimeoutNs = 2 * kSecond;
 inline constexpr std::uint32_t kFundingWindowSize = 4096;
 inline constexpr std::size_t kMaxGroupCount = 256;
 // Uniform and burst arrivals give the requests of a phase to the groups in a pattern of this length.
@@ -27,7 +26,8 @@ struct GroupPlan {
   std::vector<std::uint32_t> window_sizes;  // One session each.
   std::vector<PhaseShare> phases;
   double peak_rate = 0;
-  std::uint64_t max_burst_size = 0;  // Twice its mean share of the largest burst.
+  std::uint64_t initial_hold_count = 0;  // In proportion to its share of the first phase.
+  std::uint64_t max_burst_size = 0;      // Twice its mean share of the largest burst.
 };
 
 // Returns the number of requests that each connection's session must be able to have unfinished: its

@@ -19,7 +19,7 @@ constexpr Nanoseconds kStartDelayNs = 50 * kMillisecond;
 constexpr Nanoseconds kLogReadTimeoutNs = 300 * kSecond;
 
 double estimate_request_count(const Workload& workload) {
-  double count = static_cast<double>(workload.account_count) +
+  double count = static_cast<double>(workload.account_count + workload.initial_hold_count) +
                  (workload.phases.front().rate * convert_to_seconds(workload.warmup_ns));
   for (const Phase& phase : workload.phases) count += phase.rate * convert_to_seconds(phase.duration_ns);
   return count;
@@ -79,12 +79,15 @@ void LoadRun::prepare_cluster() {
   start_generator();
   {
     const auto account_count = static_cast<double>(workload_.account_count);
-    ProgressBar progress(fmt::format("Funding {} accounts", format_number(account_count)));
+    const auto hold_count = static_cast<double>(workload_.initial_hold_count);
+    ProgressBar progress(
+        fmt::format("Funding {} accounts{}", format_number(account_count),
+                    hold_count == 0 ? "" : fmt::format(" and opening {} holds", format_number(hold_count))));
     const auto is_funded = [&] {
       if (const auto failure = pipeline_.get_log_follower().get_failure())
         throw_error("cannot read the log: {}", *failure);
-      progress.show_progress(static_cast<double>(generator_.get_funded_count()) / account_count);
-      return generator_.get_stage() > GeneratorStage::kFunding;
+      progress.show_progress(static_cast<double>(generator_.get_funded_count()) / (account_count + hold_count));
+      return generator_.get_stage() > GeneratorStage::kOpeningHolds;
     };
     collect_until(is_funded, 0);
   }
@@ -94,8 +97,10 @@ void LoadRun::prepare_cluster() {
   if (access_.wait_for_catch_up().size() < access_.config.nodes.size() && access_.own_cluster != nullptr) {
     throw_error("not all nodes caught up before warmup:{}", access_.describe_nodes());
   }
-  // Funding is faster than any phase, and leaves the snapshotters a backlog that is no part of the workload.
+  // Funding is faster than any phase, and leaves the snapshotters and the model a backlog that is no part of the
+  // workload.
   if (access_.own_cluster != nullptr) access_.save_snapshots();
+  access_.wait_for_cluster([this] { return !pipeline_.has_competing_backlog(); }, kLogReadTimeoutNs);
   subscribers_.emplace(access_.config, *access_.subscriber_network, workload_.subscriber_count,
                        access_.wait_for_leader().commit_index + 1);
 }

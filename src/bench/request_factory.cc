@@ -10,7 +10,7 @@ namespace {
 
 constexpr ledger::Amount kFundingAmount = ledger::Amount{1} << 46U;
 constexpr ledger::Amount kMaxHoldAmount = 10'000;
-constexpr Nanoseconds kMaxOpenHoldAgeNs = kHoldTimeoutNs * 3 / 4;
+constexpr std::size_t kSetupCommandBytes = ledger::kRequestBytes + sizeof(std::uint64_t);
 constexpr std::size_t kMinOpenHoldCapacity = 1024;
 
 std::vector<double> get_size_weights(const Phase& phase) {
@@ -19,9 +19,10 @@ std::vector<double> get_size_weights(const Phase& phase) {
   return weights;
 }
 
-std::size_t compute_open_hold_capacity(const GroupPlan& plan) {
-  const auto hold_count = static_cast<std::size_t>(plan.peak_rate * kMaxOpenHoldAgeNs / kSecond);
-  return std::bit_ceil(hold_count + plan.max_burst_size + kMinOpenHoldCapacity);
+std::size_t compute_open_hold_capacity(const Workload& workload, const GroupPlan& plan) {
+  const auto hold_count =
+      static_cast<std::size_t>(plan.peak_rate * static_cast<double>(workload.estimate_hold_backlog_ns()) / kSecond);
+  return std::bit_ceil(plan.initial_hold_count + hold_count + plan.max_burst_size + kMinOpenHoldCapacity);
 }
 
 }  // namespace
@@ -33,10 +34,12 @@ std::uint64_t derive_seed(std::uint64_t seed, std::size_t group_index, std::uint
 RequestFactory::RequestFactory(const Workload& workload, const GroupPlan& plan, const RunIdentity& identity,
                                Arena& arena)
     : identity_(identity),
+      hold_timeout_ns_(workload.hold_timeout_ns),
+      closes_random_holds_(workload.initial_hold_count > 0),
       random_(derive_seed(workload.seed, plan.group_index, 1)),
       payload_random_(derive_seed(workload.seed, plan.group_index, 2)),
       ids_(identity.run_id, plan.group_index, identity.start_time_ns, plan.peak_rate),
-      open_holds_(arena.allocate_array<OpenHold>(compute_open_hold_capacity(plan))) {
+      open_holds_(arena.allocate_array<OpenHold>(compute_open_hold_capacity(workload, plan))) {
   for (std::size_t index = 0; index < workload.phases.size(); ++index) {
     const Phase& phase = workload.phases[index];
     phases_.push_back({phase, ZipfSampler(workload.account_count, phase.account_zipf),
@@ -53,8 +56,13 @@ void RequestFactory::add_open_hold(const OpenHold& hold) {
 
 const OpenHold* RequestFactory::take_open_hold(Nanoseconds time_ns) {
   while (open_hold_head_ < open_hold_tail_) {
-    const OpenHold& hold = open_holds_[open_hold_head_++ & (open_holds_.size() - 1)];
-    if (time_ns - hold.send_time_ns < kMaxOpenHoldAgeNs) return &hold;
+    OpenHold& hold = open_holds_[open_hold_head_ & (open_holds_.size() - 1)];
+    if (closes_random_holds_) {
+      const std::uint64_t position = open_hold_head_ + random_.draw_below(open_hold_tail_ - open_hold_head_);
+      std::swap(hold, open_holds_[position & (open_holds_.size() - 1)]);
+    }
+    ++open_hold_head_;
+    if (time_ns - hold.send_time_ns < hold_timeout_ns_ / 4 * 3) return &hold;
   }
   return nullptr;
 }
@@ -74,11 +82,16 @@ ledger::Request RequestFactory::draw_ledger_request(const PhaseSamplers& sampler
       return request;
     }
   }
-  request.account_id = identity_.first_account_id + samplers.accounts.draw_rank(random_);
-  request.operation = operation == Operation::kRead ? ledger::Operation::kBalance : ledger::Operation::kHold;
-  request.amount = 1 + random_.draw_below(kMaxHoldAmount);
-  request.timeout_ms = kHoldTimeoutNs / kMillisecond;
+  fill_hold(request, samplers);
+  if (operation == Operation::kRead) request.operation = ledger::Operation::kBalance;
   return request;
+}
+
+void RequestFactory::fill_hold(ledger::Request& request, const PhaseSamplers& samplers) {
+  request.operation = ledger::Operation::kHold;
+  request.account_id = identity_.first_account_id + samplers.accounts.draw_rank(random_);
+  request.amount = 1 + random_.draw_below(kMaxHoldAmount);
+  request.timeout_ms = static_cast<std::uint32_t>(hold_timeout_ns_ / kMillisecond);
 }
 
 const PreparedRequest& RequestFactory::make_request(std::size_t phase_index, Nanoseconds time_ns) {
@@ -99,7 +112,14 @@ const PreparedRequest& RequestFactory::make_deposit(std::uint64_t account_index)
                            .account_id = identity_.first_account_id + account_index,
                            .hold_id = ids_.generate_id(),
                            .amount = kFundingAmount}};
-  encode_command(ledger::kRequestBytes + sizeof(std::uint64_t));
+  encode_command(kSetupCommandBytes);
+  return prepared_;
+}
+
+const PreparedRequest& RequestFactory::make_initial_hold() {
+  prepared_ = {.request = {.hold_id = ids_.generate_id()}};
+  fill_hold(prepared_.request, phases_.front());
+  encode_command(kSetupCommandBytes);
   return prepared_;
 }
 

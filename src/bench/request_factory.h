@@ -42,11 +42,13 @@ class RequestFactory {
   RequestFactory(const Workload& workload, const GroupPlan& plan, const RunIdentity& identity, Arena& arena);
 
   std::size_t draw_session_index(std::size_t phase_index) { return phases_[phase_index].sessions.draw_index(random_); }
-  // Makes a request of the phase's mix, to be sent at about `time_ns`. A release or settle names the oldest open
-  // hold that is not about to expire. Without one it becomes a hold if the mix has as many holds as releases
-  // and settles, and otherwise names an unknown hold.
+  // Makes a request of the phase's mix, to be sent at about `time_ns`. A release or settle names an open hold that is
+  // not about to expire: a random one with initial_hold_count, and otherwise the oldest. Without one it becomes a hold
+  // if the mix has as many holds as releases and settles, and otherwise names an unknown hold.
   const PreparedRequest& make_request(std::size_t phase_index, Nanoseconds time_ns);
   const PreparedRequest& make_deposit(std::uint64_t account_index);
+  // Its account follows the first phase's distribution.
+  const PreparedRequest& make_initial_hold();
 
   // Makes an acknowledged hold available to later releases and settles.
   void add_open_hold(const OpenHold& hold);
@@ -62,9 +64,12 @@ class RequestFactory {
 
   const OpenHold* take_open_hold(Nanoseconds time_ns);
   [[nodiscard]] ledger::Request draw_ledger_request(const PhaseSamplers& samplers, Nanoseconds time_ns);
+  void fill_hold(ledger::Request& request, const PhaseSamplers& samplers);
   void encode_command(std::size_t size_bytes);
 
   RunIdentity identity_;
+  Nanoseconds hold_timeout_ns_;
+  bool closes_random_holds_;
   FastRandom random_;
   FastRandom payload_random_;
   std::vector<PhaseSamplers> phases_;

@@ -4,7 +4,7 @@ namespace flatlog::bench {
 
 void RequestSlot::describe_request(const PreparedRequest& prepared) {
   outcome = {.subject_id = prepared.subject_id, .is_query = prepared.is_query()};
-  subject_number = prepared.request.hold_id.high;
+  hold_id = prepared.request.hold_id.high;
   const bool is_hold = prepared.request.operation == ledger::Operation::kHold;
   hold_amount = is_hold ? static_cast<std::uint32_t>(prepared.request.amount) : 0;
 }
@@ -26,7 +26,7 @@ void RequestSlot::record_completion(const Completion& completion, Nanoseconds no
   outcome.result = ledger::decode_result(completion.get_result()).value_or(ledger::Result{});
   outcome.is_inconsistent = completion.has_conflicting_reply || completion.result_size_bytes != ledger::kResultBytes;
   sample.is_declined = outcome.result.code != ledger::ResultCode::kOk;
-  if (hold_amount > 0 && !sample.is_declined) factory.add_open_hold({subject_number, hold_amount, sample.send_time_ns});
+  if (hold_amount > 0 && !sample.is_declined) factory.add_open_hold({hold_id, hold_amount, sample.send_time_ns});
 }
 
 }  // namespace flatlog::bench

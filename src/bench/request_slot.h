@@ -20,9 +20,10 @@ struct alignas(kCacheLineBytes) RequestSlot {
 
   Sample sample;
   Outcome outcome;
-  std::uint64_t subject_number = 0;  // The id of a hold, or the account index of a deposit.
-  std::uint32_t hold_amount = 0;     // 0 unless the request is a hold.
-  std::uint32_t session_index = 0;   // In its group.
+  std::uint64_t item_index = 0;     // Of a funder's request, such as the account of a deposit.
+  std::uint64_t hold_id = 0;        // See OpenHold.
+  std::uint32_t hold_amount = 0;    // 0 unless the request is a hold.
+  std::uint32_t session_index = 0;  // In its group.
   std::atomic<bool> is_finished = false;
 };
 

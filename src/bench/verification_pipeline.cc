@@ -32,7 +32,8 @@ std::optional<T> take_front(std::mutex& mutex, std::deque<T>& queue) {
 
 VerificationPipeline::VerificationPipeline(const Config& config, Network& network, const VerifierOptions& options,
                                            std::uint64_t run_id, double expected_request_count, double peak_rate)
-    : record_pool_(count_pre_touched_requests(expected_request_count, peak_rate)),
+    : may_defer_(expected_request_count * (sizeof(LogRecord) + sizeof(Outcome)) <= kMaxDeferredBytes),
+      record_pool_(count_pre_touched_requests(expected_request_count, peak_rate)),
       outcome_pool_(count_pre_touched_requests(expected_request_count, peak_rate)),
       unpublished_records_(record_pool_.take_batch()),
       verifier_(options),
@@ -40,9 +41,8 @@ VerificationPipeline::VerificationPipeline(const Config& config, Network& networ
       follower_(config, network, {options.first_index, 0, [this, run_id](const Entry& entry, Nanoseconds /*time_ns*/) {
                                     add_record(make_log_record(entry, run_id));
                                   }}) {
-  const bool may_defer = expected_request_count * (sizeof(LogRecord) + sizeof(Outcome)) <= kMaxDeferredBytes;
-  model_thread_.start_thread("bench-model", {}, [this, may_defer](const std::stop_token& stop) {
-    if (may_defer) set_idle_priority();
+  model_thread_.start_thread("bench-model", {}, [this](const std::stop_token& stop) {
+    if (may_defer_) set_idle_priority();
     while (!stop.stop_requested()) {
       if (!verify_next_batch()) sleep_for(kIdleSleepNs);
     }
@@ -67,6 +67,11 @@ void VerificationPipeline::add_outcomes(std::span<const Outcome> outcomes, Index
   std::ranges::copy(outcomes, batch.begin());
   const std::scoped_lock lock(mutex_);
   outcome_batches_.push_back({batch, min_future_index});
+}
+
+bool VerificationPipeline::has_competing_backlog() {
+  const std::scoped_lock lock(mutex_);
+  return !may_defer_ && !record_batches_.empty() && !outcome_batches_.empty();
 }
 
 // Takes input from the side that is behind, so that the verifier holds little. Returns false if it has none.

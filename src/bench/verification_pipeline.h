@@ -24,6 +24,9 @@ class VerificationPipeline {
   // `min_future_index`.
   void add_outcomes(std::span<const Outcome> outcomes, Index min_future_index);
 
+  // Returns whether the model has input left and takes CPU time from others for it.
+  [[nodiscard]] bool has_competing_backlog();
+
   [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }
 
   // Call after the last add_outcomes, once the log follower has finished. Waits for the model.
@@ -39,6 +42,7 @@ class VerificationPipeline {
   void publish_records();
   bool verify_next_batch();
 
+  bool may_defer_;
   BatchPool<LogRecord> record_pool_;
   BatchPool<Outcome> outcome_pool_;
   std::span<LogRecord> unpublished_records_;  // The log follower's.

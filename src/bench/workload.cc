@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "base/check.h"
-#include "base/units.h"
+#include "bench/histogram.h"
 
 namespace flatlog::bench {
 namespace {
@@ -23,6 +23,9 @@ constexpr std::array kFaultTargetNames{"leader", "follower", "observer"};
 constexpr double kMaxDurationSeconds = 86400;
 constexpr double kMaxWeight = 1e12;
 constexpr double kMaxZipfExponent = 100;
+constexpr std::int64_t kMaxHoldTimeoutMs = 40 * 86'400'000LL;
+// Covers the holds that stay open because their closes are in flight or were refused.
+constexpr Nanoseconds kMinHoldBacklogNs = 2 * kSecond;
 
 struct Range {
   double minimum = 0;
@@ -188,13 +191,17 @@ Fault parse_fault(const toml::node& node, const Workload& workload) {
 
 Workload parse_document(const toml::table& document) {
   const TableReader reader(document, "the workload",
-                           {"seed", "connection_count", "account_count", "warmup_s", "observer_count",
-                            "subscriber_count", "phase", "fault"});
+                           {"seed", "connection_count", "account_count", "warmup_s", "hold_timeout_ms",
+                            "initial_hold_count", "observer_count", "subscriber_count", "phase", "fault"});
   Workload workload;
   workload.seed = reader.read_integer("seed", 0, std::numeric_limits<std::int64_t>::max());
   workload.connection_count = reader.read_integer("connection_count", 1, 100'000);
   workload.account_count = reader.read_integer("account_count", 1, 1'000'000'000);
   workload.warmup_ns = convert_duration(reader.read_number("warmup_s", {0, kMaxDurationSeconds}), kSecond);
+  workload.hold_timeout_ns = static_cast<Nanoseconds>(reader.read_integer("hold_timeout_ms", 1, kMaxHoldTimeoutMs,
+                                                                          workload.hold_timeout_ns / kMillisecond)) *
+                             kMillisecond;
+  workload.initial_hold_count = reader.read_integer("initial_hold_count", 0, 400'000'000, 0);
   workload.observer_count = reader.read_integer("observer_count", 0, 40, 0);
   workload.subscriber_count = reader.read_integer("subscriber_count", 0, 2000, 0);
   for (const toml::node& node : reader.read_array("phase", "[[phase]]")) workload.phases.push_back(parse_phase(node));
@@ -228,6 +235,23 @@ Nanoseconds Workload::get_duration_ns() const {
 }
 
 double Workload::get_peak_rate() const { return std::ranges::max_element(phases, {}, &Phase::rate)->rate; }
+
+double Workload::get_peak_hold_rate() const {
+  double rate = 0;
+  for (const Phase& phase : phases) rate = std::max(rate, phase.rate * phase.get_fraction(Operation::kHold));
+  return rate;
+}
+
+Nanoseconds Workload::estimate_hold_backlog_ns() const {
+  const auto compute_growth_rate = [](const Phase& phase) {
+    const double closing_fraction = phase.get_fraction(Operation::kRelease) + phase.get_fraction(Operation::kSettle);
+    return phase.rate * std::max(phase.get_fraction(Operation::kHold) - closing_fraction, 0.0);
+  };
+  double growth_count = compute_growth_rate(phases.front()) * convert_to_seconds(warmup_ns);
+  for (const Phase& phase : phases) growth_count += compute_growth_rate(phase) * convert_to_seconds(phase.duration_ns);
+  const double growth_s = growth_count == 0 ? 0 : growth_count / get_peak_hold_rate();
+  return std::min(hold_timeout_ns, convert_duration(growth_s, kSecond) + kMinHoldBacklogNs);
+}
 
 Workload parse_workload(std::string_view text, std::string_view file_name) {
   try {

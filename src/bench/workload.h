@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/units.h"
 #include "flatlog/types.h"
 
 namespace flatlog::bench {
@@ -72,6 +73,8 @@ struct Workload {
   std::size_t connection_count = 0;
   std::uint64_t account_count = 0;
   Nanoseconds warmup_ns = 0;
+  Nanoseconds hold_timeout_ns = 2 * kSecond;
+  std::uint64_t initial_hold_count = 0;
   std::size_t observer_count = 0;
   std::size_t subscriber_count = 0;
   std::vector<Phase> phases;
@@ -80,6 +83,11 @@ struct Workload {
   // Of the phases, without warmup.
   [[nodiscard]] Nanoseconds get_duration_ns() const;
   [[nodiscard]] double get_peak_rate() const;
+  // Returns the holds per second of the phase that creates the most.
+  [[nodiscard]] double get_peak_hold_rate() const;
+  // Returns a duration such that the holds that are open at once, without the initial ones, are at most those created
+  // during it at the peak hold rate.
+  [[nodiscard]] Nanoseconds estimate_hold_backlog_ns() const;
 };
 
 // Both throw Error, with the file name and line, for a syntax error, an unknown key or an impossible value.

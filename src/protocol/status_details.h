@@ -63,7 +63,7 @@ struct StatusDetails {
   Nanoseconds log_time_ns = 0;
   Nanoseconds wall_clock_offset_ns = 0;  // The node's wall clock minus log time.
   Nanoseconds log_time_slowdown_ns = 0;  // What log time has yet to lose by running at half speed.
-  std::uint64_t log_written_bytes = 0;  // Both since the process started.
+  std::uint64_t log_written_bytes = 0;   // Both since the process started.
   std::uint64_t snapshot_written_bytes = 0;
 
   [[nodiscard]] bool has_clock_disagreement() const {

@@ -82,6 +82,30 @@ TEST_F(BenchTest, VerifiesARunWithOverlappingFaultsAndRemovesItsData) {
   EXPECT_TRUE(std::filesystem::is_empty(data_directory_));
 }
 
+TEST_F(BenchTest, ClosesInitialHoldsWithoutADecline) {
+  const std::filesystem::path path = directory_.get_path() / "workload.toml";
+  std::ofstream(path) << R"(
+seed = 1
+connection_count = 8
+account_count = 500
+initial_hold_count = 3000
+hold_timeout_ms = 604800000
+warmup_s = 0
+
+[[phase]]
+duration_s = 0.3
+rate = 1000
+arrival = "uniform"
+account_zipf = 0
+mix = { settle = 1 }
+sizes = [[64, 1]]
+)";
+  const CommandResult result = run_flatlog(make_arguments(path));
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json()["declined_count"], 0);
+  EXPECT_EQ(result.parse_json()["verification"]["checked_command_count"], 500 + 3000 + 300);
+}
+
 TEST_F(BenchTest, ThreadStallDelaysACompactLeaderAndNeedsFaultInjection) {
   Arguments arguments = make_arguments(write_workload(R"(
 [[fault]]

@@ -130,7 +130,35 @@ TEST(RequestFactoryTest, NeverNamesAHoldThatIsAboutToExpire) {
   RequestFactory factory(workload, plan_groups(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
   factory.add_open_hold({1000, 5, 0});
   factory.add_open_hold({2000, 5, kSecond});
-  EXPECT_EQ(factory.make_request(0, kHoldTimeoutNs - kMillisecond).request.hold_id.high, 2000);
+  EXPECT_EQ(factory.make_request(0, workload.hold_timeout_ns - kMillisecond).request.hold_id.high, 2000);
+}
+
+TEST(RequestFactoryTest, WithInitialHoldsClosesEachOpenHoldOnceInRandomOrder) {
+  Workload workload = load_example("production");
+  workload.initial_hold_count = 1000;
+  workload.phases[0].mix = {0, 1, 0, 0};
+  Arena arena(kGibibyte);
+  RequestFactory factory(workload, plan_groups(workload, 1, kUnlimitedSlots).front(), {.run_id = 1}, arena);
+  std::vector<std::uint64_t> opened_ids;
+  while (opened_ids.size() < workload.initial_hold_count) {
+    const ledger::Request& hold = factory.make_initial_hold().request;
+    ASSERT_EQ(hold.timeout_ms, 604'800'000);
+    opened_ids.push_back(hold.hold_id.high);
+    factory.add_open_hold({hold.hold_id.high, hold.amount, 0});
+  }
+  std::vector<std::uint64_t> closed_ids(opened_ids.size());
+  for (std::uint64_t& id : closed_ids) id = factory.make_request(0, 3600 * kSecond).request.hold_id.high;
+  const auto is_in_newer_half = [&](std::uint64_t id) { return id >= opened_ids[500]; };
+  EXPECT_NEAR(static_cast<double>(std::ranges::count_if(std::span(closed_ids).first(200), is_in_newer_half)), 100, 30);
+  std::ranges::sort(closed_ids);
+  EXPECT_EQ(closed_ids, opened_ids);
+}
+
+TEST(LoadPlanTest, GroupsTogetherHaveAllInitialHolds) {
+  std::uint64_t hold_count = 0;
+  for (const GroupPlan& plan : plan_groups(load_example("production"), 250, kUnlimitedSlots))
+    hold_count += plan.initial_hold_count;
+  EXPECT_EQ(hold_count, 20'000'000);
 }
 
 TEST(RequestBatchTest, GroupsRequestsBySessionAndKeepsTheirOrder) {
@@ -175,6 +203,14 @@ TEST(ClusterSizingTest, PeakHasTwoSecondsOfRingAndALogThatWraps) {
   EXPECT_EQ(find_override(overrides, "segment_size_mib"), 128);
   EXPECT_LT(find_override(overrides, "segment_count"), 22);  // The entries of the 30 s alone fill 22 segments.
   EXPECT_GT(find_override(overrides, "max_sessions"), 2000);
+}
+
+TEST(ClusterSizingTest, LongLivedHoldsNeedRoomOnlyForTheirGrowthDuringTheRun) {
+  const auto overrides =
+      size_cluster(load_example("production"), {Profile::kDisk, 5}, {128 * kGibibyte, 60 * kGibibyte});
+  // 18,000 more holds are opened than closed in each of 65 s.
+  EXPECT_THAT(find_override(overrides, "ledger.reserved_time_ordered_holds"),
+              testing::AllOf(testing::Gt(21'170'000), testing::Lt(23'000'000)));
 }
 
 TEST(ClusterSizingTest, HighPipelinedRateKeepsMoreGeneratorCpus) {
