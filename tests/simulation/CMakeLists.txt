@@ -50,7 +50,7 @@ target_link_libraries(flatlog_scenarios PUBLIC flatlog_simulation GTest::gtest_m
 add_executable(simulation_test)
 target_link_libraries(simulation_test PRIVATE flatlog_scenarios)
 add_executable(mutation_test)
-target_link_libraries(mutation_test PRIVATE flatlog_mutations flatlog_scenarios)
+target_link_libraries(mutation_test PRIVATE flatlog_mutations flatlog_scenarios flatlog_raft_tests)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 
 # A sanitizer makes each seed several times slower, and adds nothing to the mutation tests.
@@ -75,7 +75,7 @@ function(flatlog_add_random_mutation_test name pattern)
                                                    PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: [^\n]*(${pattern})")
 endfunction()
 
-# The same for a bug that random runs need too many seeds for, and the scenario `test_name`.
+# The same for a bug that random runs need too many seeds for, and the scenario or Raft test `test_name`.
 function(flatlog_add_scenario_mutation_test name test_name pattern)
   add_test(NAME Mutation.${name} COMMAND mutation_test --gtest_filter=*.${test_name})
   set_tests_properties(Mutation.${name} PROPERTIES ENVIRONMENT FLATLOG_MUTATION=${name}
@@ -99,7 +99,6 @@ flatlog_add_random_mutation_test(serve_before_no_op "CHECK|${lost_commit}|refuse
 flatlog_add_random_mutation_test(skip_deduplication "applied twice|CHECK")
 flatlog_add_random_mutation_test(skip_log_comparison ${lost_commit})
 flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
-flatlog_add_random_mutation_test(verify_other_incarnation "${lost_commit}|no recovery")
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks
@@ -111,3 +110,7 @@ flatlog_add_scenario_mutation_test(settings_before_all_reports FirstSettingsWait
                                    "unexpected exit: the cluster uses")
 flatlog_add_scenario_mutation_test(unbounded_uncommitted_tail UncommittedEntriesDoNotFillTheLogOfAFastFollower "log_free=0")
 flatlog_add_scenario_mutation_test(vote_twice SimultaneousCandidatesShareNoVoter "two leaders")
+flatlog_add_scenario_mutation_test(install_discards_matching_log SnapshotDoesNotReplaceALogThatContinuesIt "FAILED")
+flatlog_add_scenario_mutation_test(truncate_during_write TruncationWaitsForTheWriteInFlight "FAILED")
+flatlog_add_scenario_mutation_test(unverified_replica_confirms_read UnverifiedReplicaConfirmsNothing "FAILED")
+flatlog_add_scenario_mutation_test(verify_other_incarnation RoundVerifiesOnlyTheIncarnationThatItRecorded "FAILED")

@@ -1,0 +1,248 @@
+#include "raft_fixture.h"
+
+namespace flatlog {
+namespace {
+
+using CommitTest = RaftTest;
+
+TEST_F(CommitTest, LeaderCountsItselfOnlyAfterItsSync) {
+  start_leader();
+  acknowledge_log({2});
+  EXPECT_FALSE(get_raft().can_serve());
+  sync_log();
+  EXPECT_TRUE(get_raft().can_serve());
+}
+
+TEST_F(CommitTest, FollowersCommitWithoutTheLeadersDisk) {
+  start_leader();
+  acknowledge_log({2, 3});
+  EXPECT_EQ(get_log().get_commit_index(), 2);
+}
+
+TEST_F(CommitTest, EntryOfAnEarlierTermIsNotCommittedByCounting) {
+  start_leader();
+  acknowledge_log({2, 3}, 1);
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+}
+
+TEST_F(CommitTest, LearnerAndUnverifiedVoterDoNotCount) {
+  start_serving_leader({.learner_count = 1});
+  const Index index = get_raft().append_entry(EntryType::kNoOp);
+  sync_log();
+  get_peer(2).recovery_state = RecoveryState::kUnverified;
+  acknowledge_log({2, 4});
+  EXPECT_LT(get_log().get_commit_index(), index);
+}
+
+TEST_F(CommitTest, AcknowledgementIsNotUpgradedWhenItsSenderIsVerified) {
+  start_leader();
+  sync_log();
+  get_peer(2).recovery_state = RecoveryState::kUnverified;
+  acknowledge_log({2});
+  get_peer(2).recovery_state = RecoveryState::kVerified;
+  acknowledge_log({2}, 1);
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+}
+
+TEST_F(CommitTest, NewIncarnationVoidsTheAcknowledgementsOfItsPredecessor) {
+  start_leader();
+  acknowledge_log({2});
+  get_peer(2) = {.incarnation_id = 7, .recovery_state = RecoveryState::kDamaged};
+  acknowledge_log({2}, 0);
+  sync_log();
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+}
+
+TEST_F(CommitTest, AcknowledgementOfAnEarlierTermOrBeyondTheLogIsIgnored) {
+  start_leader();
+  sync_log();
+  AppendResponse response = make_acknowledgement(2);
+  response.header.term = 1;
+  deliver_frame(2, view_bytes(response));
+  acknowledge_log({2}, 3);
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+}
+
+using ReplicationTest = RaftTest;
+
+TEST_F(ReplicationTest, RejectionRewindsOncePerStream) {
+  start_leader({.entry_count = 5});
+  AppendResponse rejection = make_acknowledgement(2, 3);
+  rejection.status = AppendStatus::kMismatch;
+  deliver_frame(2, view_bytes(rejection));
+  EXPECT_EQ(get_append_request(2).previous_id.index, 3);
+  forget_sent_frames();
+  deliver_frame(2, view_bytes(rejection));
+  EXPECT_FALSE(has_sent(2, PeerMessageType::kAppendRequest));
+}
+
+TEST_F(ReplicationTest, FollowerFarBehindIsToldToFetch) {
+  start_serving_leader({.entry_count = 2000});
+  AppendResponse rejection = make_acknowledgement(2, 0);
+  rejection.status = AppendStatus::kMismatch;
+  deliver_frame(2, view_bytes(rejection));
+  EXPECT_EQ(get_append_request(2).is_fetch_needed, 1);
+  acknowledge_log({2});
+  advance_time(kHeartbeatIntervalNs);
+  EXPECT_EQ(get_append_request(2).is_fetch_needed, 0);
+}
+
+TEST_F(ReplicationTest, UncommittedEntriesFitInTheSmallestRing) {
+  start_serving_leader();
+  EXPECT_TRUE(get_raft().has_room_for(0, 32 * kKibibyte));
+  get_peer(3).ring_size_log2 = 16;
+  advance_time(kHeartbeatIntervalNs, [&] { acknowledge_log({3}); });
+  EXPECT_FALSE(get_raft().has_room_for(0, 32 * kKibibyte));
+}
+
+TEST_F(ReplicationTest, LeaderStepsDownAtAHigherTerm) {
+  start_serving_leader();
+  AppendResponse response = make_acknowledgement(2);
+  response.header.term = 3;
+  deliver_frame(2, view_bytes(response));
+  EXPECT_FALSE(get_raft().is_leader());
+}
+
+TEST_F(ReplicationTest, LeaderStepsDownWithoutResponsesFromAMajority) {
+  start_serving_leader({.voter_count = 5});
+  advance_time(kSecond, [&] { acknowledge_log({2, 3}); });
+  ASSERT_TRUE(get_raft().is_leader());
+  advance_time(kElectionTimeoutNs + 2 * kHeartbeatIntervalNs, [&] { acknowledge_log({2}); });
+  EXPECT_FALSE(get_raft().is_leader());
+}
+
+class ReadTest : public RaftTest {
+ protected:
+  void request_read() {
+    round_ = get_raft().request_read_round();
+    run_cycle();
+  }
+  bool is_read_confirmed() { return get_raft().get_confirmed_read_round() >= round_; }
+
+ private:
+  std::uint64_t round_ = 0;
+};
+
+TEST_F(ReadTest, NeedsAMajority) {
+  start_serving_leader({.voter_count = 5, .learner_count = 1});
+  request_read();
+  acknowledge_log({2, 6});
+  EXPECT_FALSE(is_read_confirmed());
+  acknowledge_log({3});
+  EXPECT_TRUE(is_read_confirmed());
+}
+
+TEST_F(ReadTest, ResponseToAnEarlierRoundConfirmsNothing) {
+  start_serving_leader();
+  request_read();
+  const AppendResponse response = make_acknowledgement(2);
+  request_read();
+  deliver_frame(2, view_bytes(response));
+  EXPECT_FALSE(is_read_confirmed());
+}
+
+TEST_F(ReadTest, UnverifiedReplicaConfirmsNothing) {
+  start_serving_leader();
+  get_peer(2) = {.incarnation_id = 7, .recovery_state = RecoveryState::kUnverified};
+  get_peer(3) = {.incarnation_id = 8, .recovery_state = RecoveryState::kDamaged};
+  request_read();
+  acknowledge_log({2, 3});
+  EXPECT_FALSE(is_read_confirmed());
+}
+
+class TransferTest : public RaftTest {
+ protected:
+  void SetUp() override { start_serving_leader(); }
+};
+
+TEST_F(TransferTest, TargetCampaignsOnlyWithTheWholeCommittedLog) {
+  get_raft().append_entry(EntryType::kNoOp);
+  ASSERT_EQ(get_raft().start_transfer(2), Reason::kNone);
+  EXPECT_FALSE(get_raft().can_serve());
+  sync_log();
+  acknowledge_log({3});
+  EXPECT_FALSE(has_sent(2, PeerMessageType::kTimeoutNow));
+  acknowledge_log({2});
+  EXPECT_TRUE(has_sent(2, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(TransferTest, ServiceResumesAfterOneElectionTimeout) {
+  ASSERT_EQ(get_raft().start_transfer(2), Reason::kNone);
+  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({3}); });
+  EXPECT_TRUE(get_raft().can_serve());
+}
+
+TEST_F(TransferTest, SilentOrUnknownTargetIsRefused) {
+  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({3}); });
+  EXPECT_EQ(get_raft().start_transfer(2), Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(get_raft().start_transfer(4), Reason::kUnknownReplica);
+}
+
+TEST_F(TransferTest, LeaderWithAStalledDiskHandsOver) {
+  get_raft().append_entry(EntryType::kNoOp);
+  get_disk().is_stalled = true;
+  advance_time(kHeartbeatIntervalNs, [&] { acknowledge_log({2, 3}); });
+  EXPECT_TRUE(get_raft().is_transferring());
+}
+
+class MembershipChangeTest : public RaftTest {
+ protected:
+  void SetUp() override { start_serving_leader({.learner_count = 1}); }
+};
+
+TEST_F(MembershipChangeTest, AppliesFromItsAppend) {
+  ASSERT_EQ(get_raft().promote_learner(4), Reason::kNone);
+  sync_log();
+  acknowledge_log({2});
+  EXPECT_TRUE(get_log().has_uncommitted_membership());
+  acknowledge_log({4});
+  EXPECT_FALSE(get_log().has_uncommitted_membership());
+}
+
+TEST_F(MembershipChangeTest, OnlyOneIsUncommitted) {
+  ASSERT_EQ(get_raft().promote_learner(4), Reason::kNone);
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kChangeInProgress);
+}
+
+TEST_F(MembershipChangeTest, TruncationRevertsIt) {
+  const EntryId previous_id = get_log().get_last_id();
+  ASSERT_EQ(get_raft().remove_member(3), Reason::kNone);
+  sync_log();
+  send_entries(2, 3, {.previous_id = previous_id}, {create_entry(previous_id, 3)});
+  EXPECT_TRUE(get_log().get_membership().has_voter(3));
+}
+
+TEST_F(MembershipChangeTest, IdIsNotReused) {
+  ASSERT_EQ(get_raft().remove_member(4), Reason::kNone);
+  acknowledge_log({2, 3});
+  EXPECT_EQ(get_raft().add_learner(4, make_address("other", 7000)), Reason::kReplicaIdUsed);
+}
+
+TEST_F(MembershipChangeTest, RemovalLeavesAWorkingMajority) {
+  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2}); });
+  EXPECT_EQ(get_raft().remove_member(2), Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kNone);
+}
+
+TEST_F(MembershipChangeTest, RemovedLeaderDoesNotCountAndHandsOverAfterTheCommit) {
+  ASSERT_EQ(get_raft().remove_member(1), Reason::kNone);
+  sync_log();
+  advance_time(2 * kHeartbeatIntervalNs, [&] { acknowledge_log({2}); });
+  EXPECT_TRUE(get_log().has_uncommitted_membership());
+  EXPECT_FALSE(get_raft().is_transferring());
+  advance_time(kHeartbeatIntervalNs, [&] { acknowledge_log({2, 3}); });
+  EXPECT_TRUE(get_raft().is_transferring());
+}
+
+TEST_F(MembershipChangeTest, LearnerThatAnswersWithoutProgressIsNotPromoted) {
+  const Index match_index = get_log().get_last_index();
+  advance_time(kSecond, [&] {
+    get_raft().append_entry(EntryType::kNoOp);
+    acknowledge_log({2, 3});
+    acknowledge_log({4}, match_index);
+  });
+  EXPECT_EQ(get_raft().promote_learner(4), Reason::kReplicaNotCaughtUp);
+}
+
+}  // namespace
+}  // namespace flatlog

@@ -1,0 +1,238 @@
+#include "raft_fixture.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::uint64_t kNewIncarnationId = 7;
+
+// All replicas have rebooted.
+class RecoveryQuorumTest : public RaftTest {
+ protected:
+  void start_pre_vote(TestReplicaOptions options = {.voter_count = 5}) {
+    options.recovery_state = RecoveryState::kUnverified;
+    start_replica(options);
+    wait_for_pre_vote();
+  }
+  // Grants every request for `duration_ns`, or until the replica leads. Returns whether it does.
+  bool is_elected_by(TestIds ids, Nanoseconds duration_ns = 2 * kRecoveryTimeoutNs) {
+    for (Nanoseconds elapsed_ns = 0; elapsed_ns < duration_ns && !get_raft().is_leader(); elapsed_ns += kMillisecond) {
+      advance_time(kMillisecond, [&] { grant_votes(ids); });
+    }
+    return get_raft().is_leader();
+  }
+};
+
+TEST_F(RecoveryQuorumTest, SilentVoterIsLeftOutAfterTheRecoveryTimeout) {
+  start_pre_vote();
+  EXPECT_FALSE(is_elected_by({2, 3, 4}, kRecoveryTimeoutNs - kElectionTimeoutNs));
+  EXPECT_TRUE(is_elected_by({2, 3, 4}, 2 * kElectionTimeoutNs));
+}
+
+TEST_F(RecoveryQuorumTest, OneRefusalPreventsIt) {
+  start_pre_vote();
+  advance_time(2 * kRecoveryTimeoutNs, [&] {
+    deliver_frame(5, view_bytes(make_vote_response(5, 0)));
+    grant_votes({2, 3, 4});
+  });
+  EXPECT_EQ(get_term(), 1);
+}
+
+TEST_F(RecoveryQuorumTest, DamagedVoterIsLeftOutAtOnce) {
+  start_pre_vote();
+  get_peer(5).recovery_state = RecoveryState::kDamaged;
+  deliver_frame(5, view_bytes(make_vote_response(5, 0)));
+  EXPECT_TRUE(is_elected_by({2, 3, 4}, kHeartbeatIntervalNs));
+}
+
+TEST_F(RecoveryQuorumTest, BareMajorityNeedsAnUnexpiredPermission) {
+  start_pre_vote();
+  get_raft().allow_bare_majority(kElectionTimeoutNs);
+  EXPECT_FALSE(is_elected_by({2, 3}));
+  EXPECT_EQ(get_status().wait_reason, WaitReason::kBareMajority);
+  get_raft().allow_bare_majority(kSecond);
+  EXPECT_TRUE(is_elected_by({2, 3}));
+}
+
+TEST_F(RecoveryQuorumTest, TwoVotersAreEnoughUnlessThereIsALearner) {
+  start_pre_vote({.voter_count = 2});
+  EXPECT_TRUE(is_elected_by({2}));
+  start_pre_vote({.voter_count = 2, .learner_count = 1});
+  EXPECT_FALSE(is_elected_by({2}));
+}
+
+TEST_F(RecoveryQuorumTest, OneVoterWaitsIfTheConfigurationListsAnUnknownReplica) {
+  start_pre_vote({.voter_count = 1, .highest_configured_id = 2});
+  EXPECT_FALSE(is_elected_by({}));
+}
+
+TEST_F(RecoveryQuorumTest, FirstElectionNeedsEveryVoter) {
+  start_pre_vote({.voter_count = 5, .entry_count = 0});
+  EXPECT_FALSE(is_elected_by({2, 3, 4}));
+  EXPECT_TRUE(is_elected_by({2, 3, 4, 5}));
+}
+
+TEST_F(RecoveryQuorumTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
+  start_pre_vote({});
+  grant_votes({2, 3, 2});
+  get_peer(3).incarnation_id = kNewIncarnationId;
+  grant_votes({3});
+  EXPECT_EQ(get_role(), Role::kCandidate);
+}
+
+TEST_F(RecoveryQuorumTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
+  start_pre_vote({});
+  grant_votes({2, 3, 2});
+  advance_time(5 * kElectionTimeoutNs);
+  EXPECT_FALSE(request_pre_vote(2, 3, get_log().get_last_id()));
+  grant_votes({3});
+  advance_time(4 * kElectionTimeoutNs, [&] { acknowledge_log({2}); });
+  EXPECT_EQ(get_role(), Role::kLeader);
+}
+
+TEST_F(RecoveryQuorumTest, LeaderIsVerifiedOnceTheWholeSetHasStoredItsNoOp) {
+  start_leader({.voter_count = 5, .recovery_state = RecoveryState::kUnverified});
+  sync_log();
+  acknowledge_log({2, 3, 4});
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+  acknowledge_log({5});
+  EXPECT_TRUE(get_raft().can_serve());
+}
+
+TEST_F(RecoveryQuorumTest, VoterThatAnswersWithoutCatchingUpIsLeftOut) {
+  start_leader({.voter_count = 5, .recovery_state = RecoveryState::kUnverified});
+  advance_time(kRecoveryTimeoutNs + kElectionTimeoutNs, [&] {
+    sync_log();
+    acknowledge_log({2, 3, 4});
+    acknowledge_log({5}, 0);
+  });
+  EXPECT_TRUE(get_raft().can_serve());
+}
+
+class RejoinTest : public RaftTest {
+ protected:
+  RecoveryState get_recovery_state() { return get_status().recovery_state; }
+  // As the leader of term 2, replica 2 appends an incarnation record.
+  void receive_record(ReplicaId id, std::uint64_t incarnation_id) {
+    const EntryId previous_id = get_log().get_last_id();
+    send_entries(2, 2, {.previous_id = previous_id},
+                 {create_entry(previous_id, 2, encode_incarnation_record({id, incarnation_id}))});
+    sync_log();
+  }
+  void announce_round(Index rejoin_index, std::uint64_t incarnation_id = get_first_incarnation_id(1)) {
+    send_entries(2, 2,
+                 {.previous_id = get_log().get_last_id(),
+                  .commit_index = rejoin_index,
+                  .rejoin_index = rejoin_index,
+                  .recipient_incarnation_id = incarnation_id});
+  }
+};
+
+TEST_F(RejoinTest, RoundVerifiesOnlyTheIncarnationThatItRecorded) {
+  start_replica({.recovery_state = RecoveryState::kUnverified});
+  announce_round(1, kNewIncarnationId);
+  EXPECT_EQ(get_recovery_state(), RecoveryState::kUnverified);
+  announce_round(1);
+  EXPECT_EQ(get_recovery_state(), RecoveryState::kVerified);
+}
+
+TEST_F(RejoinTest, VerificationWaitsUntilTheRoundIsDurable) {
+  start_replica({.recovery_state = RecoveryState::kDamaged});
+  get_disk().durable_index = 0;
+  announce_round(1);
+  EXPECT_EQ(get_recovery_state(), RecoveryState::kDamaged);
+  sync_log();
+  EXPECT_EQ(get_recovery_state(), RecoveryState::kVerified);
+}
+
+TEST_F(RejoinTest, VerificationWaitsForTheCommitOfTheIncarnationRecord) {
+  start_replica({.recovery_state = RecoveryState::kUnverified});
+  receive_record(2, get_first_incarnation_id(2));
+  announce_round(2);
+  receive_record(1, get_first_incarnation_id(1));
+  announce_round(2);
+  EXPECT_EQ(get_recovery_state(), RecoveryState::kUnverified);
+  announce_round(3);
+  EXPECT_EQ(get_recovery_state(), RecoveryState::kVerified);
+}
+
+TEST_F(RejoinTest, ReadOnlyReplicaSavesNothingUntilARoundForItCommits) {
+  start_replica({.recovery_state = RecoveryState::kDamaged});
+  get_disk().is_read_only = true;
+  get_peer(2).recovery_state = RecoveryState::kVerified;
+  announce_round(1, kNewIncarnationId);
+  EXPECT_FALSE(get_raft().is_repair_allowed());
+  announce_round(1);
+  EXPECT_TRUE(get_raft().is_repair_allowed());
+  EXPECT_EQ(get_term(), 1);
+}
+
+TEST_F(RejoinTest, SupersededReplicaTakesANewIncarnation) {
+  start_replica();
+  receive_record(1, kNewIncarnationId);
+  const PeerHeader header = get_append_response(2).header;
+  EXPECT_EQ(header.recovery_state, RecoveryState::kUnverified);
+  EXPECT_NE(header.incarnation_id, get_first_incarnation_id(1));
+}
+
+TEST_F(RejoinTest, SupersededVoterDoesNotCountUntilItsRecordIsTruncated) {
+  start_replica();
+  const EntryId previous_id = get_log().get_last_id();
+  receive_record(3, kNewIncarnationId);
+  wait_for_pre_vote();
+  grant_votes({3});
+  EXPECT_EQ(get_role(), Role::kPreCandidate);
+  send_entries(2, 3, {.previous_id = previous_id}, {create_entry(previous_id, 3)});
+  wait_for_pre_vote();
+  grant_votes({3});
+  EXPECT_EQ(get_role(), Role::kCandidate);
+}
+
+TEST_F(RejoinTest, RoundIsAnnouncedOnlyAfterItsCommit) {
+  start_serving_leader();
+  get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kUnverified};
+  advance_time(kElectionTimeoutNs / 2, [&] { acknowledge_log({3}); });
+  EXPECT_EQ(get_append_request(3).rejoin_index, 0);
+  sync_log();
+  advance_time(kHeartbeatIntervalNs, [&] { acknowledge_log({2}); });
+  EXPECT_EQ(get_append_request(3).rejoin_index, get_log().get_last_index());
+  EXPECT_EQ(get_append_request(3).recipient_incarnation_id, kNewIncarnationId);
+}
+
+TEST_F(RejoinTest, RecordsStartOnceEveryMemberUnderstandsThem) {
+  start_serving_leader({.learner_count = 1, .peer_feature_level = 0});
+  get_peer(2).feature_level = get_peer(3).feature_level = 1;
+  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3, 4}); });
+  EXPECT_FALSE(get_log().has_incarnation_records());
+  get_peer(4).feature_level = 1;
+  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3, 4}); });
+  EXPECT_TRUE(get_log().has_incarnation_records());
+}
+
+TEST_F(RejoinTest, IncarnationIsRecordedOnlyAfterItHasStoredACommittedRound) {
+  start_serving_leader({.peer_feature_level = 1});
+  get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kDamaged, .feature_level = 1};
+  advance_time(kElectionTimeoutNs, [&] {
+    sync_log();
+    acknowledge_log({2});
+    acknowledge_log({3}, 0);
+  });
+  EXPECT_EQ(get_log().find_incarnation_id(3), 0);
+  advance_time(kHeartbeatIntervalNs, [&] { acknowledge_log({3}); });
+  EXPECT_EQ(get_log().find_incarnation_id(3), kNewIncarnationId);
+}
+
+TEST(IncarnationTableTest, RecordOfARemovedReplicaMakesRoomForAMember) {
+  Membership membership;
+  IncarnationTable table;
+  for (ReplicaId id = 1; id <= 3 * kMaxMembers; ++id) {
+    if (membership.member_count == kMaxMembers) membership.remove_member(id - 1);
+    membership.add_member({id, 1});
+    table.store_record({id, get_first_incarnation_id(id)}, membership);
+  }
+  for (const Member& member : membership.get_members()) {
+    EXPECT_EQ(table.find_incarnation_id(member.id), get_first_incarnation_id(member.id));
+  }
+}
+
+}  // namespace
+}  // namespace flatlog
