@@ -34,7 +34,7 @@ DirectoryIdentity create_identity(const StorageOptions& options, const Disk& log
 // Whether the metadata file or a written segment exists. An interrupted format leaves neither.
 bool holds_replica_data(Disk& disk) {
   if (open_existing_file(disk, kMetadataFileName)) return true;
-  const AlignedBuffer buffer(get_slot_size(disk));
+  const AlignedBuffer buffer(get_slot_size_bytes(disk));
   for (std::size_t number = 0; const auto file = open_existing_file(disk, get_segment_name(number)); ++number) {
     const Bytes block = buffer.read_file(*file, 0);
     if (block.size() < sizeof(BatchHeader)) continue;

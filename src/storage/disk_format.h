@@ -127,7 +127,7 @@ std::optional<Record> decode_record(Bytes bytes, std::uint64_t salt) {
 }
 
 // The size of a slot that holds one record, and a multiple of every block size that `disk` accepts.
-inline std::size_t get_slot_size(const Disk& disk) {
+inline std::size_t get_slot_size_bytes(const Disk& disk) {
   return std::max(kDiskBufferAlignment, disk.get_block_size_bytes());
 }
 

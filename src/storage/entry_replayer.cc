@@ -50,6 +50,8 @@ EntryId EntryReplayer::finish_replay() {
 }
 
 EntryId EntryReplayer::get_entry_id(Index index) const {
+  CHECK_GE(index, delivered_id_.index);
+  CHECK_LE(index, get_last_index());
   return index == delivered_id_.index ? delivered_id_ : pending_entries_[index - delivered_id_.index - 1].id;
 }
 
@@ -74,6 +76,7 @@ void EntryReplayer::deliver_entries(Index last_index) {
   while (delivered_id_.index < last_index) {
     const std::optional<Entry> entry = take_entry(bytes);
     if (!entry) break;
+    CHECK_EQ(entry->header.index, delivered_id_.index + 1);
     on_entry_(*entry);
     delivered_id_ = pending_entries_.front().id;
     delivered_offset_ = pending_entries_.front().end_offset;

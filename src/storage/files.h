@@ -22,6 +22,7 @@ inline std::unique_ptr<File> open_existing_file(Disk& disk, const std::string& n
 // Durably writes `record`, padded with zeros to `size_bytes`.
 template <FixedLayout Record>
 void write_record(File& file, std::uint64_t offset, std::size_t size_bytes, Record record, std::uint64_t salt) {
+  CHECK_GE(size_bytes, sizeof(Record));
   const AlignedBuffer buffer(size_bytes);
   encode_record(record, salt, buffer.get_bytes());
   file.write_at(offset, buffer.get_bytes());

@@ -3,7 +3,7 @@
 namespace flatlog {
 
 HardStateWriter::HardStateWriter(const StorageOptions& options, const Disk& disk, Arena& arena)
-    : options_(options), buffer_(arena.allocate_array<std::byte>(get_slot_size(disk), kDiskBufferAlignment)) {}
+    : options_(options), buffer_(arena.allocate_array<std::byte>(get_slot_size_bytes(disk), kDiskBufferAlignment)) {}
 
 void HardStateWriter::open_file(const MetadataFile& metadata) {
   CHECK(metadata.has_file());

@@ -29,7 +29,7 @@ std::optional<Batch> read_start_batch(const SegmentSet& segments, const Metadata
 }
 
 void set_segment_range(const SegmentSet& segments, LogPosition start_position, LogScan& scan) {
-  const std::size_t segment_size_bytes = segments.get_segment_size();
+  const std::size_t segment_size_bytes = segments.get_segment_size_bytes();
   scan.end_sequence = (scan.last_batch.position / segment_size_bytes) + 1;
   scan.first_sequence = start_position / segment_size_bytes;
   while (scan.first_sequence > 0 && segments.find_segment((scan.first_sequence - 1) * segment_size_bytes) != nullptr) {
@@ -80,9 +80,9 @@ std::string describe_lost_range(LogPosition end_position, LogPosition durable_po
 LogPosition find_durable_position(const SegmentSet& segments, const Segment& segment, std::uint64_t offset,
                                   std::uint64_t write_generation, const AlignedBuffer& buffer) {
   LogPosition durable_position = 0;
-  for (; offset < segments.get_segment_size(); offset += buffer.get_bytes().size()) {
+  for (; offset < segments.get_segment_size_bytes(); offset += buffer.get_bytes().size()) {
     const Bytes bytes = buffer.read_file(*segment.file, offset);
-    for (std::size_t start = 0; start < bytes.size(); start += segments.get_block_size()) {
+    for (std::size_t start = 0; start < bytes.size(); start += segments.get_block_size_bytes()) {
       const auto header = segments.decode_batch_header(bytes.subspan(start), offset + start);
       if (header && header->write_generation == write_generation) {
         durable_position = std::max(durable_position, header->durable_position);
@@ -96,7 +96,7 @@ LogPosition find_durable_position(const SegmentSet& segments, const Segment& seg
 bool is_batch_unreadable(const SegmentSet& segments, const Segment& segment, std::uint64_t offset,
                          LogPosition position) {
   try {
-    const AlignedBuffer block(segments.get_block_size());
+    const AlignedBuffer block(segments.get_block_size_bytes());
     segment.file->read_at(offset, block.get_bytes());
     const auto header = segments.decode_batch_header(block.get_bytes(), offset);
     if (header && header->position == position)
@@ -135,14 +135,14 @@ std::string find_damage_without_marker(const SegmentSet& segments, const Metadat
   if (!scan.damage.empty()) return scan.damage;
   if (metadata.has_corrupt_record()) return "a metadata record is corrupt";
   const LogPosition end_position = scan.last_batch.get_end_position();
-  const std::uint64_t end_sequence = end_position / segments.get_segment_size();
-  const AlignedBuffer buffer(round_up(transfer_size_bytes, segments.get_block_size()));
+  const std::uint64_t end_sequence = end_position / segments.get_segment_size_bytes();
+  const AlignedBuffer buffer(round_up(transfer_size_bytes, segments.get_block_size_bytes()));
   for (const Segment& segment : segments.get_segments()) {
     const bool is_free_or_older = segment.sequence == kNoSequence || segment.sequence < end_sequence;
     if (!segment.file || (segment.is_header_intact && is_free_or_older)) continue;
-    const std::uint64_t offset = segment.sequence == end_sequence ? end_position % segments.get_segment_size() : 0;
+    const std::uint64_t offset = segment.sequence == end_sequence ? end_position % segments.get_segment_size_bytes() : 0;
     const bool may_hold_next_batch = segment.sequence == end_sequence ||
-                                     (!segment.is_header_intact && end_position % segments.get_segment_size() == 0);
+                                     (!segment.is_header_intact && end_position % segments.get_segment_size_bytes() == 0);
     if (may_hold_next_batch && is_batch_unreadable(segments, segment, offset, end_position)) {
       return fmt::format("the device cannot read the log at position {}", end_position);
     }

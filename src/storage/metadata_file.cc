@@ -24,7 +24,7 @@ void check_format_version(const Disk& disk, Bytes first_slot, Bytes second_slot)
 void check_geometry(const Disk& disk, const DirectoryIdentity& identity) {
   const std::size_t block_size_bytes = identity.block_size_bytes;
   if (block_size_bytes == 0 || block_size_bytes % disk.get_block_size_bytes() != 0 ||
-      get_slot_size(disk) % block_size_bytes != 0 || identity.segment_size_bytes == 0 ||
+      get_slot_size_bytes(disk) % block_size_bytes != 0 || identity.segment_size_bytes == 0 ||
       identity.segment_size_bytes % block_size_bytes != 0) {
     throw_error(
         "{} was written with block_size_bytes={} and segment_size_bytes={}, which a device with block_size_bytes={} "
@@ -36,7 +36,7 @@ void check_geometry(const Disk& disk, const DirectoryIdentity& identity) {
 }  // namespace
 
 std::optional<MetadataFile> MetadataFile::open_file(Disk& disk) {
-  MetadataFile metadata(open_existing_file(disk, kMetadataFileName), get_slot_size(disk));
+  MetadataFile metadata(open_existing_file(disk, kMetadataFileName), get_slot_size_bytes(disk));
   if (!metadata.file_ || !metadata.load_identity(disk)) return std::nullopt;
   check_geometry(disk, metadata.identity_);
   metadata.load_record();
@@ -45,7 +45,7 @@ std::optional<MetadataFile> MetadataFile::open_file(Disk& disk) {
 
 MetadataFile MetadataFile::create_in_memory(const Disk& disk, const DirectoryIdentity& identity,
                                             const MetadataRecord& record) {
-  MetadataFile metadata(nullptr, get_slot_size(disk));
+  MetadataFile metadata(nullptr, get_slot_size_bytes(disk));
   metadata.identity_ = identity;
   metadata.record_ = record;
   return metadata;
@@ -64,6 +64,8 @@ void MetadataFile::create_file(Disk& disk) {
 }
 
 void MetadataFile::save_record(const MetadataRecord& record) {
+  CHECK(has_file());
+  CHECK_GE(record.term, record_.term);
   const std::uint64_t sequence = record_.sequence + 1;
   record_ = record;
   record_.sequence = sequence;

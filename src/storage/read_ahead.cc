@@ -20,7 +20,7 @@ std::size_t ReadAhead::read_bytes(LogPosition position, MutableBytes output, Log
 std::size_t ReadAhead::read_synchronously(LogPosition position, MutableBytes output) {
   const Segment* segment = segments_.find_segment(position);
   if (segment == nullptr) return 0;
-  return read_or_fill_zeros(*segment->file, position % segments_.get_segment_size(), output) < output.size()
+  return read_or_fill_zeros(*segment->file, position % segments_.get_segment_size_bytes(), output) < output.size()
              ? 0
              : output.size();
 }
@@ -50,9 +50,9 @@ void ReadAhead::start_reads(LogPosition end_position) {
       const Segment* segment = segments_.find_segment(position);
       if (segment == nullptr || position >= end_position) return;
       if (chunk.buffer.get_bytes().empty()) chunk.buffer = AlignedBuffer(chunk_size_bytes_);
-      const std::uint64_t offset = position % segments_.get_segment_size();
+      const std::uint64_t offset = position % segments_.get_segment_size_bytes();
       const MutableBytes target = chunk.buffer.get_bytes().first(
-          std::min({chunk_size_bytes_, segments_.get_segment_size() - offset, end_position - position}));
+          std::min({chunk_size_bytes_, segments_.get_segment_size_bytes() - offset, end_position - position}));
       chunk.read = segment->file->start_read(offset, target);
       chunk.unread = target;
     }

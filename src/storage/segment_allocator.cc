@@ -6,8 +6,8 @@ namespace flatlog {
 
 SegmentAllocator::SegmentAllocator(SegmentSet& segments, StorageStatistics& statistics)
     : segments_(segments), statistics_(statistics) {
-  statistics.block_size_bytes = segments.get_block_size();
-  statistics.capacity_bytes = segments.get_segments().size() * segments.get_segment_size();
+  statistics.block_size_bytes = segments.get_block_size_bytes();
+  statistics.capacity_bytes = segments.get_segments().size() * segments.get_segment_size_bytes();
 }
 
 // Prefers an unused segment to the oldest one, which retains as much history as possible.
@@ -23,13 +23,13 @@ Segment& SegmentAllocator::find_free_segment() const {
 
 File& SegmentAllocator::allocate_segment(const BatchHeader& first_batch, Nanoseconds now_ns) {
   CHECK(has_free_segment());
-  CHECK_EQ(first_batch.position % segments_.get_segment_size(), 0);
+  CHECK_EQ(first_batch.position % segments_.get_segment_size_bytes(), 0);
   Segment& segment = find_free_segment();
   CHECK(segment.file != nullptr);
   // The order keeps a reader from taking the recycled segment for a corrupt one.
   segment.first_index = first_batch.first_index;
   raise_atomic(statistics_.first_retained_index, segments_.find_first_index_above(0));
-  segment.sequence = first_batch.position / segments_.get_segment_size();
+  segment.sequence = first_batch.position / segments_.get_segment_size_bytes();
   --free_segment_count_;
   if (first_batch.position != 0) {
     statistics_.rollover_count.add();
@@ -41,7 +41,7 @@ File& SegmentAllocator::allocate_segment(const BatchHeader& first_batch, Nanosec
 // A durable batch that starts at or below snapshot_index + 1 makes all older segments unnecessary.
 void SegmentAllocator::count_free_segments(Index snapshot_index, LogPosition durable_position) {
   CHECK_LE(durable_position, end_position_);
-  const std::size_t segment_size_bytes = segments_.get_segment_size();
+  const std::size_t segment_size_bytes = segments_.get_segment_size_bytes();
   const std::uint64_t durable_end_sequence = round_up(durable_position, segment_size_bytes) / segment_size_bytes;
   first_needed_sequence_ = 0;
   for (const Segment& segment : segments_.get_segments()) {
@@ -64,7 +64,7 @@ void SegmentAllocator::set_end_position(LogPosition position) {
 }
 
 void SegmentAllocator::publish_free_bytes() {
-  const std::size_t segment_size_bytes = segments_.get_segment_size();
+  const std::size_t segment_size_bytes = segments_.get_segment_size_bytes();
   const std::uint64_t free_bytes =
       round_up(end_position_, segment_size_bytes) - end_position_ + (free_segment_count_ * segment_size_bytes);
   statistics_.free_bytes.store(free_bytes, std::memory_order_relaxed);

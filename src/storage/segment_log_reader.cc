@@ -15,6 +15,7 @@ SegmentLogReader::SegmentLogReader(const SegmentSet& segments, LogState& log_sta
       max_output_bytes_(std::max(transfer_size_bytes, kMaxEntryBytes)) {}
 
 LogReader::Result SegmentLogReader::read_entries(Index first_index, Index last_index) {
+  CHECK_LE(first_index, last_index);
   const std::atomic<Index>& first_retained_index = log_state_.statistics.first_retained_index;
   if (first_index < first_retained_index) return {.status = ReadStatus::kNotRetained};
   const LogTail tail = log_state_.durable_tail.load();
@@ -27,6 +28,8 @@ LogReader::Result SegmentLogReader::read_entries(Index first_index, Index last_i
     next_index_ = 0;
     return {.status = classify_failure(first_index)};
   }
+  CHECK_GT(next_index_, first_index);
+  CHECK_LE(next_index_ - 1, last_index);
   return {.entries = output_, .last_index = next_index_ - 1};
 }
 
@@ -44,7 +47,7 @@ bool SegmentLogReader::seek_index(Index index, const LogTail& tail) {
     end = begin;
     begin = run->previous_run_position;
   }
-  begin = std::max(begin, segments_.get_oldest_sequence() * segments_.get_segment_size());
+  begin = std::max(begin, segments_.get_oldest_sequence() * segments_.get_segment_size_bytes());
   if (begin >= end || !load_batch(search_run(index, begin, end))) return false;
   while (next_index_ < index && take_entry(unread_entries_)) ++next_index_;
   return next_index_ == index && !unread_entries_.empty();
@@ -52,7 +55,7 @@ bool SegmentLogReader::seek_index(Index index, const LogTail& tail) {
 
 // Returns the position of the last intact header in [begin, end) that starts at or below `index`, or `begin`.
 LogPosition SegmentLogReader::search_run(Index index, LogPosition begin, LogPosition end) {
-  const std::size_t block_size_bytes = segments_.get_block_size();
+  const std::size_t block_size_bytes = segments_.get_block_size_bytes();
   while (end - begin > block_size_bytes) {
     const LogPosition middle = begin + ((end - begin) / block_size_bytes / 2 * block_size_bytes);
     const auto header = batch_reader_.find_header(middle, end);

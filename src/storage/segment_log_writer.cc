@@ -17,7 +17,7 @@ std::size_t get_max_batch_bytes(const StorageOptions& options, std::size_t block
 }
 
 // The last batch of a segment is padded to the end of the segment.
-std::size_t get_buffer_size(std::size_t max_batch_bytes, std::size_t slot_size_bytes) {
+std::size_t get_buffer_size_bytes(std::size_t max_batch_bytes, std::size_t slot_size_bytes) {
   return round_up(max_batch_bytes, slot_size_bytes) + get_min_batch_capacity(slot_size_bytes);
 }
 
@@ -31,7 +31,7 @@ SegmentLogWriter::SegmentLogWriter(const StorageOptions& options, const StorageD
       snapshots_(snapshots),
       log_state_(log_state),
       max_batch_bytes_(get_max_batch_bytes(options, disk_.get_block_size_bytes())),
-      window_(options, get_buffer_size(max_batch_bytes_, get_slot_size(disk_)), arena),
+      window_(options, get_buffer_size_bytes(max_batch_bytes_, get_slot_size_bytes(disk_)), arena),
       marker_(devices.marker),
       hard_state_(options_, disk_, arena) {}
 
@@ -148,7 +148,7 @@ void SegmentLogWriter::publish_durable_batch(const BatchHeader& header) {
   marker_.store_state(marker_state_);
   log_state_.publish_tail(header);
   durable_index_.store(header.last_index, std::memory_order_release);
-  if (header.position % segments_->get_segment_size() == 0) {
+  if (header.position % segments_->get_segment_size_bytes() == 0) {
     allocator_->count_free_segments(snapshot_index_, marker_state_.log_position);
   }
 }
@@ -162,7 +162,7 @@ std::size_t SegmentLogWriter::submit_next_batch(Nanoseconds now_ns) {
   }
   // A term becomes durable before the entries that were published after it was saved.
   if (hard_state_.is_pending()) return 0;
-  const std::uint64_t offset = last_batch_.get_end_position() % segments_->get_segment_size();
+  const std::uint64_t offset = last_batch_.get_end_position() % segments_->get_segment_size_bytes();
   if (offset == 0 && !allocator_->has_free_segment()) {
     if (segment_wait_time_ns_ == 0) segment_wait_time_ns_ = now_ns;
     return 0;
@@ -170,7 +170,7 @@ std::size_t SegmentLogWriter::submit_next_batch(Nanoseconds now_ns) {
   segment_wait_time_ns_ = 0;
 
   const MutableBytes buffer = window_.get_next_buffer();
-  const MutableBytes capacity = buffer.first(std::min(max_batch_bytes_, segments_->get_segment_size() - offset));
+  const MutableBytes capacity = buffer.first(std::min(max_batch_bytes_, segments_->get_segment_size_bytes() - offset));
   const EntryRing::Copy copy = ring_.copy_entries(next_index_, published_index, capacity.subspan(sizeof(BatchHeader)));
   // After a truncation or reset, next_index_ is stale until the matching restart_after is accepted.
   if (copy.size_bytes == 0 || ring_.get_generation() != ring_generation_) return 0;
@@ -189,7 +189,7 @@ std::size_t SegmentLogWriter::submit_next_batch(Nanoseconds now_ns) {
 }
 
 void SegmentLogWriter::submit_last_batch(Bytes batch, Nanoseconds now_ns) {
-  const std::uint64_t offset = last_batch_.position % segments_->get_segment_size();
+  const std::uint64_t offset = last_batch_.position % segments_->get_segment_size_bytes();
   if (offset == 0) segment_file_ = &allocator_->allocate_segment(last_batch_, now_ns);
   const std::uint64_t token = window_.add_write(now_ns);
   // Published first, because a blocking submission can stall.

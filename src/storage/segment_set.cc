@@ -39,6 +39,7 @@ void SegmentSet::load_headers() {
 }
 
 void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end_sequence) {
+  CHECK_LE(first_sequence, end_sequence);
   for (Segment& segment : segments_) {
     if (segment.sequence < first_sequence || segment.sequence >= end_sequence) {
       segment.set_contents(kNoSequence, kNoIndex);
@@ -118,6 +119,7 @@ void SegmentSet::check_free_space() {
 }
 
 void SegmentSet::write_whole_file(Segment& segment, const StorageOptions& options) {
+  CHECK_EQ(segment.sequence.load(), kNoSequence);
   segment.file = disk_.open_file(segment.name);
   const std::size_t transfer_bytes = round_up(options.transfer_size_bytes, block_size_bytes_);
   const std::size_t sync_bytes = kTransfersPerSync * transfer_bytes;

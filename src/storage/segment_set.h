@@ -50,8 +50,8 @@ class SegmentSet {
   void prepare_free_segments(const StorageOptions& options);
   void sync_files();
 
-  [[nodiscard]] std::size_t get_block_size() const { return block_size_bytes_; }
-  [[nodiscard]] std::size_t get_segment_size() const { return segment_size_bytes_; }
+  [[nodiscard]] std::size_t get_block_size_bytes() const { return block_size_bytes_; }
+  [[nodiscard]] std::size_t get_segment_size_bytes() const { return segment_size_bytes_; }
   [[nodiscard]] std::uint64_t get_salt() const { return salt_; }
   [[nodiscard]] std::deque<Segment>& get_segments() { return segments_; }
   [[nodiscard]] const std::deque<Segment>& get_segments() const { return segments_; }

@@ -70,6 +70,7 @@ ChunkWriter::ChunkWriter(File& file, std::size_t start_offset, const SnapshotHea
       before_write_(std::move(before_write)),
       buffer_(header.chunk_size_bytes),
       free_space_(buffer_.get_bytes().subspan(kChecksumBytes)) {
+  CHECK_EQ(header.chunk_size_bytes % start_offset, 0);
   XXH3_64bits_reset(&content_hash_);
 }
 

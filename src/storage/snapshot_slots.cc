@@ -22,13 +22,14 @@ bool has_valid_chunk_size(const SnapshotHeader& header, std::size_t slot_size_by
 class SnapshotSlots::SlotWriter final : public SnapshotWriter {
  public:
   SlotWriter(SnapshotSlots& slots, const SlotContents& contents, std::function<void(std::size_t)> before_write)
-      : chunks_(*slots.files_.at(contents.slot), get_slot_size(slots.disk_), contents.header, std::move(before_write)),
+      : chunks_(*slots.files_.at(contents.slot), get_slot_size_bytes(slots.disk_), contents.header, std::move(before_write)),
         slots_(slots),
         contents_(contents) {}
 
   void write_bytes(Bytes bytes) override { chunks_.write_bytes(bytes); }
 
   SnapshotInfo finish_content(const EntryId& last_id) override {
+    CHECK(!is_finished_);
     contents_.header.info = chunks_.finish_content(last_id);
     is_finished_ = true;
     return contents_.header.info;
@@ -36,9 +37,12 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
 
   void publish_snapshot() override {
     CHECK(is_finished_);
+    // There is one writer at a time.
+    CHECK_EQ(contents_.header.sequence, slots_.last_sequence_.load());
+    CHECK_NE(contents_.slot, slots_.newest_.load().slot);
     // The log before the newest snapshot may already be recycled.
     if (contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
-    write_record(*slots_.files_.at(contents_.slot), 0, get_slot_size(slots_.disk_), contents_.header, 0);
+    write_record(*slots_.files_.at(contents_.slot), 0, get_slot_size_bytes(slots_.disk_), contents_.header, 0);
     slots_.previous_.store(slots_.newest_.load());
     slots_.newest_.store(contents_);
   }
@@ -53,12 +57,12 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
 std::string get_snapshot_name(std::size_t slot) { return fmt::format("snapshot-{}", slot); }
 
 void SnapshotSlots::load_headers() {
-  const AlignedBuffer buffer(get_slot_size(disk_));
+  const AlignedBuffer buffer(get_slot_size_bytes(disk_));
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     files_[slot] = open_existing_file(disk_, get_snapshot_name(slot));
     if (!files_[slot]) continue;
     const auto header = decode_record<SnapshotHeader>(buffer.read_file(*files_[slot], 0), 0);
-    if (!header || !has_valid_chunk_size(*header, get_slot_size(disk_))) continue;
+    if (!header || !has_valid_chunk_size(*header, get_slot_size_bytes(disk_))) continue;
     if (header->cluster_id != options_.cluster_id || header->replica_id != options_.replica_id) {
       throw_error("{}/{} belongs to replica {} of cluster {}, not to replica {} of cluster {}; use another directory",
                   disk_.get_path(), get_snapshot_name(slot), header->replica_id, header->cluster_id,
@@ -71,7 +75,7 @@ void SnapshotSlots::load_headers() {
 
 std::string SnapshotSlots::verify_slot(std::size_t slot) const {
   try {
-    ChunkReader(*files_.at(slot), get_slot_size(disk_), headers_.at(slot)).verify_chunks();
+    ChunkReader(*files_.at(slot), get_slot_size_bytes(disk_), headers_.at(slot)).verify_chunks();
     return {};
   } catch (const SnapshotUnreadable& error) {
     return error.what();
@@ -108,9 +112,10 @@ void SnapshotSlots::create_files() {
 }
 
 void SnapshotSlots::clear_slots() {
+  CHECK_EQ(get_newest_sequence(), 0);
   create_files();
   for (const auto& file : files_) {
-    if (file->get_size_bytes() > 0) write_record(*file, 0, get_slot_size(disk_), SnapshotHeader{}, 0);
+    if (file->get_size_bytes() > 0) write_record(*file, 0, get_slot_size_bytes(disk_), SnapshotHeader{}, 0);
   }
   headers_ = {};
   previous_.store({});
@@ -118,17 +123,17 @@ void SnapshotSlots::clear_slots() {
 
 std::unique_ptr<SnapshotReader> SnapshotSlots::open_slot(const SlotContents& contents) {
   if (contents.header.sequence == 0) return nullptr;
-  return std::make_unique<ChunkReader>(*files_.at(contents.slot), get_slot_size(disk_), contents.header,
-                                       [this, sequence = contents.header.sequence] {
-                                         // Only an older snapshot is overwritten.
-                                         if (statistics_ != nullptr && get_newest_sequence() == sequence)
-                                           ++statistics_->corrupt_read_count;
-                                       });
+  const auto count_corrupt_read = [this, sequence = contents.header.sequence] {
+    // Only an older snapshot is overwritten.
+    if (statistics_ != nullptr && get_newest_sequence() == sequence) ++statistics_->corrupt_read_count;
+  };
+  return std::make_unique<ChunkReader>(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header,
+                                       count_corrupt_read);
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(std::size_t)> before_write) {
   const std::size_t chunk_size_bytes =
-      round_up(std::min(options_.transfer_size_bytes, kMaxChunkSizeBytes), get_slot_size(disk_));
+      round_up(std::min(options_.transfer_size_bytes, kMaxChunkSizeBytes), get_slot_size_bytes(disk_));
   const SnapshotHeader header{.cluster_id = options_.cluster_id,
                               .replica_id = options_.replica_id,
                               .chunk_size_bytes = static_cast<std::uint32_t>(chunk_size_bytes),
@@ -136,7 +141,7 @@ std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(
   const std::size_t slot = 1 - newest_.load().slot;
   previous_.store({});
   // Allocates the header's block, so that publish_snapshot needs no free space.
-  files_.at(slot)->write_at(0, AlignedBuffer(get_slot_size(disk_)).get_bytes());
+  files_.at(slot)->write_at(0, AlignedBuffer(get_slot_size_bytes(disk_)).get_bytes());
   return std::make_unique<SlotWriter>(*this, SlotContents{slot, header}, std::move(before_write));
 }
 

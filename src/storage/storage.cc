@@ -40,6 +40,7 @@ class DirectoryStorage final : public Storage {
         writer_(options, devices, ring, snapshots_, log_state_, arena) {}
 
   RecoveredState recover(RecoveryTarget& target) override {
+    CHECK(directory_ == nullptr);
     directory_ = std::make_unique<Directory>(options_, devices_);
     const MetadataFile& metadata = directory_->metadata;
     snapshots_.load_headers();

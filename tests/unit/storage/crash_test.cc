@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "storage/inspect.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {
@@ -40,6 +41,35 @@ TEST(CrashTest, InterruptedFormatIsCompleteOrCanBeRepeated) {
     EXPECT_EQ(harness.start_process(), kUnverified);
     EXPECT_EQ(harness.recovered.founding_membership.member_count, 1);
   });
+}
+
+TEST(CrashTest, CompletedFormatSurvivesPowerLossOfBothDisks) {
+  StorageHarness harness;
+  SimulatedDisk snapshot_disk(harness.clock);
+  format_storage(
+      harness.options, harness.disk, snapshot_disk, {},
+      InitialSnapshot{{500, 3, 99}, [](SnapshotOutput& output) { output.write_bytes(make_random_bytes(9000, 1)); }});
+  harness.disk.lose_power(0);
+  snapshot_disk.lose_power(0);
+  const DirectoryReport report = inspect_directory(harness.disk, snapshot_disk);
+  EXPECT_TRUE(report.problems.empty());
+  EXPECT_EQ(report.last_id.index, 500);
+}
+
+TEST(CrashTest, SnapshotHeaderIsDurableOnlyAfterTheContent) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    StorageHarness harness(kSmallStorageOptions, {.seed = seed});
+    harness.start_verified();
+    harness.commit_batches(1);
+    auto writer = harness.storage->get_snapshot_store().create_writer({});
+    writer->write_bytes(make_random_bytes(20'000, 1));
+    writer->finish_content(harness.appended_ids[1]);
+    harness.disk.crash_at_operation(2);  // Between the header's write and its sync.
+    EXPECT_THROW(writer->publish_snapshot(), SimulatedCrash);
+    writer.reset();
+    harness.reboot_host(0.5);
+    EXPECT_TRUE(inspect_directory(harness.disk, harness.disk).warnings.empty()) << "seed=" << seed;
+  }
 }
 
 TEST(CrashTest, InterruptedPreparationStaysDamaged) {

@@ -328,26 +328,6 @@ TEST_F(RecoveryTest, DamagedStartWritesNothingAndServesItsEntries) {
   EXPECT_EQ(replayed_ids, get_appended_ids(1, 100));
 }
 
-TEST_F(RecoveryTest, CrashAtAnyStepOfARepairLeavesTheDirectoryDamaged) {
-  commit_batches(100);
-  corrupt_batch(5);
-  const DiskImage image = disk.copy_image();
-  for (std::uint64_t operation_count = 1;; ++operation_count) {
-    reboot_host(0);
-    disk.restore_image(image);
-    ASSERT_EQ(start_without_leader(), kDamaged);
-    disk.crash_at_operation(operation_count);
-    try {
-      storage->begin_repair();
-      EXPECT_GT(operation_count, 4);
-      return;
-    } catch (const SimulatedCrash&) {
-      reboot_host(0.5);
-      ASSERT_EQ(start_without_leader(), kDamaged) << "operation_count=" << operation_count;
-    }
-  }
-}
-
 TEST_F(RecoveryTest, ReadsOnlyFromTheSnapshotsSegmentOn) {
   commit_batches(200);
   save_snapshot(appended_ids[195], 100);
