@@ -171,7 +171,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"fault_injection", make_boolean_codec(FIELD(fault_injection)),
      "Enables `flatlog admin inject-fault`. For tests only."},
     {"allow_volatile_storage", make_boolean_codec(FIELD(allow_volatile_storage)),
-     "Allows a data directory on tmpfs, where nothing is durable. For benchmarks only."},
+     "Allows a data directory on tmpfs or on an overlay that is volatile or in memory, where nothing is durable. For benchmarks only."},
     {"marker_directory", make_string_codec(FIELD(marker_directory)),
      "A directory on tmpfs, for the page that tells a process restart from a reboot."},
 

@@ -62,7 +62,8 @@ const char* get_explanation(WaitReason reason) noexcept {
                  "only a bare majority is reachable and undamaged, and some of it restarted without its marker; start "
                  "one more voter, or, if no reachable replica has an old disk, run `flatlog admin allow-bare-majority`",
                  "the first election needs every founding member; run `flatlog format` and `flatlog serve` for each",
-                 "this replica is damaged or not a voter, and waits for a leader that the other replicas elect"});
+                 "this replica is damaged or not a voter, and waits for a leader that the other replicas elect; if "
+                 "most are damaged, check that their volumes are mounted"});
 }
 
 }  // namespace flatlog

@@ -10,7 +10,8 @@ BatchHeader encode_batch(const SegmentSet& segments, const BatchHeader& previous
   CHECK_LE(contents.first_index, contents.last_index);
   CHECK_LE(contents.durable_position, position);
   const std::size_t block_size_bytes = segments.get_block_size_bytes();
-  const std::size_t remaining_bytes = segments.get_segment_size_bytes() - (position % segments.get_segment_size_bytes());
+  const std::size_t remaining_bytes =
+      segments.get_segment_size_bytes() - (position % segments.get_segment_size_bytes());
   std::size_t size_bytes = round_up(sizeof(BatchHeader) + contents.entry_bytes, block_size_bytes);
   CHECK_LE(size_bytes, remaining_bytes);
   // Any entry fits in the next batch, and positions have no gaps.

@@ -13,7 +13,8 @@ constexpr std::size_t kReadAheadTransferCount = 8;  // Per chunk.
 
 BatchReader::BatchReader(const SegmentSet& segments, std::size_t transfer_size_bytes, ReadMode mode)
     : segments_(segments),
-      transfer_size_bytes_(round_up(transfer_size_bytes, std::max(kDiskBufferAlignment, segments.get_block_size_bytes()))),
+      transfer_size_bytes_(
+          round_up(transfer_size_bytes, std::max(kDiskBufferAlignment, segments.get_block_size_bytes()))),
       read_ahead_(segments, mode == ReadMode::kReadAhead ? kReadAheadTransferCount * transfer_size_bytes_ : 0) {}
 
 std::optional<BatchHeader> BatchReader::read_header(LogPosition position) {
@@ -52,8 +53,9 @@ Bytes BatchReader::read_range(LogPosition position, std::size_t size_bytes) {
 void BatchReader::extend_window(std::size_t size_bytes) {
   const std::uint64_t offset = window_position_ % segments_.get_segment_size_bytes();
   const std::size_t cached_bytes = window_.size();
-  const std::size_t end_bytes = std::min({cached_bytes + round_up(size_bytes - cached_bytes, transfer_size_bytes_),
-                                          segments_.get_segment_size_bytes() - offset, end_position_ - window_position_});
+  const std::size_t end_bytes =
+      std::min({cached_bytes + round_up(size_bytes - cached_bytes, transfer_size_bytes_),
+                segments_.get_segment_size_bytes() - offset, end_position_ - window_position_});
   // The cached bytes move so that they end, and the next read starts, at an aligned address.
   const std::size_t lead_bytes = round_up(cached_bytes, kDiskBufferAlignment) - cached_bytes;
   AlignedBuffer old_buffer;

@@ -108,10 +108,17 @@ void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapsho
   const DirectoryIdentity identity = create_identity(options, log_disk, founding_membership);
   SnapshotSlots snapshots(options, snapshot_disk);
   snapshots.load_headers();
+  for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
+    if (snapshots.get_header(slot).sequence == 0) continue;
+    throw_error(
+        "{}/{} is a snapshot of replica {}, which has already run; mount the volume of {}, or run `flatlog serve` to "
+        "rebuild it",
+        snapshot_disk.get_path(), get_snapshot_name(slot), options.replica_id, log_disk.get_path());
+  }
   SegmentSet segments(log_disk, identity, options.segment_count);
   segments.check_free_space();
   segments.prepare_free_segments(options);
-  snapshots.clear_slots();
+  snapshots.create_files();
   if (snapshot) {
     const std::unique_ptr<SnapshotWriter> writer = snapshots.create_writer({});
     snapshot->write_content(*writer);

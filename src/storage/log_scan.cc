@@ -140,9 +140,11 @@ std::string find_damage_without_marker(const SegmentSet& segments, const Metadat
   for (const Segment& segment : segments.get_segments()) {
     const bool is_free_or_older = segment.sequence == kNoSequence || segment.sequence < end_sequence;
     if (!segment.file || (segment.is_header_intact && is_free_or_older)) continue;
-    const std::uint64_t offset = segment.sequence == end_sequence ? end_position % segments.get_segment_size_bytes() : 0;
-    const bool may_hold_next_batch = segment.sequence == end_sequence ||
-                                     (!segment.is_header_intact && end_position % segments.get_segment_size_bytes() == 0);
+    const std::uint64_t offset =
+        segment.sequence == end_sequence ? end_position % segments.get_segment_size_bytes() : 0;
+    const bool may_hold_next_batch =
+        segment.sequence == end_sequence ||
+        (!segment.is_header_intact && end_position % segments.get_segment_size_bytes() == 0);
     if (may_hold_next_batch && is_batch_unreadable(segments, segment, offset, end_position)) {
       return fmt::format("the device cannot read the log at position {}", end_position);
     }

@@ -22,7 +22,8 @@ bool has_valid_chunk_size(const SnapshotHeader& header, std::size_t slot_size_by
 class SnapshotSlots::SlotWriter final : public SnapshotWriter {
  public:
   SlotWriter(SnapshotSlots& slots, const SlotContents& contents, std::function<void(std::size_t)> before_write)
-      : chunks_(*slots.files_.at(contents.slot), get_slot_size_bytes(slots.disk_), contents.header, std::move(before_write)),
+      : chunks_(*slots.files_.at(contents.slot), get_slot_size_bytes(slots.disk_), contents.header,
+                std::move(before_write)),
         slots_(slots),
         contents_(contents) {}
 

@@ -213,7 +213,7 @@ struct InitialSnapshot {
   std::function<void(SnapshotOutput&)> write_content;
 };
 
-// Creates a founding member's directory. Throws Error if it already holds a replica's data.
+// Creates a founding member's directory. Throws Error if either disk already holds a replica's data.
 void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
                     const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot = {});
 

@@ -1,4 +1,5 @@
 // A renamed directory stands for a volume that is not mounted.
+#include <csignal>
 #include <fstream>
 #include <regex>
 
@@ -56,6 +57,24 @@ TEST_P(MissingVolumeTest, ClusterServesEveryDepositOnceTheVolumeIsBack) {
   for (ReplicaId id = 1; id <= kReplicaCount; ++id) std::filesystem::rename(get_hidden_path(id), get_volume_path(id));
   cluster_.get_nodes().start_nodes();
   expect_consistent_state(cluster_, deposit_count, kReplicaCount);
+}
+
+TEST(ClusterCommandTest, FormatsNothingAfterARebootWithoutAnyVolume) {
+  TestCluster cluster({.replica_count = 1});
+  FlatlogProcess first_run({"cluster", "--directory", cluster.get_directory()});
+  first_run.wait_for_output("ready");
+  first_run.send_signal(SIGTERM);
+  ASSERT_THAT(first_run.wait_for_result(), Succeeds());
+  cluster.get_nodes().wipe_node(1);
+  cluster.get_nodes().remove_marker(1);
+
+  FlatlogProcess second_run({"cluster", "--directory", cluster.get_directory()});
+  wait_until("a recovery state",
+             [&] { return cluster.get_node_status(1).value("recovery_state", Json()).is_string(); });
+  EXPECT_EQ(cluster.get_node_status(1).at("recovery_state"), "damaged");
+  EXPECT_TRUE(std::filesystem::is_empty(cluster.get_node(1).data_directory));
+  second_run.send_signal(SIGTERM);
+  EXPECT_THAT(second_run.wait_for_result(), Succeeds());
 }
 
 INSTANTIATE_TEST_SUITE_P(Volumes, MissingVolumeTest, testing::Values("Data", "Snapshot", "Shared"),

@@ -48,6 +48,15 @@ TEST_F(DirectoryTest, RefusesAnotherReplicasSnapshotDirectory) {
   EXPECT_THAT([&] { format_storage(options, log_disk, disk, {}); }, throws_error_with("belongs to replica 2"));
 }
 
+TEST_F(DirectoryTest, FormatWithoutTheDataVolumeKeepsTheSnapshots) {
+  start_verified();
+  save_snapshot({5, 1, 1});
+  const DiskImage image = disk.copy_image();
+  SimulatedDisk mount_point(clock);
+  EXPECT_THAT([&] { format_storage(options, mount_point, disk, {}); }, throws_error_with("has already run"));
+  EXPECT_TRUE(disk.copy_image() == image && mount_point.list_files().empty());
+}
+
 TEST_F(DirectoryTest, RefusesAnUnknownFormatVersion) {
   format_directory();
   for (const std::size_t offset : {12, 4096 + 12}) disk.flip_bit(kMetadataFileName, offset, 1);
