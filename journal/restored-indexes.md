@@ -42,3 +42,16 @@ committed entry.
 
 Those entries go into their own file type. As ordinary entries they would have made the backup conflict with the
 archive whenever the old cluster recovered and a new leader replaced them.
+
+# Gaps in the archive
+
+`--allow-gap` continued after the newest snapshot, and once skipped 1.7 million entries that the nodes still served. It
+now continues at the first retained entry. The checksum of the entry before that one is unknown, so the file's header
+protects the first entry's header instead. Starting one entry later would have needed no new file version, but loses
+that entry.
+
+The entries are copied before the snapshot, because the nodes recycle their oldest segments during a download.
+
+The first version skipped as soon as the reachable nodes lacked the entry. After a restart of all hosts, that can be one
+node with a short log. The archiver now waits for a leader or for all replicas; without a leader nothing is recycled,
+so the wait is free. With a leader it does not wait for a node that is down, since the log keeps wrapping.
