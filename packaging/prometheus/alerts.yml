@@ -165,3 +165,16 @@ groups:
         annotations:
           summary: The leader's file has a value that is not in force.
           description: A value takes effect once every member runs with it. Check the members' files, and those that are down.
+      - alert: FlatlogResultsDiverged
+        expr: flatlog_result_state{state!="consistent"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A node's results differ from the others', and it answers no client.
+          description: Stop any upgrade, and see "Diverged results" in the runbook.
+      - alert: FlatlogClockDisagrees
+        expr: abs(flatlog_wall_clock_offset_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's wall clock is over 5 s from log time.
+          description: Correct the clock or, if it is right, run flatlog admin adopt-wall-clocks.

@@ -305,3 +305,32 @@ tests:
             exp_annotations:
               summary: The leader's file has a value that is not in force.
               description: A value takes effect once every member runs with it. Check the members' files, and those that are down.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_result_state{job="flatlog",instance="a",state="consistent"}', values: 1x8 0x35}
+      - {series: 'flatlog_result_state{job="flatlog",instance="a",state="diverged"}', values: 0x8 1x35}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogResultsDiverged}
+      - eval_time: 3m
+        alertname: FlatlogResultsDiverged
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, state: diverged, severity: critical}
+            exp_annotations:
+              summary: A node's results differ from the others', and it answers no client.
+              description: Stop any upgrade, and see "Diverged results" in the runbook.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_wall_clock_offset_seconds{job="flatlog",instance="a"}', values: 0x8 10800x35}
+      - {series: 'flatlog_wall_clock_offset_seconds{job="flatlog",instance="b"}', values: 0x8 -60x35}
+      - {series: 'flatlog_wall_clock_offset_seconds{job="flatlog",instance="c"}', values: 0 40 2x42}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: FlatlogClockDisagrees}
+      - eval_time: 10m
+        alertname: FlatlogClockDisagrees
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, severity: warning}
+            exp_annotations: &clock_annotations
+              summary: A node's wall clock is over 5 s from log time.
+              description: Correct the clock or, if it is right, run flatlog admin adopt-wall-clocks.
+          - exp_labels: {job: flatlog, instance: b, severity: warning}
+            exp_annotations: *clock_annotations

@@ -73,7 +73,9 @@ bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& setti
 
 GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSettings& capacities)
     : state(type, make_options(type, capacities.state_machine), {capacities.max_sessions, capacities.max_window_slots},
-            arena) {}
+            arena) {
+  state.throw_on_divergence();
+}
 
 GrowingState::GrowingState(const StateMachineType& type)
     : type_(type), instance_(std::make_unique<Instance>(type, kInitialCapacities)) {}

@@ -59,6 +59,12 @@ class AdminSession {
     return nodes;
   }
 
+  StatusDetails fetch_details(NodeStatus& node) {
+    connection_.get_client().fetch_details(std::span(&node, 1), arguments_.get_timeout_ns());
+    if (!node.details) throw_error("node {} has stopped answering; see `flatlog status`", node.id);
+    return *node.details;
+  }
+
   void print_result(const Json& fields, const std::string& text) const {
     Json report = {{"status", get_name(Status::kOk)}};
     report.update(fields);
@@ -161,6 +167,36 @@ void add_bare_majority_subcommand(CLI::App& admin) {
       ->capture_default_str();
 }
 
+void adopt_wall_clocks(AdminSession& session, bool is_cancellation) {
+  const LeaderReply reply =
+      session.send_to_leader(RequestType::kAdoptWallClocks, WallClockRequest{is_cancellation ? 1U : 0U});
+  // The status is published up to a heartbeat interval after the reply.
+  NodeStatuses nodes = session.wait_until("the leader's status", [&](const NodeStatuses& all_nodes) {
+    const auto leader = std::ranges::find(all_nodes, find_serving_leader(all_nodes), &NodeStatus::id);
+    return leader != all_nodes.end() && leader->status.applied_index >= reply.index;
+  });
+  const StatusDetails details =
+      session.fetch_details(*std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id));
+  const Nanoseconds slowdown_ns = details.log_time_slowdown_ns;
+  std::string text = is_cancellation ? "Log time runs at full speed." : "Log time has reached the wall clocks.";
+  if (slowdown_ns >= kSecond) {
+    text = fmt::format(
+        "Log time is {} s ahead of the wall clocks, and never decreases. It runs at half speed for {} s, during which "
+        "timeouts last twice as long; --cancel ends that.",
+        slowdown_ns / kSecond, 2 * (slowdown_ns / kSecond));
+  }
+  session.print_result({{"index", reply.index}, {"log_time_ns", details.log_time_ns}, {"slowdown_ns", slowdown_ns}},
+                       text);
+}
+
+void add_wall_clock_subcommand(CLI::App& admin) {
+  auto is_cancellation = std::make_shared<bool>(false);
+  add_admin_subcommand(admin, "adopt-wall-clocks",
+                       "Bring log time to a majority's wall clocks; a step forward expires holds and cannot be undone",
+                       [is_cancellation](AdminSession& session) { adopt_wall_clocks(session, *is_cancellation); })
+      ->add_flag("--cancel", *is_cancellation, "Let log time that was slowed run at full speed again");
+}
+
 // Returns the answering nodes that apply the log: the leader's members, and observers.
 NodeStatuses select_active_nodes(NodeStatuses nodes) {
   const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
@@ -248,6 +284,7 @@ void add_admin_command(CLI::App& app) {
   CLI::App* admin = app.add_subcommand("admin", "Operate a running cluster")->require_subcommand(1);
   add_member_subcommands(*admin);
   add_bare_majority_subcommand(*admin);
+  add_wall_clock_subcommand(*admin);
   add_admin_subcommand(*admin, "snapshot", "Save a snapshot on every reachable node", save_snapshots,
                        kCheckpointTimeoutMs);
   add_admin_subcommand(*admin, "checksum", "Compare the reachable nodes' states at one index", compare_checksums,

@@ -44,6 +44,10 @@ struct BareMajorityRequest {
   Nanoseconds duration_ns = 0;
 };
 
+struct WallClockRequest {
+  std::uint64_t is_cancellation = 0;  // 1: only end a slowdown of log time.
+};
+
 // Replaces the replica's injected faults. All zero clears them.
 struct FaultSettings {
   Nanoseconds disk_delay_ns = 0;        // Added to each durable write.

@@ -28,6 +28,7 @@ enum class RequestType : std::uint16_t {
   kCheckpoint = 36,          // Payload: CheckpointRequest. kOk: committed at the reply's index.
   kAllowBareMajority = 37,   // Payload: BareMajorityRequest. Send it to each reachable replica.
   kSetFaults = 38,           // Payload: FaultSettings. Affects the replica that receives it.
+  kAdoptWallClocks = 39,     // Payload: WallClockRequest. kOk: an entry with the new log time is committed.
 };
 
 struct RequestHeader {

@@ -134,6 +134,8 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
     case RequestType::kCheckpoint:
       if (!reserve_space(requester, payload.size())) return;
       return defer_appended(requester, raft_.append_entry(EntryType::kCheckpoint, payload));
+    case RequestType::kAdoptWallClocks:
+      return admit_wall_clock_request(requester, load_struct<WallClockRequest>(payload));
     default:
       return admit_member_request(requester, load_struct<MemberRequest>(payload));
   }
@@ -249,6 +251,13 @@ void Admission::admit_member_request(const Requester& requester, const MemberReq
   } else {
     replies_.send_reply(requester, Status::kOk, Reason::kNone, log_.get_commit_index());
   }
+}
+
+void Admission::admit_wall_clock_request(const Requester& requester, const WallClockRequest& request) {
+  if (!reserve_space(requester, 0)) return;
+  const Reason reason = raft_.adopt_wall_clocks(request.is_cancellation != 0);
+  if (reason != Reason::kNone) return replies_.send_reply(requester, Status::kInvalidRequest, reason);
+  defer_appended(requester, raft_.append_entry(EntryType::kNoOp));
 }
 
 void Admission::admit_local_request(const Requester& requester, Bytes payload) {

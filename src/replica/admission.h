@@ -43,6 +43,7 @@ class Admission {
   [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
+  void admit_wall_clock_request(const Requester& requester, const WallClockRequest& request);
   void admit_local_request(const Requester& requester, Bytes payload);
   // Returns false, after answering busy, if an entry of this size does not fit.
   bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);

@@ -51,6 +51,8 @@ RequestRule get_request_rule(RequestType type) {
       return {.needs_admin = true, .payload_size_bytes = sizeof(MemberRequest)};
     case RequestType::kCheckpoint:
       return {.needs_admin = true, .payload_size_bytes = sizeof(CheckpointRequest)};
+    case RequestType::kAdoptWallClocks:
+      return {.needs_admin = true, .payload_size_bytes = sizeof(WallClockRequest)};
     case RequestType::kAllowBareMajority:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(BareMajorityRequest)};
     case RequestType::kSetFaults:

@@ -7,9 +7,15 @@ target_compile_definitions(flatlog_cluster_harness PUBLIC FLATLOG_EXECUTABLE="$<
 target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_provision flatlog_client flatlog_ledger nlohmann_json::nlohmann_json
                                                      GTest::gmock)
 
+add_executable(embedded_server embedded_server.cc)
+flatlog_set_compile_options(embedded_server)
+target_include_directories(embedded_server PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(embedded_server PRIVATE flatlog::server flatlog_ledger)
+
 file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(cluster_test ${sources})
 flatlog_set_compile_options(cluster_test)
-target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness flatlog_bench GTest::gtest_main)
-add_dependencies(cluster_test flatlog)
+target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness flatlog_backup flatlog_bench GTest::gtest_main)
+target_compile_definitions(cluster_test PRIVATE FLATLOG_EMBEDDED_SERVER="$<TARGET_FILE:embedded_server>")
+add_dependencies(cluster_test flatlog embedded_server)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES PROPERTIES LABELS cluster TIMEOUT 300)

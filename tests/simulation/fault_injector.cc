@@ -54,6 +54,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       {"checkpoint", &FaultInjector::request_checkpoint},
       {"membership change", &FaultInjector::change_membership},
       {"capacity growth", &FaultInjector::grow_capacities},
+      {"version upgrade", &FaultInjector::raise_version},
   };
   const double enable_probability = 0.2 * draw_uniform(get_random(), 1, 4);
   while (faults_.empty()) {
@@ -502,11 +503,21 @@ void FaultInjector::jump_clock(SimulatedNode& node) {
   // The first entry takes its time from the wall clock, which nothing can check.
   if (cluster_.get_history().get_log_time_ns() == 0) return;
   const Nanoseconds limit_ns = draw_chance(0.5) ? 100'000 * kSecond : kSecond;
-  if (fast_clock_ids_.size() < founding_count_ / 2 || draw_chance(0.2)) fast_clock_ids_.insert(node.get_id());
-  // A majority of clocks that are ahead cannot be told from an outage. All other properties still hold.
-  if (fast_clock_ids_.size() > founding_count_ / 2) cluster_.get_history().allow_log_time_jumps();
-  node.get_clock().jump_wall_clock(
-      draw_uniform(get_random(), -limit_ns, fast_clock_ids_.contains(node.get_id()) ? limit_ns : 0));
+  const Nanoseconds delta_ns = draw_uniform(get_random(), -limit_ns, limit_ns);
+  // A faulty time server misleads many hosts at once.
+  const double spread_probability = draw_chance(0.3) ? 0.8 : 0;
+  for (SimulatedNode& other : cluster_.get_nodes()) {
+    if (&other != &node && !draw_chance(spread_probability)) continue;
+    other.get_clock().jump_wall_clock(delta_ns);
+    if (delta_ns > 0) fast_clock_ids_.insert(other.get_id());
+  }
+  if (fast_clock_ids_.size() > founding_count_ / 2) cluster_.get_history().allow_outage_steps();
+}
+
+// Each node gets the new executable at its next start.
+void FaultInjector::raise_version(SimulatedNode& node) {
+  ++cluster_.get_state_machine_type().max_version;
+  if (node.is_running()) crash_node(node);
 }
 
 void FaultInjector::disturb_consumer(SimulatedNode& node) {

@@ -96,6 +96,7 @@ class FaultInjector {
   void pause_node(SimulatedNode& node);
   void pause_thread(SimulatedNode& node);
   void jump_clock(SimulatedNode& node);
+  void raise_version(SimulatedNode& node);
   void disturb_consumer(SimulatedNode& node);
   void transfer_leadership(SimulatedNode& node);
   void request_checkpoint(SimulatedNode& node);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "raft/log_clock.h"
 
 namespace flatlog {
 namespace {
@@ -118,13 +119,17 @@ void History::record_first_apply(const AppliedCommand& applied, Bytes payload) {
 void History::record_log_time(Nanoseconds timestamp_ns) {
   if (log_time_ns_ == 0) first_log_time_ns_ = timestamp_ns;
   log_time_ns_ = std::max(log_time_ns_, timestamp_ns);
-  // Slewing at most doubles the rate of log time. Injected jumps are far longer than a run.
-  require_property(are_log_time_jumps_allowed_ || log_time_ns_ - first_log_time_ns_ <= 2 * scheduler_.get_now_ns(),
+  // Correcting drift changes the rate of log time by less than 0.1%.
+  const Nanoseconds max_elapsed_ns = scheduler_.get_now_ns() * 1001 / 1000 + max_step_total_ns_;
+  require_property(are_log_time_jumps_allowed_ || log_time_ns_ - first_log_time_ns_ <= max_elapsed_ns,
                    "log time jumped: {} ns since the first entry", log_time_ns_ - first_log_time_ns_);
 }
 
 void History::record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number) {
   const auto [leader, is_new] = leaders_.try_emplace(term, replica_id, process_number);
+  if (is_new && are_outage_steps_allowed_ && hosts_without_log_time_.size() >= quorum_size_) {
+    max_step_total_ns_ += kMaxOutageStepNs;
+  }
   require_property(leader->second == std::pair(replica_id, process_number),
                    "two leaders in one term: term={} replicas {} and {}", term, leader->second.first, replica_id);
 }
@@ -134,6 +139,12 @@ void History::record_status(const ReplicaStatus& status) {
   record_checksum("log", status.applied_index, status.log_checksum);
   record_checksum("result", status.applied_index, status.result_checksum);
   record_checksum("state", status.state_checksum_index, status.state_checksum);
+}
+
+void History::record_details(ReplicaId id, const StatusDetails& details) {
+  if (details.log_time_ns != 0) hosts_without_log_time_.erase(id);
+  require_property(details.result_state == ResultState::kConsistent || !is_within_fault_bound_,
+                   "checksums differ: replica {} is {}", id, get_name(details.result_state));
 }
 
 void History::record_checksum(std::string_view kind, Index index, std::uint64_t checksum) {

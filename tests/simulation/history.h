@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/admin_messages.h"
+#include "protocol/status_details.h"
 #include "support/scheduler.h"
 
 namespace flatlog {
@@ -76,6 +77,10 @@ class History {
   void record_apply(const CommandContext& context, Bytes payload, const StateDigest& result);
   void record_log_time(Nanoseconds timestamp_ns);
   void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }
+  // A majority of wall clocks are ahead, which may add kMaxOutageStepNs at an election without a known log time.
+  void allow_outage_steps() { are_outage_steps_allowed_ = true; }
+  void record_log_time_loss(ReplicaId host_id) { hosts_without_log_time_.insert(host_id); }
+  void record_details(ReplicaId id, const StatusDetails& details);
   // `process_number` counts the replica's starts.
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
   void record_status(const ReplicaStatus& status);
@@ -113,6 +118,9 @@ class History {
   std::uint64_t observed_count_ = 0;
   bool is_within_fault_bound_ = true;
   bool are_log_time_jumps_allowed_ = false;
+  bool are_outage_steps_allowed_ = false;
+  std::set<ReplicaId> hosts_without_log_time_;
+  Nanoseconds max_step_total_ns_ = 0;
   Index commit_index_ = 0;
   Nanoseconds log_time_ns_ = 0;
   Nanoseconds first_log_time_ns_ = 0;

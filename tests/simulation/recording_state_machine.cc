@@ -14,8 +14,8 @@ class RecordingStateMachine final : public StateMachine {
         timer_interval_ns_(static_cast<Nanoseconds>(options.at("timer_interval_ns"))) {}
 
   std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) override {
-    require_property(capacity_ > 0, "command applied before the settings: index={}", context.index);
-    const std::array<std::uint64_t, 3> inputs{state_.digest.checksum, state_.time_checksum, capacity_};
+    require_property(capacity_ > 0 && version_ > 0, "command applied before the settings: index={}", context.index);
+    const std::array<std::uint64_t, 4> inputs{state_.digest.checksum, state_.time_checksum, capacity_, version_};
     state_.digest = {state_.digest.command_count + 1, compute_checksum(command, compute_checksum(view_bytes(inputs)))};
     history_.record_apply(context, command, state_.digest);
     return execute_query({}, result);
@@ -59,6 +59,8 @@ class RecordingStateMachine final : public StateMachine {
     capacity_ = settings.capacities[0];
   }
 
+  void apply_version(StateMachineVersion version) override { version_ = version; }
+
  private:
   struct State {
     StateDigest digest;
@@ -75,6 +77,7 @@ class RecordingStateMachine final : public StateMachine {
   std::size_t padding_bytes_;
   Nanoseconds timer_interval_ns_;
   std::uint64_t capacity_ = 0;
+  StateMachineVersion version_ = 0;
   State state_;
 };
 

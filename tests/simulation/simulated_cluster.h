@@ -46,6 +46,7 @@ class SimulatedCluster {
   History& get_history() { return history_; }
   // Changes take effect at each node's next start.
   Config& get_config() { return config_; }
+  StateMachineType& get_state_machine_type() { return type_; }
   SimulatedNode& get_node(ReplicaId id) { return nodes_.at(id - 1); }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   // Its calls block, on a Fiber or on the test's own stack.

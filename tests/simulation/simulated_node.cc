@@ -70,6 +70,7 @@ SimulatedNode::SimulatedNode(ReplicaId id, const NodeEnvironment& environment)
                    config.get_founding_membership());
     disk_.restore_image(instant_disk.copy_image());
   }
+  environment_.history.record_log_time_loss(id_);
   clock_.set_max_timer_slack(environment.options.max_timer_slack_ns);
   disk_.set_flush_hook([this](Bytes bytes) { environment_.history.record_durable_write(id_, bytes); });
 }
@@ -148,6 +149,7 @@ void SimulatedNode::lose_power() {
   crash_process();
   disk_.lose_power();
   marker_.clear_page();
+  environment_.history.record_log_time_loss(id_);
   min_verified_index_ = environment_.history.get_commit_index() + 1;
   record_disk_content();
 }
@@ -217,6 +219,7 @@ HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
 void SimulatedNode::return_to_host(const HostImage& host) {
   replace_disk(host.disk);
   marker_ = host.marker;
+  environment_.history.record_log_time_loss(id_);
   if (environment_.network.is_host_powered_off(id_)) environment_.network.power_on_host(id_);
   clock_.set_monotonic_offset(host.monotonic_offset_ns);
   min_verified_index_ = host.min_verified_index;
@@ -292,6 +295,7 @@ void SimulatedNode::record_status() {
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
   const ReplicaStatus status = get_status();
   history.record_status(status);
+  history.record_details(id_, get_details());
   require_property(status.recovery_state != RecoveryState::kVerified || status.durable_index >= min_verified_index_ ||
                        !history.is_within_fault_bound(),
                    "verified without the log: replica {} has durable_index={}, expected at least {}", id_,

@@ -1,0 +1,45 @@
+// An embedder's executable for tests: `embedded_server serve --config FILE --replica ID`. The file node-ID.build beside
+// FILE stands for the binary and the host. It has the fields of a PaymentBuild, and the wall clock's error in seconds.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+#include <iostream>
+#include <string>
+
+#include "config/config_file.h"
+#include "flatlog/ledger.h"
+#include "flatlog/server.h"
+#include "support/payment_state_machine.h"
+
+namespace {
+
+std::time_t wall_clock_error_s = 0;
+
+}  // namespace
+
+// Replaces the C library's function in this process.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int clock_gettime(clockid_t clock_id, timespec* time) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_clock_gettime, clock_id, time));
+  if (clock_id == CLOCK_REALTIME) time->tv_sec += wall_clock_error_s;
+  return result;
+}
+
+int main(int argc, char** argv) try {
+  using namespace flatlog;
+  CHECK(argc == 6);
+  const std::filesystem::path config_path = argv[3];
+  const std::string id = argv[5];
+  PaymentBuild build;
+  std::ifstream file(config_path.parent_path() / ("node-" + id + ".build"));
+  file >> build.min_version >> build.max_version >> build.version_1_limit >> wall_clock_error_s;
+  CHECK(!file.fail());
+  const bool is_ledger = load_config(config_path).state_machine == "ledger";
+  run_server(config_path, std::stoul(id), is_ledger ? get_ledger_type() : make_payment_type(build));
+  return 0;
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,230 @@
+// Upgrades of an embedded state machine, and wrong wall clocks, on real processes.
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cluster/test_cluster.h"
+#include "flatlog/backup.h"
+#include "flatlog/client.h"
+#include "flatlog/subscriber.h"
+#include "support/payment_state_machine.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr PaymentBuild kVersion1;
+constexpr PaymentBuild kVersion2{.max_version = 2};
+constexpr PaymentBuild kUnversionedChange{.version_1_limit = 1000};
+constexpr std::int64_t kHourS = 3600;
+constexpr std::array<ReplicaId, 3> kIds{1, 2, 3};
+
+// Three replicas that run embedded_server.
+class EmbeddedCluster : public TestCluster {
+ public:
+  explicit EmbeddedCluster(const std::string& state_machine = "payments")
+      : TestCluster({.state_machine = state_machine}), servers_({get_config_path(), FLATLOG_EMBEDDED_SERVER}) {}
+
+  LocalCluster& get_servers() { return servers_; }
+
+  void start_server(ReplicaId id, const PaymentBuild& build, std::int64_t wall_clock_error_s = 0) {
+    std::ofstream(get_directory() / fmt::format("node-{}.build", id))
+        << fmt::format("{} {} {} {}", build.min_version, build.max_version, build.version_1_limit, wall_clock_error_s);
+    servers_.start_node(id);
+  }
+
+  void start_servers(const PaymentBuild& build, std::int64_t wall_clock_error_s = 0) {
+    for (const ReplicaId id : kIds) start_server(id, build, wall_clock_error_s);
+    for (const ReplicaId id : kIds) wait_for_value(id, "/verified", true);
+    wait_for_leader();
+  }
+
+  void create_cluster(const PaymentBuild& build) {
+    get_nodes().format_replicas();
+    start_servers(build);
+  }
+
+  void restart_server(ReplicaId id, const PaymentBuild& build) {
+    servers_.signal_node(id, SIGTERM);
+    servers_.wait_for_exit(id, kTimeoutNs);
+    start_server(id, build);
+  }
+
+  void upgrade_server(ReplicaId id, const PaymentBuild& build) {
+    restart_server(id, build);
+    wait_for_value(id, "/verified", true);
+  }
+
+  // `pointer` selects a value in the node's status.
+  void wait_for_value(ReplicaId id, const std::string& pointer, const Json& expected) const {
+    wait_until(fmt::format("{}={} on node {}", pointer, expected.dump(), id),
+               [&] { return get_node_status(id).flatten()[pointer] == expected; });
+  }
+
+  void transfer_leadership(ReplicaId id) const {
+    const Arguments arguments{"admin", "transfer-leadership", "--replica", fmt::to_string(id)};
+    wait_until("the transfer", [&] { return run_command(arguments).exit_status == 0; });
+  }
+
+  // Returns once the log records the result.
+  PaymentResult pay_amount(std::uint64_t amount) const {
+    const Completion completion = BlockingClient(get_config_path()).execute_command(view_bytes(amount), kTimeoutNs);
+    wait_until("the result record",
+               [&] { return get_node_status(wait_for_leader()).at("confirmed_result_index") > completion.index; });
+    return load_result(completion);
+  }
+
+  [[nodiscard]] std::uint64_t read_total() const {
+    return load_result(BlockingClient(get_config_path()).execute_query({}, kTimeoutNs)).total;
+  }
+
+  [[nodiscard]] std::string fetch_metrics(ReplicaId id) const {
+    return fetch_http(get_node(id).metrics_port, "/metrics");
+  }
+
+ private:
+  static PaymentResult load_result(const Completion& completion) {
+    if (completion.status != Status::kOk) throw_error("status={}, expected ok", get_name(completion.status));
+    return load_struct<PaymentResult>(completion.get_result());
+  }
+
+  LocalCluster servers_;
+};
+
+// Returns the total of a subscriber's own instance of `build`, after all committed entries.
+std::uint64_t replay_log(const EmbeddedCluster& cluster, const PaymentBuild& build) {
+  const StateMachineType type = make_payment_type(build);
+  const Index last_index = cluster.get_node_status(cluster.wait_for_leader()).at("commit_index");
+  Subscriber subscriber(cluster.get_config_path(), {.last_index = last_index, .state_machine_type = &type});
+  while (!subscriber.is_finished()) subscriber.read_commands(kSecond);
+  std::array<std::byte, kMaxResultBytes> result{};
+  const std::size_t size_bytes = subscriber.get_state_machine().execute_query({}, result);
+  return load_struct<PaymentResult>(std::span(result).first(size_bytes)).total;
+}
+
+void restore_backup(const std::filesystem::path& backup, const EmbeddedCluster& target, const PaymentBuild& build) {
+  restore_cluster(target.get_config_path(), {.source_directories = {backup}}, make_payment_type(build));
+}
+
+TEST(EmbeddedUpgradeTest, NewVersionTakesEffectAfterTheLastMemberAndKeepsHistory) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  for (const std::uint64_t total : {800, 1600, 2400}) ASSERT_EQ(cluster.pay_amount(800).total, total);
+  for (const ReplicaId id : {1, 2}) cluster.upgrade_server(id, kVersion2);
+  cluster.transfer_leadership(1);
+  EXPECT_EQ(cluster.pay_amount(100).total, 2500);
+  cluster.upgrade_server(3, kVersion2);
+  for (const ReplicaId id : kIds) cluster.wait_for_value(id, "/state_machine/version", 2);
+  EXPECT_EQ(cluster.pay_amount(100).total, 2500);
+  EXPECT_THAT(cluster.fetch_metrics(3), HasSubstr("\nflatlog_state_machine_version 2\n"));
+
+  cluster.restart_server(3, kVersion1);
+  EXPECT_EQ(cluster.get_servers().wait_for_exit(3, kTimeoutNs), 1);
+  EXPECT_THAT(cluster.get_servers().read_log_tail(3), HasSubstr("run one that implements version 2"));
+  cluster.start_server(3, kVersion2);
+  cluster.transfer_leadership(3);
+  EXPECT_EQ(cluster.read_total(), 2500);
+
+  EXPECT_EQ(replay_log(cluster, kVersion2), 2500);
+  EXPECT_THAT([&] { replay_log(cluster, kVersion1); }, ThrowsMessage<Error>(HasSubstr("has version 2")));
+  const std::filesystem::path backup = cluster.get_directory() / "backup";
+  create_backup(cluster.get_config_path(), backup);
+  EmbeddedCluster restored;
+  EXPECT_THAT([&] { restore_backup(backup, restored, kVersion1); }, ThrowsMessage<Error>(HasSubstr("has version 2")));
+  restore_backup(backup, restored, kVersion2);
+  restored.start_servers(kVersion2);
+  EXPECT_EQ(restored.pay_amount(100).total, 2500);
+}
+
+TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  for (const std::uint64_t total : {800, 1600, 2400}) ASSERT_EQ(cluster.pay_amount(800).total, total);
+  const auto throws_divergence = ThrowsMessage<Error>(HasSubstr("another result than the cluster recorded"));
+  EXPECT_THAT([&] { replay_log(cluster, kUnversionedChange); }, throws_divergence);
+  const std::filesystem::path backup = cluster.get_directory() / "backup";
+  create_backup(cluster.get_config_path(), backup);
+  EXPECT_THAT([&] { restore_backup(backup, EmbeddedCluster(), kUnversionedChange); }, throws_divergence);
+
+  for (const ReplicaId id : kIds) {
+    EXPECT_EQ(cluster.read_total(), 2400);
+    cluster.restart_server(id, kUnversionedChange);
+    cluster.wait_for_value(id, "/result_state", "diverged");
+  }
+  const Json status = cluster.get_status();
+  EXPECT_EQ(status.at("leader_id"), nullptr);
+  EXPECT_THAT(status.at("warnings").get<Arguments>(), Contains(HasSubstr("diverged on nodes 1, 2, 3")));
+  EXPECT_THAT(cluster.fetch_metrics(1), HasSubstr("\nflatlog_result_state{state=\"diverged\"} 1\n"));
+  EXPECT_THAT(cluster.fetch_metrics(1), HasSubstr("\nflatlog_ready 0\n"));
+  EXPECT_THAT(read_file(cluster.get_servers().get_log_path(1)), HasSubstr("replica 1 has diverged"));
+
+  cluster.restart_server(2, kVersion1);
+  EXPECT_EQ(cluster.read_total(), 2400);
+}
+
+// A hold of 100 for one hour, on an account of 1,000.
+class WrongClockTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.create_cluster({});
+    cluster_.deposit_amount(1, 1000);
+    cluster_.run_request({"ledger", "hold", "--account", "1", "--hold-id", "7", "--amount", "100", "--hold-timeout-ms",
+                          fmt::to_string(kHourS * 1000)});
+  }
+
+  // A command comes first, so that the ledger has seen the current log time.
+  std::uint64_t read_available_amount() {
+    cluster_.deposit_amount(2, 1);
+    return cluster_.read_balance(1);
+  }
+
+  void wait_for_clock_warning(bool is_expected) {
+    wait_until("the warning about the clocks", [&] {
+      return (cluster_.get_status().at("warnings").dump().find("wall clocks differ") != std::string::npos) ==
+             is_expected;
+    });
+  }
+
+  EmbeddedCluster cluster_{"ledger"};
+};
+
+TEST_F(WrongClockTest, RestartOfAllProcessesWithWrongClocksExpiresNoHold) {
+  for (const ReplicaId id : kIds) cluster_.get_servers().kill_node(id);
+  cluster_.start_servers({}, kHourS * 24 * 365);
+  EXPECT_EQ(read_available_amount(), 900);
+  wait_for_clock_warning(true);
+  EXPECT_THAT(cluster_.fetch_metrics(1), HasSubstr("\nflatlog_wall_clock_offset_seconds 3153"));
+  wait_until("the log message", [&] {
+    return read_file(cluster_.get_servers().get_log_path(1)).find("s ahead of log time") != std::string::npos;
+  });
+
+  for (const ReplicaId id : kIds) cluster_.upgrade_server(id, {});
+  wait_for_clock_warning(false);
+  EXPECT_EQ(read_available_amount(), 900);
+}
+
+TEST_F(WrongClockTest, LongOutageExpiresHoldsOnlyOnAnOperatorsCommand) {
+  for (const ReplicaId id : kIds) cluster_.get_servers().kill_node(id);
+  for (const ReplicaId id : kIds) cluster_.get_nodes().remove_marker(id);
+  cluster_.start_servers({}, 3 * kHourS);
+  EXPECT_EQ(read_available_amount(), 900);
+  wait_for_clock_warning(true);
+  wait_until("the command", [&] { return cluster_.run_command({"admin", "adopt-wall-clocks"}).exit_status == 0; });
+  EXPECT_EQ(read_available_amount(), 1000);
+  wait_for_clock_warning(false);
+
+  // The clocks were wrong after all.
+  for (const ReplicaId id : kIds) cluster_.upgrade_server(id, {});
+  wait_until("the slowdown", [&] {
+    const CommandResult result = cluster_.run_command({"admin", "adopt-wall-clocks"});
+    return result.exit_status == 0 && result.parse_json().at("slowdown_ns") > 2 * kHourS * kSecond;
+  });
+  EXPECT_EQ(cluster_.run_request({"admin", "adopt-wall-clocks", "--cancel"}).at("slowdown_ns"), 0);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test

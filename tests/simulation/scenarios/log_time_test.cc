@@ -1,0 +1,190 @@
+// Log time under wrong wall clocks, restarts and reboots.
+#include "raft/log_clock.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kHour = 3600 * kSecond;
+constexpr Nanoseconds kYear = kHour * 24 * 365;
+// Covers the delay of a command and of a notice, and the correction of drift during a scenario.
+constexpr double kToleranceNs = 100 * kMillisecond;
+
+class LogTimeScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    get_history().allow_log_time_jumps();
+    start_offset_ns_ = get_history().get_log_time_ns() - get_now_ns();
+  }
+
+  // Commits a command, and returns how far its timestamp is ahead of the true time.
+  double measure_error_ns() {
+    wait_for_leader();
+    commit_commands(1);
+    return static_cast<double>(get_history().get_log_time_ns() - get_now_ns() - start_offset_ns_);
+  }
+
+  void jump_wall_clocks(const ReplicaIds& ids, Nanoseconds delta_ns) {
+    for (const ReplicaId id : ids) get_node(id).get_clock().jump_wall_clock(delta_ns);
+    advance_time(3 * get_cluster().get_config().election_timeout_ns);
+  }
+
+  // Returns once the cluster serves again. The wall clocks of `wrong_ids` gain `delta_ns` meanwhile.
+  void reboot_all_hosts(Nanoseconds outage_ns, const ReplicaIds& wrong_ids = {}, Nanoseconds delta_ns = 0) {
+    power_off_nodes(all_ids_);
+    jump_wall_clocks(wrong_ids, delta_ns);
+    advance_time(outage_ns);
+    start_nodes(all_ids_);
+    wait_for_leader();
+    advance_time(kSecond);
+  }
+
+  NodeReply adopt_wall_clocks(const WallClockRequest& request = {}) {
+    return send_request(wait_for_leader(), RequestType::kAdoptWallClocks, view_bytes(request));
+  }
+
+  void replace_leader() {
+    const ReplicaId id = wait_for_leader();
+    crash_nodes({id});
+    wait_for_leader(id);
+    start_nodes({id});
+    advance_time(kSecond);
+  }
+
+  ReplicaIds list_disagreeing_nodes() {
+    advance_time(3 * get_cluster().get_config().election_timeout_ns);
+    ReplicaIds ids = all_ids_;
+    std::erase_if(ids, [&](ReplicaId id) { return !get_node(id).get_details().has_clock_disagreement(); });
+    return ids;
+  }
+
+  const ReplicaIds all_ids_{1, 2, 3, 4, 5};
+
+ private:
+  Nanoseconds start_offset_ns_ = 0;
+};
+
+TEST_F(LogTimeScenario, WrongMajorityAtAnElectionDoesNotMoveLogTime) {
+  for (const Nanoseconds delta_ns : {3 * kHour, -3 * kHour}) {
+    jump_wall_clocks({2, 3, 4}, delta_ns);
+    replace_leader();
+    advance_time(20 * kSecond);
+    EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+    EXPECT_EQ(list_disagreeing_nodes(), ReplicaIds({2, 3, 4}));
+    jump_wall_clocks({2, 3, 4}, -delta_ns);
+    EXPECT_EQ(list_disagreeing_nodes(), ReplicaIds());
+  }
+}
+
+TEST_F(LogTimeScenario, RestartOfAllProcessesIgnoresTheWallClocks) {
+  crash_nodes(all_ids_);
+  jump_wall_clocks(all_ids_, kYear);
+  advance_time(2 * kHour);
+  start_nodes(all_ids_);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, OneHostThatDidNotRebootKeepsLogTime) {
+  power_off_nodes({1, 2, 3, 4});
+  crash_nodes({5});
+  jump_wall_clocks(all_ids_, kYear);
+  advance_time(2 * kHour);
+  start_nodes(all_ids_);
+  elect_leader(1);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, RollingRebootIgnoresTheWallClocks) {
+  jump_wall_clocks(all_ids_, kYear);
+  for (const ReplicaId id : all_ids_) {
+    power_off_nodes({id});
+    advance_time(kSecond);
+    start_nodes({id});
+    converge_cluster();
+  }
+  replace_leader();
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, ShortOutageOfAnIdleClusterIsTakenFromAMajorityOfWallClocks) {
+  advance_time(kMaxOutageStepNs / 2);
+  reboot_all_hosts(kMaxOutageStepNs * 3 / 4, {1, 2}, kYear);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, WrongClocksAfterAnOutageAddAtMostTheBound) {
+  reboot_all_hosts(0, all_ids_, kYear);
+  EXPECT_NEAR(measure_error_ns(), kMaxOutageStepNs, kSecond);
+  replace_leader();
+  EXPECT_NEAR(measure_error_ns(), kMaxOutageStepNs, kSecond);
+}
+
+TEST_F(LogTimeScenario, ClocksThatAreBehindAfterAnOutageDoNotStopLogTime) {
+  reboot_all_hosts(0, all_ids_, -kYear);
+  const double error_ns = measure_error_ns();
+  advance_time(10 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), error_ns, kToleranceNs);
+  EXPECT_EQ(list_disagreeing_nodes(), all_ids_);
+}
+
+TEST_F(LogTimeScenario, LongOutageIsTakenOnAnOperatorsCommand) {
+  reboot_all_hosts(5 * kHour);
+  EXPECT_NEAR(measure_error_ns(), kMaxOutageStepNs - 5 * kHour, kSecond);
+  EXPECT_EQ(list_disagreeing_nodes(), all_ids_);
+  const ReplicaId leader_id = wait_for_leader();
+  jump_wall_clocks({leader_id}, kYear);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(adopt_wall_clocks().is_ok());
+    EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  }
+  replace_leader();
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  EXPECT_EQ(list_disagreeing_nodes(), ReplicaIds({leader_id}));
+}
+
+TEST_F(LogTimeScenario, CommandIsRefusedWithoutTheClocksOfAMajority) {
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kSettingsReport; });
+  jump_wall_clocks({1}, kYear);
+  advance_time(kSecond);
+  EXPECT_EQ(adopt_wall_clocks().header.reason, Reason::kReplicaNotCaughtUp);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, LogTimeThatIsAheadComesBackAtHalfSpeed) {
+  constexpr Nanoseconds kErrorNs = 20 * kSecond;
+  reboot_all_hosts(0, all_ids_, kErrorNs);
+  jump_wall_clocks(all_ids_, -kErrorNs);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  // This replica extrapolates at full speed, and must not undo the slowdown when it votes.
+  const ReplicaId stopped_id = wait_for_leader() % 5 + 1;
+  crash_nodes({stopped_id});
+  advance_time(kErrorNs);
+  crash_nodes({wait_for_leader()});
+  start_nodes({stopped_id});
+  crash_nodes({stopped_id % 5 + 1});
+  EXPECT_NEAR(measure_error_ns(), kErrorNs / 2.0, kSecond);
+  advance_time(2 * kErrorNs);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, SlowdownCanBeCanceled) {
+  jump_wall_clocks(all_ids_, -kHour);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  advance_time(4 * kSecond);
+  ASSERT_TRUE(adopt_wall_clocks({.is_cancellation = 1}).is_ok());
+  advance_time(4 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), -2 * kSecond, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, DriftIsCorrectedInBothDirections) {
+  for (const Nanoseconds delta_ns : {20 * kMillisecond, -20 * kMillisecond}) {
+    jump_wall_clocks(all_ids_, delta_ns);
+    EXPECT_GT(std::abs(get_node(1).get_details().wall_clock_offset_ns), 19 * kMillisecond);
+    advance_time(45 * kSecond);
+    EXPECT_LT(std::abs(get_node(1).get_details().wall_clock_offset_ns), kMillisecond);
+  }
+}
+
+}  // namespace
+}  // namespace flatlog

@@ -1,0 +1,346 @@
+// State machine versions, and replicas whose results differ.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "simulation/raw_client.h"
+#include "simulation/scenarios/scenario.h"
+#include "support/payment_state_machine.h"
+
+namespace flatlog {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr PaymentBuild kVersion1;
+constexpr PaymentBuild kVersion2{.max_version = 2};
+constexpr PaymentBuild kOnlyVersion2{.min_version = 2, .max_version = 2};
+constexpr PaymentBuild kUnversionedChange{.version_1_limit = 1000};
+
+// The History checks that all replicas have equal result checksums, unless a test exceeds the fault bound.
+class PaymentScenario : public testing::Test {
+ protected:
+  void start_cluster(const PaymentBuild& build, ClusterOptions options = {.replica_count = 3}) {
+    cluster_.reset();
+    options.state_machine_type = add_type(build);
+    cluster_ = std::make_unique<SimulatedCluster>(options);
+  }
+
+  SimulatedCluster& get_cluster() { return *cluster_; }
+  SimulatedNode& get_node(ReplicaId id) { return cluster_->get_node(id); }
+  StateMachineVersion get_version(ReplicaId id) { return get_node(id).get_details().state_machine_version; }
+  ResultState get_result_state(ReplicaId id) { return get_node(id).get_details().result_state; }
+  void allow_divergence() { cluster_->get_history().exceed_fault_bound(); }
+
+  void wait_until(std::string_view goal, const std::function<bool()>& condition) {
+    require_property(cluster_->wait_until(condition), "timeout: expected that {}{}", goal, cluster_->describe_nodes());
+  }
+
+  ReplicaId wait_for_leader() {
+    wait_until("a leader serves", [&] { return cluster_->find_leader() != 0; });
+    return cluster_->find_leader();
+  }
+
+  // Returns the build, which a test may change while the process runs.
+  PaymentBuild& restart_node(ReplicaId id, const PaymentBuild& build) {
+    get_node(id).crash_process();
+    get_node(id).set_state_machine_type(add_type(build));
+    get_node(id).start_process();
+    cluster_->advance_time(kSecond);
+    return builds_.back();
+  }
+
+  void restart_nodes(const ReplicaIds& ids, const PaymentBuild& build) {
+    for (const ReplicaId id : ids) restart_node(id, build);
+  }
+
+  PaymentResult pay_amount(std::uint64_t amount) {
+    RawClient client(*cluster_, wait_for_leader());
+    const SessionId session_id = client.register_session();
+    client.send_request(RequestType::kCommand, {.session_id = session_id, .sequence = 1, .mark = 1},
+                        view_bytes(amount));
+    const PaymentResult result = receive_result(client);
+    client.send_request(RequestType::kCloseSession, {.session_id = session_id});
+    cluster_->advance_time(5 * cluster_->get_config().election_timeout_ns);
+    return result;
+  }
+
+  void pay_2400() {
+    for (const std::uint64_t total : {800, 1600, 2400}) ASSERT_EQ(pay_amount(800).total, total);
+  }
+
+  std::uint64_t read_total() {
+    RawClient client(*cluster_, wait_for_leader());
+    client.send_request(RequestType::kQuery, {});
+    return receive_result(client).total;
+  }
+
+  bool transfer_leadership(ReplicaId id) {
+    const bool is_started = send_request(RequestType::kTransferLeadership, MemberRequest{id}).is_ok();
+    cluster_->advance_time(kSecond);
+    return is_started && cluster_->find_leader() == id;
+  }
+
+  void save_snapshots() {
+    ASSERT_TRUE(send_request(RequestType::kCheckpoint, CheckpointRequest{1}).is_ok());
+    cluster_->advance_time(kSecond);
+  }
+
+  NodeReply send_request(RequestType type, const FixedLayout auto& payload) {
+    const ReplicaId leader_id = wait_for_leader();
+    return cluster_->create_admin_client().send_to_node(leader_id, type, view_bytes(payload), kSecond);
+  }
+
+  void expect_no_service() {
+    EXPECT_FALSE(cluster_->wait_until([&] { return cluster_->find_leader() != 0; }, 3 * kSecond))
+        << cluster_->describe_nodes();
+  }
+
+  void expect_refusal(ReplicaId id, const PaymentBuild& build, const std::string& text) {
+    get_node(id).crash_process();
+    get_node(id).allow_error_exit(text);
+    restart_node(id, build);
+    EXPECT_FALSE(get_node(id).is_running());
+    EXPECT_THAT(get_node(id).get_last_error(), HasSubstr(text));
+  }
+
+ private:
+  const StateMachineType& add_type(const PaymentBuild& build) {
+    return types_.emplace_back(make_payment_type(builds_.emplace_back(build)));
+  }
+
+  static PaymentResult receive_result(RawClient& client) {
+    const RawClient::Reply reply = client.receive_reply();
+    require_property(reply.header.status == Status::kOk, "status={}, expected ok", get_name(reply.header.status));
+    return load_struct<PaymentResult>(reply.payload);
+  }
+
+  std::deque<PaymentBuild> builds_;
+  std::deque<StateMachineType> types_;
+  std::unique_ptr<SimulatedCluster> cluster_;
+};
+
+using VersionScenario = PaymentScenario;
+using DivergenceScenario = PaymentScenario;
+
+TEST_F(VersionScenario, NewClusterStartsAtTheHighestVersion) {
+  start_cluster(kOnlyVersion2);
+  EXPECT_EQ(pay_amount(800).version, 2);
+  EXPECT_EQ(pay_amount(800).total, 800);
+}
+
+TEST_F(VersionScenario, NewClusterStartsAtTheHighestCommonVersion) {
+  start_cluster({.max_version = 5});
+  restart_node(2, {.max_version = 3});
+  EXPECT_EQ(pay_amount(800).version, 3);
+}
+
+TEST_F(VersionScenario, RollingUpgradeKeepsHistoryAndChangesRulesOnlyAfterTheLastMember) {
+  start_cluster(kVersion1);
+  pay_2400();
+  restart_nodes({1, 2}, kVersion2);
+  std::uint64_t total = 2400;
+  for (const ReplicaId id : {1, 2, 3}) {
+    ASSERT_TRUE(transfer_leadership(id));
+    EXPECT_EQ(pay_amount(100).total, total += 100);
+    EXPECT_EQ(get_version(id), 1);
+  }
+  restart_node(3, kVersion2);
+  EXPECT_EQ(pay_amount(100).total, total);
+  restart_nodes({1, 2, 3}, kVersion2);
+  for (const ReplicaId id : {1, 2, 3}) {
+    ASSERT_TRUE(transfer_leadership(id));
+    EXPECT_EQ(read_total(), total);
+    EXPECT_EQ(get_version(id), 2);
+  }
+}
+
+TEST_F(VersionScenario, SnapshotsAreLoadedUnderTheirOwnVersion) {
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_2400();
+  save_snapshots();
+  restart_nodes({4, 1, 2, 3}, kVersion2);
+  restart_nodes({4, 1, 2, 3}, kVersion2);
+  EXPECT_EQ(pay_amount(100).total, 2400);
+  save_snapshots();
+  restart_nodes({4, 1, 2, 3}, kOnlyVersion2);
+  EXPECT_EQ(pay_amount(100).total, 2400);
+  EXPECT_EQ(get_version(4), 2);
+}
+
+TEST_F(VersionScenario, EmptyReplicaInstallsASnapshotOfALaterVersion) {
+  start_cluster(kVersion2);
+  while (get_node(1).get_status().first_retained_index <= 1 || get_node(2).get_status().first_retained_index <= 1) {
+    pay_amount(500);
+  }
+  get_node(3).replace_disk({});
+  restart_nodes({3}, kVersion2);
+  ASSERT_TRUE(transfer_leadership(3));
+  EXPECT_GT(get_node(3).get_status().snapshot_index, 0);
+  EXPECT_EQ(pay_amount(500).total, 1000);
+}
+
+TEST_F(VersionScenario, StoppedMemberOrLearnerHoldsTheVersionBack) {
+  start_cluster(kVersion1, {.replica_count = 3, .spare_count = 1});
+  const MemberRequest learner{4, get_cluster().get_config().get_node(4).address};
+  ASSERT_TRUE(send_request(RequestType::kAddLearner, learner).is_ok());
+  restart_nodes({1, 2, 3}, kVersion2);
+  EXPECT_EQ(pay_amount(1).version, 1);
+  restart_node(4, kVersion1);
+  EXPECT_EQ(pay_amount(1).version, 1);
+  ASSERT_TRUE(send_request(RequestType::kRemoveMember, learner).is_ok());
+  EXPECT_EQ(pay_amount(1).version, 2);
+}
+
+TEST_F(VersionScenario, MemberThatIsStoppedForARollbackHoldsTheVersionBack) {
+  start_cluster(kVersion1, {.replica_count = 5});
+  restart_nodes({1, 2, 3, 4}, kVersion2);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(4).crash_process();
+  get_cluster().advance_time(kSecond);
+  restart_node(5, kVersion2);
+  restart_node(4, kVersion1);
+  EXPECT_EQ(pay_amount(1).version, 1);
+}
+
+TEST_F(VersionScenario, ExecutableThatLacksTheVersionExits) {
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_2400();
+  get_node(4).allow_error_exit("has version 2");
+  restart_nodes({1, 2, 3}, kVersion2);
+  EXPECT_FALSE(get_node(4).is_running());
+  expect_refusal(1, kVersion1, "this executable implements versions 1 to 1; run one that implements version 2");
+  expect_refusal(1, kOnlyVersion2, "`flatlog admin snapshot`");
+  restart_node(1, kVersion2);
+  save_snapshots();
+  expect_refusal(1, kVersion1, "has version 2");
+  EXPECT_EQ(read_total(), 2400);
+}
+
+TEST_F(DivergenceScenario, MajorityThatReplaysDifferentlyDoesNotRewriteHistory) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  pay_2400();
+  for (const ReplicaId id : {1, 2}) {
+    restart_node(id, kUnversionedChange);
+    EXPECT_EQ(get_result_state(id), ResultState::kDiverged);
+    EXPECT_NE(get_node(id).get_status().recovery_state, RecoveryState::kVerified);
+    EXPECT_EQ(read_total(), 2400);
+    EXPECT_FALSE(transfer_leadership(id));
+  }
+  EXPECT_EQ(pay_amount(100).total, 2500);
+  save_snapshots();
+  restart_node(3, kUnversionedChange);
+  restart_nodes({1, 2}, kUnversionedChange);
+  // Replica 3 starts from its snapshot, and so has the acknowledged total.
+  EXPECT_EQ(read_total(), 2500);
+
+  restart_nodes({1, 2, 3}, kVersion1);
+  for (const ReplicaId id : {1, 2, 3}) {
+    ASSERT_TRUE(transfer_leadership(id));
+    EXPECT_EQ(read_total(), 2500);
+  }
+}
+
+TEST_F(DivergenceScenario, NoReplicaServesIfAllReplayDifferently) {
+  for (const std::size_t replica_count : {1, 3}) {
+    start_cluster(kVersion1, {.replica_count = replica_count});
+    allow_divergence();
+    pay_2400();
+    for (SimulatedNode& node : get_cluster().get_nodes()) node.crash_process();
+    for (ReplicaId id = 1; id <= replica_count; ++id) restart_node(id, kUnversionedChange);
+    expect_no_service();
+    for (ReplicaId id = 1; id <= replica_count; ++id) restart_node(id, kVersion1);
+    EXPECT_EQ(read_total(), 2400);
+  }
+}
+
+TEST_F(DivergenceScenario, FollowerAndObserverThatDivergeSaySo) {
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  allow_divergence();
+  restart_nodes({3, 4}, kUnversionedChange);
+  ASSERT_TRUE(transfer_leadership(1));
+  pay_amount(800);
+  EXPECT_EQ(get_result_state(3), ResultState::kConsistent);
+  EXPECT_EQ(pay_amount(800).total, 1600);
+  EXPECT_EQ(get_result_state(1), ResultState::kConsistent);
+  EXPECT_EQ(get_result_state(3), ResultState::kDiverged);
+  EXPECT_EQ(get_result_state(4), ResultState::kDiverged);
+  // The diverged replica still counts for commits and elections.
+  get_node(1).crash_process();
+  EXPECT_EQ(wait_for_leader(), 2);
+  EXPECT_EQ(pay_amount(800).total, 2400);
+}
+
+TEST_F(DivergenceScenario, LeaderThatDivergesHandsOverLeadership) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  PaymentBuild& build = restart_node(1, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  pay_amount(800);
+  build.version_1_limit = 0;
+  pay_amount(800);
+  EXPECT_EQ(get_result_state(1), ResultState::kDiverged);
+  EXPECT_NE(wait_for_leader(), 1);
+  EXPECT_EQ(read_total(), 1600);
+  // The fault was transient, and no snapshot holds its effect.
+  restart_node(1, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  EXPECT_EQ(read_total(), 1600);
+}
+
+TEST_F(DivergenceScenario, LeaderAnswersNothingWhileNoMajorityDecides) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  restart_node(2, kUnversionedChange);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(3).crash_process();
+  pay_amount(2000);
+  EXPECT_EQ(get_result_state(1), ResultState::kDisputed);
+  expect_no_service();
+  restart_node(3, kVersion1);
+  EXPECT_EQ(read_total(), 2000);
+  EXPECT_EQ(get_result_state(2), ResultState::kDiverged);
+}
+
+TEST_F(DivergenceScenario, NoReplicaServesIfAllResultsDiffer) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  restart_node(2, {.version_1_limit = 1000});
+  restart_node(3, {.version_1_limit = 2000});
+  RawClient client(get_cluster(), wait_for_leader());
+  const SessionId session_id = client.register_session();
+  for (Sequence sequence = 1; sequence <= 3; ++sequence) {
+    client.send_request(RequestType::kCommand, {.session_id = session_id, .sequence = sequence, .mark = 1},
+                        view_bytes(std::uint64_t{800}));
+  }
+  client.receive_reply();
+  get_cluster().advance_time(3 * kSecond);
+  expect_no_service();
+  for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_result_state(id), ResultState::kOutvoted);
+}
+
+TEST_F(DivergenceScenario, DivergedReplicaWithTheLongestLogDoesNotBlockTheElection) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  pay_2400();
+  restart_node(2, kUnversionedChange);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(3).crash_process();
+  EXPECT_EQ(pay_amount(100).total, 2500);
+  get_node(1).crash_process();
+  get_node(3).start_process();
+  EXPECT_EQ(wait_for_leader(), 3);
+  EXPECT_EQ(read_total(), 2500);
+}
+
+TEST_F(DivergenceScenario, IdleClusterAppendsNoRecords) {
+  start_cluster(kVersion1);
+  pay_amount(800);
+  const Index last_index = get_node(1).get_status().last_index;
+  get_cluster().advance_time(30 * kSecond);
+  EXPECT_EQ(get_node(1).get_status().last_index, last_index);
+}
+
+}  // namespace
+}  // namespace flatlog

@@ -1,0 +1,72 @@
+// A state machine whose behavior differs between versions, and between builds that claim the same version.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/bytes.h"
+#include "flatlog/state_machine.h"
+
+namespace flatlog {
+
+// What one executable implements.
+struct PaymentBuild {
+  StateMachineVersion min_version = 1;
+  StateMachineVersion max_version = 1;
+  std::uint64_t version_1_limit = 10'000;  // Another value is a change without a new version.
+};
+
+struct PaymentResult {
+  std::uint64_t total = 0;
+  std::uint64_t version = 0;
+  Nanoseconds log_time_ns = 0;
+};
+
+// A command is a u64 amount, which is approved if it keeps the total within the limit. Commands and queries return a
+// PaymentResult. Later versions have a lower limit and a longer snapshot.
+class PaymentStateMachine final : public StateMachine {
+ public:
+  static constexpr std::uint64_t kLaterLimit = 1000;
+
+  // `build` outlives this instance, and a test may change it to inject a fault.
+  explicit PaymentStateMachine(const PaymentBuild& build) : build_(build) {}
+
+  std::size_t apply_command(const CommandContext& /*context*/, Bytes command, ResultBuffer result) override {
+    const auto amount = load_extended_struct<std::uint64_t>(command);
+    if (state_.total + amount <= (state_.version == 1 ? build_.version_1_limit : kLaterLimit)) state_.total += amount;
+    return execute_query({}, result);
+  }
+
+  [[nodiscard]] std::size_t execute_query(Bytes /*query*/, ResultBuffer result) const override {
+    store_struct(result, state_);
+    return sizeof(state_);
+  }
+
+  void advance_time(Nanoseconds timestamp_ns) override { state_.log_time_ns = timestamp_ns; }
+  void apply_version(StateMachineVersion version) override { state_.version = version; }
+
+  void save_snapshot(SnapshotOutput& output) const override {
+    if (state_.version > 1) output.write_bytes(view_bytes(state_.log_time_ns));
+    output.write_bytes(view_bytes(state_.total));
+  }
+
+  void load_snapshot(SnapshotInput& input) override {
+    if (state_.version > 1) input.read_bytes(view_mutable_bytes(state_.log_time_ns));
+    input.read_bytes(view_mutable_bytes(state_.total));
+  }
+
+ private:
+  const PaymentBuild& build_;
+  PaymentResult state_;
+};
+
+// `build` outlives the type.
+inline StateMachineType make_payment_type(const PaymentBuild& build) {
+  return {.name = "payments",
+          .create = [&build](const auto& /*options*/,
+                             auto& /*memory*/) { return std::make_unique<PaymentStateMachine>(build); },
+          .min_version = build.min_version,
+          .max_version = build.max_version};
+}
+
+}  // namespace flatlog
