@@ -27,12 +27,13 @@ GroupScheduler::Candidate GroupScheduler::find_earliest_group(std::size_t thread
 std::optional<std::size_t> GroupScheduler::acquire_group(std::size_t thread_index, Nanoseconds now_ns) {
   const std::size_t thread_count = threads_.size();
   Candidate candidate = find_earliest_group(thread_index);
-  if (thread_count > 1) {
+  // Under a general backlog all threads are about equally late, and moving groups would only add cache misses.
+  const Nanoseconds own_delay_ns = now_ns - std::min(candidate.deadline_ns, now_ns);
+  for (std::size_t count = 1; count < thread_count; ++count) {
     const std::size_t offset = 1 + (threads_[thread_index].rotation_count++ % (thread_count - 1));
     const Candidate other = find_earliest_group((thread_index + offset) % thread_count);
-    // Under a general backlog all threads are about equally late, and moving groups would only add cache misses.
-    const Nanoseconds own_delay_ns = now_ns - std::min(candidate.deadline_ns, now_ns);
     if (other.deadline_ns <= now_ns - kTakeoverDelayNs - (2 * own_delay_ns)) candidate = other;
+    if (candidate.deadline_ns <= now_ns) break;
   }
   if (candidate.deadline_ns > now_ns) return std::nullopt;
   std::atomic<Nanoseconds>& deadline_ns = threads_[candidate.thread_index].deadlines_ns[candidate.slot_index];

@@ -18,13 +18,13 @@ namespace flatlog::bench {
 class GroupScheduler {
  public:
   // Longer than an idle thread needs to reach one of its own groups.
-  static constexpr Nanoseconds kTakeoverDelayNs = 2 * kMicrosecond;
+  static constexpr Nanoseconds kTakeoverDelayNs = 500;
 
   // Thread t owns the groups t, t + thread_count and so on, and holds them until it releases them.
   GroupScheduler(std::size_t thread_count, std::size_t group_count);
 
   // Returns a group whose deadline has passed, which the caller holds until release_group. Each call considers the
-  // caller's groups and those of one other thread, in rotation.
+  // caller's groups and those of one other thread, in rotation, and of further ones until a group is due.
   std::optional<std::size_t> acquire_group(std::size_t thread_index, Nanoseconds now_ns);
   void release_group(std::size_t group_index, Nanoseconds deadline_ns);
 
