@@ -6,6 +6,8 @@ The generator's own delay counts in the client p99.99, and every reply must be c
 
 ## Decisions
 
+[instruments.md](instruments.md) has the later design of the generator's threads.
+
 **The generator only fills a ring.** Each thread writes a 128-byte slot per request; the main thread removes finished slots in due order, 100 ms later, and does all statistics. The delay lets it classify a request by rollovers, snapshots and faults that the status poll reports afterwards. The order gives a watermark for free: the oldest unfinished due time bounds the index of every future reply, so the verifier can discard everything below it. Histograms on the generator threads were rejected without being built, because that classification is not known in time.
 
 **One incremental verifier, not a deferred and an online one.** Storing the whole run costs 136 bytes per request, 49 GB for the soak. The model therefore always runs during the load, at idle priority if the backlog could not exceed 6 GiB. It costs roughly 1 µs per entry; a profile shows mostly hold table lookups.
