@@ -16,6 +16,10 @@ class Agent {
   // the monotonic clock. Calls never overlap, but may come from different threads.
   virtual std::size_t poll(Nanoseconds now_ns) = 0;
 
+  // Any thread, also during a poll. Returns false only if poll can wait. An agent that has standby threads is locked
+  // only while this is true, so that a thread that stalls while it is idle stops nobody.
+  [[nodiscard]] virtual bool has_work(Nanoseconds /*now_ns*/) const { return true; }
+
   // Returns a descriptor that is readable when the kernel has input for poll, or -1.
   [[nodiscard]] virtual int get_wait_descriptor() const { return -1; }
 };

@@ -9,6 +9,9 @@ constexpr Nanoseconds kBusyRetryIntervalNs = kMillisecond;
 constexpr Nanoseconds kWriteRetryIntervalNs = 200 * kMicrosecond;
 constexpr Nanoseconds kRegistrationRetryIntervalNs = 100 * kMillisecond;
 constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
+constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
+// A session with this many unsent requests sends them over its connection, which carries more in one system call.
+constexpr std::uint64_t kBulkRequestCount = 32;
 
 bool needs_other_leader(Status status) { return status == Status::kNotLeader || status == Status::kOutcomeUnknown; }
 
@@ -56,7 +59,8 @@ ClientSession::ClientSession(LoopContext& context, SessionHandle handle, const S
       transport_(context, handle.index, options.window_size),
       control_time_ns_(options.registers_on_open ? 0 : kNoDeadline),
       commands_(options.window_size),
-      queries_(options.window_size) {
+      queries_(options.window_size),
+      datagrams_(context, *this, commands_, queries_, options.window_size) {
   schedule_timer(context_.now_ns);
 }
 
@@ -96,6 +100,19 @@ bool ClientSession::queue_duplicate(Sequence sequence) {
 void ClientSession::abandon_connection() {
   transport_.drop_connection();
   if (std::exchange(is_control_request_pending_, false)) control_time_ns_ = 0;
+  is_channel_request_pending_ = false;
+  connection_attempt_count_ = 0;
+  reset_datagram_channel(0);
+  abandon_all_attempts();
+}
+
+void ClientSession::reset_datagram_channel(Nanoseconds reopen_delay_ns) {
+  datagrams_.close_channel();
+  channel_time_ns_ = compute_deadline(context_.now_ns, reopen_delay_ns);
+  if (reopen_delay_ns > 0) schedule_timer(channel_time_ns_);
+}
+
+void ClientSession::abandon_all_attempts() {
   requests_.visit_elements([this](Request& request) {
     if (request.attempts.unanswered_count == 0) return;
     abandon_attempts(request);
@@ -108,13 +125,15 @@ void ClientSession::abandon_connection() {
 void ClientSession::send_requests() {
   if (lifecycle_ == Lifecycle::kClosing) advance_closing();
   if (lifecycle_ == Lifecycle::kClosed || !prepare_connection()) return;
-  if (!transport_.is_awaiting_replies()) is_draining_ = false;
+  if (!is_awaiting_replies()) is_draining_ = false;
+  if (datagrams_.is_exhausted() && !datagrams_.is_awaiting_replies()) reset_datagram_channel(0);
   const bool is_delayed = context_.now_ns < resume_time_ns_;
   if (is_delayed) schedule_timer(resume_time_ns_);
 
   FrameConnection& connection = transport_.get_connection();
   for (bool is_done = false; !is_done;) {
     is_done = is_delayed || is_draining_ || append_queued_requests();
+    datagrams_.flush_attempts();
     if (!connection.write_output()) {
       handle_connection_failure();
       return;
@@ -128,7 +147,7 @@ void ClientSession::send_requests() {
 
 // On an idle connection, buffering would start the retransmission timeout before the write.
 void ClientSession::buffer_requests() {
-  if (transport_.is_connected_to_leader() && transport_.is_awaiting_replies() && !is_draining_ &&
+  if (transport_.is_connected_to_leader() && connection_attempt_count_ > 0 && !is_draining_ &&
       context_.now_ns >= resume_time_ns_) {
     append_queued_requests();
   }
@@ -139,13 +158,15 @@ bool ClientSession::prepare_connection() {
   const auto& leader = context_.tracker.get_leader();
   if (!leader) return false;
   // A deposed leader may be paused or partitioned, so its replies are not waited for.
-  if (transport_.is_awaiting_replies()) abandon_connection();
+  if (is_awaiting_replies()) abandon_connection();
+  datagrams_.close_channel();
   resume_time_ns_ = 0;
   if (!transport_.activate_connection(*leader)) return false;
   // An idle session shows the leader that it is connected, or a full table could evict it. The delay keeps the
-  // keep-alives of many clients out of a failover.
+  // keep-alives and channel requests of many clients out of a failover.
   const auto delay_ns = kMaxAnnouncementDelayNs / 16 * static_cast<Nanoseconds>(1 + session_id_ % 16);
   if (session_id_ != 0 && control_time_ns_ > context_.now_ns + delay_ns) postpone_control_request(delay_ns);
+  reset_datagram_channel(session_id_ == 0 ? 0 : delay_ns);
   return true;
 }
 
@@ -158,24 +179,36 @@ bool ClientSession::append_queued_requests() {
       break;
     }
     while (request.attempts.unsent_count > 0) {
-      if (!append_attempt(request)) return false;
+      const Carrier carrier = select_carrier(request);
+      if (!append_attempt(request, carrier)) return carrier != Carrier::kConnection;
     }
   }
-  return append_control_request();
+  return append_control_request() && append_channel_request();
 }
 
-bool ClientSession::append_attempt(Request& request) {
-  Completion& completion = request.completion;
-  RequestHeader header{.sequence = completion.sequence};
-  if (!completion.is_query) {
-    header.session_id = session_id_;
-    header.mark = commands_.get_mark();
+// The two carriers have no common order, so a session changes to the other one only when nothing is unanswered.
+ClientSession::Carrier ClientSession::select_carrier(const Request& request) const {
+  if (connection_attempt_count_ == 0 && datagrams_.is_ready() && DatagramChannel::fits_in_packet(request) &&
+      submit_count_ - request.submit_number < kBulkRequestCount) {
+    return datagrams_.has_room_for(request) ? Carrier::kDatagrams : Carrier::kNone;
   }
-  const auto payload = transport_.append_request(completion.is_query ? RequestType::kQuery : RequestType::kCommand,
-                                                 header, request.payload_size_bytes);
-  if (!payload) return false;
-  context_.pool.copy_payload(request, *payload);
-  completion.session_id = header.session_id;
+  return datagrams_.is_awaiting_replies() ? Carrier::kNone : Carrier::kConnection;
+}
+
+// Returns false if the carrier has no room.
+bool ClientSession::append_attempt(Request& request, Carrier carrier) {
+  if (carrier == Carrier::kNone) return false;
+  Completion& completion = request.completion;
+  const SessionId previous_session_id = std::exchange(completion.session_id, completion.is_query ? 0 : session_id_);
+  if (carrier == Carrier::kDatagrams) {
+    datagrams_.append_attempt(request);
+  } else if (const auto payload = transport_.append_request(make_request_header(request, commands_.get_mark()))) {
+    context_.pool.copy_payload(request, *payload);
+    ++connection_attempt_count_;
+  } else {
+    completion.session_id = previous_session_id;
+    return false;
+  }
   ++completion.attempt_count;
   --request.attempts.unsent_count;
   ++request.attempts.unanswered_count;
@@ -187,25 +220,55 @@ bool ClientSession::append_control_request() {
   const bool closes = lifecycle_ == Lifecycle::kClosing && requests_.is_empty();
   if (is_control_request_pending_ || (!closes && context_.now_ns < control_time_ns_)) return true;
   if (session_id_ == 0) {
-    const auto payload = transport_.append_request(RequestType::kRegisterSession, {}, sizeof(RegisterRequest));
+    const auto payload = append_session_request(RequestType::kRegisterSession, sizeof(RegisterRequest));
     if (!payload) return false;
     store_struct(*payload, RegisterRequest{options_.window_size});
   } else {
     const RequestType type = closes ? RequestType::kCloseSession : RequestType::kKeepAlive;
-    if (!transport_.append_request(type, {.session_id = session_id_}, 0)) return false;
+    if (!append_session_request(type, 0)) return false;
   }
   is_control_request_pending_ = true;
   return true;
 }
 
+// Returns false if the output buffer is full.
+bool ClientSession::append_channel_request() {
+  if (is_channel_request_pending_ || datagrams_.is_open() || context_.now_ns < channel_time_ns_ || !is_open())
+    return true;
+  const auto payload = append_session_request(RequestType::kOpenDatagramChannel, sizeof(OpenChannelRequest));
+  if (!payload) return false;
+  store_struct(*payload, OpenChannelRequest{handle_.index});
+  is_channel_request_pending_ = true;
+  return true;
+}
+
+std::optional<MutableBytes> ClientSession::append_session_request(RequestType type, std::size_t payload_size_bytes) {
+  return transport_.append_request(
+      {.frame = make_frame_header(type, sizeof(RequestHeader) + payload_size_bytes), .session_id = session_id_});
+}
+
 // ---- Receiving ----
+
+void ClientSession::handle_datagram(const Datagram& datagram, DatagramEndpoint::Socket socket) {
+  const Nanoseconds arrival_time_ns = datagram.arrival_time_ns != 0 ? datagram.arrival_time_ns : context_.now_ns;
+  Bytes body = datagrams_.receive_packet(datagram);
+  if (body.empty()) return;
+  for (Bytes frame;
+       !(frame = take_packet_frame(body, sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes)).empty();) {
+    const auto header = load_struct<ReplyHeader>(frame);
+    if (header.status <= Status::kInvalidRequest && datagrams_.accept_reply(header, socket, arrival_time_ns)) {
+      handle_reply(header, frame.subspan(sizeof(header)), datagram.arrival_time_ns);
+    }
+  }
+  send_requests();
+}
 
 void ClientSession::handle_readable(std::size_t slot_index) {
   if (!transport_.is_active_slot(slot_index)) {
     transport_.check_standby_connection(slot_index);
     return;
   }
-  if (!read_replies(slot_index)) handle_connection_failure();
+  if (!read_replies()) handle_connection_failure();
   send_requests();
 }
 
@@ -215,30 +278,38 @@ void ClientSession::handle_connection_failure() {
 }
 
 // Returns false if the connection is closed or violates the protocol.
-bool ClientSession::read_replies(std::size_t slot_index) {
+bool ClientSession::read_replies() {
   const bool is_open = transport_.get_connection().read_input();
   for (;;) {
     const auto [status, frame] = transport_.take_reply();
     if (status != FrameStatus::kComplete) return is_open && status == FrameStatus::kIncomplete;
     const auto header = load_struct<ReplyHeader>(frame);
-    if (!handle_reply(header, frame.subspan(sizeof(header)))) return false;
-    if (needs_other_leader(header.status)) {
-      is_draining_ = true;
-      context_.tracker.report_not_leader(slot_index, context_.now_ns);
+    const RequestType type{header.frame.type};
+    if (type == RequestType::kCommand || type == RequestType::kQuery) {
+      if (connection_attempt_count_ == 0) return false;
+      --connection_attempt_count_;
     }
+    if (!handle_reply(header, frame.subspan(sizeof(header)), transport_.get_connection().get_arrival_time_ns()))
+      return false;
   }
 }
 
-bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload) {
+bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns) {
   if (header.status > Status::kInvalidRequest) return false;
+  if (needs_other_leader(header.status)) {
+    is_draining_ = true;
+    context_.tracker.report_not_leader(transport_.get_active_slot_index(), context_.now_ns);
+  }
   if (header.status == Status::kSessionExpired && header.session_id == session_id_ && session_id_ != 0) {
     handle_session_expiry();
   }
   switch (static_cast<RequestType>(header.frame.type)) {
     case RequestType::kCommand:
     case RequestType::kQuery:
-      handle_request_reply(header, payload);
+      handle_request_reply(header, payload, arrival_time_ns);
       return true;
+    case RequestType::kOpenDatagramChannel:
+      return std::exchange(is_channel_request_pending_, false) && handle_channel_reply(header, payload);
     case RequestType::kRegisterSession:
       return std::exchange(is_control_request_pending_, false) && handle_registration_reply(header, payload);
     case RequestType::kKeepAlive:
@@ -253,7 +324,20 @@ bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload) {
   }
 }
 
-void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payload) {
+// A node of version 0.1, or one without its UDP port, answers kInvalidRequest.
+bool ClientSession::handle_channel_reply(const ReplyHeader& header, Bytes payload) {
+  if (header.status != Status::kOk) {
+    reset_datagram_channel(header.status == Status::kInvalidRequest ? kNoDeadline : kChannelRetryIntervalNs);
+    return true;
+  }
+  if (payload.size() != sizeof(OpenChannelResult) || load_struct<OpenChannelResult>(payload).channel_id == 0)
+    return false;
+  datagrams_.open_channel(load_struct<OpenChannelResult>(payload).channel_id,
+                          transport_.get_connection().get_connection());
+  return true;
+}
+
+void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns) {
   const bool is_query = static_cast<RequestType>(header.frame.type) == RequestType::kQuery;
   Request* request = get_window(is_query).find_request(header.sequence);
   // Replies mostly arrive in order.
@@ -265,7 +349,7 @@ void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payloa
     control_time_ns_ = context_.now_ns + keep_alive_interval_ns_;
   }
   record_reply(*request, header, payload);
-  request->completion.arrival_time_ns = transport_.get_connection().get_arrival_time_ns();
+  request->completion.arrival_time_ns = arrival_time_ns;
   if (--request->attempts.unanswered_count == 0) retry_or_finish(*request);
 }
 
@@ -364,6 +448,16 @@ void ClientSession::handle_timer() {
   schedule_timer(compute_deadline(context_.now_ns, context_.options.retransmission_timeout_ns));
   schedule_timer(transport_.get_silence_deadline());
   if (control_time_ns_ > context_.now_ns) schedule_timer(control_time_ns_);
+  if (channel_time_ns_ > context_.now_ns) schedule_timer(channel_time_ns_);
+  send_requests();
+}
+
+// A delayed datagram may still be appended, so its attempt counts as abandoned. The retries use the connection.
+void ClientSession::handle_datagram_timer() {
+  if (!datagrams_.handle_timer()) {
+    reset_datagram_channel(kChannelRetryIntervalNs);
+    abandon_all_attempts();
+  }
   send_requests();
 }
 
@@ -382,6 +476,7 @@ void ClientSession::advance_closing() {
   }
   lifecycle_ = Lifecycle::kClosed;
   transport_.close_all_connections();
+  datagrams_.close_channel();
   context_.session_timers.cancel_timer(*this);
   context_.closed_session_indexes.push_back(handle_.index);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/datagram_channel.h"
 #include "client/loop_context.h"
 #include "client/session_transport.h"
 
@@ -29,25 +30,37 @@ class ClientSession : public ListNode, public TimerNode {
   void buffer_requests();
 
   void handle_readable(std::size_t slot_index);
+  void handle_datagram(const Datagram& datagram, DatagramEndpoint::Socket socket);
+  void handle_datagram_timer();
   void handle_member_removal() { transport_.drop_former_members(); }
   void handle_timer();
   void handle_request_timeout(Request& request);
 
  private:
   enum class Lifecycle : std::uint8_t { kOpen, kClosing, kClosed };
+  enum class Carrier : std::uint8_t { kConnection, kDatagrams, kNone };
 
   [[nodiscard]] RequestWindow& get_window(bool is_query) { return is_query ? queries_ : commands_; }
+  [[nodiscard]] bool is_awaiting_replies() const {
+    return transport_.is_awaiting_replies() || datagrams_.is_awaiting_replies();
+  }
   [[nodiscard]] bool has_expired_session(const Request& request) const;
   [[nodiscard]] bool prepare_connection();
   bool append_control_request();
   bool append_queued_requests();
-  bool append_attempt(Request& request);
+  bool append_channel_request();
+  std::optional<MutableBytes> append_session_request(RequestType type, std::size_t payload_size_bytes);
+  [[nodiscard]] Carrier select_carrier(const Request& request) const;
+  bool append_attempt(Request& request, Carrier carrier);
+  void reset_datagram_channel(Nanoseconds reopen_delay_ns);
+  void abandon_all_attempts();
 
   void handle_connection_failure();
-  bool read_replies(std::size_t slot_index);
-  bool handle_reply(const ReplyHeader& header, Bytes payload);
+  bool read_replies();
+  bool handle_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns);
+  bool handle_channel_reply(const ReplyHeader& header, Bytes payload);
   bool handle_registration_reply(const ReplyHeader& header, Bytes payload);
-  void handle_request_reply(const ReplyHeader& header, Bytes payload);
+  void handle_request_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns);
   void handle_close_reply(Status status);
   void handle_session_expiry();
 
@@ -74,8 +87,12 @@ class ClientSession : public ListNode, public TimerNode {
   // Numbering continues across registrations, so that a number never names two commands.
   RequestWindow commands_;
   RequestWindow queries_;
-  IntrusiveList<Request> requests_;  // Unfinished, in submit order.
-  Request* first_unsent_ = nullptr;  // No earlier request has an unsent attempt.
+  DatagramChannel datagrams_;
+  bool is_channel_request_pending_ = false;
+  Nanoseconds channel_time_ns_ = 0;           // When to ask for a datagram channel, if there is none.
+  std::size_t connection_attempt_count_ = 0;  // Unanswered commands and queries on the connection.
+  IntrusiveList<Request> requests_;           // Unfinished, in submit order.
+  Request* first_unsent_ = nullptr;           // No earlier request has an unsent attempt.
   std::uint64_t submit_count_ = 0;
   // After a retryable refusal, sending waits for the other replies, so that all retries keep their order.
   bool is_draining_ = false;

@@ -27,9 +27,10 @@ void validate_options(const EventLoopOptions& options) {
 
 class PollingEventLoop final : public EventLoop {
  public:
-  PollingEventLoop(const Config& config, Network& network, Clock& clock, const EventLoopOptions& options)
+  PollingEventLoop(const Config& config, Network& network, Clock& clock, const EventLoopOptions& options,
+                   std::uint32_t channel_number_limit)
       : clock_(clock),
-        context_(config, network, options),
+        context_(config, network, options, channel_number_limit),
         completions_(std::min(options.max_requests, kMaxCompletionsPerPoll)) {}
 
   SessionHandle open_session(const SessionOptions& options) override {
@@ -117,7 +118,8 @@ class PollingEventLoop final : public EventLoop {
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return std::min({context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline(),
-                     context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline()});
+                     context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline(),
+                     context_.datagram_timers.get_next_deadline()});
   }
 
   SessionHandle allocate_handle() {
@@ -129,6 +131,7 @@ class PollingEventLoop final : public EventLoop {
     sessions_.emplace_back();
     context_.closed_session_indexes.reserve(sessions_.capacity());
     context_.session_timers.reserve_timers(sessions_.capacity());
+    context_.datagram_timers.reserve_timers(sessions_.capacity());
     context_.dialer.reserve_dialers(sessions_.size());
     return {static_cast<std::uint32_t>(sessions_.size() - 1), 1};
   }
@@ -204,12 +207,27 @@ class PollingEventLoop final : public EventLoop {
     const Nanoseconds timeout_ns = std::max<Nanoseconds>(deadline_ns - context_.now_ns, 0);
     const std::size_t token_count = context_.poller->wait_readable(tokens_, timeout_ns);
     if (timeout_ns > 0) read_clock();
+    has_unread_datagrams_ = false;
     for (const std::uint64_t token : std::span(tokens_).first(token_count)) {
       const auto [slot_index, session_number] = std::bit_cast<PollerToken>(token);
-      if (session_number == 0) {
+      if (session_number == PollerToken::kDatagramSockets) {
+        read_datagrams(static_cast<DatagramEndpoint::Socket>(slot_index));
+      } else if (session_number == 0) {
         context_.tracker.read_notices(slot_index, context_.now_ns);
       } else {
         sessions_[session_number - 1]->handle_readable(slot_index);
+      }
+    }
+  }
+
+  void read_datagrams(DatagramEndpoint::Socket socket) {
+    const std::span<const Datagram> datagrams = context_.datagrams.receive_packets(socket);
+    has_unread_datagrams_ |= datagrams.size() == DatagramEndpoint::kBatchSize &&
+                             datagrams.back().arrival_time_ns < context_.datagram_timers.get_next_deadline();
+    for (const Datagram& datagram : datagrams) {
+      const std::optional<PacketHeader> header = peek_packet_header(datagram.bytes);
+      if (header && header->client_token < sessions_.size()) {
+        sessions_[header->client_token]->handle_datagram(datagram, socket);
       }
     }
   }
@@ -225,6 +243,11 @@ class PollingEventLoop final : public EventLoop {
       if (session == nullptr) break;
       session->handle_timer();
     }
+    for (std::size_t count = 0; count < kMaxSessionTimersPerStep && !has_unread_datagrams_; ++count) {
+      const DatagramChannel* channel = context_.datagram_timers.pop_expired(context_.now_ns);
+      if (channel == nullptr) break;
+      channel->get_session().handle_datagram_timer();
+    }
   }
 
   Clock& clock_;
@@ -233,14 +256,15 @@ class PollingEventLoop final : public EventLoop {
   std::vector<std::unique_ptr<ClientSession>> sessions_;  // A closed session stays until its index is reused.
   std::array<std::uint64_t, kMaxReadsPerStep> tokens_{};
   std::vector<Completion> completions_;
+  bool has_unread_datagrams_ = false;  // That may have arrived before the next retransmission was due.
 };
 
 }  // namespace
 
 std::unique_ptr<EventLoop> create_event_loop(const Config& config, Network& network, Clock& clock,
-                                             const EventLoopOptions& options) {
+                                             const EventLoopOptions& options, std::uint32_t channel_number_limit) {
   validate_options(options);
-  return std::make_unique<PollingEventLoop>(config, network, clock, options);
+  return std::make_unique<PollingEventLoop>(config, network, clock, options, channel_number_limit);
 }
 
 }  // namespace flatlog

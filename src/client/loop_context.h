@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/datagram_endpoint.h"
 #include "client/leader_tracker.h"
 #include "client/request_pool.h"
 #include "client/session_dialer.h"
@@ -10,32 +11,41 @@
 namespace flatlog {
 
 // A Poller token is a slot index of the LeaderTracker in its low half. Its high half is 0 for a watch
-// connection, and otherwise the session's index plus 1.
+// connection, and otherwise the session's index plus 1. For a datagram socket they are its value and kDatagramSockets.
 struct PollerToken {
+  static constexpr std::uint32_t kDatagramSockets = UINT32_MAX;
+
   std::uint32_t slot_index = 0;
   std::uint32_t session_number = 0;
 };
 
+class DatagramChannel;
+
 // What the sessions of one event loop share.
 struct LoopContext {
-  LoopContext(const Config& config, Network& network, const EventLoopOptions& loop_options)
+  LoopContext(const Config& config, Network& network, const EventLoopOptions& loop_options, std::uint32_t number_limit)
       : options(loop_options),
+        channel_number_limit(number_limit),
         poller(network.create_poller()),
         tracker(config, network, *poller, {.silence_timeout_ns = options.retransmission_timeout_ns}),
         dialer(network, *poller, tracker, options),
+        datagrams(network, *poller, std::bit_cast<std::uint64_t>(PollerToken{0, PollerToken::kDatagramSockets})),
         pool(options.max_requests, options.payload_pool_bytes) {
     request_timers.reserve_timers(options.max_requests);
   }
 
   EventLoopOptions options;
+  std::uint32_t channel_number_limit;
   Nanoseconds now_ns = 0;  // The loop's latest reading of the clock.
   std::unique_ptr<Poller> poller;
   LeaderTracker tracker;
   SessionDialer dialer;
+  DatagramEndpoint datagrams;
   RequestPool pool;
   IntrusiveList<Request> finished_requests;
   TimerHeap<Request> request_timers;
   TimerHeap<ClientSession> session_timers;
+  TimerHeap<DatagramChannel> datagram_timers;
   std::vector<std::uint32_t> closed_session_indexes;  // Has capacity for all sessions.
 };
 

@@ -12,6 +12,7 @@
 #include "client/intrusive_list.h"
 #include "client/timer_heap.h"
 #include "flatlog/client.h"
+#include "protocol/client_messages.h"
 
 namespace flatlog {
 
@@ -20,7 +21,7 @@ class ClientSession;
 // What the attempts of one request have shown so far.
 struct AttemptState {
   std::uint32_t unsent_count = 1;
-  std::uint32_t unanswered_count = 0;  // On the session's current connection.
+  std::uint32_t unanswered_count = 0;  // On the session's current connection or datagram channel.
   bool may_be_appended = false;        // No later refusal clears it.
 };
 
@@ -32,6 +33,16 @@ struct Request : ListNode, TimerNode {
   AttemptState attempts;
   Completion completion;  // Its status is that of the latest reply, and stays kOk once it is.
 };
+
+// `mark` is the session's lowest unfinished command.
+inline RequestHeader make_request_header(const Request& request, Sequence mark) {
+  const Completion& completion = request.completion;
+  return {.frame = make_frame_header(completion.is_query ? RequestType::kQuery : RequestType::kCommand,
+                                     sizeof(RequestHeader) + request.payload_size_bytes),
+          .session_id = completion.session_id,
+          .sequence = completion.sequence,
+          .mark = completion.is_query ? 0 : mark};
+}
 
 inline void prefetch_request(const Request& request) {
   const Bytes bytes = std::as_bytes(std::span(&request, 1));

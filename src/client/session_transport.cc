@@ -89,11 +89,9 @@ void SessionTransport::check_standby_connection(std::size_t slot_index) {
   if (result.is_closed || result.size_bytes > 0) replace_link(slot_index);
 }
 
-std::optional<MutableBytes> SessionTransport::append_request(RequestType type, RequestHeader header,
-                                                             std::size_t payload_size_bytes) {
-  const MutableBytes frame = connection_.append_output(sizeof(header) + payload_size_bytes);
+std::optional<MutableBytes> SessionTransport::append_request(const RequestHeader& header) {
+  const MutableBytes frame = connection_.append_output(header.frame.size_bytes);
   if (frame.empty()) return std::nullopt;
-  header.frame = make_frame_header(type, frame.size());
   store_struct(frame, header);
   if (unanswered_count_++ == 0) progress_time_ns_ = context_.now_ns;
   return frame.subspan(sizeof(header));

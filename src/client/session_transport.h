@@ -33,11 +33,14 @@ class SessionTransport {
   void check_standby_connection(std::size_t slot_index);
 
   // The remaining methods need an active connection.
+  [[nodiscard]] std::size_t get_active_slot_index() const {
+    return active_.value_or(LeaderTracker::Leader{}).slot_index;
+  }
   FrameConnection& get_connection() { return connection_; }
   // The connection has failed. If it never answered, the next dial to its replica waits.
   void throttle_redial();
   // Returns the space for a request's payload, or nullopt if the output buffer is too full.
-  std::optional<MutableBytes> append_request(RequestType type, RequestHeader header, std::size_t payload_size_bytes);
+  std::optional<MutableBytes> append_request(const RequestHeader& header);
   // Returns kMalformed also for a reply that no request is waiting for.
   FrameResult take_reply();
 

@@ -18,6 +18,8 @@ class FrameConnection {
       : input_buffer_(input_capacity_bytes), output_buffer_(output_capacity_bytes) {}
 
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
+  // Precondition: is_open().
+  [[nodiscard]] const Connection& get_connection() const { return *connection_; }
   [[nodiscard]] bool has_output() const { return output_size_bytes_ > 0; }
   // See TransferResult. Refers to the last read_input.
   [[nodiscard]] Nanoseconds get_arrival_time_ns() const { return arrival_time_ns_; }

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "flatlog/types.h"
+#include "io/datagram.h"
 #include "protocol/frame.h"
 #include "protocol/membership.h"
 
@@ -18,6 +19,8 @@ struct ConnectionInfo {
   Channel channel{};
   ReplicaId remote_id = 0;     // 0 unless the remote side is a replica or observer.
   std::uint64_t identity = 0;  // Checksum of the remote certificate's subject; 0 without TLS.
+  IpEndpoint local;
+  IpEndpoint remote;
 };
 
 struct TransferResult {
@@ -36,6 +39,8 @@ class Connection {
   // May accept a prefix. The next call must start with the bytes that were not accepted, at any address.
   virtual TransferResult write_bytes(Bytes bytes) = 0;
   [[nodiscard]] virtual const ConnectionInfo& get_info() const = 0;
+  // Returns the keys of a datagram channel that this client connection has opened, or zeros without TLS.
+  [[nodiscard]] virtual PacketKeys derive_packet_keys(std::uint64_t channel_id) const = 0;
   // Leaves its Poller, and closes and destroys the connection in the background. Accepted bytes are still sent.
   virtual void release_connection() = 0;
 
@@ -56,6 +61,10 @@ class Poller {
   // A connection is in at most one Poller.
   virtual void add_connection(Connection& connection, std::uint64_t token) = 0;
   virtual void remove_connection(Connection& connection) = 0;
+  // At most once. `sockets` come from Network::create_client_sockets, and have successive tokens.
+  virtual void add_sockets(DatagramSockets& sockets, std::uint64_t first_token) = 0;
+  // Any thread. Returns whether wait_readable would have a result.
+  [[nodiscard]] virtual bool has_input() const = 0;
   // Stores the tokens of ready connections and returns their count. Blocks up to `timeout_ns`, which
   // is 0 in an Agent. Repeated calls rotate through the ready connections.
   virtual std::size_t wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) = 0;
@@ -105,6 +114,12 @@ class Network {
   virtual std::unique_ptr<Dialer> create_dialer() = 0;
   // The connections of a channel go to its listeners in turn. Call before start_listening.
   virtual std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) = 0;
+  // Sockets that share the UDP port of the node's address. Returns null, with a warning, if that is in use.
+  virtual std::unique_ptr<DatagramSockets> create_node_sockets(std::size_t socket_count) = 0;
+  // Sockets with an ephemeral port each.
+  virtual std::unique_ptr<DatagramSockets> create_client_sockets(std::size_t socket_count) = 0;
+  // Returns null without TLS.
+  virtual std::unique_ptr<PacketCipher> create_packet_cipher() = 0;
   // Until this call, connections to the node's address are refused.
   virtual void start_listening() = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/udp_sockets.h"
 #include "os/receive_timestamp.h"
 #include "os/socket.h"
 
@@ -25,7 +26,19 @@ void LinuxConnection::release_connection() {
 
 void LinuxConnection::set_info(const ConnectionInfo& info) {
   info_ = info;
-  if (info.channel == Channel::kClient) enable_receive_timestamps(socket_.get());
+  if (info.channel != Channel::kClient) return;
+  enable_receive_timestamps(socket_.get());
+  SocketAddress local;
+  SocketAddress remote;
+  // If the connection has been reset meanwhile, no datagram channel is opened on it.
+  getsockname(socket_.get(), local.get_pointer(), &local.size_bytes);
+  getpeername(socket_.get(), remote.get_pointer(), &remote.size_bytes);
+  info_.local = convert_to_endpoint(*local.get_pointer());
+  info_.remote = convert_to_endpoint(*remote.get_pointer());
+}
+
+PacketKeys LinuxConnection::derive_packet_keys(std::uint64_t channel_id) const {
+  return tls_ == nullptr ? PacketKeys{} : tls_->derive_packet_keys(channel_id);
 }
 
 LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr); }
@@ -47,11 +60,26 @@ void LinuxPoller::remove_connection(Connection& connection) {
   linux_connection.poller_ = nullptr;
 }
 
+void LinuxPoller::add_sockets(DatagramSockets& sockets, std::uint64_t first_token) {
+  for (const FileDescriptor& socket : dynamic_cast<UdpSockets&>(sockets).get_descriptors()) {
+    epoll_.add_descriptor(socket.get(), EPOLLIN, &socket_tokens_.emplace_back(first_token++));
+  }
+}
+
+bool LinuxPoller::has_input() const {
+  epoll_event event{};
+  return epoll_.wait_events({&event, 1}, 0) > 0;
+}
+
 std::size_t LinuxPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
   if (tokens.empty()) return 0;
   const std::span<epoll_event> events = std::span(events_).first(std::min(tokens.size(), events_.size()));
   std::size_t count = 0;
   for (const epoll_event& event : events.first(epoll_.wait_events(events, timeout_ns))) {
+    if (std::ranges::any_of(socket_tokens_, [&](const std::uint64_t& token) { return &token == event.data.ptr; })) {
+      tokens[count++] = *static_cast<const std::uint64_t*>(event.data.ptr);
+      continue;
+    }
     const auto* connection = static_cast<const LinuxConnection*>(event.data.ptr);
     // The event of buffered_signal_ stores no token, which leaves room for a buffered connection.
     if (connection != nullptr && !connection->spare_node_.empty()) tokens[count++] = connection->token_;

@@ -42,6 +42,7 @@ class LinuxConnection final : public Connection {
   TransferResult read_bytes(MutableBytes buffer) override;
   TransferResult write_bytes(Bytes bytes) override;
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
+  [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override;
   void release_connection() override;
 
   // Do not store the number: prioritize_if_peer changes it.
@@ -79,6 +80,8 @@ class LinuxPoller final : public Poller {
 
   void add_connection(Connection& connection, std::uint64_t token) override;
   void remove_connection(Connection& connection) override;
+  void add_sockets(DatagramSockets& sockets, std::uint64_t first_token) override;
+  [[nodiscard]] bool has_input() const override;
   std::size_t wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return epoll_.get_descriptor(); }
 
@@ -92,7 +95,8 @@ class LinuxPoller final : public Poller {
 
   Epoll epoll_;
   LinuxConnection::List buffered_connections_;
-  EventSemaphore buffered_signal_;  // In epoll_. Positive while buffered_connections_ is not empty.
+  std::list<std::uint64_t> socket_tokens_;  // The address of each is the context of its datagram socket in epoll_.
+  EventSemaphore buffered_signal_;          // In epoll_. Positive while buffered_connections_ is not empty.
   std::array<epoll_event, kMaxEventCount> events_{};
 };
 

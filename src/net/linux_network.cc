@@ -11,7 +11,9 @@
 
 #include "net/acceptor.h"
 #include "net/connector.h"
+#include "net/udp_sockets.h"
 #include "os/linux_clock.h"
+#include "tls/packet_protection.h"
 
 namespace flatlog {
 namespace {
@@ -109,6 +111,18 @@ class LinuxNetwork final : public Network {
 
   std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) override {
     return state_.listeners.create_listener(channels);
+  }
+
+  std::unique_ptr<DatagramSockets> create_node_sockets(std::size_t socket_count) override {
+    return UdpSockets::bind_beside(state_.listen_socket.get(), socket_count);
+  }
+
+  std::unique_ptr<DatagramSockets> create_client_sockets(std::size_t socket_count) override {
+    return UdpSockets::create_unbound(socket_count);
+  }
+
+  std::unique_ptr<PacketCipher> create_packet_cipher() override {
+    return state_.tls == nullptr ? nullptr : std::make_unique<AesGcmPacketCipher>();
   }
 
   void start_listening() override {

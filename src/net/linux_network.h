@@ -1,4 +1,4 @@
-// TCP on Linux, in plaintext or with mutual TLS 1.3.
+// TCP and UDP on Linux, in plaintext or with mutual TLS 1.3.
 #pragma once
 
 #include <cstddef>

@@ -31,10 +31,6 @@ constexpr std::string_view kCongestionControl = "reno";
 constexpr int kLocalPortRangeOption = 51;
 constexpr std::uint32_t kAllPorts = 0xFFFF'0001;
 
-void set_option(int socket, int level, int name, int value) {
-  CHECK(setsockopt(socket, level, name, &value, sizeof(value)) == 0);
-}
-
 [[noreturn]] void throw_bind_error(const Address& address) {
   if (errno != EADDRINUSE) throw_system_error("cannot listen on {}:{}", address.get_host(), address.port);
   throw_error("cannot listen on {}:{}: the port is in use; stop the process that uses it or configure another port",
@@ -53,6 +49,10 @@ bool is_connected_to_itself(int socket) {
 TransferResult convert_failure() { return {.is_closed = errno != EAGAIN && errno != EINTR}; }
 
 }  // namespace
+
+void set_option(int socket, int level, int name, int value) {
+  CHECK(setsockopt(socket, level, name, &value, sizeof(value)) == 0);
+}
 
 std::optional<SocketAddress> parse_numeric_address(std::string_view host, std::uint16_t port) {
   const std::string numeric_host(host == "localhost" ? "127.0.0.1" : host);

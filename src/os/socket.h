@@ -20,6 +20,8 @@ struct SocketAddress {
   [[nodiscard]] const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
+void set_option(int socket, int level, int name, int value);
+
 // Accepts a numeric IPv4 or IPv6 address, or "localhost" for 127.0.0.1. Returns nothing for other names.
 std::optional<SocketAddress> parse_numeric_address(std::string_view host, std::uint16_t port);
 std::string format_numeric_host(const SocketAddress& address);

@@ -17,8 +17,9 @@ enum class RequestType : std::uint16_t {
   kCloseSession = 5,
   // Any replica answers with a LeaderNotice, and sends another reply whenever the notice changes.
   kWatchLeader = 6,
-  kGetStatus = 7,         // Any replica answers with a ReplicaStatus.
-  kGetStatusDetails = 8,  // Any replica answers with StatusDetails. Version 0.1 answers kInvalidRequest.
+  kGetStatus = 7,            // Any replica answers with a ReplicaStatus.
+  kGetStatusDetails = 8,     // Any replica answers with StatusDetails. Version 0.1 answers kInvalidRequest.
+  kOpenDatagramChannel = 9,  // Payload: OpenChannelRequest. Any node answers with an OpenChannelResult.
 
   // Admin channel only; payloads are in admin_messages.h.
   kTransferLeadership = 32,  // Payload: MemberRequest; id 0 selects the best follower. kOk: transfer started.
@@ -54,7 +55,8 @@ struct ReplyHeader {
   ReplicaId leader_id = 0;  // With kNotLeader and kOutcomeUnknown: the likely leader, or 0.
   Status status = Status::kOk;
   Reason reason = Reason::kNone;
-  std::array<std::uint8_t, 6> reserved{};
+  std::uint16_t reserved = 0;
+  std::uint32_t request_number = 0;  // In a datagram: of the answered request. Otherwise 0.
 };
 static_assert(sizeof(ReplyHeader) == 64);
 

@@ -10,17 +10,18 @@ constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
 
 }  // namespace
 
-Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels,
-                     Raft& raft, const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena)
+Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const ClientQueues& queues, Raft& raft,
+                     const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena)
     : replica_(replica),
       faults_(faults),
-      channels_(channels.begin(), channels.end()),
-      groups_per_channel_(std::max<std::size_t>(kMaxRequestsPerCycle / kGroupSize / channels.size(), 1)),
+      queues_(queues.requests),
+      groups_per_channel_(std::max<std::size_t>(kMaxRequestsPerCycle / kGroupSize / queues.channels.size(), 1)),
       raft_(raft),
       log_(log),
       state_(state),
       replies_(replies),
       storage_statistics_(replica.storage.get_statistics()),
+      orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes),
       evictor_(state.get_sessions(), 2 * replica.config.election_timeout_ns, replica.config.session_timeout_ns, arena) {
 }
 
@@ -63,19 +64,18 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
   now_ns_ = now_ns;
   durable_index_ = durable_index;
   if (is_postponing_requests()) {
-    const auto is_half_full = [](const ClientChannel* channel) { return channel->requests.is_half_full(); };
-    if (std::ranges::none_of(channels_, is_half_full)) return 0;
+    if (std::ranges::none_of(queues_, &RecordQueue::is_half_full)) return 0;
     // Clients retry after kNotLeader, but not after the kBusy that a full queue would cause.
     overflow_term_ = raft_.get_vote_state().term;
   }
   std::size_t request_count = 0;
-  for (ClientChannel* channel : channels_) {
+  for (RecordQueue* queue : queues_) {
     for (std::size_t round = 0; round < groups_per_channel_; ++round) {
-      const std::size_t count = admit_group(channel->requests);
+      const std::size_t count = admit_group(*queue);
       request_count += count;
       if (count < kGroupSize) break;
     }
-    channel->requests.release_records();
+    queue->release_records();
   }
   return request_count + drain_overdue_timers();
 }
@@ -88,23 +88,44 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
     queue.pop_record();
     const Requester& requester = RecordQueue::get_header<RequestRecord>(group[count]).requester;
     if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
+    if (requester.is_datagram()) orderer_.prefetch_channel(requester);
   }
   has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
-  // Only a request other than a command can end serving.
-  bool admits_commands = is_serving();
+  admits_commands_ = is_serving();
   std::size_t admitted_bytes = 0;
   for (const Bytes bytes : std::span(group).first(count)) {
     // The next group's cache misses overlap with this one's work.
     queue.prefetch_records(admitted_bytes += bytes.size());
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
-    if (admits_commands && record.requester.type == RequestType::kCommand) {
-      admit_session_request(record, bytes.subspan(sizeof(RequestRecord)));
+    if (record.requester.is_datagram()) {
+      admit_datagram_request(bytes);
     } else {
-      admit_request(record, bytes.subspan(sizeof(RequestRecord)));
-      admits_commands = is_serving();
+      admit_record(record, bytes.subspan(sizeof(RequestRecord)));
     }
   }
   return count;
+}
+
+void Admission::admit_datagram_request(Bytes record) {
+  const auto& header = RecordQueue::get_header<RequestRecord>(record);
+  const RequestOrderer::Position position = orderer_.order_request(record);
+  if (position == RequestOrderer::Position::kNext) {
+    admit_record(header, record.subspan(sizeof(header)));
+  } else if (position == RequestOrderer::Position::kRepeat) {
+    RequestRecord repeat = header;
+    repeat.requester.is_repeat = header.requester.type == RequestType::kCommand ? 1 : 0;
+    admit_record(repeat, record.subspan(sizeof(header)));
+  }
+  for (Bytes held; !(held = orderer_.take_successor(header.requester)).empty();) {
+    has_group_space_ = false;  // It was checked without the held requests.
+    admit_record(RecordQueue::get_header<RequestRecord>(held), held.subspan(sizeof(header)));
+  }
+}
+
+void Admission::admit_record(const RequestRecord& record, Bytes payload) {
+  if (admits_commands_ && record.requester.type == RequestType::kCommand) return admit_session_request(record, payload);
+  admit_request(record, payload);
+  admits_commands_ = is_serving();
 }
 
 void Admission::admit_request(const RequestRecord& record, Bytes payload) {
@@ -190,7 +211,14 @@ void Admission::admit_command(const Requester& requester, Session& session, Sequ
   const SessionTable& sessions = state_.get_sessions();
   WindowSlot& slot = sessions.get_window_slot(session, sequence);
   if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
-  if (is_in_flight(requester, slot.admitted_index)) return replies_.defer_reply(requester, log_.get_last_index());
+  const bool is_appended = is_in_flight(requester, slot.admitted_index);
+  if (requester.is_datagram() && (requester.is_repeat != 0 || !replies_.has_room_for_datagram())) {
+    // A repeat that is not in the log was refused the first time, and stays refused. One that is gets the first's
+    // reply.
+    if (!is_appended) replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
+    return;
+  }
+  if (is_appended) return replies_.defer_reply(requester, log_.get_last_index());
   if (!reserve_space(requester, payload.size())) return;
   session.admitted_mark = mark;
   slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,

@@ -6,6 +6,7 @@
 #include "raft/raft.h"
 #include "replica/replica_view.h"
 #include "replica/reply_router.h"
+#include "replica/request_orderer.h"
 #include "replica/session_evictor.h"
 #include "replica/timer_pacer.h"
 
@@ -19,7 +20,7 @@ class Admission {
   // A cycle has a fixed cost of several microseconds, in cache lines that other threads write.
   static constexpr std::size_t kMaxRequestsPerCycle = 512;
 
-  Admission(const ReplicaView& replica, InjectedFaults& faults, std::span<ClientChannel* const> channels, Raft& raft,
+  Admission(const ReplicaView& replica, InjectedFaults& faults, const ClientQueues& queues, Raft& raft,
             const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena);
 
   [[nodiscard]] bool is_serving() const;
@@ -37,6 +38,8 @@ class Admission {
 
  private:
   std::size_t admit_group(RecordQueue& queue);
+  void admit_datagram_request(Bytes record);
+  void admit_record(const RequestRecord& record, Bytes payload);
   void admit_request(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
@@ -65,17 +68,19 @@ class Admission {
 
   ReplicaView replica_;
   InjectedFaults& faults_;
-  std::vector<ClientChannel*> channels_;
+  std::vector<RecordQueue*> queues_;
   const std::size_t groups_per_channel_;  // In one cycle.
   Raft& raft_;
   const ReplicatedLog& log_;
   ReplicatedState& state_;
   ReplyRouter& replies_;
   const StorageStatistics& storage_statistics_;
+  RequestOrderer orderer_;
   SessionEvictor evictor_;
   Nanoseconds now_ns_ = 0;
   Nanoseconds not_serving_time_ns_ = 0;  // The last running time at which run_timers found this replica not serving.
   Index durable_index_ = 0;
+  bool admits_commands_ = false;  // is_serving, which only a request other than a command can end within a group.
   bool has_group_space_ = false;  // Every request of the current group may append an entry.
 
   // The session table's occupancy once the registrations up to last_index are applied, ignoring closes.

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <limits>
+#include <vector>
 
 #include "base/record_queue.h"
 #include "base/seqlock.h"
@@ -17,15 +18,20 @@ namespace flatlog {
 
 // What is needed to answer a request.
 struct Requester {
-  std::uint64_t connection_token = 0;
+  [[nodiscard]] bool is_datagram() const { return request_number != 0; }
+
+  std::uint64_t connection_token = 0;  // Or the id of the datagram channel.
   SessionId session_id = 0;
   Sequence sequence = 0;
   Nanoseconds read_time_ns = 0;
   std::uint32_t payload_checksum = 0;
-  std::uint32_t append_delay_ns = 0;  // 0 unless this attempt appended an entry.
-  std::uint32_t channel_index = 0;
+  std::uint32_t append_delay_ns = 0;        // 0 unless this attempt appended an entry.
+  std::uint32_t request_number = 0;         // In its datagram channel.
+  std::uint16_t request_number_offset = 0;  // From PacketHeader::min_request_number.
+  std::uint16_t remote_port = 0;            // Of its datagram.
+  std::uint32_t channel_index = 0;          // Of its client agent.
   RequestType type{};
-  std::uint16_t reserved = 0;
+  std::uint16_t is_repeat = 0;  // Another copy of this datagram request may have been appended.
 };
 
 // Not a request, and gets no reply: the connection that last carried Requester::session_id has closed.
@@ -62,6 +68,16 @@ struct ClientChannel {
   std::uint32_t index;  // Among the sequencer's channels.
   RecordQueue requests;
   RecordQueue replies;
+};
+
+class SharedReplyQueue;
+
+// The sequencer's side of the ClientService.
+struct ClientQueues {
+  std::vector<ClientChannel*> channels;
+  std::vector<RecordQueue*> requests;  // Of the channels and of the datagram workers.
+  SharedReplyQueue& datagram_replies;
+  std::size_t channel_slot_count = 0;  // Of the DatagramChannelTable.
 };
 
 // Followed by a frame. The agent completes an AppendRequest with the ring's entries up to last_index.

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "protocol/datagram_messages.h"
 
 namespace flatlog {
 namespace {
@@ -20,6 +21,8 @@ constexpr std::size_t kSpareSlotCount = 8 + kExcessSlotCount;
 constexpr Nanoseconds kMinExcessLifetimeNs = 50 * kMillisecond;  // Enough to send a request and read its refusal.
 constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
 constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
+// An agent without input is polled this often, for new connections, leader notices and blocked sends.
+constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 // A client with more unsent replies than two full windows has stopped reading.
 constexpr std::size_t kMaxUnsentBytes = 2 * (sizeof(ReplyHeader) + kMaxResultBytes) * kMaxWindowSize;
 
@@ -44,6 +47,8 @@ RequestRule get_request_rule(RequestType type) {
     case RequestType::kGetStatus:
     case RequestType::kGetStatusDetails:
       return {.needs_leader = false, .payload_size_bytes = 0};
+    case RequestType::kOpenDatagramChannel:
+      return {.needs_leader = false, .payload_size_bytes = sizeof(OpenChannelRequest)};
     case RequestType::kTransferLeadership:
     case RequestType::kAddLearner:
     case RequestType::kPromoteLearner:
@@ -63,21 +68,20 @@ RequestRule get_request_rule(RequestType type) {
 
 }  // namespace
 
-ClientAgent::ClientAgent(const ReplicaView& replica, const StatusSource& status, std::size_t max_connections,
-                         std::atomic<std::size_t>& admitted_count, std::span<AgentShare> shares,
+std::size_t ClientAgent::get_slot_count(std::size_t max_connections) { return max_connections + kSpareSlotCount; }
+
+ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, std::size_t max_connections,
                          std::uint32_t agent_index, Arena& arena)
     : replica_(replica),
-      status_(status),
+      shared_(shared),
       max_connections_(max_connections),
-      admitted_count_(admitted_count),
       channel_(arena, replica.config.queue_size_bytes, agent_index),
       flow_control_(replica.config, channel_.get_max_outstanding()),
-      balancer_(shares, agent_index, max_connections),
-      output_pool_(arena, 2 * (max_connections + kSpareSlotCount) +
-                              2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
+      output_pool_(arena,
+                   2 * get_slot_count(max_connections) + 2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
       listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
       poller_(replica.network.create_poller()),
-      slots_(max_connections + kSpareSlotCount),
+      slots_(get_slot_count(max_connections)),
       partial_frames_(arena.allocate_array<std::array<std::byte, kMaxRequestBytes>>(slots_.size())),
       free_slots_(arena, slots_.size()),
       ready_slots_(arena, slots_.size()),
@@ -94,9 +98,16 @@ std::size_t ClientAgent::poll(Nanoseconds now_ns) {
   work_count += refresh_notice();
   work_count += send_replies(now_ns);
   work_count += read_requests();
-  work_count += accept_connection(now_ns);
-  balancer_.record_poll(now_ns, work_count);
-  return work_count;
+  const std::size_t accept_count = accept_connection(now_ns);
+  next_poll_ns_.store(
+      ready_slots_.empty() && !has_read_backlog_ && accept_count == 0 ? now_ns + kIdlePollIntervalNs : 0,
+      std::memory_order_relaxed);
+  return work_count + accept_count;
+}
+
+bool ClientAgent::has_work(Nanoseconds now_ns) const {
+  return now_ns >= next_poll_ns_.load(std::memory_order_relaxed) || channel_.replies.has_records() ||
+         poller_->has_input();
 }
 
 ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
@@ -105,8 +116,7 @@ ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
 }
 
 std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
-  ConnectionPointer connection = balancer_.take_connection();
-  if (connection == nullptr && reserve_excess_slot(now_ns)) connection = listener_->accept_connection();
+  ConnectionPointer connection = reserve_excess_slot(now_ns) ? listener_->accept_connection() : nullptr;
   if (connection == nullptr) return 0;
   if (free_slots_.empty()) return 1;
   Slot& slot = slots_[free_slots_.pop()];
@@ -115,7 +125,7 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   slot.accept_time_ns = now_ns;
   slot.connection = std::move(connection);
   poller_->add_connection(*slot.connection, get_token(slot));
-  balancer_.set_connection_count(get_connection_count() + 1);
+  ++connection_count_;
   if (slot.is_admin) return 1;
   ++excess_count_;
   if (!admit_connection(slot) && now_ns >= next_warning_ns_) {
@@ -128,9 +138,9 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
 
 bool ClientAgent::admit_connection(Slot& slot) {
   if (get_connection_count() - excess_count_ >= max_connections_ + kSpareSlotCount - kExcessSlotCount) return false;
-  std::size_t count = admitted_count_.load();
+  std::size_t count = shared_.admitted_count.load();
   while (!slot.is_admitted && count < replica_.config.max_connections) {
-    slot.is_admitted = admitted_count_.compare_exchange_weak(count, count + 1);
+    slot.is_admitted = shared_.admitted_count.compare_exchange_weak(count, count + 1);
   }
   if (slot.is_admitted) --excess_count_;
   return slot.is_admitted;
@@ -150,31 +160,20 @@ bool ClientAgent::reserve_excess_slot(Nanoseconds now_ns) {
 
 void ClientAgent::close_connection(Slot& slot) {
   if (slot.is_admitted) {
-    --admitted_count_;
+    --shared_.admitted_count;
   } else if (!slot.is_admin) {
     --excess_count_;
   }
   // If the queue is full, the session only becomes evictable later.
-  if (slot.session_id != 0 && slot.connection != nullptr &&
-      channel_.requests.push_record(
-          RequestRecord{{.session_id = slot.session_id, .type = kDisconnectNotice}, slot.identity})) {
+  if (slot.session_id != 0 && channel_.requests.push_record(RequestRecord{
+                                  {.session_id = slot.session_id, .type = kDisconnectNotice}, slot.identity})) {
     channel_.requests.publish_records();
   }
+  if (slot.has_datagram_channel) shared_.datagram_channels->close_channel(get_channel_slot_index(slot));
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
   slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
-  balancer_.set_connection_count(get_connection_count() - 1);
-}
-
-// Gives the connection to a less busy agent, if there is one and the slot holds no state.
-void ClientAgent::offer_connection(Slot& slot) {
-  if (slot.connection == nullptr || slot.load.request_count > 0 || slot.partial_size_bytes > 0 || slot.is_watching ||
-      !balancer_.reserve_move()) {
-    return;
-  }
-  poller_->remove_connection(*slot.connection);
-  balancer_.move_connection(std::move(slot.connection));
-  close_connection(slot);
+  --connection_count_;
 }
 
 std::size_t ClientAgent::refresh_notice() {
@@ -258,13 +257,28 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     slot.is_watching = true;
     slot.watch_sequence = request.sequence;
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+  } else if (type == RequestType::kOpenDatagramChannel) {
+    open_datagram_channel(slot, request, payload);
   } else if (type == RequestType::kGetStatus) {
-    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status_.get_status()));
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_status()));
   } else if (type == RequestType::kGetStatusDetails) {
-    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status_.get_details()));
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_details()));
   } else {
     forward_request(slot, request, payload);
   }
+}
+
+void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload) {
+  if (shared_.datagram_channels == nullptr || slot.is_admin) {
+    return answer_request(slot, request, Status::kInvalidRequest, Reason::kMalformedFrame);
+  }
+  if (!slot.is_admitted && !admit_connection(slot))
+    return answer_request(slot, request, Status::kBusy, Reason::kSessionsFull);
+  if (request.session_id != 0) slot.session_id = request.session_id;
+  slot.has_datagram_channel = true;
+  const OpenChannelResult result{shared_.datagram_channels->open_channel(
+      get_channel_slot_index(slot), *slot.connection, load_struct<OpenChannelRequest>(payload).client_token)};
+  answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(result));
 }
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
@@ -332,9 +346,7 @@ std::size_t ClientAgent::collect_replies() {
 }
 
 void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload) {
-  if (RequestType{header.frame.type} < RequestType::kWatchLeader) {
-    reply_counters_[static_cast<std::size_t>(header.status)][static_cast<std::size_t>(header.reason)].add();
-  }
+  reply_counters_.count_reply(header);
   while (slot.output.size_bytes > kMaxUnsentBytes || !output_pool_.has_room_for(header.frame.size_bytes)) {
     Slot& slowest = *std::ranges::max_element(slots_, {}, [](const Slot& other) { return other.output.size_bytes; });
     log_message(LogLevel::kWarning, "replica {} disconnects a client that has not read {} bytes of replies",
@@ -361,11 +373,7 @@ std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
     Slot& slot = slots_[ready_slots_.pop()];
     const bool is_writable = slot.output.size_bytes == 0 || send_output(slot);
     slot.is_queued = slot.output.size_bytes > 0;
-    if (slot.is_queued) {
-      (is_writable ? ready_slots_ : blocked_slots_).push(get_index(slot));
-    } else {
-      offer_connection(slot);
-    }
+    if (slot.is_queued) (is_writable ? ready_slots_ : blocked_slots_).push(get_index(slot));
   }
   return send_count;
 }

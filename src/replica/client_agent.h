@@ -9,10 +9,11 @@
 #include "base/counter.h"
 #include "base/fixed_queue.h"
 #include "replica/channels.h"
-#include "replica/connection_balancer.h"
+#include "replica/datagram_channel_table.h"
 #include "replica/flow_control.h"
 #include "replica/output_pool.h"
 #include "replica/replica_view.h"
+#include "replica/reply_counters.h"
 #include "replica/status_source.h"
 
 namespace flatlog {
@@ -21,19 +22,25 @@ namespace flatlog {
 // replies. It answers by itself whatever needs no sequencer.
 class ClientAgent final : public Agent {
  public:
-  using ReplyCounters = std::array<std::array<Counter, 32>, 8>;  // By Status, then by Reason.
+  // What all client agents of a replica share. It outlives them.
+  struct SharedParts {
+    const StatusSource& status;
+    std::atomic<std::size_t>& admitted_count;  // The client connections that count toward Config::max_connections.
+    DatagramChannelTable* datagram_channels = nullptr;  // Has get_slot_count slots for each agent. Null without UDP.
+  };
 
-  // All agents share `admitted_count`, the client connections that count toward Config::max_connections.
-  ClientAgent(const ReplicaView& replica, const StatusSource& status, std::size_t max_connections,
-              std::atomic<std::size_t>& admitted_count, std::span<AgentShare> shares, std::uint32_t agent_index,
-              Arena& arena);
+  static std::size_t get_slot_count(std::size_t max_connections);
+
+  ClientAgent(const ReplicaView& replica, const SharedParts& shared, std::size_t max_connections,
+              std::uint32_t agent_index, Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
+  [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
   [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }
 
   [[nodiscard]] ClientChannel& get_channel() { return channel_; }
   [[nodiscard]] const ReplyCounters& get_reply_counters() const { return reply_counters_; }
-  [[nodiscard]] std::size_t get_connection_count() const { return balancer_.get_connection_count(); }
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_.load(std::memory_order_relaxed); }
 
  private:
   struct Slot {
@@ -49,6 +56,7 @@ class ClientAgent final : public Agent {
     SessionId session_id = 0;  // The last one that it used.
     Nanoseconds accept_time_ns = 0;
     bool is_queued = false;  // In ready_slots_ or blocked_slots_.
+    bool has_datagram_channel = false;
     bool is_watching = false;
     Sequence watch_sequence = 0;
   };
@@ -57,6 +65,9 @@ class ClientAgent final : public Agent {
   [[nodiscard]] std::uint64_t get_token(const Slot& slot) const {
     return std::uint64_t{slot.generation} << 32 | get_index(slot);
   }
+  [[nodiscard]] std::size_t get_channel_slot_index(const Slot& slot) const {
+    return channel_.index * slots_.size() + get_index(slot);
+  }
   Slot* find_slot(std::uint64_t token);
 
   std::size_t accept_connection(Nanoseconds now_ns);
@@ -64,12 +75,12 @@ class ClientAgent final : public Agent {
   // Returns whether another connection above max_connections fits, for which it may close the oldest one.
   bool reserve_excess_slot(Nanoseconds now_ns);
   void close_connection(Slot& slot);
-  void offer_connection(Slot& slot);
   std::size_t refresh_notice();
 
   std::size_t read_requests();
   void read_connection(Slot& slot);
   void handle_request(Slot& slot, Bytes frame);
+  void open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload);
   void forward_request(Slot& slot, const RequestHeader& request, Bytes payload);
   void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});
 
@@ -80,14 +91,13 @@ class ClientAgent final : public Agent {
   bool send_output(Slot& slot);
 
   ReplicaView replica_;
-  const StatusSource& status_;
+  SharedParts shared_;
   const std::size_t max_connections_;
-  std::atomic<std::size_t>& admitted_count_;
+  std::atomic<std::size_t> connection_count_ = 0;
   std::size_t excess_count_ = 0;  // Client connections that are not admitted.
   Nanoseconds next_excess_close_ns_ = 0;
   ClientChannel channel_;
   FlowControl flow_control_;
-  ConnectionBalancer balancer_;
   OutputPool output_pool_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Poller> poller_;
@@ -105,6 +115,7 @@ class ClientAgent final : public Agent {
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;
   ReplyCounters reply_counters_;
+  alignas(kCacheLineBytes) std::atomic<Nanoseconds> next_poll_ns_ = 0;  // For has_work.
 };
 
 }  // namespace flatlog

@@ -25,6 +25,9 @@ class PeerRouter {
   // Hands the queued frames to the agents, and returns their count. The ring must be published first.
   std::size_t publish_frames(Raft& raft, const Membership& membership);
 
+  // Any thread.
+  [[nodiscard]] bool has_frames() const { return std::ranges::any_of(inbound_queues_, &RecordQueue::has_records); }
+
  private:
   void update_targets(const PeerTable& peers, const Membership& membership);
 

@@ -1,7 +1,7 @@
 #include "replica/replica.h"
 
 #include "base/random.h"
-#include "replica/client_agent.h"
+#include "replica/client_service.h"
 #include "replica/fetch_receiver.h"
 #include "replica/fetcher.h"
 #include "replica/peer_agent.h"
@@ -70,31 +70,20 @@ struct Replica::Parts final : StatusSource {
         snapshotter(view, background_state),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
         fetcher(view, fetch_receiver),
-        stream_server(view) {
-    create_client_agents(environment);
+        stream_server(view),
+        clients(view, *this, environment.client_agent_count, random(), environment.arena) {
+    agents.client_agents = clients.get_client_agents();
+    agents.datagram_workers = clients.get_datagram_workers();
     create_peer_agents(environment);
     sequencer = std::make_unique<Sequencer>(
-        SequencerParts{view, environment.published, ring, serving_state, client_channels, peer_router, fetch_channel,
-                       snapshotter, environment.process, status, details, environment.devices.marker},
+        SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
+                       fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
     agents.tasks = {{"snapshotter", &snapshotter, true},
                     {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
-  }
-
-  void create_client_agents(const ReplicaEnvironment& environment) {
-    // Connections go to the agents in turn, but do not close in turn, so each has twice its share.
-    const std::size_t total = view.config.max_connections;
-    const std::size_t max_connections = std::min(total, 2 * total / environment.client_agent_count + 1);
-    const std::span<AgentShare> shares = environment.arena.allocate_array<AgentShare>(environment.client_agent_count);
-    for (std::size_t index = 0; index < environment.client_agent_count; ++index) {
-      client_agents.push_back(std::make_unique<ClientAgent>(view, *this, max_connections, admitted_connection_count,
-                                                            shares, index, environment.arena));
-      client_channels.push_back(&client_agents.back()->get_channel());
-      agents.client_agents.push_back(client_agents.back().get());
-    }
   }
 
   void create_peer_agents(const ReplicaEnvironment& environment) {
@@ -145,9 +134,7 @@ struct Replica::Parts final : StatusSource {
   FetchReceiver fetch_receiver;
   Fetcher fetcher;
   StreamServer stream_server;
-  std::atomic<std::size_t> admitted_connection_count = 0;
-  std::vector<std::unique_ptr<ClientAgent>> client_agents;
-  std::vector<ClientChannel*> client_channels;
+  ClientService clients;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;
   std::unique_ptr<Sequencer> sequencer;
   ReplicaAgents agents;
@@ -170,27 +157,18 @@ bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
 
 bool Replica::has_follower_quorum() const { return parts_->sequencer->has_follower_quorum(); }
 
-bool Replica::has_append_backlog(Nanoseconds now_ns) const { return parts_->sequencer->has_append_backlog(now_ns); }
-
 ReplicaStatus Replica::get_status() const { return parts_->get_status(); }
 
 StatusDetails Replica::get_details() const { return parts_->get_details(); }
 
 ReplicaMetrics Replica::get_metrics() const {
-  ReplicaMetrics metrics{.status = get_status(),
-                         .details = get_details(),
-                         .commit_latency = &parts_->sequencer->get_commit_latency(),
-                         .storage = &parts_->storage->get_statistics(),
-                         .subscriber_count = parts_->stream_server.get_subscriber_count()};
-  for (const auto& agent : parts_->client_agents) {
-    metrics.connection_count += agent->get_connection_count();
-    for (std::size_t status = 0; status < metrics.reply_counts.size(); ++status) {
-      for (std::size_t reason = 0; reason < metrics.reply_counts[status].size(); ++reason) {
-        metrics.reply_counts[status][reason] += agent->get_reply_counters()[status][reason].get();
-      }
-    }
-  }
-  return metrics;
+  return {.status = get_status(),
+          .details = get_details(),
+          .commit_latency = &parts_->sequencer->get_commit_latency(),
+          .storage = &parts_->storage->get_statistics(),
+          .reply_counts = parts_->clients.count_replies(),
+          .connection_count = parts_->clients.count_connections(),
+          .subscriber_count = parts_->stream_server.get_subscriber_count()};
 }
 
 void Replica::request_shutdown() { parts_->sequencer->request_shutdown(); }

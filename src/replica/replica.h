@@ -17,6 +17,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/status_details.h"
 #include "replica/replica_view.h"
+#include "replica/reply_counters.h"
 #include "storage/storage.h"
 
 namespace flatlog {
@@ -49,7 +50,7 @@ struct ReplicaMetrics {
   StatusDetails details;
   const LatencyCounters* commit_latency = nullptr;
   const StorageStatistics* storage = nullptr;
-  std::array<std::array<std::uint64_t, 32>, 8> reply_counts{};  // By Status, then by Reason.
+  ReplyCounts reply_counts{};
   std::uint64_t connection_count = 0;
   std::uint64_t subscriber_count = 0;
 };
@@ -65,6 +66,7 @@ struct ReplicaAgents {
   Agent* sequencer = nullptr;
   Agent* log_writer = nullptr;
   std::vector<Agent*> client_agents;
+  std::vector<Agent*> datagram_workers;  // As many as client_agents, or none.
   std::vector<Agent*> peer_agents;
   std::vector<NamedTask> tasks;
 };
@@ -88,8 +90,6 @@ class Replica {
   [[nodiscard]] bool is_leader() const;
   // Raft::has_follower_quorum, at most one heartbeat interval old.
   [[nodiscard]] bool has_follower_quorum() const;
-  // Returns whether this follower recently found many of the leader's entries waiting for it.
-  [[nodiscard]] bool has_append_backlog(Nanoseconds now_ns) const;
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] StatusDetails get_details() const;
   [[nodiscard]] ReplicaMetrics get_metrics() const;

@@ -7,31 +7,45 @@ constexpr std::size_t kMaxQueriesPerCall = 64;
 
 }  // namespace
 
-ReplyRouter::ReplyRouter(std::span<ClientChannel* const> channels, const Raft& raft, const ReplicatedState& state,
+ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state,
                          const Config& config, Arena& arena)
-    : channels_(channels.begin(), channels.end()),
+    : channels_(queues.channels),
+      datagram_replies_(queues.datagram_replies),
+      max_outstanding_(channels_.front()->get_max_outstanding()),
       raft_(raft),
       state_(state),
       session_timeout_ns_(config.session_timeout_ns),
-      deferred_(arena, channels.size() * channels.front()->get_max_outstanding()),
+      deferred_(arena, (channels_.size() + 1) * max_outstanding_),
       queries_(arena, 4 * config.queue_size_bytes) {}
 
 void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
-  const bool is_committed = commit_time_ns_ != 0 && requester.append_delay_ns != 0;
-  auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
-  CHECK(record != nullptr);
-  record->connection_token = requester.connection_token;
-  ReplyHeader& header = record->header;
-  header.frame = make_frame_header(requester.type, sizeof(ReplyHeader) + payload.size());
+  if (!requester.is_datagram()) {
+    auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
+    CHECK(record != nullptr);
+    record->connection_token = requester.connection_token;
+    record->header = {.index = index, .status = status, .reason = reason};
+    return fill_header(record->header, requester, payload.size());
+  }
+  // These two refusals come before the search for the first copy, so they say nothing about it.
+  if (requester.is_repeat != 0 && (status == Status::kNotLeader || status == Status::kSessionExpired)) {
+    status = Status::kOutcomeUnknown;
+  }
+  DatagramReply reply{
+      requester.connection_token, requester.remote_port, {.index = index, .status = status, .reason = reason}, {}};
+  fill_header(reply.header, requester, payload.size());
+  copy_bytes(reply.payload, payload);
+  datagram_replies_.push_reply(reply);
+}
+
+void ReplyRouter::fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes) {
+  header.frame = make_frame_header(requester.type, sizeof(ReplyHeader) + payload_size_bytes);
   header.session_id = requester.session_id;
   header.sequence = requester.sequence;
-  header.index = index;
   header.read_time_ns = requester.read_time_ns;
   header.append_delay_ns = requester.append_delay_ns;
   header.leader_id = raft_.get_leader_id();
-  header.status = status;
-  header.reason = reason;
-  if (!is_committed) return;
+  header.request_number = requester.request_number;
+  if (commit_time_ns_ == 0 || requester.append_delay_ns == 0) return;
   header.commit_delay_ns = get_delay_ns(requester.read_time_ns, commit_time_ns_);
   commit_latency_.record_latency(header.commit_delay_ns);
 }
@@ -45,6 +59,7 @@ void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot
 
 void ReplyRouter::publish_replies() {
   for (ClientChannel* channel : channels_) channel->replies.publish_records();
+  datagram_replies_.publish_replies();
 }
 
 bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index) {

@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "raft/raft.h"
 #include "replica/channels.h"
+#include "replica/shared_reply_queue.h"
 #include "session/replicated_state.h"
 
 namespace flatlog {
@@ -16,8 +17,8 @@ namespace flatlog {
 // Sends the sequencer's replies, and holds the requests that wait for an entry or a read round.
 class ReplyRouter {
  public:
-  ReplyRouter(std::span<ClientChannel* const> channels, const Raft& raft, const ReplicatedState& state,
-              const Config& config, Arena& arena);
+  ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state, const Config& config,
+              Arena& arena);
 
   void send_reply(const Requester& requester, Status status, Reason reason = Reason::kNone, Index index = 0,
                   Bytes payload = {});
@@ -25,6 +26,8 @@ class ReplyRouter {
   void send_result(const Requester& requester, const WindowSlot& slot);
   void publish_replies();
 
+  // Returns whether a request from a datagram may be deferred. A client agent limits its own requests.
+  [[nodiscard]] bool has_room_for_datagram() const { return deferred_.size() < max_outstanding_; }
   // Answers when the entry at `index` is applied. Successive indexes never decrease.
   void defer_reply(const Requester& requester, Index index, std::uint32_t append_delay_ns = 0) {
     Deferred& deferred = deferred_.emplace();
@@ -55,9 +58,12 @@ class ReplyRouter {
     Requester requester;
   };
 
+  void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
   void complete_other_request(const Deferred& deferred, SessionId registered_id);
 
   std::vector<ClientChannel*> channels_;
+  SharedReplyQueue& datagram_replies_;
+  const std::size_t max_outstanding_;  // Of one client agent, or of all datagram channels.
   const Raft& raft_;
   const ReplicatedState& state_;
   const Nanoseconds session_timeout_ns_;

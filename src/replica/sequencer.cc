@@ -14,9 +14,8 @@ constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
-// A follower that receives this many entries in one poll counts as having a backlog for kBacklogDurationNs.
-constexpr Index kMinBacklogCount = 128;
-constexpr Nanoseconds kBacklogDurationNs = kMillisecond;
+// A leader without input is polled this often, for its timers and for everything that has_work does not check.
+constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 ReplicaId find_highest_replica_id(const Config& config) {
@@ -69,9 +68,8 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       writer_(parts.replica.storage.get_log_writer()),
       log_(parts.ring),
       raft_(make_raft_options(parts, random_seed), log_, *this),
-      replies_(parts.client_channels, raft_, parts.state, config_, arena),
-      admission_(parts.replica, parts.published.faults, parts.client_channels, raft_, log_, parts.state, replies_,
-                 arena),
+      replies_(parts.clients, raft_, parts.state, config_, arena),
+      admission_(parts.replica, parts.published.faults, parts.clients, raft_, log_, parts.state, replies_, arena),
       auditor_(parts.replica, raft_, log_, parts.state, replies_),
       clock_keeper_(parts.replica, parts.marker) {}
 
@@ -119,7 +117,7 @@ void Sequencer::replay_entry(const Entry& entry) {
 std::size_t Sequencer::poll(Nanoseconds now_ns) {
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
-  work_count += receive_frames(now_ns);
+  work_count += parts_.peers.receive_frames(raft_, now_ns);
   work_count += receive_fetched_entries();
   work_count += advance_install();
   track_leadership();
@@ -131,16 +129,28 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += parts_.peers.publish_frames(raft_, log_.get_membership());
   parts_.fetch.entries.release_records();
 
+  std::size_t query_count = 0;
   if (!is_installing_) {
     work_count += apply_entries();
     auditor_.check_applied_entries();
-    work_count += replies_.complete_queries();
+    query_count = replies_.complete_queries();
   }
   replies_.publish_replies();
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.
   if (!is_installing_) prefetch_entries();
-  return work_count + synchronize_hard_state();
+  work_count += synchronize_hard_state();
+  const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
+                       query_count == 0;
+  next_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
+  polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
+  return work_count + query_count;
+}
+
+bool Sequencer::has_work(Nanoseconds now_ns) const {
+  return now_ns >= next_poll_ns_.load(std::memory_order_relaxed) || parts_.peers.has_frames() ||
+         std::ranges::any_of(parts_.clients.requests, &RecordQueue::has_records) ||
+         writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed);
 }
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
@@ -179,15 +189,6 @@ void Sequencer::track_leadership() {
   leader_term_ = term;
   replies_.abort_deferred();
   is_leader_.store(term != 0, std::memory_order_relaxed);
-}
-
-std::size_t Sequencer::receive_frames(Nanoseconds now_ns) {
-  const Index previous_index = log_.get_last_index();
-  const std::size_t frame_count = parts_.peers.receive_frames(raft_, now_ns);
-  if (log_.get_last_index() >= previous_index + kMinBacklogCount) {
-    backlog_end_ns_.store(now_ns + kBacklogDurationNs, std::memory_order_relaxed);
-  }
-  return frame_count;
 }
 
 std::size_t Sequencer::receive_fetched_entries() {

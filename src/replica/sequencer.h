@@ -21,7 +21,7 @@ struct SequencerParts {
   PublishedState& published;
   EntryRing& ring;
   ReplicatedState& state;
-  std::span<ClientChannel* const> client_channels;
+  const ClientQueues& clients;
   PeerRouter& peers;
   FetchChannel& fetch;
   const Snapshotter& snapshotter;
@@ -41,11 +41,9 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t poll(Nanoseconds now_ns) override;
 
   // ---- Any thread ----
+  [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
   [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_follower_quorum() const { return has_follower_quorum_.load(std::memory_order_relaxed); }
-  [[nodiscard]] bool has_append_backlog(Nanoseconds now_ns) const {
-    return now_ns < backlog_end_ns_.load(std::memory_order_relaxed);
-  }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
   void request_shutdown() { is_shutdown_requested_ = true; }
   [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
@@ -62,7 +60,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   DiskState read_disk_state(Nanoseconds now_ns);
   std::size_t synchronize_hard_state();
   void track_leadership();
-  std::size_t receive_frames(Nanoseconds now_ns);
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   std::size_t apply_entries();
@@ -102,9 +99,11 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
 
   alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
   std::atomic<bool> has_follower_quorum_ = false;
-  std::atomic<Nanoseconds> backlog_end_ns_ = 0;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;
+  // What has_work needs. Other threads read it only while this one's thread is stalled.
+  alignas(kCacheLineBytes) std::atomic<Nanoseconds> next_poll_ns_ = 0;
+  std::atomic<Index> polled_durable_index_ = 0;
 };
 
 }  // namespace flatlog

@@ -25,7 +25,7 @@ PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessSta
     : plan_(std::move(plan)), replica_(replica), statistics_(statistics) {
   descriptors_.push_back({.fd = wake_semaphore_.get_descriptor(), .events = POLLIN});
   for (const SharedAgent* shared : plan_.agents) {
-    const int descriptor = shared->agent->get_wait_descriptor();
+    const int descriptor = shared->get_agent().get_wait_descriptor();
     if (descriptor >= 0 && std::ranges::count(descriptors_, descriptor, &pollfd::fd) == 0) {
       descriptors_.push_back({.fd = descriptor, .events = POLLIN});
     }
@@ -57,9 +57,8 @@ void PollingThread::run_loop() {
 }
 
 void PollingThread::run_active_period() {
-  const bool holds_locks = plan_.is_leader_only();
-  if (holds_locks) {
-    move_thread(0, plan_.cpus);
+  if (plan_.is_leader_only()) move_thread(0, plan_.cpus);
+  if (plan_.keeps_locks) {
     for (SharedAgent* shared : plan_.agents) {
       while (!shared->try_lock()) {
       }
@@ -79,24 +78,50 @@ void PollingThread::run_active_period() {
       record_usage();
     }
   }
-  if (holds_locks) {
+  if (plan_.keeps_locks) {
     for (SharedAgent* shared : plan_.agents) shared->unlock();
   }
   record_usage();
 }
 
-std::size_t PollingThread::poll_agents() {
-  const bool needs_locks = !plan_.is_leader_only();
+Nanoseconds PollingThread::read_clock() {
+  now_ns_ = read_monotonic_ns();
+  heartbeat_.record_progress(now_ns_);
+  return now_ns_;
+}
+
+// Each poll reads the clock under the lock, so that an agent's time never decreases when it changes threads.
+std::size_t PollingThread::poll_own_agent(SharedAgent& shared, std::size_t max_poll_count) {
+  Agent& agent = shared.get_agent();
+  if (plan_.checks_for_work && !agent.has_work(now_ns_)) return 0;
+  if (!plan_.keeps_locks && !shared.try_lock()) return 0;
   std::size_t work_count = 0;
-  for (SharedAgent* shared : plan_.agents) {
-    if (needs_locks && (shared->is_reserved(now_ns_) || !shared->try_lock())) continue;
-    for (std::size_t count = 0; count < shared->max_poll_count; ++count) {
-      now_ns_ = read_monotonic_ns();
-      const std::size_t poll_work_count = shared->agent->poll(now_ns_);
-      if (poll_work_count == 0) break;
-      work_count += poll_work_count;
-    }
-    if (needs_locks) shared->unlock();
+  for (std::size_t count = 0; count < max_poll_count; ++count) {
+    const std::size_t poll_work_count = agent.poll(read_clock());
+    if (poll_work_count == 0) break;
+    work_count += poll_work_count;
+  }
+  if (plan_.checks_for_work) read_clock();
+  if (!plan_.keeps_locks) shared.unlock();
+  return work_count;
+}
+
+std::size_t PollingThread::poll_standby_agent(const StandbyAgent& standby) {
+  if (!standby.agent->try_take_over(*standby.owner, now_ns_)) return 0;
+  const std::size_t work_count = standby.agent->get_agent().poll(read_clock());
+  standby.agent->unlock();
+  return work_count;
+}
+
+std::size_t PollingThread::poll_agents() {
+  read_clock();
+  std::size_t work_count = 0;
+  for (SharedAgent* const& shared : plan_.agents) {
+    work_count += poll_own_agent(*shared, &shared == &plan_.agents.back() ? plan_.last_agent_poll_count : 1);
+  }
+  for (const StandbyAgent& standby : urgent_standby_agents_) work_count += poll_standby_agent(standby);
+  if (!standby_agents_.empty()) {
+    work_count += poll_standby_agent(standby_agents_[standby_cursor_++ % standby_agents_.size()]);
   }
   if (work_count > 0) {
     for (PollingThread* consumer : work_consumers_) consumer->wake_up();

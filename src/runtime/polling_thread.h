@@ -13,26 +13,14 @@
 #include "config/config.h"
 #include "os/file_descriptor.h"
 #include "replica/replica.h"
+#include "runtime/shared_agent.h"
 
 namespace flatlog {
 
-// An agent that different threads poll as the replica's role changes.
-struct alignas(kCacheLineBytes) SharedAgent {
-  explicit SharedAgent(Agent* shared) : agent(shared) {}
-
-  bool try_lock() {
-    return !is_locked.load(std::memory_order_relaxed) && !is_locked.exchange(true, std::memory_order_acquire);
-  }
-  // Returns whether an OffloadAgent polls the agent instead.
-  [[nodiscard]] bool is_reserved(Nanoseconds now_ns) const {
-    return now_ns < reservation_end_ns.load(std::memory_order_relaxed);
-  }
-  void unlock() { is_locked.store(false, std::memory_order_release); }
-
-  Agent* agent;
-  std::size_t max_poll_count = 1;  // In a row, while the agent has work.
-  std::atomic<bool> is_locked = false;
-  std::atomic<Nanoseconds> reservation_end_ns = 0;
+// An agent that a thread polls only while `owner` has expired.
+struct StandbyAgent {
+  SharedAgent* agent = nullptr;
+  const Heartbeat* owner = nullptr;
 };
 
 struct ThreadPlan {
@@ -44,14 +32,16 @@ struct ThreadPlan {
   // Empty: inherited. A kWhileLeader thread has its inherited CPUs while it is inactive, because another
   // replica may lead on these, and the last thread of a killed process frees all of its memory.
   CpuList cpus;
-  // Polled in this order. A kWhileLeader thread locks its agents for as long as it is active. Any
-  // other thread locks an agent for one poll, and skips it while another thread has it.
+  // Polled in this order. Each is locked for one poll, and skipped while another thread has it.
   std::vector<SharedAgent*> agents;
   std::optional<std::size_t> guard_index;  // In the PreemptionGuard that protects it.
   Activation activation = Activation::kAlways;
-  Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
-  bool is_hot_path = true;          // Its allocations and page faults are counted.
-  bool may_block = false;           // In disk submissions, so its context switches are not counted.
+  bool keeps_locks = false;               // Locks its agents for as long as it is active.
+  bool checks_for_work = false;           // Locks an agent only if it has work, because other threads stand by for it.
+  std::size_t last_agent_poll_count = 1;  // In a row, while that agent has work.
+  Nanoseconds idle_timeout_ns = 0;        // The longest sleep without work. 0: the thread spins.
+  bool is_hot_path = true;                // Its allocations and page faults are counted.
+  bool may_block = false;                 // In disk submissions, so its context switches are not counted.
 };
 
 // Runs one ThreadPlan.
@@ -63,6 +53,11 @@ class PollingThread {
   void wake_after_work(PollingThread& other) { work_consumers_.push_back(&other); }
   // `other` needs a wake-up when this thread sees the leadership change.
   void wake_after_role_change(PollingThread& other) { role_consumers_.push_back(&other); }
+
+  // The thread checks `agent` in each loop if `is_urgent`, and otherwise in turn with the other such agents.
+  void stand_by_for(SharedAgent& agent, const PollingThread& owner, bool is_urgent) {
+    (is_urgent ? urgent_standby_agents_ : standby_agents_).push_back({&agent, &owner.heartbeat_});
+  }
 
   [[nodiscard]] const ThreadPlan& get_plan() const { return plan_; }
   // Returns after request_stop.
@@ -80,6 +75,9 @@ class PollingThread {
   [[nodiscard]] bool is_active() const;
   void run_active_period();
   std::size_t poll_agents();
+  std::size_t poll_own_agent(SharedAgent& shared, std::size_t max_poll_count);
+  std::size_t poll_standby_agent(const StandbyAgent& standby);
+  Nanoseconds read_clock();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
   void handle_role_change();
   static Usage read_usage();
@@ -90,6 +88,9 @@ class PollingThread {
   ProcessStatistics& statistics_;
   std::vector<PollingThread*> work_consumers_;
   std::vector<PollingThread*> role_consumers_;
+  std::vector<StandbyAgent> urgent_standby_agents_;
+  std::vector<StandbyAgent> standby_agents_;
+  std::size_t standby_cursor_ = 0;
   EventSemaphore wake_semaphore_;
   std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
   Usage usage_;
@@ -98,6 +99,7 @@ class PollingThread {
   std::atomic<pid_t> thread_id_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
   alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
+  Heartbeat heartbeat_;
 };
 
 }  // namespace flatlog

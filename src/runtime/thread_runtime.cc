@@ -9,7 +9,6 @@
 #include "base/logging.h"
 #include "os/cpu_set.h"
 #include "runtime/log_queue.h"
-#include "runtime/offload_agent.h"
 
 namespace flatlog {
 namespace {
@@ -100,7 +99,7 @@ ThreadRuntime::~ThreadRuntime() {
 std::vector<SharedAgent*> ThreadRuntime::share_agents(const std::vector<Agent*>& agents) {
   std::vector<SharedAgent*> shared;
   shared.reserve(agents.size());
-  for (Agent* agent : agents) shared.push_back(&shared_agents_.emplace_back(agent));
+  for (Agent* agent : agents) shared.push_back(&shared_agents_.emplace_back(*agent));
   return shared;
 }
 
@@ -108,38 +107,66 @@ PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
   return pollers_.emplace_back(std::move(plan), replica_, statistics_);
 }
 
-// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O unless it has a backlog, and a
-// background thread redirects clients. A leader adds one spinning thread per peer and client agent.
+// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O, and a background thread
+// redirects clients. A leader adds one spinning thread per peer agent, and the workers.
 void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   using Activation = ThreadPlan::Activation;
   const ReplicaAgents& agents = replica_.get_agents();
   const std::vector<SharedAgent*> peers = share_agents(agents.peer_agents);
-  const std::vector<SharedAgent*> clients = share_agents(agents.client_agents);
   std::vector<SharedAgent*> sequencer_agents;
   SharedAgent* sequencer = share_agents({agents.sequencer}).front();
   for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
-  PollingThread& main = add_poller(
-      {.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .agents = sequencer_agents, .guard_index = 0});
+  PollingThread& main = add_poller({.name = "hot-sequencer",
+                                    .cpus = {cpu_map.own_cpus[0]},
+                                    .agents = sequencer_agents,
+                                    .guard_index = 0,
+                                    .checks_for_work = true});
   CpuList guarded_cpus = {cpu_map.own_cpus[0]};
   guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
   guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
-  offload_agent_ =
-      std::make_unique<OffloadAgent>(peers, [this](Nanoseconds now_ns) { return replica_.has_append_backlog(now_ns); });
-  std::vector<Agent*> writer_agents = {agents.log_writer, offload_agent_.get()};
+  std::vector<Agent*> writer_agents = {agents.log_writer};
   if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
-  add_poller(
+  PollingThread& writer = add_poller(
       {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});
-  std::size_t guard_index = 0;
-  for (const auto& [kind, group] : {std::pair("peer", &peers), std::pair("client", &clients)}) {
-    for (std::size_t index = 0; index < group->size(); ++index) {
-      ++guard_index;
-      main.wake_after_role_change(add_poller({.name = fmt::format("hot-{}-{}", kind, index),
-                                              .cpus = {guarded_cpus[guard_index]},
-                                              .agents = {(*group)[index]},
-                                              .guard_index = guard_index,
-                                              .activation = Activation::kWhileLeader}));
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    // A follower's sequencer that has a backlog stays in one poll for long, and the next frames are read meanwhile.
+    writer.stand_by_for(*peers[index], main, /*is_urgent=*/false);
+    main.wake_after_role_change(add_poller({.name = fmt::format("hot-peer-{}", index),
+                                            .cpus = {cpu_map.leader_cpus[index]},
+                                            .agents = {peers[index]},
+                                            .guard_index = 1 + index,
+                                            .activation = Activation::kWhileLeader,
+                                            .keeps_locks = true}));
+  }
+  plan_workers(std::span(cpu_map.leader_cpus).subspan(peers.size()), main, *sequencer);
+}
+
+// Each worker thread has one datagram worker and one client agent. It stands by for the sequencer and for the other
+// client agents.
+void ThreadRuntime::plan_workers(std::span<const int> cpus, PollingThread& main, SharedAgent& sequencer) {
+  using Activation = ThreadPlan::Activation;
+  const std::vector<SharedAgent*> workers = share_agents(replica_.get_agents().datagram_workers);
+  std::vector<SharedAgent*> clients = share_agents(replica_.get_agents().client_agents);
+  std::vector<PollingThread*> threads;
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    std::vector<SharedAgent*> agents = {clients[index]};
+    if (!workers.empty()) agents.push_back(workers[index]);
+    threads.push_back(&add_poller({.name = fmt::format("hot-client-{}", index),
+                                   .cpus = {cpus[index]},
+                                   .agents = agents,
+                                   .guard_index = pollers_.size() - 1,
+                                   .activation = Activation::kWhileLeader,
+                                   .checks_for_work = true}));
+    main.wake_after_role_change(*threads.back());
+  }
+  for (std::size_t index = 0; index < threads.size(); ++index) {
+    threads[index]->stand_by_for(sequencer, main, /*is_urgent=*/true);
+    for (std::size_t step = 1; step < threads.size(); ++step) {
+      const std::size_t other_index = (index + step) % threads.size();
+      threads[index]->stand_by_for(*clients[other_index], *threads[other_index], /*is_urgent=*/false);
     }
   }
+  append_agents(clients, workers);
   main.wake_after_role_change(add_poller({.name = "standby-client",
                                           .agents = clients,
                                           .activation = Activation::kWhileNotLeader,
@@ -152,10 +179,13 @@ void ThreadRuntime::plan_compact() {
   const ReplicaAgents& agents = replica_.get_agents();
   std::vector<SharedAgent*> main_agents = share_agents(agents.peer_agents);
   append_agents(main_agents, share_agents(agents.client_agents));
+  append_agents(main_agents, share_agents(agents.datagram_workers));
   append_agents(main_agents, share_agents({agents.sequencer}));
-  main_agents.back()->max_poll_count = kMaxCompactSequencerPollCount;
   const Nanoseconds heartbeat_ns = config_.heartbeat_interval_ns;
-  PollingThread& main = add_poller({.name = "hot-main", .agents = main_agents, .idle_timeout_ns = heartbeat_ns / 4});
+  PollingThread& main = add_poller({.name = "hot-main",
+                                    .agents = main_agents,
+                                    .last_agent_poll_count = kMaxCompactSequencerPollCount,
+                                    .idle_timeout_ns = heartbeat_ns / 4});
   PollingThread& writer = add_poller(
       {.name = "disk-log", .agents = share_agents({agents.log_writer}), .idle_timeout_ns = 2 * heartbeat_ns});
   main.wake_after_work(writer);

@@ -37,6 +37,7 @@ class ThreadRuntime {
   std::vector<SharedAgent*> share_agents(const std::vector<Agent*>& agents);
   PollingThread& add_poller(ThreadPlan plan);
   void plan_dedicated(const CpuMap& cpu_map);
+  void plan_workers(std::span<const int> cpus, PollingThread& main, SharedAgent& sequencer);
   void plan_compact();
   void keep_cpu_awake() const;
   void start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body);
@@ -47,7 +48,6 @@ class ThreadRuntime {
   ProcessStatistics& statistics_;
   std::optional<PreemptionGuard> guard_;
   std::unique_ptr<Agent> guard_agent_;
-  std::unique_ptr<Agent> offload_agent_;
   std::deque<SharedAgent> shared_agents_;
   std::deque<PollingThread> pollers_;
   std::atomic<bool> is_stop_requested_ = false;

@@ -72,6 +72,11 @@ std::unique_ptr<TlsStream> TlsHandshake::advance_handshake() {
   if (!std::exchange(has_read_secret_, false) || !has_write_secret_ || SSL_has_pending(ssl_.get()) == 1) {
     throw_error("OpenSSL did not hand over the TLS connection at the end of the handshake");
   }
+  TlsSecret& exported = parameters_.datagram_secret;
+  check_openssl(
+      SSL_export_keying_material(ssl_.get(), get_octets(exported), exported.size(), kDatagramExporterLabel.data(),
+                                 kDatagramExporterLabel.size(), nullptr, 0, 0) == 1,
+      "export the datagram secret");
   const unsigned length_code = SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl_.get()));
   if (length_code >= TLSEXT_max_fragment_length_512 && length_code <= TLSEXT_max_fragment_length_4096) {
     parameters_.max_content_bytes = std::size_t{256} << length_code;  // RFC 6066, section 4.

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "tls/aes_gcm.h"
+#include "tls/key_schedule.h"
 
 namespace flatlog {
 
@@ -16,8 +16,6 @@ inline constexpr std::size_t kMaxTlsContentBytes = 16'384;
 inline constexpr std::size_t kTlsOverheadBytes = kTlsHeaderBytes + sizeof(TlsContentType) + sizeof(AesGcmCipher::Tag);
 // Padding counts toward kMaxTlsContentBytes (section 5.4).
 inline constexpr std::size_t kMaxTlsRecordBytes = kMaxTlsContentBytes + kTlsOverheadBytes;
-
-using TlsSecret = std::array<std::byte, 32>;
 
 struct TlsContent {
   TlsContentType type = TlsContentType::kInvalid;  // Any value. kInvalid if the record has only padding.
@@ -44,7 +42,6 @@ class TlsTrafficKey {
 
  private:
   void derive_key();
-  AesGcmCipher::Nonce take_nonce();
 
   std::uint64_t sequence_number_ = 0;
   AesGcmCipher::Nonce initialization_vector_{};

@@ -37,7 +37,8 @@ TlsStream::TlsStream(const FileDescriptor& socket, const TlsParameters& paramete
       max_content_bytes_(parameters.max_content_bytes),
       key_update_interval_bytes_(parameters.key_update_interval_bytes),
       read_key_(parameters.read_secret),
-      write_key_(parameters.write_secret) {}
+      write_key_(parameters.write_secret),
+      datagram_secret_(parameters.datagram_secret) {}
 
 void TlsStream::enlarge_buffers() {
   resize_buffer(input_buffer_, kBulkBufferBytes, input_, unread_data_);

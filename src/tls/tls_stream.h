@@ -5,17 +5,17 @@
 
 #include "io/network.h"
 #include "os/file_descriptor.h"
+#include "tls/packet_protection.h"
 #include "tls/tls_record.h"
 
 namespace flatlog {
-
-enum class TlsSide : std::uint8_t { kDialing, kAccepting };
 
 // What a completed handshake hands over. Neither secret has protected a record yet.
 struct TlsParameters {
   TlsSide side{};
   TlsSecret read_secret{};
   TlsSecret write_secret{};
+  TlsSecret datagram_secret{};                          // Exported under kDatagramExporterLabel.
   std::size_t max_content_bytes = kMaxTlsContentBytes;  // Of a record that this side sends.
   std::size_t key_update_interval_bytes = 0;
 };
@@ -35,6 +35,9 @@ class TlsStream {
   // These have the contracts of Connection.
   TransferResult read_bytes(MutableBytes buffer);
   TransferResult write_bytes(Bytes bytes);
+  [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const {
+    return datagram_secret_.derive_keys(channel_id, side_);
+  }
   // Returns whether read_bytes may have a result although the socket is not readable.
   [[nodiscard]] bool has_buffered_input() const { return !unread_data_.empty() || is_input_closed_ || has_record(); }
 
@@ -84,6 +87,7 @@ class TlsStream {
 
   TlsTrafficKey read_key_;
   TlsTrafficKey write_key_;
+  DatagramSecret datagram_secret_;
 };
 
 }  // namespace flatlog

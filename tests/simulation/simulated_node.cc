@@ -116,6 +116,7 @@ void SimulatedNode::start_threads() {
   const ReplicaAgents& agents = process_->replica.get_agents();
   process_->agents = {{agents.sequencer}, {agents.log_writer}};
   for (Agent* agent : agents.client_agents) process_->agents.push_back({agent});
+  for (Agent* agent : agents.datagram_workers) process_->agents.push_back({agent});
   for (Agent* agent : agents.peer_agents) process_->agents.push_back({agent});
   for (const NamedTask& named : agents.tasks) {
     process_->fibers.emplace_back(scheduler_, [this, &task = *named.task] { run_task(task); });

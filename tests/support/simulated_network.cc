@@ -3,9 +3,37 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/checksum.h"
+#include "support/simulated_datagrams.h"
 #include "support/simulated_socket.h"
 
 namespace flatlog {
+
+namespace {
+
+class SimulatedCipher final : public PacketCipher {
+ public:
+  SimulatedCipher(const SimulatedNetwork& network, HostId host_id) : network_(network), host_id_(host_id) {}
+
+  Tag seal_text(const PacketKey& key, std::uint64_t packet_number, Bytes header, MutableBytes text) override {
+    network_.run_preemption_hook(host_id_);
+    Tag tag{};
+    store_struct(tag,
+                 compute_checksum(text, compute_checksum(header, compute_checksum(view_bytes(key), packet_number))));
+    return tag;
+  }
+
+  bool open_text(const PacketKey& key, std::uint64_t packet_number, Bytes header, MutableBytes text,
+                 const Tag& tag) override {
+    return seal_text(key, packet_number, header, text) == tag;
+  }
+
+ private:
+  const SimulatedNetwork& network_;
+  HostId host_id_;
+};
+
+}  // namespace
 
 class SimulatedListener final : public Listener {
  public:
@@ -125,6 +153,19 @@ std::unique_ptr<Dialer> SimulatedEndpoint::create_dialer() { return std::make_un
 
 std::unique_ptr<Listener> SimulatedEndpoint::create_listener(std::span<const Channel> channels) {
   return std::make_unique<SimulatedListener>(*this, channels);
+}
+
+std::unique_ptr<DatagramSockets> SimulatedEndpoint::create_node_sockets(std::size_t socket_count) {
+  CHECK(options_.address);
+  return std::make_unique<SimulatedDatagramSockets>(*this, socket_count, options_.address->port);
+}
+
+std::unique_ptr<DatagramSockets> SimulatedEndpoint::create_client_sockets(std::size_t socket_count) {
+  return std::make_unique<SimulatedDatagramSockets>(*this, socket_count, 0);
+}
+
+std::unique_ptr<PacketCipher> SimulatedEndpoint::create_packet_cipher() {
+  return std::make_unique<SimulatedCipher>(network_, options_.host_id);
 }
 
 SimulatedListener* SimulatedEndpoint::select_listener(Channel channel) {

@@ -21,6 +21,7 @@
 
 namespace flatlog {
 
+class SimulatedDatagramSockets;
 class SimulatedEndpoint;
 class SimulatedListener;
 class SimulatedSocket;
@@ -44,9 +45,14 @@ struct NetworkConditions {
   double frame_delay_probability = 0;
   Nanoseconds max_frame_delay_ns = 100 * kMillisecond;
   bool drops_frames_on_blocked_link = false;  // Otherwise they wait, like the bytes of other channels.
+
+  double datagram_loss_probability = 0;
+  double datagram_duplication_probability = 0;
+  double datagram_delay_probability = 0;        // By up to max_frame_delay_ns.
+  std::size_t max_queued_datagram_count = 256;  // Per socket.
 };
 
-// Sees each frame sent on a peer channel, and returns false to drop it.
+// Sees each frame sent on a peer channel, or each datagram, and returns false to drop it.
 using FrameFilter = std::function<bool(HostId source, HostId destination, Bytes frame)>;
 
 class SimulatedNetwork {
@@ -76,12 +82,19 @@ class SimulatedNetwork {
   [[nodiscard]] bool is_host_powered_off(HostId host_id) const { return powered_off_hosts_.contains(host_id); }
 
   void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
+  void set_datagram_filter(FrameFilter filter) { datagram_filter_ = std::move(filter); }
+  // `hook` runs on the caller's stack after datagrams are received, and before one is opened, sealed or sent.
+  void set_preemption_hook(HostId host_id, std::function<void()> hook) { preemption_hooks_[host_id] = std::move(hook); }
+  void run_preemption_hook(HostId host_id) const {
+    if (const auto hook = preemption_hooks_.find(host_id); hook != preemption_hooks_.end()) hook->second();
+  }
   // Delivers a peer frame on the connection that `source` last used for `destination`, if it is open.
   void inject_frame(HostId source, HostId destination, Bytes frame);
 
   Nanoseconds draw_delay_ns();
 
  private:
+  friend class SimulatedDatagramSockets;
   friend class SimulatedDialer;
   friend class SimulatedEndpoint;
   friend class SimulatedSocket;
@@ -96,6 +109,9 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   NetworkConditions conditions_;
   FrameFilter frame_filter_;
+  FrameFilter datagram_filter_;
+  std::map<HostId, std::function<void()>> preemption_hooks_;
+  std::vector<SimulatedDatagramSockets*> datagram_sockets_;
   std::set<Link> blocked_links_;
   std::set<HostId> powered_off_hosts_;
   std::map<HostId, Nanoseconds> host_delays_ns_;
@@ -125,12 +141,17 @@ class SimulatedEndpoint final : public Network {
   std::unique_ptr<Poller> create_poller() override;
   std::unique_ptr<Dialer> create_dialer() override;
   std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) override;
+  std::unique_ptr<DatagramSockets> create_node_sockets(std::size_t socket_count) override;
+  std::unique_ptr<DatagramSockets> create_client_sockets(std::size_t socket_count) override;
+  // Authenticates, but does not encrypt.
+  std::unique_ptr<PacketCipher> create_packet_cipher() override;
   void start_listening() override { is_listening_ = true; }
 
   // `callback` runs when input, buffer space, a connection or a dial result arrives. It must not block.
   void set_activity_callback(std::function<void()> callback) { activity_callback_ = std::move(callback); }
 
  private:
+  friend class SimulatedDatagramSockets;
   friend class SimulatedDialer;
   friend class SimulatedListener;
   friend class SimulatedNetwork;
@@ -145,6 +166,7 @@ class SimulatedEndpoint final : public Network {
   SimulatedNetwork& network_;
   EndpointOptions options_;
   bool is_listening_ = false;
+  std::uint16_t last_ephemeral_port_ = 32768;
   std::vector<SimulatedListener*> listeners_;
   std::map<Channel, std::size_t> accepted_counts_;
   std::function<void()> activity_callback_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "support/simulated_datagrams.h"
+
 namespace flatlog {
 
 std::pair<ConnectionPointer, ConnectionPointer> SimulatedSocket::create_pair(SimulatedEndpoint& first,
@@ -20,7 +22,7 @@ SimulatedSocket::SimulatedSocket(SimulatedEndpoint& endpoint, const EndpointOpti
       network_(endpoint.network_),
       host_id_(endpoint.options_.host_id),
       remote_host_id_(remote.host_id),
-      info_{channel, remote.replica_id, remote.identity},
+      info_{channel, remote.replica_id, remote.identity, get_ip_endpoint(endpoint.options_), get_ip_endpoint(remote)},
       delivery_timer_(network_.scheduler_, [this] { deliver_segments(); }),
       reset_timer_(network_.scheduler_, [this] { reset_connection(); }) {
   network_.sockets_.push_back(this);
@@ -98,6 +100,13 @@ void SimulatedSocket::send_frames(Bytes bytes) {
   partial_frame_.erase(partial_frame_.begin(), partial_frame_.end() - static_cast<std::ptrdiff_t>(remaining.size()));
 }
 
+PacketKeys SimulatedSocket::derive_packet_keys(std::uint64_t channel_id) const {
+  PacketKeys keys;
+  store_struct(keys.sending.key, std::array<std::uint64_t, 2>{channel_id, host_id_});
+  store_struct(keys.receiving.key, std::array<std::uint64_t, 2>{channel_id, remote_host_id_});
+  return keys;
+}
+
 void SimulatedSocket::enqueue_segment(Bytes bytes) {
   input_.insert(input_.end(), bytes.begin(), bytes.end());
   const Nanoseconds delay_ns = network_.draw_delay_ns() + network_.host_delays_ns_[remote_host_id_];
@@ -154,9 +163,29 @@ void SimulatedPoller::remove_connection(Connection& connection) {
   std::erase(sockets_, &socket);
 }
 
+void SimulatedPoller::add_sockets(DatagramSockets& sockets, std::uint64_t first_token) {
+  CHECK(datagram_sockets_ == nullptr);
+  datagram_sockets_ = &dynamic_cast<SimulatedDatagramSockets&>(sockets);
+  datagram_sockets_->poller_ = this;
+  datagram_sockets_->first_token_ = first_token;
+}
+
+bool SimulatedPoller::has_datagrams() const {
+  return datagram_sockets_ != nullptr && datagram_sockets_->find_readable_socket(0);
+}
+
+bool SimulatedPoller::has_input() const {
+  return has_datagrams() || std::ranges::any_of(sockets_, &SimulatedSocket::is_readable);
+}
+
 std::size_t SimulatedPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
   if (timeout_ns > 0) block_until_readable(timeout_ns);
   std::size_t token_count = 0;
+  for (std::size_t index = 0; has_datagrams() && index < datagram_sockets_->sockets_.size(); ++index) {
+    if (token_count < tokens.size() && datagram_sockets_->find_readable_socket(index) == index) {
+      tokens[token_count++] = datagram_sockets_->first_token_ + index;
+    }
+  }
   for (std::size_t step = 0; step < sockets_.size() && token_count < tokens.size(); ++step) {
     if (++next_position_ >= sockets_.size()) next_position_ = 0;
     const SimulatedSocket& socket = *sockets_[next_position_];
@@ -170,8 +199,7 @@ void SimulatedPoller::block_until_readable(Nanoseconds timeout_ns) {
   scheduler_.sleep_for(std::min(timeout_ns, kMicrosecond));
   waiter_ = scheduler_.get_current_fiber();
   const std::unique_ptr<Fiber*, void (*)(Fiber**)> waiter_guard(&waiter_, [](Fiber** waiter) { *waiter = nullptr; });
-  scheduler_.wait_until([this] { return std::ranges::any_of(sockets_, &SimulatedSocket::is_readable); },
-                        timeout_ns - kMicrosecond);
+  scheduler_.wait_until([this] { return has_input(); }, timeout_ns - kMicrosecond);
 }
 
 }  // namespace flatlog

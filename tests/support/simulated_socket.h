@@ -24,6 +24,7 @@ class SimulatedSocket final : public Connection {
   TransferResult read_bytes(MutableBytes buffer) override;
   TransferResult write_bytes(Bytes bytes) override;
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
+  [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override;
   void release_connection() override;
 
  private:
@@ -78,6 +79,8 @@ class SimulatedPoller final : public Poller {
 
   void add_connection(Connection& connection, std::uint64_t token) override;
   void remove_connection(Connection& connection) override;
+  void add_sockets(DatagramSockets& sockets, std::uint64_t first_token) override;
+  [[nodiscard]] bool has_input() const override;
   std::size_t wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return -1; }
 
@@ -86,10 +89,14 @@ class SimulatedPoller final : public Poller {
   }
 
  private:
+  friend class SimulatedDatagramSockets;
+
+  [[nodiscard]] bool has_datagrams() const;
   void block_until_readable(Nanoseconds timeout_ns);
 
   Scheduler& scheduler_;
   std::vector<SimulatedSocket*> sockets_;
+  SimulatedDatagramSockets* datagram_sockets_ = nullptr;
   std::size_t next_position_ = 0;
   Fiber* waiter_ = nullptr;
 };

@@ -226,6 +226,7 @@ TEST_F(ElectionScenario, GracefulShutdownStartsTheTransferWhenTheLeaderStopsServ
 
 TEST_F(ElectionScenario, SimultaneousCandidatesShareNoVoter) {
   start_cluster({.replica_count = 3});
+  advance_time(kSecond);  // The leader's last no-ops reach every log, so that both candidates are up to date.
   const Term term = get_status(1).term + 1;
   // Replicas 1 and 2 hear only replica 3, which neither campaigns nor receives their vote requests yet.
   set_drop_rule([](const PeerFrame& frame) {

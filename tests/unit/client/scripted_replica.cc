@@ -87,6 +87,8 @@ void ScriptedReplica::answer_request(ClientConnection& client, const RequestHead
   } else if (type == RequestType::kGetStatus) {
     const ReplicaStatus status{.id = id_, .leader_id = notice_.leader_id, .membership = log_.membership};
     send_reply(client.connection, request, {}, view_bytes(status));
+  } else if (type == RequestType::kOpenDatagramChannel) {
+    send_reply(client.connection, request, {.status = Status::kInvalidRequest, .reason = Reason::kMalformedFrame});
   } else if (type == RequestType::kSetFaults) {
     send_reply(client.connection, request, {});
   } else if (notice_.is_serving == 0) {

@@ -14,7 +14,6 @@ namespace flatlog {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 class EmptyStatusSource final : public StatusSource {
   [[nodiscard]] ReplicaStatus get_status() const override { return {}; }
@@ -31,8 +30,8 @@ class ClientAgentTest : public testing::Test {
     harness_.start_verified();
     published_.leader_notice.store({.term = 1, .leader_id = 1, .is_serving = 1});
     const ReplicaView view{config_, 1, published_, *harness_.ring, *harness_.storage, server_, clock_};
-    for (std::uint32_t index = 0; index < shares_.size(); ++index) {
-      agents_.emplace_back(view, status_, kMaxConnections, admitted_count_, shares_, index, arena_);
+    for (std::uint32_t index = 0; index < 2; ++index) {
+      agents_.emplace_back(view, ClientAgent::SharedParts{status_, admitted_count_}, kMaxConnections, index, arena_);
     }
     server_.start_listening();
     connection_ = dial_connection();
@@ -46,23 +45,16 @@ class ClientAgentTest : public testing::Test {
     return dialer->poll_dial().connection;
   }
 
-  // Polls for 20 ms, in which agent 0 counts as busy and agent 1 as idle.
+  // Polls for 20 ms.
   void poll_agents(std::initializer_list<std::size_t> indexes) {
     for (int count = 0; count < 20; ++count) {
       scheduler_.sleep_for(kMillisecond);
-      shares_[0].busy_fraction = 1;
-      shares_[1].busy_fraction = 0;
       for (const std::size_t index : indexes) agents_[index].poll(clock_.get_monotonic_ns());
     }
   }
 
   static RequestHeader make_request(Sequence sequence) {
     return {.frame = make_frame_header(RequestType::kCommand, sizeof(RequestHeader)), .sequence = sequence};
-  }
-
-  void send_bytes(Bytes bytes) {
-    ASSERT_EQ(connection_->write_bytes(bytes).size_bytes, bytes.size());
-    poll_agents({0, 1});
   }
 
   // Returns the sequence numbers of the requests that the agent has forwarded since the last call.
@@ -88,15 +80,6 @@ class ClientAgentTest : public testing::Test {
     return requester.sequence;
   }
 
-  void answer_oldest_request() {
-    const std::size_t agent_index = unanswered_.at(0).channel_index;
-    const Sequence sequence = queue_oldest_reply(Reason::kNone);
-    poll_agents({agent_index});
-    ReplyHeader reply;
-    ASSERT_EQ(connection_->read_bytes(view_mutable_bytes(reply)).size_bytes, sizeof(reply));
-    EXPECT_EQ(reply.sequence, sequence);
-  }
-
   Scheduler scheduler_;
   SimulatedClock clock_{scheduler_};
   SimulatedNetwork network_{scheduler_};
@@ -105,7 +88,6 @@ class ClientAgentTest : public testing::Test {
   SimulatedEndpoint client_{network_, {.host_id = 100}};
   PublishedState published_;
   EmptyStatusSource status_;
-  std::array<AgentShare, 2> shares_;
   std::atomic<std::size_t> admitted_count_ = 0;
   StorageHarness harness_;
   Config config_;
@@ -115,43 +97,19 @@ class ClientAgentTest : public testing::Test {
   std::deque<Requester> unanswered_;
 };
 
-TEST_F(ClientAgentTest, ConnectionMovesOnlyAfterItsLastReply) {
-  send_bytes(view_bytes(std::array{make_request(1), make_request(2)}));
-  EXPECT_THAT(take_requests(0), ElementsAre(1, 2));
-  answer_oldest_request();
-  send_bytes(view_bytes(make_request(3)));
-  EXPECT_THAT(take_requests(0), ElementsAre(3));
-  answer_oldest_request();
-  answer_oldest_request();
-  send_bytes(view_bytes(make_request(4)));
-  EXPECT_THAT(take_requests(0), IsEmpty());
-  EXPECT_THAT(take_requests(1), ElementsAre(4));
-  answer_oldest_request();
-}
-
-TEST_F(ClientAgentTest, ConnectionWithAPartialRequestDoesNotMove) {
-  const std::array requests{make_request(1), make_request(2)};
-  send_bytes(view_bytes(requests).first(sizeof(requests) - 1));
-  EXPECT_THAT(take_requests(0), ElementsAre(1));
-  answer_oldest_request();
-  send_bytes(view_bytes(requests).last(1));
-  EXPECT_THAT(take_requests(0), ElementsAre(2));
-}
-
-TEST_F(ClientAgentTest, ConnectionStaysOpenIfItsTargetFillsDuringTheMove) {
-  std::vector<ConnectionPointer> others(2 * kMaxConnections);
-  for (ConnectionPointer& other : others) other = dial_connection();
-  poll_agents({1});
-  ASSERT_EQ(agents_[1].get_connection_count(), kMaxConnections);
-  // Agent 0 sees an outdated count, as if agent 1 had accepted these after the check in reserve_move.
-  shares_[1].connection_count = 0;
-  ASSERT_EQ(connection_->write_bytes(view_bytes(make_request(1))).size_bytes, sizeof(RequestHeader));
+TEST_F(ClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
+  ClientAgent& agent = agents_[0];
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  EXPECT_FALSE(agent.has_work(now_ns));
+  EXPECT_TRUE(agent.has_work(now_ns + kMillisecond));
+  connection_->write_bytes(view_bytes(make_request(1)));
+  scheduler_.sleep_for(kMillisecond);
+  EXPECT_TRUE(agent.has_work(now_ns));
   poll_agents({0});
   EXPECT_THAT(take_requests(0), ElementsAre(1));
-  answer_oldest_request();
-  shares_[1].connection_count = kMaxConnections;
-  send_bytes(view_bytes(make_request(2)));
-  EXPECT_THAT(take_requests(1), ElementsAre(2));
+  EXPECT_FALSE(agent.has_work(now_ns));
+  queue_oldest_reply(Reason::kNone);
+  EXPECT_TRUE(agent.has_work(now_ns));
 }
 
 TEST_F(ClientAgentTest, RepliesYieldToAReadBacklogOnlyInAnOverload) {
@@ -162,7 +120,6 @@ TEST_F(ClientAgentTest, RepliesYieldToAReadBacklogOnlyInAnOverload) {
     connections.push_back(dial_connection());
   }
   poll_agents({0});
-  shares_[1].connection_count = kMaxConnections;  // Prevents moves.
   const auto count_replies_after_poll = [&] {
     agents_[0].poll(clock_.get_monotonic_ns());
     scheduler_.sleep_for(kMillisecond);

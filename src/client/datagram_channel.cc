@@ -1,0 +1,178 @@
+#include "client/datagram_channel.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace flatlog {
+namespace {
+
+using Socket = DatagramEndpoint::Socket;
+
+// The initial window and the minimum are those of RFC 9002, section 7.2.
+constexpr std::size_t kInitialWindowBytes = 10 * kMaxPacketBodyBytes;
+constexpr std::size_t kMinWindowBytes = 2 * kMaxPacketBodyBytes;
+constexpr std::size_t kMaxWindowBytes = 24 * kMaxPacketBodyBytes;  // Within the leader's replay window.
+constexpr Nanoseconds kMaxBackoffNs = 32 * kMillisecond;
+constexpr Nanoseconds kMaxPingIntervalNs = 30 * kSecond;
+constexpr int kSilenceTimeoutCount = 8;
+
+}  // namespace
+
+DatagramChannel::DatagramChannel(LoopContext& context, ClientSession& session, const RequestWindow& commands,
+                                 const RequestWindow& queries, std::size_t window_size)
+    : context_(context),
+      session_(session),
+      commands_(commands),
+      queries_(queries),
+      attempts_(std::min<std::size_t>(std::bit_ceil(2 * window_size), kMaxRequestSpan)) {}
+
+void DatagramChannel::open_channel(std::uint64_t channel_id, const Connection& connection) {
+  channel_id_ = channel_id;
+  remote_ = connection.get_info().remote;
+  keys_ = connection.derive_packet_keys(channel_id);
+  congestion_window_bytes_ = kInitialWindowBytes;
+  restart_timer();
+  send_ping();
+}
+
+void DatagramChannel::close_channel() {
+  channel_id_ = 0;
+  keys_ = {};
+  is_validated_ = false;
+  packet_number_ = 0;
+  first_number_ = next_number_ = 1;
+  in_flight_bytes_ = 0;
+  context_.datagram_timers.cancel_timer(*this);
+}
+
+// ---- Sending ----
+
+void DatagramChannel::append_attempt(const Request& request) {
+  const std::size_t size_bytes = get_frame_size(request);
+  if (!is_awaiting_replies()) restart_timer();
+  if (body_size_bytes_ + size_bytes > kMaxPacketBodyBytes) queue_packet(Socket::kFirstTransmission);
+  get_attempt(next_number_) = {request.completion.sequence, context_.now_ns, static_cast<std::uint16_t>(size_bytes),
+                               request.completion.is_query};
+  in_flight_bytes_ += size_bytes;
+  append_frame(request, next_number_++);
+}
+
+void DatagramChannel::flush_attempts() {
+  if (body_size_bytes_ > 0) queue_packet(Socket::kFirstTransmission);
+  context_.datagrams.flush_packets();
+}
+
+void DatagramChannel::append_frame(const Request& request, std::uint32_t number) {
+  const MutableBytes frame = context_.datagrams.get_next_body().subspan(body_size_bytes_, get_frame_size(request));
+  RequestHeader header = make_request_header(request, commands_.get_mark());
+  header.frame.reserved = static_cast<std::uint16_t>(number - first_number_);
+  store_struct(frame, header);
+  context_.pool.copy_payload(request, frame.subspan(sizeof(header)));
+  body_size_bytes_ += frame.size();
+}
+
+void DatagramChannel::queue_packet(Socket socket) {
+  context_.datagrams.queue_packet(
+      socket, remote_, keys_.sending,
+      {.channel_id = channel_id_, .packet_number = ++packet_number_, .min_request_number = first_number_},
+      std::exchange(body_size_bytes_, 0));
+}
+
+// It has the maximum size, so that a path that drops large datagrams is not used.
+void DatagramChannel::send_ping() {
+  std::ranges::fill(context_.datagrams.get_next_body(), std::byte{0});
+  body_size_bytes_ = kMaxPacketBodyBytes;
+  flush_attempts();
+}
+
+// ---- Receiving ----
+
+Bytes DatagramChannel::receive_packet(const Datagram& datagram) {
+  if (!is_open() || datagram.remote != remote_ || load_struct<PacketHeader>(datagram.bytes).channel_id != channel_id_) {
+    return {};
+  }
+  const std::optional<Bytes> body = open_packet(context_.datagrams.get_cipher(), keys_.receiving, datagram.bytes);
+  if (!body) return {};
+  if (!std::exchange(is_validated_, true)) context_.datagram_timers.cancel_timer(*this);
+  return *body;
+}
+
+bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nanoseconds arrival_time_ns) {
+  if (reply.request_number < first_number_ || reply.request_number >= next_number_) return false;
+  Attempt& attempt = get_attempt(reply.request_number);
+  const RequestType type = attempt.is_query ? RequestType::kQuery : RequestType::kCommand;
+  if (attempt.size_bytes == 0 || attempt.sequence != reply.sequence || RequestType{reply.frame.type} != type) {
+    return false;
+  }
+  if (socket == Socket::kFirstTransmission) {
+    // A refusal comes sooner than a commit.
+    if (reply.status == Status::kOk) context_.datagrams.record_response_time(arrival_time_ns - attempt.send_time_ns);
+    // One packet more for each window that is answered.
+    congestion_window_bytes_ =
+        std::min(kMaxWindowBytes,
+                 congestion_window_bytes_ + kMaxPacketBodyBytes * attempt.size_bytes / congestion_window_bytes_);
+  }
+  finish_attempt(attempt);
+  return true;
+}
+
+void DatagramChannel::finish_attempt(Attempt& attempt) {
+  in_flight_bytes_ -= std::exchange(attempt.size_bytes, 0);
+  if (get_attempt(first_number_).size_bytes != 0) return;
+  while (is_awaiting_replies() && get_attempt(first_number_).size_bytes == 0) ++first_number_;
+  context_.datagram_timers.cancel_timer(*this);
+  if (is_awaiting_replies()) restart_timer();
+}
+
+// ---- Retransmission ----
+
+void DatagramChannel::restart_timer() {
+  progress_time_ns_ = context_.now_ns;
+  timeout_count_ = 0;
+  timeout_ns_ = context_.datagrams.get_retransmission_timeout_ns();
+  context_.datagram_timers.schedule_no_later_than(*this, context_.now_ns + timeout_ns_);
+}
+
+// The interval doubles once and then grows fourfold, and each timeout sends one packet. So a pause of 40 ms costs the
+// leader five more packets from each session that is waiting.
+bool DatagramChannel::handle_timer() {
+  const Nanoseconds base_timeout_ns = context_.datagrams.get_retransmission_timeout_ns();
+  const Nanoseconds max_timeout_ns = is_validated_ ? std::max(kMaxBackoffNs, 2 * base_timeout_ns) : kMaxPingIntervalNs;
+  timeout_ns_ = std::min(timeout_ns_ * (++timeout_count_ == 1 ? 2 : 4), max_timeout_ns);
+  context_.datagram_timers.schedule_no_later_than(*this, context_.now_ns + timeout_ns_);
+  if (!is_validated_) {
+    send_ping();
+    return true;
+  }
+  const Nanoseconds silence_ns = context_.now_ns - progress_time_ns_;
+  if (timeout_count_ > kSilenceTimeoutCount ||
+      (timeout_count_ > 1 && silence_ns >= context_.options.retransmission_timeout_ns)) {
+    return false;
+  }
+  if (timeout_count_ == 1) congestion_window_bytes_ = std::max(kMinWindowBytes, congestion_window_bytes_ / 2);
+  retransmit_attempts();
+  return true;
+}
+
+Request* DatagramChannel::find_request(const Attempt& attempt) const {
+  return (attempt.is_query ? queries_ : commands_).find_request(attempt.sequence);
+}
+
+void DatagramChannel::retransmit_attempts() {
+  for (std::uint32_t number = first_number_; number < next_number_; ++number) {
+    Attempt& attempt = get_attempt(number);
+    if (attempt.size_bytes != 0 && find_request(attempt) == nullptr) finish_attempt(attempt);
+  }
+  for (std::uint32_t number = first_number_; number < next_number_; ++number) {
+    const Attempt& attempt = get_attempt(number);
+    if (attempt.size_bytes == 0) continue;
+    if (body_size_bytes_ + attempt.size_bytes > kMaxPacketBodyBytes) break;
+    Request& request = *find_request(attempt);
+    ++request.completion.attempt_count;
+    append_frame(request, number);
+  }
+  if (body_size_bytes_ > 0) queue_packet(Socket::kRetransmission);
+  context_.datagrams.flush_packets();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <vector>
+
+#include "client/loop_context.h"
+
+namespace flatlog {
+
+class ClientSession;
+
+// One session's datagram channel to the leader: the ping that validates the path, request numbers, retransmission
+// and congestion control. Each attempt has a number of its own, which the leader admits at most once however often it
+// is transmitted. So an attempt has one true reply, as on a connection.
+class DatagramChannel : public TimerNode {
+ public:
+  // `commands` and `queries` are the session's.
+  DatagramChannel(LoopContext& context, ClientSession& session, const RequestWindow& commands,
+                  const RequestWindow& queries, std::size_t window_size);
+
+  [[nodiscard]] ClientSession& get_session() const { return session_; }
+  [[nodiscard]] bool is_open() const { return channel_id_ != 0; }
+  [[nodiscard]] bool is_awaiting_replies() const { return first_number_ != next_number_; }
+  // Its keys have protected enough packets. It finishes its attempts, and should then be replaced.
+  [[nodiscard]] bool is_exhausted() const {
+    return std::max<std::uint64_t>(next_number_, packet_number_) >= context_.channel_number_limit;
+  }
+  // Whether it takes new attempts, once they fit in its window.
+  [[nodiscard]] bool is_ready() const { return is_validated_ && !is_exhausted(); }
+  [[nodiscard]] static bool fits_in_packet(const Request& request) {
+    return get_frame_size(request) <= kMaxPacketBodyBytes;
+  }
+
+  // Pings until the leader answers. Precondition: !is_open().
+  void open_channel(std::uint64_t channel_id, const Connection& connection);
+  // Forgets the unanswered attempts.
+  void close_channel();
+
+  [[nodiscard]] bool has_room_for(const Request& request) const {
+    return in_flight_bytes_ + get_frame_size(request) <= congestion_window_bytes_ &&
+           next_number_ - first_number_ < attempts_.size();
+  }
+  // Call flush_attempts before anything else uses the endpoint.
+  void append_attempt(const Request& request);
+  void flush_attempts();
+
+  // Returns the frames of an authentic packet of this channel.
+  Bytes receive_packet(const Datagram& datagram);
+  // Returns false unless `reply` is the first answer to an attempt.
+  bool accept_reply(const ReplyHeader& reply, DatagramEndpoint::Socket socket, Nanoseconds arrival_time_ns);
+
+  // Retransmits. Returns false instead if the leader has been silent for so long that the channel counts as broken.
+  bool handle_timer();
+
+ private:
+  struct Attempt {
+    Sequence sequence = 0;
+    Nanoseconds send_time_ns = 0;
+    std::uint16_t size_bytes = 0;  // 0 once it is answered or given up.
+    bool is_query = false;
+  };
+
+  static std::size_t get_frame_size(const Request& request) {
+    return sizeof(RequestHeader) + request.payload_size_bytes;
+  }
+  [[nodiscard]] Attempt& get_attempt(std::uint32_t number) { return attempts_[number & (attempts_.size() - 1)]; }
+  // Returns null if the request has timed out.
+  [[nodiscard]] Request* find_request(const Attempt& attempt) const;
+
+  void append_frame(const Request& request, std::uint32_t number);
+  void queue_packet(DatagramEndpoint::Socket socket);
+  void finish_attempt(Attempt& attempt);
+  void restart_timer();
+  void send_ping();
+  void retransmit_attempts();
+
+  LoopContext& context_;
+  ClientSession& session_;
+  const RequestWindow& commands_;
+  const RequestWindow& queries_;
+
+  std::uint64_t channel_id_ = 0;
+  IpEndpoint remote_;
+  PacketKeys keys_;
+  bool is_validated_ = false;
+  std::uint64_t packet_number_ = 0;
+  std::size_t body_size_bytes_ = 0;  // Of the packet that is being filled.
+
+  std::vector<Attempt> attempts_;  // By request number, from first_number_, which is unanswered, to next_number_.
+  std::uint32_t first_number_ = 1;
+  std::uint32_t next_number_ = 1;
+  std::size_t in_flight_bytes_ = 0;
+  std::size_t congestion_window_bytes_ = 0;
+  Nanoseconds progress_time_ns_ = 0;  // When first_number_ last changed, or was sent.
+  Nanoseconds timeout_ns_ = 0;
+  int timeout_count_ = 0;  // Since then.
+};
+
+}  // namespace flatlog

@@ -1,0 +1,56 @@
+#include "client/datagram_endpoint.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace flatlog {
+namespace {
+
+// Above the stalls that the leader's threads hide from each other, so that most retransmissions follow a real loss.
+constexpr Nanoseconds kMinTimeoutNs = 400 * kMicrosecond;
+
+}  // namespace
+
+DatagramEndpoint::DatagramEndpoint(Network& network, Poller& poller, std::uint64_t first_poller_token)
+    : sockets_(network.create_client_sockets(2)),
+      cipher_(network.create_packet_cipher()),
+      input_buffers_(kBatchSize),
+      output_buffers_(kBatchSize) {
+  poller.add_sockets(*sockets_, first_poller_token);
+}
+
+void DatagramEndpoint::queue_packet(Socket socket, const IpEndpoint& remote, const PacketKey& key,
+                                    const PacketHeader& header, std::size_t body_size_bytes) {
+  CHECK(output_count_ == 0 || socket == output_socket_);
+  output_socket_ = socket;
+  output_[output_count_] = {seal_packet(cipher_.get(), key, header, output_buffers_[output_count_], body_size_bytes),
+                            remote};
+  if (++output_count_ == output_.size()) flush_packets();
+}
+
+void DatagramEndpoint::flush_packets() {
+  if (output_count_ == 0) return;
+  sockets_->send_datagrams(static_cast<std::size_t>(output_socket_),
+                           std::span(output_).first(std::exchange(output_count_, 0)));
+}
+
+std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket) {
+  for (std::size_t index = 0; index < kBatchSize; ++index) input_[index].bytes = input_buffers_[index];
+  return std::span(input_).first(sockets_->receive_datagrams(static_cast<std::size_t>(socket), input_));
+}
+
+// RFC 6298, section 2. One long stall of the leader must not delay the recovery of the next loss, so a sample counts
+// as at most two timeouts.
+void DatagramEndpoint::record_response_time(Nanoseconds duration_ns) {
+  if (smoothed_ns_ == 0) {
+    smoothed_ns_ = std::max<Nanoseconds>(duration_ns, 1);
+    deviation_ns_ = smoothed_ns_ / 2;
+  } else {
+    const Nanoseconds error_ns = std::clamp<Nanoseconds>(duration_ns, 1, 2 * timeout_ns_) - smoothed_ns_;
+    deviation_ns_ += (std::abs(error_ns) - deviation_ns_) / 4;
+    smoothed_ns_ += error_ns / 8;
+  }
+  timeout_ns_ = std::max(kMinTimeoutNs, smoothed_ns_ + std::max(smoothed_ns_, 4 * deviation_ns_));
+}
+
+}  // namespace flatlog

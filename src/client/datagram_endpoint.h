@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/units.h"
+#include "io/network.h"
+#include "io/packet.h"
+
+namespace flatlog {
+
+// The datagram sockets of one event loop, and what its sessions have learned about the leader's response time.
+class DatagramEndpoint {
+ public:
+  // A retransmission has another source port, so network cards and switches hash it to another queue or path. Its
+  // reply returns there, so a reply on the first socket is always a valid sample of the response time.
+  enum class Socket : std::uint8_t { kFirstTransmission, kRetransmission };
+
+  static constexpr std::size_t kBatchSize = 16;
+
+  // The Poller token of a socket is `first_poller_token` plus its value.
+  DatagramEndpoint(Network& network, Poller& poller, std::uint64_t first_poller_token);
+
+  [[nodiscard]] PacketCipher* get_cipher() const { return cipher_.get(); }
+
+  // Returns the body of the packet that the next queue_packet completes.
+  [[nodiscard]] MutableBytes get_next_body() { return get_packet_body(output_buffers_[output_count_]); }
+  void queue_packet(Socket socket, const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header,
+                    std::size_t body_size_bytes);
+  void flush_packets();
+
+  // The result is valid until the next call.
+  std::span<const Datagram> receive_packets(Socket socket);
+
+  void record_response_time(Nanoseconds duration_ns);
+  [[nodiscard]] Nanoseconds get_retransmission_timeout_ns() const { return timeout_ns_; }
+
+ private:
+  static constexpr Nanoseconds kInitialTimeoutNs = 10 * kMillisecond;
+
+  std::unique_ptr<DatagramSockets> sockets_;
+  std::unique_ptr<PacketCipher> cipher_;
+  std::vector<PacketBuffer> input_buffers_;
+  std::vector<PacketBuffer> output_buffers_;
+  std::array<Datagram, kBatchSize> input_;
+  std::array<Datagram, kBatchSize> output_;
+  std::size_t output_count_ = 0;
+  Socket output_socket_ = Socket::kFirstTransmission;
+  Nanoseconds smoothed_ns_ = 0;
+  Nanoseconds deviation_ns_ = 0;
+  Nanoseconds timeout_ns_ = kInitialTimeoutNs;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,73 @@
+// Unreliable datagrams between processes. No method blocks or allocates.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+using IpAddress = std::array<std::uint8_t, 16>;  // IPv6, or IPv4 mapped into it.
+
+struct IpEndpoint {
+  IpAddress host{};
+  std::uint16_t port = 0;
+
+  bool operator==(const IpEndpoint&) const = default;
+};
+
+struct Datagram {
+  MutableBytes bytes;
+  IpEndpoint remote;
+  IpAddress local_host{};           // When sending: the source address, or all zero for the route's.
+  Nanoseconds arrival_time_ns = 0;  // When receiving: on the monotonic clock, or 0 if unknown.
+};
+
+inline constexpr std::size_t kMaxDatagramBatch = 32;
+
+// Sockets with indexes from 0. Any number of threads may use them at once.
+class DatagramSockets {
+ public:
+  virtual ~DatagramSockets() = default;
+
+  // Fills at most kMaxDatagramBatch datagrams, shortens their `bytes` to the received size, and returns their count.
+  // One that did not fit is left empty.
+  virtual std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) = 0;
+  // Sends at most kMaxDatagramBatch datagrams. A failure counts as a loss.
+  virtual void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) = 0;
+  // Returns the first socket that has input, searching cyclically from `first_index`.
+  virtual std::optional<std::size_t> find_readable_socket(std::size_t first_index) = 0;
+  // Readable when the socket has input, or -1.
+  [[nodiscard]] virtual int get_wait_descriptor(std::size_t socket_index) const = 0;
+};
+
+// Protects one direction of one datagram channel.
+struct PacketKey {
+  std::array<std::byte, 16> key{};
+  std::array<std::byte, 12> initialization_vector{};
+
+  bool operator==(const PacketKey&) const = default;
+};
+
+struct PacketKeys {
+  PacketKey sending;
+  PacketKey receiving;
+};
+
+// Authenticated encryption in place. Used by one thread at a time.
+class PacketCipher {
+ public:
+  using Tag = std::array<std::byte, 16>;
+
+  virtual ~PacketCipher() = default;
+  // Precondition: `key` has never sealed `packet_number`.
+  virtual Tag seal_text(const PacketKey& key, std::uint64_t packet_number, Bytes header, MutableBytes text) = 0;
+  // Returns false if `tag` does not match; `text` is then undefined.
+  [[nodiscard]] virtual bool open_text(const PacketKey& key, std::uint64_t packet_number, Bytes header,
+                                       MutableBytes text, const Tag& tag) = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,58 @@
+// Encodes and decodes the packets of a datagram channel. `cipher` is null without TLS.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "io/datagram.h"
+#include "protocol/datagram_messages.h"
+
+namespace flatlog {
+
+using PacketBuffer = std::array<std::byte, kMaxDatagramBytes>;
+
+inline constexpr std::size_t kMaxPacketBodyBytes = kMaxDatagramBytes - sizeof(PacketHeader) - sizeof(PacketCipher::Tag);
+
+inline MutableBytes get_packet_body(PacketBuffer& buffer) {
+  return MutableBytes(buffer).subspan(sizeof(PacketHeader), kMaxPacketBodyBytes);
+}
+
+// Completes the packet whose body is the first `body_size_bytes` of get_packet_body, and returns it.
+inline MutableBytes seal_packet(PacketCipher* cipher, const PacketKey& key, const PacketHeader& header,
+                                PacketBuffer& buffer, std::size_t body_size_bytes) {
+  store_struct(buffer, header);
+  const std::size_t size_bytes = sizeof(header) + body_size_bytes;
+  if (cipher == nullptr) return MutableBytes(buffer).first(size_bytes);
+  store_struct(
+      MutableBytes(buffer).subspan(size_bytes),
+      cipher->seal_text(key, header.packet_number, view_bytes(header), get_packet_body(buffer).first(body_size_bytes)));
+  return MutableBytes(buffer).first(size_bytes + sizeof(PacketCipher::Tag));
+}
+
+// The header is not authentic until open_packet succeeds.
+inline std::optional<PacketHeader> peek_packet_header(Bytes packet) {
+  if (packet.size() < sizeof(PacketHeader)) return std::nullopt;
+  return load_struct<PacketHeader>(packet);
+}
+
+// Decrypts the body in place, and returns it if the packet is authentic. Precondition: it has a header.
+inline std::optional<Bytes> open_packet(PacketCipher* cipher, const PacketKey& key, MutableBytes packet) {
+  const MutableBytes rest = packet.subspan(sizeof(PacketHeader));
+  if (cipher == nullptr) return rest;
+  if (rest.size() < sizeof(PacketCipher::Tag)) return std::nullopt;
+  const MutableBytes body = rest.first(rest.size() - sizeof(PacketCipher::Tag));
+  if (!cipher->open_text(key, load_struct<PacketHeader>(packet).packet_number, packet.first(sizeof(PacketHeader)), body,
+                         load_struct<PacketCipher::Tag>(rest.subspan(body.size())))) {
+    return std::nullopt;
+  }
+  return body;
+}
+
+// Removes the first frame from `body`. Returns an empty span at its end, at padding and at a malformed frame.
+inline Bytes take_packet_frame(Bytes& body, std::size_t min_size_bytes, std::size_t max_size_bytes) {
+  const Bytes frame = peek_frame(body, min_size_bytes, max_size_bytes).frame;
+  body = body.subspan(frame.size());
+  return frame;
+}
+
+}  // namespace flatlog

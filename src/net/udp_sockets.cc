@@ -1,0 +1,175 @@
+#include "net/udp_sockets.h"
+
+#include <netinet/in.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/logging.h"
+#include "base/units.h"
+#include "os/receive_timestamp.h"
+#include "os/socket.h"
+
+namespace flatlog {
+namespace {
+
+// The kernel limits both to net.core.rmem_max and wmem_max.
+constexpr int kBufferBytes = 4 * kMebibyte;
+constexpr std::size_t kIpv4Offset = 12;  // In an IpAddress.
+
+union InternetAddress {
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+};
+
+struct alignas(cmsghdr) SourceControlBuffer {
+  std::array<std::byte, CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
+};
+
+// Returns the size of `address`.
+socklen_t convert_to_address(const IpEndpoint& endpoint, int family, InternetAddress& address) {
+  if (family == AF_INET) {
+    address.ipv4 = {.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+    std::memcpy(&address.ipv4.sin_addr, &endpoint.host[kIpv4Offset], sizeof(in_addr));
+    return sizeof(sockaddr_in);
+  }
+  address.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+  std::memcpy(&address.ipv6.sin6_addr, endpoint.host.data(), sizeof(in6_addr));
+  return sizeof(sockaddr_in6);
+}
+
+template <typename Information>
+void attach_control_message(msghdr& message, SourceControlBuffer& buffer, int level, int type,
+                            const Information& information) {
+  buffer = {};
+  message.msg_control = &buffer;
+  message.msg_controllen = CMSG_SPACE(sizeof(information));
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  header->cmsg_len = CMSG_LEN(sizeof(information));
+  header->cmsg_level = level;
+  header->cmsg_type = type;
+  std::memcpy(CMSG_DATA(header), &information, sizeof(information));
+}
+
+void select_source(msghdr& message, SourceControlBuffer& buffer, int family, const IpAddress& host) {
+  InternetAddress source{};
+  convert_to_address({host}, family, source);
+  if (family == AF_INET) {
+    attach_control_message(message, buffer, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
+  } else {
+    attach_control_message(message, buffer, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{source.ipv6.sin6_addr});
+  }
+}
+
+}  // namespace
+
+IpEndpoint convert_to_endpoint(const sockaddr& address) {
+  IpEndpoint endpoint;
+  if (address.sa_family == AF_INET) {
+    const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address);
+    endpoint.host[kIpv4Offset - 2] = endpoint.host[kIpv4Offset - 1] = UINT8_MAX;
+    std::memcpy(&endpoint.host[kIpv4Offset], &ipv4.sin_addr, sizeof(in_addr));
+    endpoint.port = ntohs(ipv4.sin_port);
+  } else if (address.sa_family == AF_INET6) {
+    const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address);
+    std::memcpy(endpoint.host.data(), &ipv6.sin6_addr, sizeof(in6_addr));
+    endpoint.port = ntohs(ipv6.sin6_port);
+  }
+  return endpoint;
+}
+
+std::unique_ptr<UdpSockets> UdpSockets::bind_beside(int tcp_socket, std::size_t socket_count) {
+  SocketAddress address;
+  CHECK(getsockname(tcp_socket, address.get_pointer(), &address.size_bytes) == 0);
+  auto group = std::make_unique<UdpSockets>(address.storage.ss_family, socket_count);
+  group->selects_source_ = !is_loopback_host(format_numeric_host(address));
+  for (const FileDescriptor& socket : group->sockets_) {
+    set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+    if (bind(socket.get(), address.get_pointer(), address.size_bytes) == 0) continue;
+    log_message(LogLevel::kWarning, "cannot bind UDP port {}, so clients use TCP, which has a longer latency tail: {}",
+                convert_to_endpoint(*address.get_pointer()).port, describe_errno(errno));
+    return nullptr;
+  }
+  return group;
+}
+
+std::unique_ptr<UdpSockets> UdpSockets::create_unbound(std::size_t socket_count) {
+  const bool has_ipv6 = FileDescriptor(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0)).is_open();
+  return std::make_unique<UdpSockets>(has_ipv6 ? AF_INET6 : AF_INET, socket_count);
+}
+
+UdpSockets::UdpSockets(int family, std::size_t socket_count) : family_(family) {
+  CHECK_LE(socket_count, kMaxSocketCount);
+  while (sockets_.size() < socket_count) {
+    sockets_.push_back(adopt_descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+    const int descriptor = sockets_.back().get();
+    if (family == AF_INET6) set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
+    set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kBufferBytes);
+    enable_receive_timestamps(descriptor);
+  }
+}
+
+std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) {
+  CHECK_LE(datagrams.size(), kMaxDatagramBatch);
+  std::array<mmsghdr, kMaxDatagramBatch> messages;
+  std::array<iovec, kMaxDatagramBatch> vectors;
+  std::array<InternetAddress, kMaxDatagramBatch> addresses;
+  std::array<TimestampControlBuffer, kMaxDatagramBatch> controls;
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    vectors[index] = {datagrams[index].bytes.data(), datagrams[index].bytes.size()};
+    messages[index].msg_hdr = {.msg_name = &addresses[index],
+                               .msg_namelen = sizeof(InternetAddress),
+                               .msg_iov = &vectors[index],
+                               .msg_iovlen = 1,
+                               .msg_control = &controls[index],
+                               .msg_controllen = sizeof(TimestampControlBuffer)};
+  }
+  const std::size_t count =
+      std::max(recvmmsg(sockets_[socket_index].get(), messages.data(), datagrams.size(), 0, nullptr), 0);
+  for (std::size_t index = 0; index < count; ++index) {
+    const mmsghdr& message = messages[index];
+    Datagram& datagram = datagrams[index];
+    datagram.bytes = datagram.bytes.first((message.msg_hdr.msg_flags & MSG_TRUNC) != 0 ? 0 : message.msg_len);
+    datagram.remote = convert_to_endpoint(addresses[index].generic);
+    datagram.arrival_time_ns = get_arrival_time_ns(message.msg_hdr);
+  }
+  return count;
+}
+
+void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) {
+  CHECK_LE(datagrams.size(), kMaxDatagramBatch);
+  std::array<mmsghdr, kMaxDatagramBatch> messages;
+  std::array<iovec, kMaxDatagramBatch> vectors;
+  std::array<InternetAddress, kMaxDatagramBatch> addresses;
+  std::array<SourceControlBuffer, kMaxDatagramBatch> controls;
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    const Datagram& datagram = datagrams[index];
+    vectors[index] = {datagram.bytes.data(), datagram.bytes.size()};
+    messages[index].msg_hdr = {.msg_name = &addresses[index],
+                               .msg_namelen = convert_to_address(datagram.remote, family_, addresses[index]),
+                               .msg_iov = &vectors[index],
+                               .msg_iovlen = 1};
+    if (selects_source_) select_source(messages[index].msg_hdr, controls[index], family_, datagram.local_host);
+  }
+  // sendmmsg stops at the first datagram that fails, which is then skipped.
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    index += std::max(sendmmsg(sockets_[socket_index].get(), &messages[index], datagrams.size() - index, 0), 0);
+  }
+}
+
+std::optional<std::size_t> UdpSockets::find_readable_socket(std::size_t first_index) {
+  std::array<pollfd, kMaxSocketCount> requests;
+  const std::size_t count = sockets_.size();
+  for (std::size_t step = 0; step < count; ++step) {
+    requests[step] = {.fd = sockets_[(first_index + step) % count].get(), .events = POLLIN};
+  }
+  if (poll(requests.data(), count, 0) <= 0) return std::nullopt;
+  std::size_t step = 0;
+  while (requests[step].revents == 0) ++step;
+  return (first_index + step) % count;
+}
+
+}  // namespace flatlog

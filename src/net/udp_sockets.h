@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <memory>
+#include <vector>
+
+#include "io/datagram.h"
+#include "os/file_descriptor.h"
+
+namespace flatlog {
+
+// Returns zeros unless `address` is a sockaddr_in or sockaddr_in6.
+IpEndpoint convert_to_endpoint(const sockaddr& address);
+
+class UdpSockets final : public DatagramSockets {
+ public:
+  static constexpr std::size_t kMaxSocketCount = 64;
+
+  // Binds to the address and port number of `tcp_socket`. The kernel gives each sender's datagrams to one of the
+  // sockets. Returns null, with a warning, if the port is in use.
+  static std::unique_ptr<UdpSockets> bind_beside(int tcp_socket, std::size_t socket_count);
+  // Each socket gets an ephemeral port when it first sends.
+  static std::unique_ptr<UdpSockets> create_unbound(std::size_t socket_count);
+
+  UdpSockets(int family, std::size_t socket_count);
+
+  std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
+  void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
+  std::optional<std::size_t> find_readable_socket(std::size_t first_index) override;
+  [[nodiscard]] int get_wait_descriptor(std::size_t socket_index) const override {
+    return sockets_[socket_index].get();
+  }
+
+  [[nodiscard]] std::span<const FileDescriptor> get_descriptors() const { return sockets_; }
+
+ private:
+  int family_;
+  bool selects_source_ = false;  // Bound to all addresses of the host, of which a client accepts only one.
+  std::vector<FileDescriptor> sockets_;
+};
+
+}  // namespace flatlog

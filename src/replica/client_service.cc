@@ -1,0 +1,48 @@
+#include "replica/client_service.h"
+
+namespace flatlog {
+namespace {
+
+// Connections go to the agents in turn, but do not close in turn, so each has twice its share.
+std::size_t get_connections_per_agent(const Config& config, std::size_t agent_count) {
+  return std::min(config.max_connections, 2 * config.max_connections / agent_count + 1);
+}
+
+}  // namespace
+
+ClientService::ClientService(const ReplicaView& replica, const StatusSource& status, std::size_t worker_count,
+                             std::uint64_t random_seed, Arena& arena)
+    : sockets_(replica.network.create_node_sockets(worker_count)),
+      channels_(arena,
+                worker_count * ClientAgent::get_slot_count(get_connections_per_agent(replica.config, worker_count)),
+                random_seed),
+      datagram_replies_(arena, replica.config.queue_size_bytes / sizeof(DatagramReply)),
+      queues_{.datagram_replies = datagram_replies_, .channel_slot_count = channels_.get_slot_count()} {
+  const ClientAgent::SharedParts shared{status, admitted_connection_count_, sockets_ == nullptr ? nullptr : &channels_};
+  for (std::uint32_t index = 0; index < worker_count; ++index) {
+    client_agents_.push_back(std::make_unique<ClientAgent>(
+        replica, shared, get_connections_per_agent(replica.config, worker_count), index, arena));
+    ClientChannel& channel = client_agents_.back()->get_channel();
+    queues_.channels.push_back(&channel);
+    queues_.requests.push_back(&channel.requests);
+    if (sockets_ == nullptr) continue;
+    workers_.push_back(std::make_unique<DatagramWorker>(
+        replica, DatagramService{*sockets_, channels_, datagram_replies_, worker_count}, index, arena));
+    queues_.requests.push_back(&workers_.back()->get_request_queue());
+  }
+}
+
+std::size_t ClientService::count_connections() const {
+  std::size_t count = 0;
+  for (const auto& agent : client_agents_) count += agent->get_connection_count();
+  return count;
+}
+
+ReplyCounts ClientService::count_replies() const {
+  ReplyCounts counts{};
+  for (const auto& agent : client_agents_) agent->get_reply_counters().add_to(counts);
+  for (const auto& worker : workers_) worker->get_reply_counters().add_to(counts);
+  return counts;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+
+#include "base/counter.h"
+#include "protocol/client_messages.h"
+
+namespace flatlog {
+
+template <typename T>
+using ReplyTable = std::array<std::array<T, 32>, 8>;  // By Status, then by Reason.
+using ReplyCounts = ReplyTable<std::uint64_t>;
+
+// The replies that one agent sent to commands, queries and session requests.
+class ReplyCounters {
+ public:
+  void count_reply(const ReplyHeader& header) {
+    if (RequestType{header.frame.type} >= RequestType::kWatchLeader) return;
+    counters_[static_cast<std::size_t>(header.status)][static_cast<std::size_t>(header.reason)].add();
+  }
+
+  // Any thread.
+  void add_to(ReplyCounts& counts) const {
+    for (std::size_t status = 0; status < counts.size(); ++status) {
+      for (std::size_t reason = 0; reason < counts[status].size(); ++reason) {
+        counts[status][reason] += counters_[status][reason].get();
+      }
+    }
+  }
+
+ private:
+  ReplyTable<Counter> counters_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cstring>
+
+#include "base/arena.h"
+#include "base/prefetch.h"
+#include "protocol/client_messages.h"
+
+namespace flatlog {
+
+struct DatagramReply {
+  std::uint64_t channel_id = 0;
+  std::uint64_t remote_port = 0;
+  ReplyHeader header;
+  std::array<std::byte, kMaxResultBytes> payload;
+
+  [[nodiscard]] Bytes get_frame() const { return view_bytes(*this).subspan(kHeaderOffset, header.frame.size_bytes); }
+
+  static constexpr std::size_t kHeaderOffset = 2 * sizeof(std::uint64_t);
+};
+
+// Replies from the sequencer to any worker. A worker copies replies and only then claims them, so one that stalls
+// holds no slot. If the copy raced with a new reply in the same slot, the claim fails.
+class SharedReplyQueue {
+ public:
+  SharedReplyQueue(Arena& arena, std::size_t capacity) : slots_(arena.allocate_array<Slot>(std::bit_ceil(capacity))) {}
+
+  // Producer. Drops the reply if the queue is full, which its client handles as a lost datagram.
+  void push_reply(const DatagramReply& reply) {
+    if (write_position_ - cached_head_ == slots_.size()) {
+      cached_head_ = head_.load(std::memory_order_acquire);
+      if (write_position_ - cached_head_ == slots_.size()) return;
+    }
+    const Slot& later_slot = get_slot(write_position_ + kPrefetchDistance);
+    prefetch_for_write(later_slot.words.data());
+    prefetch_for_write(&later_slot.words[kCacheLineBytes / kWordBytes]);
+    Slot& slot = get_slot(write_position_++);
+    for (std::size_t index = 0, count = count_words(reply.header.frame); index < count; ++index) {
+      slot.words[index].store(load_struct<std::uint64_t>(view_bytes(reply).subspan(index * kWordBytes)),
+                              std::memory_order_relaxed);
+    }
+  }
+
+  void publish_replies() {
+    if (std::exchange(published_position_, write_position_) != write_position_) {
+      tail_.store(write_position_, std::memory_order_release);
+    }
+  }
+
+  // Any thread. Takes one reply, or the fraction 1 / `share_divisor` of the waiting ones, and then those that follow
+  // for the same channel. Returns their count.
+  std::size_t take_replies(std::span<DatagramReply> replies, std::size_t share_divisor) {
+    for (std::uint64_t head = head_.load(std::memory_order_acquire);;) {
+      const std::uint64_t waiting_count = tail_.load(std::memory_order_acquire) - head;
+      if (waiting_count == 0) return 0;
+      const std::size_t max_count = std::min<std::uint64_t>(waiting_count, replies.size());
+      std::size_t count = 0;
+      do {
+        copy_slot(get_slot(head + count), replies[count]);
+        ++count;
+      } while (count < max_count &&
+               (count < waiting_count / share_divisor ||
+                get_slot(head + count).words[0].load(std::memory_order_relaxed) == replies[count - 1].channel_id));
+      if (head_.compare_exchange_strong(head, head + count, std::memory_order_acq_rel)) return count;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  static constexpr std::size_t kPrefetchDistance = 16;
+
+  struct alignas(kCacheLineBytes) Slot {
+    std::array<std::atomic<std::uint64_t>, sizeof(DatagramReply) / kWordBytes> words;
+  };
+
+  static std::size_t count_words(const FrameHeader& frame) {
+    return (DatagramReply::kHeaderOffset + frame.size_bytes + kWordBytes - 1) / kWordBytes;
+  }
+
+  static void copy_slot(const Slot& slot, DatagramReply& reply) {
+    const std::uint64_t frame = slot.words[DatagramReply::kHeaderOffset / kWordBytes].load(std::memory_order_relaxed);
+    for (std::size_t index = 0, count = count_words(std::bit_cast<FrameHeader>(frame)); index < count; ++index) {
+      store_struct(view_mutable_bytes(reply).subspan(index * kWordBytes),
+                   slot.words[index].load(std::memory_order_relaxed));
+    }
+  }
+
+  [[nodiscard]] Slot& get_slot(std::uint64_t position) const { return slots_[position & (slots_.size() - 1)]; }
+
+  std::span<Slot> slots_;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
+  alignas(kCacheLineBytes) std::uint64_t write_position_ = 0;
+  std::uint64_t published_position_ = 0;
+  std::uint64_t cached_head_ = 0;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,86 @@
+#include "support/simulated_datagrams.h"
+
+#include "support/simulated_socket.h"
+
+namespace flatlog {
+
+SimulatedDatagramSockets::SimulatedDatagramSockets(SimulatedEndpoint& endpoint, std::size_t socket_count,
+                                                   std::uint16_t port)
+    : endpoint_(endpoint), network_(endpoint.network_), host_id_(endpoint.options_.host_id), sockets_(socket_count) {
+  for (Socket& socket : sockets_) socket.port = port != 0 ? port : ++endpoint.last_ephemeral_port_;
+  network_.datagram_sockets_.push_back(this);
+}
+
+SimulatedDatagramSockets::~SimulatedDatagramSockets() {
+  std::erase(network_.datagram_sockets_, this);
+  if (poller_ != nullptr) poller_->datagram_sockets_ = nullptr;
+}
+
+std::size_t SimulatedDatagramSockets::receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) {
+  std::deque<Packet>& packets = sockets_.at(socket_index).packets;
+  std::size_t count = 0;
+  for (; count < datagrams.size() && !packets.empty(); ++count, packets.pop_front()) {
+    const Bytes bytes = packets.front().bytes;
+    Datagram& datagram = datagrams[count];
+    datagram.bytes = datagram.bytes.first(bytes.size() <= datagram.bytes.size() ? bytes.size() : 0);
+    copy_bytes(datagram.bytes, bytes.first(datagram.bytes.size()));
+    datagram.remote = packets.front().source;
+  }
+  if (count > 0) network_.run_preemption_hook(host_id_);
+  return count;
+}
+
+void SimulatedDatagramSockets::send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) {
+  network_.run_preemption_hook(host_id_);
+  const NetworkConditions& conditions = network_.conditions_;
+  Scheduler& scheduler = network_.scheduler_;
+  for (const Datagram& datagram : datagrams) {
+    const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(datagram.remote.host)));
+    if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) continue;
+    if (network_.is_link_blocked(host_id_, destination_id) ||
+        scheduler.draw_chance(conditions.datagram_loss_probability)) {
+      continue;
+    }
+    const Packet packet{{get_ip_address(host_id_), sockets_.at(socket_index).port},
+                        {datagram.bytes.begin(), datagram.bytes.end()}};
+    schedule_delivery(packet, datagram.remote);
+    if (scheduler.draw_chance(conditions.datagram_duplication_probability)) schedule_delivery(packet, datagram.remote);
+  }
+}
+
+// Each datagram draws its own delay, so they overtake each other.
+void SimulatedDatagramSockets::schedule_delivery(const Packet& packet, const IpEndpoint& destination) {
+  Scheduler& scheduler = network_.scheduler_;
+  Nanoseconds delay_ns = network_.draw_delay_ns();
+  if (scheduler.draw_chance(network_.conditions_.datagram_delay_probability)) {
+    Random& random = scheduler.get_random();
+    const Nanoseconds max_delay_ns = network_.conditions_.max_frame_delay_ns >> draw_uniform(random, 0, 8);
+    delay_ns += draw_uniform<Nanoseconds>(random, 0, max_delay_ns);
+  }
+  scheduler.schedule_after(delay_ns, [&network = network_, packet, destination] {
+    for (SimulatedDatagramSockets* sockets : network.datagram_sockets_) {
+      if (get_ip_address(sockets->host_id_) == destination.host) sockets->accept_packet(packet, destination.port);
+    }
+  });
+}
+
+void SimulatedDatagramSockets::accept_packet(const Packet& packet, std::uint16_t port) {
+  for (std::size_t step = 0; step < sockets_.size(); ++step) {
+    Socket& socket = sockets_[(packet.source.port + packet.source.host[0] + step) % sockets_.size()];
+    if (socket.port != port) continue;
+    if (socket.packets.size() < network_.conditions_.max_queued_datagram_count) socket.packets.push_back(packet);
+    if (poller_ != nullptr) poller_->wake_waiter();
+    endpoint_.notify_activity();
+    return;
+  }
+}
+
+std::optional<std::size_t> SimulatedDatagramSockets::find_readable_socket(std::size_t first_index) {
+  for (std::size_t step = 0; step < sockets_.size(); ++step) {
+    const std::size_t index = (first_index + step) % sockets_.size();
+    if (!sockets_[index].packets.empty()) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace flatlog
