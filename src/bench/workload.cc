@@ -43,11 +43,13 @@ std::string format_node(const toml::node& node) {
   return text.str();
 }
 
+const char* get_quote_hint(const toml::node& node) { return node.is_string() ? ", without quotes" : ""; }
+
 double convert_number(const toml::node& node, std::string_view name, Range range) {
   const double value = node.value_or(std::nan(""));
   if (!node.is_number() || std::isnan(value) || value < range.minimum || value > range.maximum) {
-    throw_at(node.source(), "{} = {} must be a number from {} to {}", name, format_node(node), range.minimum,
-             range.maximum);
+    throw_at(node.source(), "{} = {} must be a number from {} to {}{}", name, format_node(node), range.minimum,
+             range.maximum, get_quote_hint(node));
   }
   return value;
 }
@@ -56,7 +58,8 @@ std::uint64_t convert_integer(const toml::node& node, std::string_view name, std
                               std::int64_t maximum) {
   const std::optional<std::int64_t> value = node.value<std::int64_t>();
   if (!node.is_number() || !value || *value < minimum || *value > maximum) {
-    throw_at(node.source(), "{} = {} must be an integer from {} to {}", name, format_node(node), minimum, maximum);
+    throw_at(node.source(), "{} = {} must be an integer from {} to {}{}", name, format_node(node), minimum, maximum,
+             get_quote_hint(node));
   }
   return static_cast<std::uint64_t>(*value);
 }

@@ -124,7 +124,7 @@ std::string format_leader(const Json& report) {
   std::string text = fmt::format("\nLeader: {}. Voters: {}. Learners: {}.\n", report["leader_id"].dump(),
                                  report["voters"].dump(), report["learners"].dump());
   for (const auto& table : report["tables"].items()) {
-    text += fmt::format("{:<20} {:>12} of {}\n", table.key(), table.value()["used"].dump(),
+    text += fmt::format("{:<27} {:>12} of {}\n", table.key(), table.value()["used"].dump(),
                         table.value()["capacity"].dump());
   }
   return text;

@@ -205,7 +205,7 @@ std::string describe_log_time(const Json& report) {
   if (nodes.empty()) return "unknown";
   const auto leader = std::ranges::find_if(nodes, [&](const Json& node) { return node["id"] == report["leader_id"]; });
   const Json& log_time = (leader != nodes.end() ? *leader : nodes.front())["log_time"];
-  const std::string text = format_time(log_time["time_ns"].get<Nanoseconds>() / kSecond);
+  std::string text = format_time(log_time["time_ns"].get<Nanoseconds>() / kSecond);
   if (log_time["slowdown_ns"] == 0) return text;
   return fmt::format("{}, at half speed until it has lost {} s", text,
                      log_time["slowdown_ns"].get<Nanoseconds>() / kSecond);

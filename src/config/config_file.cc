@@ -28,7 +28,8 @@ class ConfigParser {
       if (name == "replica" || name == "observer" || name == config_.state_machine) return;
       if (value.is_table()) {
         throw_error(
-            R"(unknown table [{0}]; with state_machine = "{1}", the tables are [{1}], [[replica]] and [[observer]])",
+            R"(unknown table [{0}]; with state_machine = "{1}", the tables are [{1}], [[replica]] and [[observer]])"
+            ". To use this table, make state_machine the same name",
             name, config_.state_machine);
       }
       set_cluster_key(config_, name, value);

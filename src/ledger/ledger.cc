@@ -71,11 +71,12 @@ void Ledger::apply_version(StateMachineVersion version) {
   version_ = version;
 }
 
-// Time-ordered holds count against max_holds first, so that their reserve is the last to fill.
+// Time-ordered holds use the rest of max_holds before their reserve. They count only once they reach the reserve,
+// so that each table is full exactly when it causes declines.
 std::array<std::uint64_t, 6> Ledger::get_occupancy() const {
   const std::size_t total_count = holds_.get_permanent_count() + holds_.get_forgettable_open_count();
-  const std::size_t hold_count = std::min(total_count, settings_.hold_capacities.max_holds);
-  return {accounts_.get_account_count(), hold_count, holds_.get_early_release_count(), total_count - hold_count,
+  const std::size_t reserve_count = total_count - std::min(total_count, settings_.hold_capacities.max_holds);
+  return {accounts_.get_account_count(), holds_.get_permanent_count(), holds_.get_early_release_count(), reserve_count,
           holds_.get_remembered_count()};
 }
 

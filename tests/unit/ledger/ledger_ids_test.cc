@@ -215,6 +215,13 @@ TEST_F(LedgerIdsTest, IdsOfReplacedSourcesStayTooOld) {
       << "a new source an hour behind";
 }
 
+TEST_F(LedgerIdsTest, MaxHoldsIsNotReportedFullWhileTheReserveHasSpace) {
+  for (Nanoseconds offset_ns = 0; offset_ns < 25; ++offset_ns)
+    ASSERT_EQ(apply_request(make_hold(make_id(offset_ns), 1, 1)), kOk);
+  ASSERT_EQ(apply_request(make_hold(1, 1, 1)), kOk);
+  EXPECT_THAT(ledger_.get_machine().get_occupancy(), ElementsAre(1, 1, 0, 6, 0, 0));
+}
+
 TEST_F(LedgerIdsTest, OtherIdsAreNeverForgottenAndLeaveTheReserveFree) {
   for (std::uint64_t id = 1; id <= 20; ++id)
     ASSERT_EQ(id % 2 == 0 ? apply_payment({id}) : apply_request(make_hold(1, id, 1)), kOk);
