@@ -29,7 +29,7 @@ class ConfigParser {
       if (value.is_table()) {
         throw_error(
             R"(unknown table [{0}]; with state_machine = "{1}", the tables are [{1}], [[replica]] and [[observer]])"
-            ". To use this table, make state_machine the same name",
+            ". Check the spelling of the table and of state_machine",
             name, config_.state_machine);
       }
       set_cluster_key(config_, name, value);
