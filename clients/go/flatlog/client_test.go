@@ -80,6 +80,7 @@ func TestLedger(t *testing.T) {
 		request := flatlog.Request{Operation: operation, ID: id, AccountID: 1, Amount: amount}
 		return requireValue(client.ExecuteLedger(ctx, request))
 	}
+	expectEqual(t, flatlog.ID{Low: 1<<64 - 1, High: 1}.String(), "36893488147419103231")
 	depositID, holdID := flatlog.NewID(), flatlog.NewID()
 	expectEqual(t, execute(flatlog.OperationDeposit, depositID, 100), flatlog.Result{Available: 100})
 	code := execute(flatlog.OperationDeposit, depositID, 100).Code

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"time"
 	"unsafe"
 )
@@ -24,8 +25,11 @@ type ID struct{ Low, High uint64 }
 // NewID returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry.
 func NewID() ID { return convertID(C.flatlog_ledger_generate_id()) }
 
-// String returns the hexadecimal form that the command line accepts.
-func (id ID) String() string { return fmt.Sprintf("0x%016x%016x", id.High, id.Low) }
+// String returns the decimal form that the command line reads and prints.
+func (id ID) String() string {
+	high := new(big.Int).Lsh(new(big.Int).SetUint64(id.High), 64)
+	return high.Or(high, new(big.Int).SetUint64(id.Low)).String()
+}
 
 func convertID(id C.flatlog_ledger_id) ID { return ID{uint64(id.low), uint64(id.high)} }
 

@@ -76,6 +76,7 @@ public final class ClientTest {
     ResultCode code = ledger.submit(deposit).get().code();
     expectEqual(code, ResultCode.DUPLICATE_DEPOSIT);
     expectEqual(code.wasApplied(Operation.DEPOSIT), true);
+    expectEqual(new LedgerId(-1, 1).toString(), "36893488147419103231");
     LedgerId id = LedgerId.generate();
     expectEqual(ledger.execute(LedgerRequest.hold(id, 1, 30)), createResult(70, 30));
     LedgerResult.Hold hold = ledger.execute(LedgerRequest.getHold(id)).hold().orElseThrow();

@@ -1,5 +1,8 @@
 package flatlog;
 
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
 /** The 128-bit id of a hold or a deposit. */
 public record LedgerId(long low, long high) {
   static final LedgerId NONE = new LedgerId(0, 0);
@@ -11,9 +14,9 @@ public record LedgerId(long low, long high) {
     return new LedgerId(lowAndHigh[0], lowAndHigh[1]);
   }
 
-  /** Returns the hexadecimal form that the command line accepts. */
+  /** Returns the decimal form that the command line reads and prints. */
   @Override
   public String toString() {
-    return String.format("0x%016x%016x", high, low);
+    return new BigInteger(1, ByteBuffer.allocate(16).putLong(high).putLong(low).array()).toString();
   }
 }
