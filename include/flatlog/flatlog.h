@@ -61,6 +61,8 @@ enum { FLATLOG_SHUT_DOWN = -1 };
 enum flatlog_submit_flag {
   FLATLOG_SUBMIT_QUERY = 1,     // A linearizable read instead of a command.
   FLATLOG_SUBMIT_DEFERRED = 2,  // Send at the next poll or undeferred submit, in one write with other requests.
+  // Send at once, unless there was a write in the last 10 us; then defer. For use while another thread keeps polling.
+  FLATLOG_SUBMIT_COALESCED = 4,
 };
 
 // One session. Any number of threads may submit while one thread polls. It is unusable after fork().

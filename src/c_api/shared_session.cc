@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/units.h"
 #include "c_api/errors.h"
@@ -17,6 +18,8 @@ constexpr Nanoseconds kCloseTimeoutNs = 250 * kMillisecond;
 // Shorter than the timers that a request usually starts, so that submitting rarely has to wake the polling thread.
 constexpr Nanoseconds kMaxSleepNs = 100 * kMillisecond;
 constexpr Nanoseconds kTimerToleranceNs = 50 * kMicrosecond;
+constexpr Nanoseconds kMinWriteIntervalNs = 10 * kMicrosecond;
+constexpr Nanoseconds kMaxSpinNs = 20 * kMicrosecond;
 // A full window of the largest ledger commands fits in the pool.
 constexpr std::size_t kPoolBytesPerRequest = 512;
 
@@ -50,9 +53,7 @@ bool SharedSession::wait_until_ready(Nanoseconds timeout_ns) {
 
 std::int32_t SharedSession::submit_request(Bytes payload, std::uint64_t token, Nanoseconds timeout_ns,
                                            std::uint32_t flags) {
-  waiting_submitter_count_.fetch_add(1, std::memory_order_relaxed);
-  const std::scoped_lock lock(mutex_);
-  const bool is_last_submitter = waiting_submitter_count_.fetch_sub(1, std::memory_order_relaxed) == 1;
+  const std::unique_lock lock = acquire_mutex();
   if (is_shut_down_) return FLATLOG_SHUT_DOWN;
 
   const RequestOptions options{
@@ -61,14 +62,21 @@ std::int32_t SharedSession::submit_request(Bytes payload, std::uint64_t token, N
                                                                   : loop_->submit_command(session_, payload, options);
   if (result.is_accepted()) ++unfinished_count_;
 
-  // Of the threads that contend for the mutex, the last writes for all.
-  if ((flags & FLATLOG_SUBMIT_DEFERRED) == 0) is_flush_due_ = true;
-  if (is_flush_due_ && is_last_submitter) {
-    loop_->flush_requests();
-    is_flush_due_ = false;
+  // One write per request would limit a thread to about 120,000 requests/s.
+  const bool is_coalesced =
+      (flags & FLATLOG_SUBMIT_COALESCED) != 0 && read_monotonic_ns() - last_write_time_ns_ < kMinWriteIntervalNs;
+  if (is_coalesced || (flags & FLATLOG_SUBMIT_DEFERRED) != 0) {
+    wake_poller();
+  } else {
+    is_flush_due_ = true;
   }
-  if (wake_time_ns_ != 0 && ((flags & FLATLOG_SUBMIT_DEFERRED) != 0 ||
-                             loop_->get_wait_timeout_ns() < wake_time_ns_ - read_monotonic_ns() - kTimerToleranceNs)) {
+  // Of the threads that contend for the mutex, the last writes for all.
+  if (is_flush_due_ && contender_count_.load() == 0) {
+    is_flush_due_ = false;
+    loop_->flush_requests();
+    last_write_time_ns_ = read_monotonic_ns();
+  }
+  if (wake_time_ns_ != 0 && loop_->get_wait_timeout_ns() < wake_time_ns_ - read_monotonic_ns() - kTimerToleranceNs) {
     wake_poller();
   }
   return static_cast<std::int32_t>(result.reason);
@@ -76,8 +84,9 @@ std::int32_t SharedSession::submit_request(Bytes payload, std::uint64_t token, N
 
 std::int32_t SharedSession::poll_completions(std::span<flatlog_completion> completions, Nanoseconds timeout_ns) {
   const Nanoseconds start_ns = timeout_ns > 0 ? read_monotonic_ns() : 0;
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = acquire_mutex();
   for (;;) {
+    if (std::exchange(is_flush_due_, false)) loop_->flush_requests();
     if (untaken_.empty()) untaken_ = loop_->poll(0);
     if (!untaken_.empty()) return take_completions(completions);
     if (is_shut_down_ && unfinished_count_ == 0) return FLATLOG_SHUT_DOWN;
@@ -90,7 +99,7 @@ std::int32_t SharedSession::poll_completions(std::span<flatlog_completion> compl
     wake_time_ns_ = now_ns + sleep_ns;
     lock.unlock();
     const bool is_interrupted = !sleep_until_readable(sleep_ns);
-    lock.lock();
+    lock = acquire_mutex();
     wake_time_ns_ = 0;
     if (is_interrupted) timeout_ns = 0;
   }
@@ -115,7 +124,7 @@ void SharedSession::shut_down() {
   const std::scoped_lock lock(mutex_);
   is_shut_down_ = true;
   loop_->flush_requests();
-  if (wake_time_ns_ != 0) wake_poller();
+  wake_poller();
 }
 
 void SharedSession::close_session() { loop_->close_all_sessions(kCloseTimeoutNs); }
@@ -136,9 +145,20 @@ std::int32_t SharedSession::take_completions(std::span<flatlog_completion> compl
   return static_cast<std::int32_t>(count);
 }
 
+// The holder makes a few system calls at most, which is shorter than a sleep and a wake-up.
+std::unique_lock<std::mutex> SharedSession::acquire_mutex() {
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock) return lock;
+  ++contender_count_;
+  const Nanoseconds end_ns = read_monotonic_ns() + kMaxSpinNs;
+  while (!lock.try_lock() && read_monotonic_ns() < end_ns) continue;
+  if (!lock) lock.lock();
+  --contender_count_;
+  return lock;
+}
+
 void SharedSession::wake_poller() {
-  wake_time_ns_ = 0;
-  wake_signal_.increment();
+  if (std::exchange(wake_time_ns_, 0) != 0) wake_signal_.increment();
 }
 
 bool SharedSession::sleep_until_readable(Nanoseconds timeout_ns) {

@@ -25,6 +25,8 @@ class SharedSession {
   void close_session();
 
  private:
+  std::unique_lock<std::mutex> acquire_mutex();
+
   // The caller of these two holds mutex_.
   std::int32_t take_completions(std::span<flatlog_completion> completions);
   void wake_poller();
@@ -37,13 +39,14 @@ class SharedSession {
   SessionHandle session_;
   int wait_descriptor_;
   EventSemaphore wake_signal_;
-  std::atomic<std::uint32_t> waiting_submitter_count_ = 0;
+  std::atomic<std::uint32_t> contender_count_ = 0;  // Threads inside acquire_mutex. Each sends what is due.
 
   std::mutex mutex_;                     // Guards *loop_ and the following fields.
   std::span<const Completion> untaken_;  // The rest of the last EventLoop::poll.
   std::size_t unfinished_count_ = 0;
   Nanoseconds wake_time_ns_ = 0;  // When the polling thread's sleep ends; 0 if it is awake or signaled.
-  bool is_flush_due_ = false;     // An undeferred request waits for the next submitter's write.
+  Nanoseconds last_write_time_ns_ = 0;
+  bool is_flush_due_ = false;  // An undeferred request waits for a contender's write.
   bool is_shut_down_ = false;
 };
 

@@ -97,7 +97,8 @@ void run_threads(const char* config_path, std::uint64_t rate) {
   });
   while (!run.is_submitted()) {
     run.submit_due_commands([&](std::uint64_t token, Bytes command) {
-      return flatlog_client_submit(client, command.data(), command.size(), token, 0, 0) == FLATLOG_REASON_NONE;
+      return flatlog_client_submit(client, command.data(), command.size(), token, 0, FLATLOG_SUBMIT_COALESCED) ==
+             FLATLOG_REASON_NONE;
     });
   }
   poller.join();

@@ -99,7 +99,7 @@ func (c *Client) submitRequest(ctx context.Context, payload []byte, flags uint32
 	timeout, err := limitTimeout(ctx, c.loop.timeout)
 	if err == nil {
 		token := c.addCall(call)
-		if err = c.loop.submitRequest(token, payload, timeout, flags); err != nil {
+		if err = c.loop.submitRequest(token, payload, timeout, flags|submitCoalesced); err != nil {
 			c.removeCall(token)
 		}
 	}

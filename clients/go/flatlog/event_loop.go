@@ -28,9 +28,10 @@ const (
 	defaultTimeout = 5 * time.Second
 	pollBatchSize  = 256
 
-	submitCommand  = 0
-	submitQuery    = C.FLATLOG_SUBMIT_QUERY
-	submitDeferred = C.FLATLOG_SUBMIT_DEFERRED
+	submitCommand   = 0
+	submitQuery     = C.FLATLOG_SUBMIT_QUERY
+	submitDeferred  = C.FLATLOG_SUBMIT_DEFERRED
+	submitCoalesced = C.FLATLOG_SUBMIT_COALESCED
 )
 
 // Options configures a Client or an EventLoop. Zero values select the defaults.

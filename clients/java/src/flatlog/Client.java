@@ -82,7 +82,7 @@ public final class Client implements AutoCloseable {
     futures.put(token, future);
     Reason reason = null;
     try {
-      reason = loop.submitRequest(token, payload, 0, payload.length, flags);
+      reason = loop.submitRequest(token, payload, 0, payload.length, flags | Native.SUBMIT_COALESCED);
     } finally {
       if (reason != Reason.NONE) {
         futures.remove(token);

@@ -17,6 +17,7 @@ final class Native {
   static final int SHUT_DOWN = -1;
   static final int SUBMIT_QUERY = 1;
   static final int SUBMIT_DEFERRED = 2;
+  static final int SUBMIT_COALESCED = 4;
 
   private static final int ERROR_BYTES = 2048;
   private static final int ERROR_CODE_OFFSET = 8;
