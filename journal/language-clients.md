@@ -1,0 +1,61 @@
+# C, Java and Go clients
+
+## Problem
+
+Gateways are written in Java, Go or C. The Python client shows what a port costs: 1,400 lines that repeat the retry rules,
+and faults of their own (a deadlock in `close`, a rejection reported as `not_leader`). A port would also miss any later
+transport. So all three wrap the C++ client. The targets were 200,000 commands/s from one process, at most 20 µs more than
+C++ at p50, and an interface that allocates nothing.
+
+## Who owns the event loop
+
+`EventLoop` is single-threaded, and Java and Go programs submit from many threads.
+
+| Option | Assessment |
+|---|---|
+| A queue to a thread that owns the loop | Not built. Every command wakes a thread on the way out as well as on the way back, and one wake-up measures about 30 µs here (30 against 59 µs at p50, at 20,000/s). |
+| A mutex, held during a blocking poll, and an interrupt | Not built: the same wake-up. |
+| A mutex, and a sleep on the loop's descriptor outside it | Chosen. The submitter writes to the socket itself. It needed `get_wait_descriptor` and `get_wait_timeout_ns`. |
+
+The mutex is in the C library, so Java and Go have no locking beyond the guard on `close`. The sleep is capped at 100 ms, so
+a new request's timers rarely end before it and the submitter need not wake the poller.
+
+## One write per command
+
+I expected contending threads to batch each other's writes, and forgot the single fast submitter. A write takes about 8 µs,
+so it fell behind at 200,000/s. The p50 of each run, in µs, with one submitting and one sleeping thread:
+
+| Step | C | Java `Client` | Go `Client` |
+|---|---|---|---|
+| A write per submit, unless another submitter waits | 1,165,000 to 1,593,000 | 1,414,000 to 2,471,000 | 1,808,000 to 2,803,000 |
+| Only: spin up to 20 µs for the mutex | 833,000 | | |
+| Only: within 10 µs of a write, leave it to a sleeping poller | 82, 103 | | |
+| Both | 56, 92 (p99 1,390 and 6,771) | | |
+| And a submitter does not write while the poller waits for the mutex | 59, 84, 90 (p99 161 to 754) | 60, 81, 110 | 432,000 to 573,000 |
+| And the caller says that a poller exists (`FLATLOG_SUBMIT_COALESCED`) | 62, 68, 68 (p99 164 to 172) | 62, 76, 86 | 80, 100, 132 |
+
+Inferring a poller from its being asleep failed for Go, presumably because its dispatcher is mostly outside the C call under
+load. With the flag there is no inference, and a single-threaded caller keeps the plain meaning of "sends at once".
+
+Go's `Client` still misses the 20 µs at 200,000/s (32 µs above C), and meets it at 20,000/s (13 µs). Its p99 of several
+milliseconds was not investigated. The spinning `EventLoop`s of all three languages are within the noise of each other
+(docs/c.md).
+
+## Smaller decisions
+
+- **Errors are a struct that the caller passes.** A thread-local last error does not work in Go, where a goroutine can change
+  threads between two calls.
+- **cgo allocated three times per command.** I had avoided the pointer check for the payload, but the opaque handle is checked
+  too. It is passed as `uintptr_t` now. A test counts the allocations in both languages.
+- **JNI passes structs as bytes**, in a direct buffer that Java decodes, so the binding calls no Java method.
+- **The jar contains both shared libraries**, so that it is one file to deploy.
+- **The Go module's host is `flatlog.internal`**, which nobody can register. The `.git` in its path lets Go skip the HTTP
+  discovery. `go get` would still ask the host about shorter paths, so the guide uses `go mod download`.
+- **The gateway journals ids, not sessions.** A session's sequence numbers die with the process.
+
+## A name with several addresses
+
+Splitting the 5 s deadline between addresses would delay every dial by seconds, and a subscriber gives up sooner. Racing whole
+handshakes could open two peer connections, of which the loser might replace the winner at the other end. So C++ races only
+the TCP connects, 100 ms apart, and remembers which address to start with. Python, whose deadline is 300 ms and doubles,
+splits it and remembers the address that worked.
