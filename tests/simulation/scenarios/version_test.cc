@@ -189,6 +189,7 @@ TEST_F(VersionScenario, StoppedMemberOrLearnerHoldsTheVersionBack) {
   restart_node(4, kVersion1);
   EXPECT_EQ(pay_amount(1).version, 1);
   ASSERT_TRUE(send_request(RequestType::kRemoveMember, learner).is_ok());
+  get_cluster().advance_time(2 * get_cluster().get_config().heartbeat_interval_ns);  // The leader's timer decides.
   EXPECT_EQ(pay_amount(1).version, 2);
 }
 
