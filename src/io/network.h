@@ -39,8 +39,10 @@ class Connection {
   // May accept a prefix. The next call must start with the bytes that were not accepted, at any address.
   virtual TransferResult write_bytes(Bytes bytes) = 0;
   [[nodiscard]] virtual const ConnectionInfo& get_info() const = 0;
-  // Returns the keys of a datagram channel that this client connection has opened, or zeros without TLS.
+  // Returns the keys of a client connection's datagram channel, or of a peer connection's key epoch. Zeros without TLS.
   [[nodiscard]] virtual PacketKeys derive_packet_keys(std::uint64_t channel_id) const = 0;
+  // Returns a peer connection's one socket, which exchanges datagrams with the other end's only, or null.
+  virtual DatagramSockets* get_datagram_socket() = 0;
   // Leaves its Poller, and closes and destroys the connection in the background. Accepted bytes are still sent.
   virtual void release_connection() = 0;
 

@@ -1,4 +1,4 @@
-// Encodes and decodes the packets of a datagram channel. `cipher` is null without TLS.
+// Encodes and decodes the packets of a client's datagram channel or of a peer connection. `cipher` is null without TLS.
 #pragma once
 
 #include <optional>
@@ -18,8 +18,11 @@ inline MutableBytes get_packet_body(PacketBuffer& buffer) {
 }
 
 // Completes the packet whose body is the first `body_size_bytes` of get_packet_body, and returns it.
-inline MutableBytes seal_packet(PacketCipher* cipher, const PacketKey& key, const PacketHeader& header,
-                                PacketBuffer& buffer, std::size_t body_size_bytes) {
+template <FixedLayout Header = PacketHeader>
+MutableBytes seal_packet(PacketCipher* cipher, const PacketKey& key, const Header& header, PacketBuffer& buffer,
+                         std::size_t body_size_bytes) {
+  static_assert(sizeof(Header) == sizeof(PacketHeader) &&
+                offsetof(Header, packet_number) == offsetof(PacketHeader, packet_number));
   store_struct(buffer, header);
   const std::size_t size_bytes = sizeof(header) + body_size_bytes;
   if (cipher == nullptr) return MutableBytes(buffer).first(size_bytes);

@@ -43,6 +43,7 @@ class LinuxConnection final : public Connection {
   TransferResult write_bytes(Bytes bytes) override;
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
   [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override;
+  DatagramSockets* get_datagram_socket() override { return datagram_socket_.get(); }
   void release_connection() override;
 
   // Do not store the number: prioritize_if_peer changes it.
@@ -65,6 +66,7 @@ class LinuxConnection final : public Connection {
 
   FileDescriptor socket_;
   std::unique_ptr<TlsStream> tls_;
+  std::unique_ptr<DatagramSockets> datagram_socket_;
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
   ConnectionInfo info_;

@@ -95,6 +95,25 @@ std::unique_ptr<UdpSockets> UdpSockets::bind_beside(int tcp_socket, std::size_t 
   return group;
 }
 
+// The kernel prefers a connected socket to the others on its port.
+std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket) try {
+  SocketAddress local;
+  SocketAddress remote;
+  if (getsockname(tcp_socket, local.get_pointer(), &local.size_bytes) != 0 ||
+      getpeername(tcp_socket, remote.get_pointer(), &remote.size_bytes) != 0) {
+    return nullptr;
+  }
+  auto result = std::make_unique<UdpSockets>(local.storage.ss_family, 1);
+  const int socket = result->sockets_.front().get();
+  set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 0);
+  result->is_connected_ = bind(socket, local.get_pointer(), local.size_bytes) == 0 &&
+                          connect(socket, remote.get_pointer(), remote.size_bytes) == 0;
+  return result->is_connected_ ? std::move(result) : nullptr;
+} catch (const Error&) {
+  return nullptr;
+}
+
 std::unique_ptr<UdpSockets> UdpSockets::create_unbound(std::size_t socket_count) {
   const bool has_ipv6 = FileDescriptor(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0)).is_open();
   return std::make_unique<UdpSockets>(has_ipv6 ? AF_INET6 : AF_INET, socket_count);
@@ -148,10 +167,10 @@ void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagr
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];
     vectors[index] = {datagram.bytes.data(), datagram.bytes.size()};
-    messages[index].msg_hdr = {.msg_name = &addresses[index],
-                               .msg_namelen = convert_to_address(datagram.remote, family_, addresses[index]),
-                               .msg_iov = &vectors[index],
-                               .msg_iovlen = 1};
+    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
+    if (is_connected_) continue;
+    messages[index].msg_hdr.msg_name = &addresses[index];
+    messages[index].msg_hdr.msg_namelen = convert_to_address(datagram.remote, family_, addresses[index]);
     if (selects_source_) select_source(messages[index].msg_hdr, controls[index], family_, datagram.local_host);
   }
   // sendmmsg stops at the first datagram that fails, which is then skipped.

@@ -26,11 +26,14 @@ PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> c
     : replica_(replica),
       inbound_(arena, kInboundQueueBytes),
       poller_(is_spinning ? nullptr : replica.network.create_poller()),
+      cipher_(replica.network.create_packet_cipher()),
       random_(random_seed) {
   const auto make_stream = [&](RecordQueue& queue) {
-    return Stream{.queue = &queue,
-                  .input = arena.allocate_array<std::byte>(kBufferBytes),
-                  .output = arena.allocate_array<std::byte>(kBufferBytes)};
+    return Stream{
+        .queue = &queue,
+        .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns, arena),
+        .input = arena.allocate_array<std::byte>(kBufferBytes),
+        .output = arena.allocate_array<std::byte>(kBufferBytes)};
   };
   for (PeerChannel* channel : channels) {
     links_.push_back({.channel = channel,
@@ -58,6 +61,7 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     for (Stream* stream : {&link.dialed, &link.accepted}) {
       const std::size_t send_count = send_frames(link, *stream->queue, select_carrier(link, *stream));
       work_count += send_count;
+      if (now_ns < stream->active_until_ns) stream->datagrams->send_due_ping(now_ns);
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
       // A send takes microseconds, so acknowledgements that arrived meanwhile do not wait for the next one.
       if (send_count > 0 && poller_ == nullptr) work_count += read_due_streams();
@@ -158,12 +162,13 @@ void PeerAgent::report_event(const Link& link, InboundRecord::Event event) {
 void PeerAgent::attach_connection(Link& link, Stream& stream, ConnectionPointer connection) {
   close_stream(link, stream);
   stream.connection = std::move(connection);
-  if (poller_ == nullptr) return;
+  if (poller_ == nullptr) return stream.datagrams->attach_connection(stream.connection.get());
   poller_->add_connection(*stream.connection, 2 * (&link - links_.data()) + (&stream == &link.dialed ? 0 : 1));
 }
 
 void PeerAgent::close_stream(Link& link, Stream& stream) const {
-  stream = {.queue = stream.queue, .input = stream.input, .output = stream.output};
+  stream.datagrams->attach_connection(nullptr);
+  stream = {.queue = stream.queue, .datagrams = stream.datagrams, .input = stream.input, .output = stream.output};
   link.next_dial_ns = std::min(link.next_dial_ns, now_ns_ + replica_.config.heartbeat_interval_ns);
 }
 
@@ -196,8 +201,10 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
       ++work_count;
     }
     queue.release_records();
-    stream.unsent = stream.output.first(size_bytes);
     if (size_bytes == 0) return work_count;
+    if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
+    if (stream.datagrams->try_send_frames(stream.output.first(size_bytes), now_ns_)) return work_count;
+    stream.unsent = stream.output.first(size_bytes);
   }
   const TransferResult result = stream.connection->write_bytes(stream.unsent);
   stream.unsent = stream.unsent.subspan(result.size_bytes);
@@ -225,37 +232,48 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
   return size_bytes;
 }
 
+// Datagrams that were sent before the connection's bytes have arrived before them, so the connection is read first.
 std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
   const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
-  if (result.is_closed) {
-    handle_remote_close(link, stream);
-    return 1;
-  }
-  if (result.size_bytes == 0) return 0;
   stream.input_size_bytes += result.size_bytes;
-  stream.first_unanswered_ns = 0;
-  deliver_frames(link, stream);
-  return 1;
+  stream.may_have_datagrams = true;
+  const bool has_input = deliver_frames(link, stream) > 0 || result.size_bytes > 0;
+  if (has_input) stream.first_unanswered_ns = 0;
+  if (result.is_closed && stream.connection != nullptr) handle_remote_close(link, stream);
+  return has_input || result.is_closed ? 1 : 0;
 }
 
 std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
   Bytes input = stream.input.first(stream.input_size_bytes);
   std::size_t frame_count = 0;
-  FrameResult next;
-  for (;; ++frame_count) {
+  FrameResult next{FrameStatus::kComplete};
+  for (; deliver_datagram_frames(link, stream, frame_count); ++frame_count) {
     next = peek_frame(input, sizeof(PeerHeader), kMaxPeerFrameBytes);
-    if (next.status != FrameStatus::kComplete) break;
-    if (faults_.is_partitioned == 0 && !inbound_.push_record(InboundRecord{link.target.id}, next.frame)) break;
+    if (next.status != FrameStatus::kComplete || !deliver_frame(link, next.frame)) break;
+    stream.datagrams->record_connection_frame(next.frame);
     input = input.subspan(next.frame.size());
   }
-  if (frame_count > 0) {
-    inbound_.publish_records();
-    std::memmove(stream.input.data(), input.data(), input.size());
-  }
+  inbound_.publish_records();
+  if (input.size() != stream.input_size_bytes) std::memmove(stream.input.data(), input.data(), input.size());
   stream.input_size_bytes = input.size();
   stream.has_undelivered_input = next.status == FrameStatus::kComplete;
   if (next.status == FrameStatus::kMalformed) close_stream(link, stream);
   return frame_count;
+}
+
+bool PeerAgent::deliver_datagram_frames(const Link& link, Stream& stream, std::size_t& frame_count) {
+  PeerDatagramPath& path = *stream.datagrams;
+  for (Bytes frame; !(frame = path.peek_frame(stream.may_have_datagrams, now_ns_)).empty(); ++frame_count) {
+    if (!deliver_frame(link, frame)) return false;
+    path.pop_frame(frame);
+    inbound_.publish_records();
+  }
+  stream.may_have_datagrams = path.has_packet();
+  return true;
+}
+
+bool PeerAgent::deliver_frame(const Link& link, Bytes frame) {
+  return faults_.is_partitioned != 0 || inbound_.push_record(InboundRecord{link.target.id}, frame);
 }
 
 }  // namespace flatlog

@@ -2,12 +2,14 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "base/agent.h"
 #include "base/random.h"
 #include "replica/channels.h"
+#include "replica/peer_datagram_path.h"
 #include "replica/replica_view.h"
 
 namespace flatlog {
@@ -16,7 +18,8 @@ namespace flatlog {
 // entries out of the ring, and drops whatever cannot be delivered.
 class PeerAgent final : public Agent {
  public:
-  // With `is_spinning`, it reads its sockets directly, which is faster than a Poller, and has no wait descriptor.
+  // With `is_spinning`, it reads its sockets directly, which is faster than a Poller, has no wait descriptor,
+  // and sends datagrams too.
   PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
             std::uint64_t random_seed, Arena& arena);
   ~PeerAgent() override;
@@ -35,12 +38,14 @@ class PeerAgent final : public Agent {
   // One connection, and the queue of frames to send on it.
   struct Stream {
     RecordQueue* queue = nullptr;
+    PeerDatagramPath* datagrams = nullptr;
     ConnectionPointer connection;
     MutableBytes input;
     MutableBytes output;
     std::size_t input_size_bytes = 0;
     Bytes unsent;
     bool has_undelivered_input = false;
+    bool may_have_datagrams = false;      // That were sent before the bytes in `input`.
     Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
     Nanoseconds next_read_ns = 0;         // Without a Poller.
     Nanoseconds active_until_ns = 0;
@@ -73,10 +78,15 @@ class PeerAgent final : public Agent {
   std::size_t read_due_streams();
   std::size_t receive_frames(Link& link, Stream& stream);
   std::size_t deliver_frames(Link& link, Stream& stream);
+  // Returns false if the inbound queue is full.
+  bool deliver_datagram_frames(const Link& link, Stream& stream, std::size_t& frame_count);
+  bool deliver_frame(const Link& link, Bytes frame);
 
   ReplicaView replica_;
   RecordQueue inbound_;
   std::unique_ptr<Poller> poller_;  // Null if the agent spins.
+  std::unique_ptr<PacketCipher> cipher_;
+  std::deque<PeerDatagramPath> datagram_paths_;
   std::vector<Link> links_;
   Random random_;
   FaultSettings faults_;

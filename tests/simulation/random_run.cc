@@ -64,6 +64,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
+  options.network.has_peer_datagrams = options.seed % 4 != 0;
   options.network.handshake_timeout_ns = 200 * kMillisecond;
   options.network.keepalive_timeout_ns = draw_one_of(random, {500, 3000}) * kMillisecond;
   options.network.drops_frames_on_blocked_link = draw_one_of(random, {false, true});

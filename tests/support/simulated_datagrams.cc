@@ -35,7 +35,8 @@ void SimulatedDatagramSockets::send_datagrams(std::size_t socket_index, std::spa
   const NetworkConditions& conditions = network_.conditions_;
   Scheduler& scheduler = network_.scheduler_;
   for (const Datagram& datagram : datagrams) {
-    const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(datagram.remote.host)));
+    const IpEndpoint remote = remote_.value_or(datagram.remote);
+    const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(remote.host)));
     if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) continue;
     if (network_.is_link_blocked(host_id_, destination_id) ||
         scheduler.draw_chance(conditions.datagram_loss_probability)) {
@@ -43,8 +44,8 @@ void SimulatedDatagramSockets::send_datagrams(std::size_t socket_index, std::spa
     }
     const Packet packet{{get_ip_address(host_id_), sockets_.at(socket_index).port},
                         {datagram.bytes.begin(), datagram.bytes.end()}};
-    schedule_delivery(packet, datagram.remote);
-    if (scheduler.draw_chance(conditions.datagram_duplication_probability)) schedule_delivery(packet, datagram.remote);
+    schedule_delivery(packet, remote);
+    if (scheduler.draw_chance(conditions.datagram_duplication_probability)) schedule_delivery(packet, remote);
   }
 }
 
@@ -67,7 +68,7 @@ void SimulatedDatagramSockets::schedule_delivery(const Packet& packet, const IpE
 void SimulatedDatagramSockets::accept_packet(const Packet& packet, std::uint16_t port) {
   for (std::size_t step = 0; step < sockets_.size(); ++step) {
     Socket& socket = sockets_[(packet.source.port + packet.source.host[0] + step) % sockets_.size()];
-    if (socket.port != port) continue;
+    if (socket.port != port || remote_.value_or(packet.source) != packet.source) continue;
     if (socket.packets.size() < network_.conditions_.max_queued_datagram_count) socket.packets.push_back(packet);
     if (poller_ != nullptr) poller_->wake_waiter();
     endpoint_.notify_activity();

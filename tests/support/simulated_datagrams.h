@@ -28,6 +28,11 @@ class SimulatedDatagramSockets final : public DatagramSockets {
   SimulatedDatagramSockets(const SimulatedDatagramSockets&) = delete;
   SimulatedDatagramSockets& operator=(const SimulatedDatagramSockets&) = delete;
 
+  // All datagrams go to the first socket of `remote`.
+  void connect_socket(const SimulatedDatagramSockets& remote) {
+    remote_ = {get_ip_address(remote.host_id_), remote.sockets_.front().port};
+  }
+
   std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
   void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
   std::optional<std::size_t> find_readable_socket(std::size_t first_index) override;
@@ -52,6 +57,7 @@ class SimulatedDatagramSockets final : public DatagramSockets {
   SimulatedNetwork& network_;
   HostId host_id_;
   std::vector<Socket> sockets_;
+  std::optional<IpEndpoint> remote_;
   SimulatedPoller* poller_ = nullptr;
   std::uint64_t first_token_ = 0;
 };

@@ -14,6 +14,14 @@ std::pair<ConnectionPointer, ConnectionPointer> SimulatedSocket::create_pair(Sim
   auto* second_socket = new SimulatedSocket(second, first.options_, channel);
   first_socket->remote_ = second_socket;
   second_socket->remote_ = first_socket;
+  if (channel == Channel::kPeer && first.network_.conditions_.has_peer_datagrams) {
+    auto first_end = std::make_unique<SimulatedDatagramSockets>(first, 1, 0);
+    auto second_end = std::make_unique<SimulatedDatagramSockets>(second, 1, 0);
+    first_end->connect_socket(*second_end);
+    second_end->connect_socket(*first_end);
+    first_socket->datagram_socket_ = std::move(first_end);
+    second_socket->datagram_socket_ = std::move(second_end);
+  }
   return {ConnectionPointer(first_socket), ConnectionPointer(second_socket)};
 }
 

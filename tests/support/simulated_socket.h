@@ -25,6 +25,7 @@ class SimulatedSocket final : public Connection {
   TransferResult write_bytes(Bytes bytes) override;
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
   [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override;
+  DatagramSockets* get_datagram_socket() override { return datagram_socket_.get(); }
   void release_connection() override;
 
  private:
@@ -56,6 +57,7 @@ class SimulatedSocket final : public Connection {
   ConnectionInfo info_;
   SimulatedSocket* remote_ = nullptr;
   SimulatedPoller* poller_ = nullptr;
+  std::unique_ptr<DatagramSockets> datagram_socket_;
   std::uint64_t token_ = 0;
 
   std::vector<std::byte> input_;  // From read_offset_: arrived_bytes_, and then those in flight.

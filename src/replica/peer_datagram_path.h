@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/arena.h"
+#include "io/network.h"
+#include "io/packet.h"
+#include "protocol/peer_messages.h"
+
+namespace flatlog {
+
+// Carries the small batches of one peer connection in datagrams, which cost half as much to send and do not wait
+// behind a lost one. Nothing is retransmitted, because Raft recovers lost frames. The connection carries large
+// batches, and everything while datagrams are unanswered or often lost. See docs/peer-protocol.md.
+class PeerDatagramPath {
+ public:
+  // `cipher` is null without TLS.
+  PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena);
+
+  // Starts again with `connection`, which may be null and must stay open until the next call.
+  void attach_connection(Connection* connection);
+
+  // Returns false, having sent nothing, if the caller must write the frames to the connection instead.
+  bool try_send_frames(Bytes frames, Nanoseconds now_ns);
+  // Call in each poll while the connection is in use.
+  void send_due_ping(Nanoseconds now_ns);
+
+  // Returns the next received frame that was sent before the connection's next unread byte, or an empty span.
+  // With `reads_socket`, it looks for a new packet once the last one is finished.
+  Bytes peek_frame(bool reads_socket, Nanoseconds now_ns);
+  void pop_frame(Bytes frame) { state_.unread_frames = state_.unread_frames.subspan(frame.size()); }
+  // Returns whether a received packet is unfinished, so that the socket has not been read to its end.
+  [[nodiscard]] bool has_packet() const { return !state_.unread_frames.empty(); }
+  // Counts a frame that was taken from the connection.
+  void record_connection_frame(Bytes frame) { state_.received_stream_bytes += frame.size(); }
+
+ private:
+  static constexpr std::size_t kMaxPacketsPerBatch = 4;
+
+  // The keys of one direction, for the packet numbers of one epoch.
+  struct EpochKey {
+    std::uint64_t epoch = UINT64_MAX;
+    PacketKey key;
+  };
+
+  struct State {
+    Connection* connection = nullptr;
+    DatagramSockets* socket = nullptr;
+    EpochKey sending_key;
+    EpochKey receiving_key;
+
+    std::uint64_t sent_number = 0;
+    std::uint32_t sent_stream_bytes = 0;  // Wraps.
+    std::uint64_t acknowledged_number = 0;
+    Nanoseconds usable_until_ns = 0;
+    Nanoseconds next_ping_ns = 0;
+    Nanoseconds suspended_until_ns = 0;
+    std::uint64_t period_start_number = 0;  // Of the acknowledged packets whose losses are being counted.
+    std::uint32_t period_start_lost_count = 0;
+
+    std::uint64_t received_number = 0;
+    std::uint32_t lost_count = 0;  // Wraps.
+    std::uint32_t received_stream_bytes = 0;
+    Bytes unread_frames;
+    std::uint32_t announced_stream_bytes = 0;
+    std::uint32_t required_stream_bytes = 0;  // Before unread_frames.
+    Nanoseconds receive_time_ns = 0;
+  };
+
+  [[nodiscard]] bool is_usable(Nanoseconds now_ns) const;
+  // Each returns false if the frame does not fit in the batch.
+  bool pack_frame(Bytes frame);
+  bool pack_append_request(Bytes frame);
+  // Returns room for at least `size_bytes` in the last packet or in a new one, or an empty span.
+  MutableBytes reserve_body(std::size_t size_bytes);
+  void send_packets(Nanoseconds now_ns);
+  // Returns false if the socket is empty.
+  bool receive_packet(Nanoseconds now_ns);
+  void handle_acknowledgement(const PeerPacketHeader& header, Nanoseconds now_ns);
+
+  PacketCipher* cipher_;
+  Nanoseconds heartbeat_interval_ns_;
+  PacketBuffer& input_;
+  std::span<PacketBuffer> output_;
+  std::array<std::size_t, kMaxPacketsPerBatch> body_sizes_{};
+  std::size_t packet_count_ = 0;
+  State state_;
+};
+
+}  // namespace flatlog
