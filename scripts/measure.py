@@ -5,6 +5,9 @@ A case is one argument: a workload name, a profile, and then settings or options
 
     scripts/measure.py --repeats 3 "peak disk" "peak disk write_depth=2" "peak emulated --tls"
 
+Two more options run a case in a network namespace, which needs root and nftables: --loss-ppm=N drops N packets
+in a million, and --block-udp drops all datagrams.
+
 Latencies are p50/p99/p99.9/p99.99/max in microseconds.
 """
 
@@ -54,8 +57,22 @@ def format_report(report: Report) -> str:
     return text
 
 
+def get_namespace_prefix(network_options: list[str]) -> list[str]:
+    if not network_options:
+        return []
+    script = "ip link set lo up; nft add table inet loss"
+    script += "; nft add chain inet loss input '{ type filter hook input priority 0; }'"
+    for option in network_options:
+        loss_ppm = option.partition("=")[2]
+        match = f"numgen random mod 1000000 lt {int(loss_ppm)}" if loss_ppm else "meta l4proto udp"
+        script += f"; nft add rule inet loss input {match} drop"
+    return ["unshare", "--net", "sh", "-ec", f'{script}; exec "$@"', "sh"]
+
+
 def run_case(case: str, options: argparse.Namespace) -> subprocess.CompletedProcess[str]:
     workload_name, profile, *extras = case.split()
+    network_options = [extra for extra in extras if extra.startswith(("--loss-ppm=", "--block-udp"))]
+    extras = [extra for extra in extras if extra not in network_options]
     text = (WORKLOAD_DIRECTORY / f"{workload_name}.toml").read_text(encoding="utf-8")
     if options.duration_s is not None:
         text = re.sub(r"(?m)^duration_s = .*", f"duration_s = {options.duration_s}", text)
@@ -64,7 +81,9 @@ def run_case(case: str, options: argparse.Namespace) -> subprocess.CompletedProc
         workload_path.write_text(text, encoding="utf-8")
         command = [options.executable, "bench", "--json", "--workload", workload_path, "--directory", directory]
         command += ["--profile", profile] + [extra if extra.startswith("--") else f"--set={extra}" for extra in extras]
-        return subprocess.run(command, capture_output=True, text=True, check=False)
+        return subprocess.run(
+            get_namespace_prefix(network_options) + command, capture_output=True, text=True, check=False
+        )
 
 
 def main() -> int:
