@@ -142,7 +142,14 @@ void History::record_status(const ReplicaStatus& status) {
 }
 
 void History::record_details(ReplicaId id, const StatusDetails& details) {
-  if (details.log_time_ns != 0) hosts_without_log_time_.erase(id);
+  if (const auto host = hosts_without_log_time_.find(id);
+      host != hosts_without_log_time_.end() && details.log_time_ns != 0) {
+    // A single voter can win an election and crash in one round of polls, which record_leader does not see.
+    if (quorum_size_ == 1 && are_outage_steps_allowed_ && host->second == leaders_.size()) {
+      max_step_total_ns_ += kMaxOutageStepNs;
+    }
+    hosts_without_log_time_.erase(host);
+  }
   require_property(details.result_state == ResultState::kConsistent || !is_within_fault_bound_,
                    "checksums differ: replica {} is {}", id, get_name(details.result_state));
 }

@@ -79,7 +79,7 @@ class History {
   void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }
   // A majority of wall clocks are ahead, which may add kMaxOutageStepNs at an election without a known log time.
   void allow_outage_steps() { are_outage_steps_allowed_ = true; }
-  void record_log_time_loss(ReplicaId host_id) { hosts_without_log_time_.insert(host_id); }
+  void record_log_time_loss(ReplicaId host_id) { hosts_without_log_time_[host_id] = leaders_.size(); }
   void record_details(ReplicaId id, const StatusDetails& details);
   // `process_number` counts the replica's starts.
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
@@ -119,7 +119,7 @@ class History {
   bool is_within_fault_bound_ = true;
   bool are_log_time_jumps_allowed_ = false;
   bool are_outage_steps_allowed_ = false;
-  std::set<ReplicaId> hosts_without_log_time_;
+  std::map<ReplicaId, std::size_t> hosts_without_log_time_;  // With the leader count at the loss.
   Nanoseconds max_step_total_ns_ = 0;
   Index commit_index_ = 0;
   Nanoseconds log_time_ns_ = 0;
