@@ -1,10 +1,12 @@
 #include "cli/standard_output.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <mutex>
@@ -63,6 +65,8 @@ void check_standard_output() {
 }
 
 void write_standard_output(std::string_view lines) {
+  pollfd request{.fd = STDOUT_FILENO};
+  if (lines.empty() && poll(&request, 1, 0) > 0 && (request.revents & POLLERR) != 0) std::raise(SIGPIPE);
   flockfile(stdout);
   if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size()) get_write_error() = errno;
   flush_standard_output();

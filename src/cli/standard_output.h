@@ -17,7 +17,8 @@ void flush_standard_output();
 // Flushes standard output, and throws Error if any write to it has failed.
 void check_standard_output();
 
-// Writes whole lines at once, and calls check_standard_output.
+// Writes whole lines at once, and calls check_standard_output. A pipe without a reader causes SIGPIPE even if
+// `lines` is empty, so that a command that waits for an idle log does not outlive its reader.
 void write_standard_output(std::string_view lines);
 
 enum class StopOutcome : std::uint8_t {

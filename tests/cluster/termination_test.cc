@@ -116,6 +116,15 @@ TEST(TerminationTest, TailEndsAlthoughItsReaderHasStopped) {
   EXPECT_THAT(terminate_process(tail).exit_status, testing::AnyOf(kTerminatedStatus, 0));
 }
 
+TEST(TerminationTest, IdleTailEndsWithItsReader) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 1);
+  FlatlogProcess pipeline(add_config(cluster, {"tail", "--from", "1", "--results"}),
+                          {"/bin/sh", "-c", R"(env --default-signal=PIPE "$0" "$@" | head -n 1)"});
+  EXPECT_EQ(pipeline.wait_for_result().parse_json().at("result"), "ok");
+}
+
 TEST(TerminationTest, BackupDeletesItsIncompleteDirectory) {
   const TemporaryDirectory directory;
   const std::string backup = directory.get_path() / "backup";
