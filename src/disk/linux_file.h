@@ -19,6 +19,7 @@ class LinuxFile final : public File {
   void write_at(std::uint64_t offset, Bytes bytes) override;
   void sync_data() override;
   [[nodiscard]] std::uint64_t get_size_bytes() const override;
+  [[nodiscard]] std::size_t get_block_size_bytes() const override { return kDiskBufferAlignment; }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] FaultSettings load_faults() const { return faults_ == nullptr ? FaultSettings{} : faults_->load(); }

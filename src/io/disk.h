@@ -48,6 +48,8 @@ class File {
   virtual void write_at(std::uint64_t offset, Bytes bytes) = 0;
   virtual void sync_data() = 0;
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
+  // That of its Disk.
+  [[nodiscard]] virtual std::size_t get_block_size_bytes() const = 0;
 };
 
 // Asynchronous durable overwrites, for one agent. No method allocates.

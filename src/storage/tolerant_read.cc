@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/logging.h"
+#include "storage/aligned_buffer.h"
 
 namespace flatlog {
 namespace {
@@ -15,13 +17,13 @@ std::size_t read_block_by_block(File& file, std::uint64_t offset, MutableBytes b
   const std::size_t size_bytes = std::min(buffer.size(), file_size_bytes - std::min(offset, file_size_bytes));
   std::ranges::fill(buffer, std::byte{0});
   std::size_t failure_count = 0;
-  for (std::size_t start = 0; start < size_bytes && failure_count < kMaxFailureCount; start += kDiskBufferAlignment) {
-    const MutableBytes block = buffer.subspan(start, std::min(kDiskBufferAlignment, buffer.size() - start));
+  const AlignedBuffer block(file.get_block_size_bytes());
+  const MutableBytes block_bytes = block.get_bytes();
+  for (std::size_t start = 0; start < size_bytes && failure_count < kMaxFailureCount; start += block_bytes.size()) {
     try {
-      file.read_at(offset + start, block);
+      copy_bytes(buffer.subspan(start), block_bytes.first(file.read_at(offset + start, block_bytes)));
     } catch (const UnreadableBlock& error) {
       log_message(LogLevel::kWarning, "{}; the block counts as corrupt", error.what());
-      std::ranges::fill(block, std::byte{0});
       ++failure_count;
     }
   }

@@ -54,6 +54,7 @@ class SimulatedDisk::SimulatedFile final : public File {
   }
 
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return inode_->cached.size(); }
+  [[nodiscard]] std::size_t get_block_size_bytes() const override { return disk_.get_block_size_bytes(); }
   [[nodiscard]] const std::shared_ptr<SimulatedInode>& get_inode() const { return inode_; }
 
  private:

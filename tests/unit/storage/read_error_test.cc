@@ -64,6 +64,15 @@ TEST_F(ReadErrorTest, UnreadableUnusedBlocksAreHarmless) {
   EXPECT_EQ(read_ids(1, 103), get_appended_ids(1, 103));
 }
 
+TEST(SmallBlockReadErrorTest, UnreadableBlockLeavesItsNeighborsReadable) {
+  StorageHarness harness;
+  harness.start_verified();
+  harness.commit_batches(3);
+  const StorageHarness::BatchLocation location = harness.find_batch(3);
+  harness.disk.fail_block_reads(location.file_name, location.offset + location.header.size_bytes);
+  EXPECT_EQ(harness.start_process(), kVerified);
+}
+
 TEST_F(ReadErrorTest, EachUnreadableMetadataSlotIsRewritten) {
   for (std::size_t slot = 0; slot < 4; ++slot) {
     hard_state = {.voted_for = 9, .recovery_state = kVerified};
