@@ -1,11 +1,10 @@
 #include "replica/admission.h"
 
+#include "replica/snapshot_schedule.h"
 namespace flatlog {
 namespace {
 
 constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
-// This fraction of the log is reserved for the entries that elections need.
-constexpr std::size_t kLogReserveDivisor = 8;
 constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
 
 }  // namespace
@@ -37,7 +36,7 @@ bool Admission::is_postponing_requests() const {
 }
 
 bool Admission::is_log_full(std::size_t unwritten_bytes) const {
-  const std::size_t reserve_bytes = storage_statistics_.capacity_bytes.load() / kLogReserveDivisor;
+  const std::size_t reserve_bytes = get_log_reserve_bytes(storage_statistics_.capacity_bytes.load());
   return storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
 }
 

@@ -34,13 +34,19 @@ StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint
 
 namespace {
 
-// A starting replica may share its disk with the majority, so it creates segments at the catch-up rate.
+// A replica that may share its disk with the majority creates segments at the catch-up rate.
 StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed,
                                          const ReplicaEnvironment& environment) {
   StorageOptions options = get_storage_options(config, id, random_seed);
   options.get_yield_timeout_ns = [&config, id, &published = environment.published](Index middle_index) {
     return get_yield_timeout_ns(config, id, published, middle_index);
   };
+  options.may_share_disk = !environment.is_alone_on_host;
+  if (environment.is_alone_on_host) {
+    // The sleep lets a shutdown interrupt the repair.
+    options.pace_preparation = [&clock = environment.devices.clock](std::size_t /*size_bytes*/) { clock.sleep_for(0); };
+    return options;
+  }
   options.pace_preparation = [&config, &clock = environment.devices.clock,
                               last_ns = Nanoseconds{0}](std::size_t size_bytes) mutable {
     const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / config.catch_up_bytes_per_s);

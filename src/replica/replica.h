@@ -41,6 +41,7 @@ struct ReplicaEnvironment {
   std::uint64_t random_seed = 0;
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
+  bool is_alone_on_host = false;
   bool is_spinning = false;  // The threads that poll the peer agents never sleep.
 };
 

@@ -10,44 +10,6 @@ constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
 
 struct SaveAborted {};
 
-// Spreads a snapshot's writes at the configured rate, or faster if the log would otherwise fill first.
-class SnapshotPacer {
- public:
-  SnapshotPacer(const ReplicaView& replica, std::uint64_t expected_bytes)
-      : replica_(replica),
-        statistics_(replica.storage.get_statistics()),
-        expected_bytes_(expected_bytes),
-        start_written_bytes_(statistics_.written_bytes.get()),
-        log_budget_bytes_(statistics_.free_bytes * 2 / 5),
-        due_ns_(replica.clock.get_monotonic_ns()) {}
-
-  void wait_before_write(std::size_t size_bytes) {
-    const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / replica_.config.snapshot_bytes_per_s);
-    for (Nanoseconds now_ns = 0; (now_ns = replica_.clock.get_monotonic_ns()) < due_ns_ && is_ahead_of_log();) {
-      replica_.clock.sleep_for(std::min(due_ns_ - now_ns, std::max(interval_ns / 8, 100 * kMicrosecond)));
-    }
-    due_ns_ = replica_.clock.get_monotonic_ns() + interval_ns;
-    saved_bytes_ += size_bytes;
-  }
-
- private:
-  [[nodiscard]] bool is_ahead_of_log() const {
-    const auto log_bytes = static_cast<double>(statistics_.written_bytes.get() - start_written_bytes_);
-    const auto saved_bytes = static_cast<double>(saved_bytes_);
-    const double expected_bytes = 1.25 * std::max(static_cast<double>(expected_bytes_), saved_bytes);
-    const bool has_log_space = statistics_.free_bytes > statistics_.capacity_bytes / 4;
-    return has_log_space && saved_bytes / expected_bytes * static_cast<double>(log_budget_bytes_) >= log_bytes;
-  }
-
-  const ReplicaView& replica_;
-  const StorageStatistics& statistics_;
-  std::uint64_t expected_bytes_;
-  std::uint64_t start_written_bytes_;
-  std::uint64_t log_budget_bytes_;
-  Nanoseconds due_ns_;
-  std::uint64_t saved_bytes_ = 0;
-};
-
 }  // namespace
 
 Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(snapshotter) {
@@ -60,7 +22,12 @@ Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(sna
 }
 
 Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
-    : replica_(replica), state_(state), reader_(replica), snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
+    : replica_(replica),
+      is_observer_(replica.config.get_node(replica.id).is_observer),
+      state_(state),
+      reader_(replica),
+      schedule_(replica.id),
+      snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
@@ -71,6 +38,9 @@ void Snapshotter::run_step() {
   if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > applied_index) {
     return run_as_owner(&Snapshotter::load_snapshot);
   }
+  schedule_.record_log_progress(replica_.clock.get_monotonic_ns(),
+                                replica_.storage.get_statistics().written_bytes.get(),
+                                replica_.published.is_fetching && !is_observer_);
   // Stopping at the durable index keeps the log contiguous with every snapshot.
   const Index commit_index = replica_.published.commit_index;
   const Index last_index = std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
@@ -142,10 +112,12 @@ bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
   if (replica_.clock.get_monotonic_ns() < retry_time_ns_) return false;
   if (is_caught_up && statistics.corrupt_read_count != repaired_read_count_) return true;
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
-  // Replicas that share a disk start at different times.
-  const std::uint64_t threshold_bytes = capacity_bytes / 100 * (30 + 3 * (replica_.id % 5));
+  const std::uint64_t early_bytes = schedule_.get_early_threshold_bytes(capacity_bytes);
+  // A replica without peers can replace a corrupt snapshot only by the older one and the log after that.
+  const bool is_only_member = replica_.published.leader_notice.load().membership.member_count == 1 && !is_observer_;
+  const std::uint64_t threshold_bytes = is_only_member ? early_bytes : schedule_.get_threshold_bytes(capacity_bytes);
   return applied_bytes_ > 0 && statistics.free_bytes + threshold_bytes < capacity_bytes &&
-         (is_caught_up || applied_bytes_ > threshold_bytes);
+         (is_caught_up || applied_bytes_ > early_bytes);
 }
 
 // Without space, the replica serves until its log is full, and then answers busy.
@@ -171,9 +143,11 @@ void Snapshotter::write_snapshot() {
   SnapshotStore& store = replica_.storage.get_snapshot_store();
   const SnapshotInfo previous = store.get_newest_info();
   is_saving_ = true;
+  const Nanoseconds start_time_ns = replica_.clock.get_monotonic_ns();
   ChecksumOutput dry_run;
   if (previous.size_bytes == 0) state_.save_snapshot(dry_run);
-  SnapshotPacer pacer(replica_, previous.size_bytes + dry_run.get_size_bytes());
+  SnapshotPacer pacer(replica_.clock, replica_.storage.get_statistics(), replica_.config.snapshot_bytes_per_s,
+                      previous.size_bytes + dry_run.get_size_bytes());
   const std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t size_bytes) {
     if (is_writer_requested_) throw SaveAborted();
     pacer.wait_before_write(size_bytes);
@@ -186,6 +160,7 @@ void Snapshotter::write_snapshot() {
   applied_bytes_ = 0;
   snapshot_count_.add();
   snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
+  schedule_.record_save(info.size_bytes, snapshot_time_ns_ - start_time_ns - pacer.get_paused_ns());
   log_message(LogLevel::kInfo, "replica {} saved a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,
               info.last_id.index);
 }

@@ -9,6 +9,7 @@
 #include "replica/committed_entry_reader.h"
 #include "replica/replica_view.h"
 #include "replica/result_counter.h"
+#include "replica/snapshot_schedule.h"
 #include "session/replicated_state.h"
 
 namespace flatlog {
@@ -58,8 +59,10 @@ class Snapshotter final : public Task {
   void write_snapshot();
 
   ReplicaView replica_;
+  bool is_observer_;
   ReplicatedState& state_;
   CommittedEntryReader reader_;
+  SnapshotSchedule schedule_;
   std::uint64_t applied_bytes_ = 0;  // Since the last snapshot.
   bool is_snapshot_requested_ = false;
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.

@@ -92,6 +92,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
                    .client_agent_count = counts.client_agent_count,
                    .peer_agent_count = counts.peer_agent_count,
+                   .is_alone_on_host = is_alone_on_host(config, node),
                    .is_spinning = cpu_map.is_dedicated});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 

@@ -123,7 +123,7 @@ void SegmentSet::write_whole_file(Segment& segment, const StorageOptions& option
   segment.file = disk_.open_file(segment.name);
   const std::size_t transfer_bytes = round_up(options.transfer_size_bytes, block_size_bytes_);
   const std::size_t sync_bytes = kTransfersPerSync * transfer_bytes;
-  const std::size_t step_bytes = std::min(segment_size_bytes_, options.pace_preparation ? transfer_bytes : sync_bytes);
+  const std::size_t step_bytes = std::min(segment_size_bytes_, options.may_share_disk ? transfer_bytes : sync_bytes);
   const AlignedBuffer buffer(step_bytes, kUnusedFill);
   for (std::uint64_t offset = 0; offset < segment_size_bytes_; offset += step_bytes) {
     segment.file->write_at(offset, buffer.get_bytes().first(std::min(step_bytes, segment_size_bytes_ - offset)));

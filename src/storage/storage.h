@@ -29,7 +29,9 @@ struct StorageOptions {
   std::size_t transfer_size_bytes = 128 * kKibibyte;  // One background read or snapshot write.
   std::uint64_t random_seed = 0;                      // For salts and incarnation ids.
   bool is_observer = false;
-  // If set, new segments are written in transfers, and this is called after each with its size. It may sleep.
+  bool may_share_disk =
+      false;  // With other replicas. New segments are then written in transfers, else in larger parts.
+  // If set, this is called after each write of a new segment with its size. It may sleep.
   std::function<void(std::size_t)> pace_preparation;
   // If set, this is called on the disk thread with the middle index of each batch that is larger than a transfer. It
   // returns the yield_timeout_ns of WriteQueue::submit_write, and neither blocks nor allocates.

@@ -38,6 +38,7 @@ struct SimulatedNode::Process {
                  .random_seed = node.scheduler_.get_random()(),
                  .client_agent_count = node.environment_.options.client_agent_count,
                  .peer_agent_count = node.environment_.options.peer_agent_count,
+                 .is_alone_on_host = node.environment_.options.is_alone_on_host,
                  // Only dedicated mode has several peer agents.
                  .is_spinning = node.environment_.options.peer_agent_count > 1}) {}
 

@@ -18,6 +18,7 @@ struct NodeOptions {
   Nanoseconds max_poll_delay_ns = 20 * kMicrosecond;  // From new work to the next round of polls.
   double poll_skip_probability = 0;                   // That an agent sits out a round.
   Nanoseconds max_timer_slack_ns = kMillisecond;      // Added to the sleeps of tasks.
+  bool is_alone_on_host = false;
   SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
 };
 

@@ -203,6 +203,10 @@ void SimulatedDisk::fail_block_reads(const std::string& name, std::uint64_t offs
   directory_.at(name)->unreadable_blocks.insert(offset / options_.block_size_bytes);
 }
 
+void SimulatedDisk::clear_read_failures() {
+  for (const auto& [name, inode] : directory_) inode->unreadable_blocks.clear();
+}
+
 void SimulatedDisk::flip_random_bit() {
   const std::uint64_t used_bytes = options_.capacity_bytes - get_free_bytes();
   if (used_bytes == 0) return;
