@@ -215,6 +215,23 @@ TEST(AuditTest, ReaderAtTheRestoredIndexContinuesInTheNewCluster) {
   EXPECT_EQ(lines.front().at("available"), 7);
 }
 
+TEST(AuditTest, UncommittedEntriesOfABackupAreNotListed) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.replica_count = 2, .overrides = {"election_timeout_ms=2000"}});
+  const ReplicaId leader_id = cluster.start_cluster();
+  BlockingClient client(cluster.get_config_path());
+  const ledger::Request deposit{.operation = ledger::Operation::kDeposit, .account_id = 1, .amount = 5};
+  ASSERT_EQ(client.execute_command(get_bytes(deposit), kTimeoutNs).status, Status::kOk);
+  cluster.get_nodes().kill_node(3 - leader_id);
+  client.execute_command(get_bytes(deposit), 500 * kMillisecond);
+  const Json result = run_for_lines(cluster, {"backup", "--directory", backup}).back();
+
+  const Json total = parse_json_lines(run_flatlog({"ledger", "list", "--archive", backup}).output).back();
+  EXPECT_EQ(total.at("index"), result.at("commit_index"));
+  EXPECT_EQ(total.at("available"), 5);
+}
+
 TEST(AuditTest, OtherStateMachineIsRefused) {
   const TestCluster cluster({.state_machine = "sequencer"});
   EXPECT_THAT(cluster.run_command({"tail", "--results", "--from", "1"}), FailsWith("need state_machine=\"ledger\""));
