@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "flatlog/types.h"
@@ -38,8 +37,6 @@ class DatagramSockets {
   virtual std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) = 0;
   // Sends at most kMaxDatagramBatch datagrams. A failure counts as a loss.
   virtual void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) = 0;
-  // Returns the first socket that has input, searching cyclically from `first_index`.
-  virtual std::optional<std::size_t> find_readable_socket(std::size_t first_index) = 0;
   // Readable when the socket has input, or -1.
   [[nodiscard]] virtual int get_wait_descriptor(std::size_t socket_index) const = 0;
 };

@@ -1,7 +1,6 @@
 #include "net/udp_sockets.h"
 
 #include <netinet/in.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <cstring>
@@ -120,7 +119,6 @@ std::unique_ptr<UdpSockets> UdpSockets::create_unbound(std::size_t socket_count)
 }
 
 UdpSockets::UdpSockets(int family, std::size_t socket_count) : family_(family) {
-  CHECK_LE(socket_count, kMaxSocketCount);
   while (sockets_.size() < socket_count) {
     sockets_.push_back(adopt_descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
     const int descriptor = sockets_.back().get();
@@ -177,18 +175,6 @@ void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagr
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     index += std::max(sendmmsg(sockets_[socket_index].get(), &messages[index], datagrams.size() - index, 0), 0);
   }
-}
-
-std::optional<std::size_t> UdpSockets::find_readable_socket(std::size_t first_index) {
-  std::array<pollfd, kMaxSocketCount> requests;
-  const std::size_t count = sockets_.size();
-  for (std::size_t step = 0; step < count; ++step) {
-    requests[step] = {.fd = sockets_[(first_index + step) % count].get(), .events = POLLIN};
-  }
-  if (poll(requests.data(), count, 0) <= 0) return std::nullopt;
-  std::size_t step = 0;
-  while (requests[step].revents == 0) ++step;
-  return (first_index + step) % count;
 }
 
 }  // namespace flatlog

@@ -15,8 +15,6 @@ IpEndpoint convert_to_endpoint(const sockaddr& address);
 
 class UdpSockets final : public DatagramSockets {
  public:
-  static constexpr std::size_t kMaxSocketCount = 64;
-
   // Binds to the address and port number of `tcp_socket`. The kernel gives each sender's datagrams to one of the
   // sockets. Returns null, with a warning, if the port is in use.
   static std::unique_ptr<UdpSockets> bind_beside(int tcp_socket, std::size_t socket_count);
@@ -30,7 +28,6 @@ class UdpSockets final : public DatagramSockets {
 
   std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
   void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
-  std::optional<std::size_t> find_readable_socket(std::size_t first_index) override;
   [[nodiscard]] int get_wait_descriptor(std::size_t socket_index) const override {
     return sockets_[socket_index].get();
   }

@@ -19,6 +19,7 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
       datagram_replies_(arena, replica.config.queue_size_bytes / sizeof(DatagramReply)),
       queues_{.datagram_replies = datagram_replies_, .channel_slot_count = channels_.get_slot_count()} {
   const ClientAgent::SharedParts shared{status, admitted_connection_count_, sockets_ == nullptr ? nullptr : &channels_};
+  const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
   for (std::uint32_t index = 0; index < worker_count; ++index) {
     client_agents_.push_back(std::make_unique<ClientAgent>(
         replica, shared, get_connections_per_agent(replica.config, worker_count), index, arena));
@@ -27,7 +28,7 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
     queues_.requests.push_back(&channel.requests);
     if (sockets_ == nullptr) continue;
     workers_.push_back(std::make_unique<DatagramWorker>(
-        replica, DatagramService{*sockets_, channels_, datagram_replies_, worker_count}, index, arena));
+        replica, DatagramService{*sockets_, channels_, datagram_replies_, read_times}, index, arena));
     queues_.requests.push_back(&workers_.back()->get_request_queue());
   }
 }

@@ -5,8 +5,9 @@ namespace {
 
 // A socket whose datagrams have waited this long has a backlog.
 constexpr Nanoseconds kBacklogAgeNs = 30 * kMicrosecond;
-// Even a busy worker looks at the other sockets once in this many polls.
-constexpr std::size_t kSharingInterval = 8;
+// Any worker reads a socket that has not been read for this long, which is about the time of one send. Polling the
+// other sockets all the time would contend for their locks and reference counts in the kernel.
+constexpr Nanoseconds kSocketTimeoutNs = 6 * kMicrosecond;
 // Replies have a backlog when each worker has this many waiting.
 constexpr std::size_t kBacklogReplyCount = 2;
 constexpr std::size_t kMaxRepliesPerPoll = 128;
@@ -29,20 +30,25 @@ DatagramWorker::DatagramWorker(const ReplicaView& replica, const DatagramService
 std::size_t DatagramWorker::poll(Nanoseconds now_ns) {
   std::size_t work_count = receive_requests(index_, now_ns);
   work_count += send_replies();
-  if (service_.worker_count > 1 && (++poll_count_ % kSharingInterval == 0 || work_count == 0)) {
-    work_count += receive_from_other_socket(now_ns);
-  }
-  if (work_count == 0) work_count = send_replies();
-  return work_count;
+  return work_count + receive_from_neglected_socket(now_ns);
 }
 
-std::size_t DatagramWorker::receive_from_other_socket(Nanoseconds now_ns) {
-  const std::size_t first_index = index_ + 1 + poll_count_ / kSharingInterval % (service_.worker_count - 1);
-  const std::optional<std::size_t> socket_index = service_.sockets.find_readable_socket(first_index);
-  return socket_index ? receive_requests(*socket_index, now_ns) : 0;
+std::size_t DatagramWorker::receive_from_neglected_socket(Nanoseconds now_ns) {
+  const std::size_t socket_count = service_.read_times.size();
+  for (std::size_t step = 1; step < socket_count; ++step) {
+    const std::size_t socket_index = (index_ + step) % socket_count;
+    if (now_ns - service_.read_times[socket_index].time_ns.load(std::memory_order_relaxed) <= kSocketTimeoutNs)
+      continue;
+    if (const std::size_t count = receive_requests(socket_index, now_ns); count > 0) return count;
+  }
+  return 0;
 }
 
 std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanoseconds now_ns) {
+  std::atomic<Nanoseconds>& read_time_ns = service_.read_times[socket_index].time_ns;
+  if (now_ns - read_time_ns.load(std::memory_order_relaxed) > kSocketTimeoutNs / 3) {
+    read_time_ns.store(now_ns, std::memory_order_relaxed);
+  }
   const std::span<Datagram> batch = std::span(input_).first(receive_batch_size_);
   for (std::size_t index = 0; index < batch.size(); ++index) batch[index] = {input_buffers_[index]};
   const std::size_t count = service_.sockets.receive_datagrams(socket_index, batch);
@@ -54,6 +60,7 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   flush_packets();
   const bool has_backlog = count == batch.size() && now_ns - batch.back().arrival_time_ns > kBacklogAgeNs;
   receive_batch_size_ = has_backlog ? std::min(2 * count, kMaxDatagramBatch) : 1;
+  if (has_backlog) read_time_ns.store(0, std::memory_order_relaxed);  // The other workers help at once.
   return count;
 }
 
@@ -98,7 +105,7 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
 }
 
 std::size_t DatagramWorker::send_replies() {
-  const std::size_t count = service_.replies.take_replies(replies_, kBacklogReplyCount * service_.worker_count);
+  const std::size_t count = service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size());
   if (count == 0) return 0;
   std::span<DatagramReply> replies = replies_.first(count);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();

@@ -12,12 +12,17 @@
 
 namespace flatlog {
 
+// When a worker last read a socket, to within a few microseconds.
+struct alignas(kCacheLineBytes) SocketReadTime {
+  std::atomic<Nanoseconds> time_ns;
+};
+
 // What all workers of a replica share. It outlives them.
 struct DatagramService {
   DatagramSockets& sockets;  // One per worker.
   DatagramChannelTable& channels;
   SharedReplyQueue& replies;
-  std::size_t worker_count = 0;
+  std::span<SocketReadTime> read_times;  // By socket.
 };
 
 // Authenticates and validates request datagrams, and sends reply datagrams. Workers are interchangeable: each reads
@@ -35,7 +40,7 @@ class DatagramWorker final : public Agent {
 
  private:
   std::size_t receive_requests(std::size_t socket_index, Nanoseconds now_ns);
-  std::size_t receive_from_other_socket(Nanoseconds now_ns);
+  std::size_t receive_from_neglected_socket(Nanoseconds now_ns);
   void handle_packet(const Datagram& datagram);
   void forward_request(const DatagramChannelInfo& channel, const PacketHeader& header, const Datagram& datagram,
                        Bytes frame);
@@ -59,7 +64,6 @@ class DatagramWorker final : public Agent {
   std::size_t output_count_ = 0;
   std::uint64_t packet_number_;  // Its top byte is index_, so that no two workers use one nonce.
   std::size_t receive_batch_size_ = 1;
-  std::size_t poll_count_ = 0;
   ReplyCounters reply_counters_;
 };
 

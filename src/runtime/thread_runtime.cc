@@ -17,7 +17,6 @@ constexpr std::size_t kMaxThreadNameBytes = 15;
 // This many polls of the sequencer admit and apply what one poll of a client agent can read. With too few,
 // an overloaded thread spends its time on refusals, and the request queue never drains.
 constexpr std::size_t kMaxCompactSequencerPollCount = 64;
-constexpr std::size_t kManyConnectionCount = 1024;
 constexpr int kBatchNiceValue = 5;
 
 void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAgent*>& more) {
@@ -53,10 +52,8 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   if (!cpu_map.is_dedicated) return {};
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.count_replicas() - 1;
-  // Client agents come first: each connection costs system calls, while peer frames batch under load.
-  const std::size_t client_cpu_count = config.max_connections > kManyConnectionCount ? kMaxClientCpuCount : 3;
-  const std::size_t spare_cpu_count = std::max(cpu_count - std::min(cpu_count, client_cpu_count), (cpu_count + 3) / 5);
-  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, spare_cpu_count), 1);
+  // One peer agent per follower, since a send takes microseconds; but most CPUs go to the workers.
+  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, cpu_count * 2 / 5), 1);
   return {cpu_count - peer_agent_count, peer_agent_count};
 }
 

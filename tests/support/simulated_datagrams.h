@@ -35,7 +35,7 @@ class SimulatedDatagramSockets final : public DatagramSockets {
 
   std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
   void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
-  std::optional<std::size_t> find_readable_socket(std::size_t first_index) override;
+  std::optional<std::size_t> find_readable_socket(std::size_t first_index);
   [[nodiscard]] int get_wait_descriptor(std::size_t /*socket_index*/) const override { return -1; }
 
  private:
