@@ -12,6 +12,9 @@ constexpr std::size_t kMaxDialsPerReplica = 16;
 // The rest stays free for the time when the replica becomes the leader, since a dial can hang until its timeout.
 constexpr std::size_t kMaxStandbyDialsPerReplica = kMaxDialsPerReplica / 2;
 constexpr Nanoseconds kRetryIntervalNs = 20 * kMillisecond;
+// A dial to the leader that takes longer than this may hang, and then the standby connections are needed soon.
+constexpr Nanoseconds kLeaderPriorityNs = 100 * kMillisecond;
+constexpr Nanoseconds kStandbyDeferralNs = 5 * kMillisecond;
 
 }  // namespace
 
@@ -42,6 +45,11 @@ std::span<const std::uint64_t> SessionDialer::advance_time(Nanoseconds now_ns) {
   next_deadline_ns_ = kNoDeadline;
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].pending_count > 0) finish_dials(index, now_ns);
+  }
+  // The leader's slot is first, so that the others see its dials.
+  const std::size_t first_index = tracker_.get_leader() ? tracker_.get_leader()->slot_index : 0;
+  for (std::size_t offset = 0; offset < slots_.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % slots_.size();
     if (!slots_[index].waiting_links.is_empty()) start_dials(index, now_ns);
   }
   return connected_tokens_;
@@ -71,11 +79,23 @@ void SessionDialer::finish_dials(std::size_t slot_index, Nanoseconds now_ns) {
   }
 }
 
+bool SessionDialer::must_defer_standby_dials(Nanoseconds now_ns) const {
+  const auto& leader = tracker_.get_leader();
+  const Slot* slot = leader ? &slots_[leader->slot_index] : nullptr;
+  return (slot != nullptr && slot->pending_count > 0 && now_ns < slot->last_dial_time_ns + kLeaderPriorityNs) ||
+         network_.has_dial_backlog();
+}
+
 void SessionDialer::start_dials(std::size_t slot_index, Nanoseconds now_ns) {
   Slot& slot = slots_[slot_index];
   const auto& leader = tracker_.get_leader();
   const bool is_leader = leader && leader->slot_index == slot_index;
   if (!is_leader && (slot.pending_count >= kMaxStandbyDialsPerReplica || !is_standby_needed(slot_index))) return;
+  if (!is_leader && now_ns >= slot.standby_dial_time_ns && must_defer_standby_dials(now_ns)) {
+    // At least one interval, so that the loops of a process do not all resume at once.
+    slot.standby_dial_time_ns =
+        compute_deadline(now_ns, std::max(kStandbyDeferralNs, options_.standby_dial_interval_ns));
+  }
   const Nanoseconds start_time_ns = std::max(slot.retry_time_ns, is_leader ? 0 : slot.standby_dial_time_ns);
   if (now_ns < start_time_ns) {
     next_deadline_ns_ = std::min(next_deadline_ns_, start_time_ns);
@@ -93,6 +113,7 @@ void SessionDialer::start_dials(std::size_t slot_index, Nanoseconds now_ns) {
     if (dial.is_pending()) continue;
     dial.start_dial(watch.get_address(), Channel::kClient, watch.get_id(), now_ns);
     ++slot.pending_count;
+    slot.last_dial_time_ns = now_ns;
     slot.standby_dial_time_ns = compute_deadline(now_ns, options_.standby_dial_interval_ns);
     next_deadline_ns_ = std::min(next_deadline_ns_, dial.get_poll_deadline(now_ns));
     link = is_leader ? slot.waiting_links.get_next(*link) : nullptr;

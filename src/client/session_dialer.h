@@ -16,7 +16,8 @@ struct SessionLink : ListNode {
 };
 
 // Opens the connections of all sessions of an event loop: many at a time to the leader, and one per
-// standby_dial_interval_ns to each other replica that answers its watch.
+// standby_dial_interval_ns to each other replica that answers its watch. Standby dials yield to the leader's,
+// those of the process's other event loops included, because handshakes are limited by CPU time.
 class SessionDialer {
  public:
   SessionDialer(Network& network, Poller& poller, const LeaderTracker& tracker, const EventLoopOptions& options);
@@ -42,9 +43,11 @@ class SessionDialer {
     std::size_t pending_count = 0;
     Nanoseconds retry_time_ns = 0;
     Nanoseconds standby_dial_time_ns = 0;
+    Nanoseconds last_dial_time_ns = 0;
   };
 
   void finish_dials(std::size_t slot_index, Nanoseconds now_ns);
+  [[nodiscard]] bool must_defer_standby_dials(Nanoseconds now_ns) const;
   void start_dials(std::size_t slot_index, Nanoseconds now_ns);
 
   Network& network_;

@@ -10,6 +10,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxActivePerDestination = 16;
+constexpr Nanoseconds kBacklogDurationNs = 20 * kMillisecond;
 constexpr Nanoseconds kResolverPollIntervalNs = kMillisecond;
 constexpr Nanoseconds kConnectStaggerNs = 100 * kMillisecond;
 
@@ -186,6 +187,9 @@ void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result
       closer_.close_connection(std::move(connection));
   }
   Destination& destination = outgoing.destination;
+  if (result.status == DialStatus::kConnected && !destination.waiting.empty()) {
+    state_.dial_backlog_end_ns.store(read_monotonic_ns() + kBacklogDurationNs, std::memory_order_relaxed);
+  }
   if (outgoing.is_active) {
     --destination.active_count;
   } else {

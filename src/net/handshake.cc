@@ -16,15 +16,11 @@ HandshakeResult describe_closure(const LinuxConnection& connection) {
   return {DialStatus::kFailed, "the remote side closed the connection during the handshake"};
 }
 
-// Creates `tls` at the first call. On success, `connection` has its TlsStream.
-HandshakeResult advance_tls(std::optional<TlsHandshake>& tls, NetworkState& state, LinuxConnection& connection,
-                            TlsSide side) {
-  if (!tls) {
-    tls.emplace(state.tls->create_ssl(), connection.get_descriptor(), side, state.options.key_update_interval_bytes);
-  }
-  connection.set_tls(tls->advance_handshake());
+// On success, `connection` has its TlsStream.
+HandshakeResult advance_tls(TlsHandshake& tls, LinuxConnection& connection) {
+  connection.set_tls(tls.advance_handshake());
   if (connection.get_tls() != nullptr) return {DialStatus::kConnected};
-  const std::optional<std::string>& failure = tls->get_failure();
+  const std::optional<std::string>& failure = tls.get_failure();
   if (!failure) return {};
   return failure->empty() ? describe_closure(connection) : reject_handshake(*failure);
 }
@@ -126,8 +122,13 @@ HandshakeResult DialingHandshake::advance_handshake(LinuxConnection& connection)
 HandshakeResult DialingHandshake::send_request(LinuxConnection& connection) {
   std::string cause;
   if (state_.tls != nullptr) {
-    HandshakeResult result = advance_tls(tls_, state_, connection, TlsSide::kDialing);
+    if (!tls_) {
+      tls_.emplace(state_.tls->create_dialing_ssl(request_.recipient_id), connection.get_descriptor(),
+                   TlsSide::kDialing, state_.options.key_update_interval_bytes);
+    }
+    HandshakeResult result = advance_tls(*tls_, connection);
     if (result.status != DialStatus::kConnected) return result;
+    state_.tls->store_session(tls_->get_ssl(), request_.recipient_id);
     const CertificateSubject subject = tls_->get_remote_subject();
     cause = request_.recipient_id == 0 ? subject.check_role(request_.cluster_id, CertificateRole::kPeer)
                                        : subject.check_node(request_.cluster_id, request_.recipient_id);
@@ -171,8 +172,10 @@ HandshakeResult AcceptingHandshake::secure_connection(LinuxConnection& connectio
     if (result.is_closed) return describe_closure(connection);
     if (result.size_bytes == 0) return {};
     if (static_cast<TlsContentType>(first_byte) != TlsContentType::kHandshake) return {DialStatus::kConnected};
+    tls_.emplace(state_.tls->create_ssl(), connection.get_descriptor(), TlsSide::kAccepting,
+                 state_.options.key_update_interval_bytes);
   }
-  return advance_tls(tls_, state_, connection, TlsSide::kAccepting);
+  return advance_tls(*tls_, connection);
 }
 
 HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) {

@@ -46,6 +46,7 @@ struct NetworkState {
   std::unique_ptr<TlsContext> tls;  // Null in plaintext.
   FileDescriptor listen_socket;
   std::atomic<bool> is_listening = false;
+  std::atomic<Nanoseconds> dial_backlog_end_ns = 0;  // For Network::has_dial_backlog.
   ListenerRegistry listeners;
   Resolver resolver;
   RateLimitedLog log;

@@ -21,10 +21,23 @@ std::int64_t get_expiry_s(const X509& certificate) {
   return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
 }
 
-// Replaces OpenSSL's verification of a remote chain, with the same outcome. Other nodes report their own expiries.
+// Returns the earliest expiry of the certificates from `first_index` on.
+std::int64_t get_chain_expiry_s(const STACK_OF(X509) & chain, int first_index) {
+  std::int64_t expiry_s = get_expiry_s(*sk_X509_value(&chain, sk_X509_num(&chain) - 1));
+  for (int index = first_index; index < sk_X509_num(&chain); ++index) {
+    expiry_s = std::min(expiry_s, get_expiry_s(*sk_X509_value(&chain, index)));
+  }
+  return expiry_s;
+}
+
+// Replaces OpenSSL's verification of a remote chain, with the same outcome. `expiries` may be null.
+// Other nodes report their own expiries.
 int verify_and_record_expiry(X509_STORE_CTX* verifier, void* expiries) {
   const int result = X509_verify_cert(verifier);
   if (result != 1) return 0;
+  limit_session_lifetime(*static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verifier, SSL_get_ex_data_X509_STORE_CTX_idx())),
+                         get_chain_expiry_s(*X509_STORE_CTX_get0_chain(verifier), 0));
+  if (expiries == nullptr) return 1;
   const X509& certificate = *X509_STORE_CTX_get0_cert(verifier);
   std::array<char, 65> buffer{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, buffer.data(), buffer.size());
@@ -38,18 +51,13 @@ int verify_and_record_expiry(X509_STORE_CTX* verifier, void* expiries) {
 
 // `chain` starts with the node's certificate.
 void record_node_expiries(const STACK_OF(X509) & chain, CertificateExpiries& expiries) {
-  std::int64_t authority_expiry_s = get_expiry_s(*sk_X509_value(&chain, sk_X509_num(&chain) - 1));
-  for (int position = 1; position < sk_X509_num(&chain); ++position) {
-    authority_expiry_s = std::min(authority_expiry_s, get_expiry_s(*sk_X509_value(&chain, position)));
-  }
-  expiries.set_local_expiries(get_expiry_s(*sk_X509_value(&chain, 0)), authority_expiry_s);
+  expiries.set_local_expiries(get_expiry_s(*sk_X509_value(&chain, 0)), get_chain_expiry_s(chain, 1));
 }
 
 void configure_protocol(SSL_CTX* context) {
   check_openssl(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "configure TLS 1.3");
   TlsHandshake::configure_context(*context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Without NO_AUTO_CHAIN, each handshake verifies the local chain, and sends a CA that the remote side must parse.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
@@ -75,6 +83,26 @@ SslPointer TlsContext::create_ssl() {
   return ssl;
 }
 
+SslPointer TlsContext::create_dialing_ssl(ReplicaId recipient_id) {
+  SslPointer ssl = create_ssl();
+  const std::scoped_lock lock(mutex_);
+  const auto stored = sessions_.find(recipient_id);
+  if (stored == sessions_.end() || !is_session_current(*stored->second)) return ssl;
+  // A handshake modifies its session, and several run at once.
+  const SessionPointer session(SSL_SESSION_dup(stored->second.get()));
+  check_openssl(session != nullptr && SSL_set_session(ssl.get(), session.get()) == 1, "resume a TLS session");
+  return ssl;
+}
+
+void TlsContext::store_session(const SSL& ssl, ReplicaId recipient_id) {
+  if (!is_ticket_negotiated(ssl)) return;
+  const std::scoped_lock lock(mutex_);
+  // A handshake that began before a reload was verified with the previous CA.
+  if (SSL_get_SSL_CTX(&ssl) != context_.get()) return;
+  SessionPointer session(SSL_SESSION_dup(SSL_get_session(&ssl)));
+  if (session != nullptr) sessions_[recipient_id] = std::move(session);
+}
+
 void TlsContext::reload_changed_files() {
   std::string file_versions = read_file_versions();
   if (file_versions == file_versions_) return;
@@ -86,6 +114,7 @@ void TlsContext::reload_changed_files() {
     }
     const std::scoped_lock lock(mutex_);
     context_.swap(context);
+    sessions_.clear();
   } catch (const Error& error) {
     if (std::exchange(refused_file_versions_, file_versions) != file_versions) {
       log_message(LogLevel::kError, "keeping the previous TLS certificates: {}", error.what());
@@ -100,7 +129,8 @@ TlsContext::ContextPointer TlsContext::load_context() const {
   ERR_clear_error();
   ContextPointer context(SSL_CTX_new(TLS_method()));
   configure_protocol(context.get());
-  if (expiries_ != nullptr) SSL_CTX_set_cert_verify_callback(context.get(), verify_and_record_expiry, expiries_);
+  (node_id_ != 0 ? enable_ticket_issuing : enable_ticket_requests)(*context);
+  SSL_CTX_set_cert_verify_callback(context.get(), verify_and_record_expiry, expiries_);
   check_openssl(SSL_CTX_load_verify_file(context.get(), files_.ca_path.c_str()) == 1,
                 "load CA certificate " + files_.ca_path.native());
   check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), files_.certificate_path.c_str()) == 1,

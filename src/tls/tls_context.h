@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
 
 #include "tls/certificate_expiries.h"
 #include "tls/openssl.h"
+#include "tls/tls_resumption.h"
 
 namespace flatlog {
 
@@ -18,6 +20,10 @@ class TlsContext {
   TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries = nullptr);
 
   SslPointer create_ssl();
+  // As create_ssl, but offers to resume the session that was stored for `recipient_id`, if it is current.
+  SslPointer create_dialing_ssl(ReplicaId recipient_id);
+  // Keeps the session of `ssl`, whose handshake is complete, if it received a ticket.
+  void store_session(const SSL& ssl, ReplicaId recipient_id);
 
   // Loads the files again if they differ from those in use. If they are invalid, logs why and keeps the previous ones
   // until a later call, since time alone can make a certificate valid. Established connections are not affected.
@@ -40,6 +46,7 @@ class TlsContext {
   std::string refused_file_versions_;  // Of the files whose refusal was last logged.
   std::mutex mutex_;
   ContextPointer context_;
+  std::map<ReplicaId, SessionPointer> sessions_;  // Verified with context_.
 };
 
 }  // namespace flatlog

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "tls/tls_resumption.h"
 
 namespace flatlog {
 namespace {
@@ -20,7 +21,6 @@ std::string describe_reason(std::string_view prefix, int reason) {
 }  // namespace
 
 void TlsHandshake::configure_context(SSL_CTX& context) {
-  // A session ticket would use the first sequence number of the write secret.
   check_openssl(SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
                     SSL_CTX_set_max_proto_version(&context, TLS1_3_VERSION) == 1 &&
                     SSL_CTX_set_ciphersuites(&context, "TLS_AES_128_GCM_SHA256") == 1 &&
@@ -29,6 +29,8 @@ void TlsHandshake::configure_context(SSL_CTX& context) {
   SSL_CTX_set_read_ahead(&context, 0);
   SSL_CTX_clear_options(&context, SSL_OP_ENABLE_KTLS);  // openssl.cnf may have set it.
   SSL_CTX_set_keylog_callback(&context, store_secret);
+  SSL_CTX_set_msg_callback(&context, observe_message);
+  SSL_CTX_clear_mode(&context, SSL_MODE_AUTO_RETRY);  // So that SSL_peek returns after a ticket.
 }
 
 TlsHandshake::TlsHandshake(SslPointer ssl, const FileDescriptor& socket, TlsSide side,
@@ -61,9 +63,32 @@ void TlsHandshake::store_secret(const SSL* ssl, const char* line) {
       size_bytes == secret.size();
 }
 
+// Each direction changes to its traffic secret after its Finished message, which OpenSSL reports after that message's
+// record headers. The stream continues the sequence numbers of later records, since it would otherwise repeat a nonce.
+void TlsHandshake::observe_message(int is_sent, int /*version*/, int content_type, const void* message,
+                                   std::size_t size_bytes, SSL* ssl, void* /*context*/) {
+  auto& handshake = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+  TlsParameters& parameters = handshake.parameters_;
+  std::uint64_t& record_count = is_sent != 0 ? parameters.write_record_count : parameters.read_record_count;
+  if (content_type == SSL3_RT_HEADER) ++record_count;
+  if (content_type != SSL3_RT_HANDSHAKE || size_bytes == 0) return;
+  const std::uint8_t message_type = *static_cast<const std::uint8_t*>(message);
+  if (message_type == SSL3_MT_FINISHED) record_count = 0;
+  handshake.has_ticket_ |= message_type == SSL3_MT_NEWSESSION_TICKET;
+}
+
+int TlsHandshake::exchange_messages() {
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) return result;
+  if (has_ticket_ || !is_ticket_negotiated(*ssl_)) return 1;
+  std::byte first_byte{};
+  const int result = SSL_peek(ssl_.get(), &first_byte, 1);
+  if (result > 0) throw_error("the remote side sent data instead of the negotiated TLS session ticket");
+  return has_ticket_ && SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ ? 1 : result;
+}
+
 std::unique_ptr<TlsStream> TlsHandshake::advance_handshake() {
   ERR_clear_error();
-  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+  if (const int result = exchange_messages(); result != 1) {
     const int error = SSL_get_error(ssl_.get(), result);
     if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) failure_ = describe_failure(error);
     return nullptr;
@@ -72,6 +97,8 @@ std::unique_ptr<TlsStream> TlsHandshake::advance_handshake() {
   if (!std::exchange(has_read_secret_, false) || !has_write_secret_ || SSL_has_pending(ssl_.get()) == 1) {
     throw_error("OpenSSL did not hand over the TLS connection at the end of the handshake");
   }
+  // Otherwise SSL_free takes the connection for a failed one, and removes its session from the cache.
+  SSL_set_shutdown(ssl_.get(), SSL_SENT_SHUTDOWN);
   TlsSecret& exported = parameters_.datagram_secret;
   check_openssl(
       SSL_export_keying_material(ssl_.get(), get_octets(exported), exported.size(), kDatagramExporterLabel.data(),

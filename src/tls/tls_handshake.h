@@ -9,8 +9,8 @@
 
 namespace flatlog {
 
-// OpenSSL's TLS 1.3 handshake on a non-blocking socket. It reads no byte beyond the handshake, so that a TlsStream
-// can continue. For threads that block SIGPIPE.
+// OpenSSL's TLS 1.3 handshake on a non-blocking socket. It reads no byte beyond the handshake and a negotiated session
+// ticket, so that a TlsStream can continue. For threads that block SIGPIPE.
 class TlsHandshake {
  public:
   // Makes the connections of `context` fit for this class.
@@ -29,9 +29,14 @@ class TlsHandshake {
   [[nodiscard]] const std::optional<std::string>& get_failure() const { return failure_; }
   // Precondition: the handshake is complete.
   [[nodiscard]] CertificateSubject get_remote_subject() const;
+  [[nodiscard]] const SSL& get_ssl() const { return *ssl_; }
 
  private:
   static void store_secret(const SSL* ssl, const char* line);
+  static void observe_message(int is_sent, int version, int content_type, const void* message, std::size_t size_bytes,
+                              SSL* ssl, void* context);
+  // Returns 1 once the handshake and its ticket are complete, and otherwise a result for SSL_get_error.
+  int exchange_messages();
   [[nodiscard]] std::string describe_failure(int error) const;
 
   SslPointer ssl_;
@@ -39,6 +44,7 @@ class TlsHandshake {
   TlsParameters parameters_;
   bool has_read_secret_ = false;
   bool has_write_secret_ = false;
+  bool has_ticket_ = false;
   std::optional<std::string> failure_;
 };
 

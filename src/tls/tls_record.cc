@@ -12,7 +12,10 @@ std::size_t get_tls_record_size(Bytes bytes) {
   return kTlsHeaderBytes + (std::to_integer<std::size_t>(bytes[3]) << 8U) + std::to_integer<std::size_t>(bytes[4]);
 }
 
-TlsTrafficKey::TlsTrafficKey(const TlsSecret& secret) : secret_(secret) { derive_key(); }
+TlsTrafficKey::TlsTrafficKey(const TlsSecret& secret, std::uint64_t sequence_number) : secret_(secret) {
+  derive_key();
+  sequence_number_ = sequence_number;
+}
 
 TlsTrafficKey::~TlsTrafficKey() {
   OPENSSL_cleanse(secret_.data(), secret_.size());

@@ -28,7 +28,7 @@ std::size_t get_tls_record_size(Bytes bytes);
 // The key and the sequence number of one direction of a connection. Only the constructor allocates.
 class TlsTrafficKey {
  public:
-  explicit TlsTrafficKey(const TlsSecret& secret);
+  explicit TlsTrafficKey(const TlsSecret& secret, std::uint64_t sequence_number = 0);
   ~TlsTrafficKey();
   TlsTrafficKey(const TlsTrafficKey&) = delete;
   TlsTrafficKey& operator=(const TlsTrafficKey&) = delete;

@@ -36,8 +36,8 @@ TlsStream::TlsStream(const FileDescriptor& socket, const TlsParameters& paramete
       output_buffer_(kOutputBufferBytes),
       max_content_bytes_(parameters.max_content_bytes),
       key_update_interval_bytes_(parameters.key_update_interval_bytes),
-      read_key_(parameters.read_secret),
-      write_key_(parameters.write_secret),
+      read_key_(parameters.read_secret, parameters.read_record_count),
+      write_key_(parameters.write_secret, parameters.write_record_count),
       datagram_secret_(parameters.datagram_secret) {}
 
 void TlsStream::enlarge_buffers() {
@@ -126,7 +126,7 @@ void TlsStream::process_alert(Bytes content) {
   fatal_alert_ = {.description = description, .is_remote = true};
 }
 
-// Section 4.6. Sessions are not resumed, so a NewSessionTicket is skipped.
+// Section 4.6. TlsHandshake has read the ticket that it requested, so a NewSessionTicket is skipped.
 void TlsStream::process_handshake_fragment(Bytes content) {
   for (std::size_t index = 0; index < content.size() && !is_input_closed_; ++index) {
     if (message_offset_ < message_prefix_.size()) {

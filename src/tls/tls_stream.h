@@ -18,6 +18,9 @@ struct TlsParameters {
   TlsSecret datagram_secret{};                          // Exported under kDatagramExporterLabel.
   std::size_t max_content_bytes = kMaxTlsContentBytes;  // Of a record that this side sends.
   std::size_t key_update_interval_bytes = 0;
+  // The records that OpenSSL has already protected with each secret.
+  std::uint64_t read_record_count = 0;
+  std::uint64_t write_record_count = 0;
 };
 
 // A TLS 1.3 connection after its handshake, over a non-blocking socket that the caller owns.
