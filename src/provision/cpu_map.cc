@@ -69,6 +69,18 @@ bool is_disk_interrupt(std::string_view line) {
                              [line](std::string_view name) { return line.find(name) != std::string_view::npos; });
 }
 
+// Returns the name that all queues of a device share, such as "nvme0q" for the line of "nvme0q3". AHCI has one queue
+// for each port, so each of its lines is a device.
+std::string get_device_name(const std::string& line) {
+  if (line.find("ahci") != std::string::npos) return line;
+  const std::string prefix = line.substr(0, line.find_last_not_of("0123456789 ") + 1);
+  return prefix.substr(prefix.rfind(' ') + 1);
+}
+
+bool is_admin_queue(std::string_view line) {
+  return line.find("nvme") != std::string_view::npos && line.ends_with("q0");
+}
+
 bool is_subset(const CpuList& cpus, const CpuList& allowed) {
   return std::ranges::all_of(cpus, [&](int cpu) { return std::ranges::binary_search(allowed, cpu); });
 }
@@ -97,19 +109,24 @@ CpuList find_disk_interrupt_cpus(std::string_view interrupts) {
   CpuList column_cpus;
   for (std::string name; header >> name;) column_cpus.push_back(std::stoi(name.substr(std::string_view("CPU").size())));
 
+  std::multimap<std::string, std::string> queue_lines;  // By device.
+  while (std::getline(lines, line)) {
+    if (is_disk_interrupt(line) && !is_admin_queue(line)) queue_lines.emplace(get_device_name(line), line);
+  }
   std::map<int, std::uint64_t> counts;
   std::uint64_t total_count = 0;
-  while (std::getline(lines, line)) {
-    if (!is_disk_interrupt(line)) continue;
-    std::istringstream fields(line.substr(line.find(':') + 1));
+  for (const auto& [device_name, queue_line] : queue_lines) {
+    // A device with several queues interrupts the submitting CPU or a neighbor. Its counts only show where the previous
+    // writer ran.
+    const bool has_fixed_cpu = queue_lines.count(device_name) == 1;
+    std::istringstream fields(queue_line.substr(queue_line.find(':') + 1));
     for (const int cpu : column_cpus) {
       std::uint64_t count = 0;
       fields >> count;
-      counts[cpu] += count;
+      if (has_fixed_cpu) counts[cpu] += count;
       total_count += count;
     }
   }
-  // A drive with one queue per CPU spreads its interrupts, and then no CPU has over a quarter.
   std::erase_if(column_cpus, [&](int cpu) { return counts[cpu] <= total_count / 4; });
   std::ranges::stable_sort(column_cpus, std::greater(), [&](int cpu) { return counts[cpu]; });
   return column_cpus;

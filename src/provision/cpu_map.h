@@ -14,7 +14,7 @@ inline constexpr std::size_t kMaxClientCpuCount = 8;
 
 struct HostCpus {
   CpuList allowed;            // The calling thread's affinity mask, ascending.
-  CpuList disk_interrupt;     // CPUs that take most of the disks' interrupts, busiest first.
+  CpuList disk_interrupt;     // CPUs of single-queue disks with over a quarter of all disk interrupts, busiest first.
   bool is_throttled = false;  // A CPU quota is below `allowed`, so spinning threads would use it up and be paused.
 };
 

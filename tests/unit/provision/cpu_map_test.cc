@@ -102,6 +102,20 @@ TEST(DiskInterruptTest, FindsTheCpuByItsColumnAndIgnoresOtherDevices) {
               ElementsAre(5));
 }
 
+TEST(DiskInterruptTest, PreviousWriterOfAMultiQueueDriveIsNoInterruptCpu) {
+  for (const std::string name : {"nvme0q", "virtio1-req.", "mpt3sas0-msix", "megasas0-msix"}) {
+    EXPECT_THAT(find_disk_interrupt_cpus("CPU0 CPU1\n 40: 3 0 PCI-MSIX 1-edge " + name + "1\n" +
+                                         " 41: 0 90000 PCI-MSIX 2-edge " + name + "2\n 42: 70 0 PCI-MSI ahci0\n"),
+                IsEmpty())
+        << name;
+  }
+}
+
+TEST(DiskInterruptTest, AdminQueueAndOtherDrivesAreNotFurtherQueues) {
+  EXPECT_THAT(find_disk_interrupt_cpus("CPU0 CPU1\n 40: 9 0 nvme0q0\n 41: 0 900 nvme0q1\n 42: 9 0 nvme1q1\n"),
+              ElementsAre(1));
+}
+
 TEST(DiskInterruptTest, EvenlySpreadInterruptsReserveNoCpu) {
   EXPECT_THAT(find_disk_interrupt_cpus("CPU0 CPU1 CPU2 CPU3\n 40: 5 5 0 0 nvme0q1\n 41: 0 0 5 5 nvme0q2\n"), IsEmpty());
   EXPECT_THAT(find_disk_interrupt_cpus(""), IsEmpty());
