@@ -25,7 +25,8 @@ with them, in 160 MB: four times the peak rate or more. A live `tail --results` 
 
 - **A snapshot below the first index.** Nodes served only their newest. A consumer that restarts just after the
   replicas' snapshots, or after `admin snapshot`, would have had none, although the log held all its entries. Nodes
-  now serve the older slot too. It is intact until the next save starts, and by then the newest is 30% of the log old.
+  now serve the older slot too. Snapshots are up to 75% of the log apart, so the entries after the older one last until
+  the newer one is about 25% old. After that a node still serves it, and the reader must ask for a newer one.
   A state file of the consumer's own was considered, but `tail` cannot know which printed lines its reader has stored,
   so the file could be ahead of the position. Archives and backups already are such files, and cover long outages.
 - **Capacities.** An archive comes without `cluster.toml`, and a consumer's file may be stale. Reserving the maximum

@@ -73,7 +73,7 @@ groups:
           summary: The entry ring is over half full.
           description: The node's disk or the quorum is slower than the load.
       - alert: FlatlogSnapshotsTooSlow
-        expr: flatlog_log_free_bytes / flatlog_log_capacity_bytes < 0.1 and flatlog_snapshot_age_seconds > 60
+        expr: flatlog_log_free_bytes / flatlog_log_capacity_bytes < 0.15 and flatlog_snapshot_age_seconds > 60
         for: 30s
         labels: {severity: critical}
         annotations:

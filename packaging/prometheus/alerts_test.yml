@@ -135,7 +135,7 @@ tests:
               description: The node's disk or the quorum is slower than the load.
   - interval: 15s
     input_series:
-      - {series: 'flatlog_log_free_bytes{job="flatlog",instance="a"}', values: 50x4 5x40}
+      - {series: 'flatlog_log_free_bytes{job="flatlog",instance="a"}', values: 50x4 13x40}
       - {series: 'flatlog_log_capacity_bytes{job="flatlog",instance="a"}', values: 100x44}
       - {series: 'flatlog_snapshot_age_seconds{job="flatlog",instance="a"}', values: 100+15x44}
     alert_rule_test:

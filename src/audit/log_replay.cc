@@ -97,7 +97,8 @@ void LogReplay::load_snapshot() {
     load_content(content);
   };
   const bool is_loaded =
-      log_ && log_->open_stream({.last_index = start_index_}, source_.node_id).download_snapshot(load_download);
+      log_ && log_->open_stream({.first_index = min_snapshot_index_, .last_index = start_index_}, source_.node_id)
+                  .download_snapshot(load_download);
   if (!is_loaded && archive_) archive_->load_snapshot(start_index_, load_content);
 }
 
@@ -119,6 +120,7 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
   try {
     return stream_->read_entries(timeout_ns).entries;
   } catch (const IndexNotRetained& error) {
+    if (select_newer_snapshot(error.get_first_available_index())) return {};
     if (archive_) open_cursor();
     const Bytes entries = archive_ ? read_archive_entries() : Bytes();
     if (entries.empty()) handle_not_retained(error);
@@ -151,6 +153,17 @@ Bytes LogReplay::read_archive_entries() {
     if (archive_entries_.empty()) throw;
   }
   return archive_entries_;
+}
+
+bool LogReplay::select_newer_snapshot(Index first_available_index) {
+  const Index min_index = std::max(first_available_index, get_applied_index() + 2) - 1;
+  if (min_index > start_index_ ||
+      !find_snapshot(log_->open_stream({.first_index = min_index, .last_index = start_index_}, source_.node_id))) {
+    return false;
+  }
+  min_snapshot_index_ = min_index;
+  is_started_ = false;
+  return true;
 }
 
 // Reports the lowest index whose result the nodes can supply: the one after their oldest usable snapshot.

@@ -41,6 +41,9 @@ class LogReplay {
   void open_cursor();
   // Returns no entries at the end of the archives.
   Bytes read_archive_entries();
+  // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node has a newer one
+  // at or below start_index, which the next call of apply_entries then loads.
+  bool select_newer_snapshot(Index first_available_index);
   // Throws, unless start_index is the index from which this cluster was restored.
   void handle_not_retained(const IndexNotRetained& cause);
 
@@ -51,6 +54,7 @@ class LogReplay {
   std::optional<ArchiveReader> archive_;
   std::optional<ArchiveCursor> cursor_;  // Set while the entries come from archive_.
   std::vector<std::byte> archive_entries_;
+  Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;
   bool is_started_ = false;
