@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 namespace flatlog {
 namespace {
@@ -25,6 +26,8 @@ DatagramChannel::DatagramChannel(LoopContext& context, ClientSession& session, c
       commands_(commands),
       queries_(queries),
       attempts_(std::min<std::size_t>(std::bit_ceil(2 * window_size), kMaxRequestSpan)) {}
+
+DatagramChannel::~DatagramChannel() { explicit_bzero(&keys_, sizeof(keys_)); }
 
 void DatagramChannel::open_channel(std::uint64_t channel_id, const Connection& connection) {
   channel_id_ = channel_id;

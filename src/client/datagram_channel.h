@@ -16,6 +16,9 @@ class DatagramChannel : public TimerNode {
   // `commands` and `queries` are the session's.
   DatagramChannel(LoopContext& context, ClientSession& session, const RequestWindow& commands,
                   const RequestWindow& queries, std::size_t window_size);
+  ~DatagramChannel();
+  DatagramChannel(const DatagramChannel&) = delete;
+  DatagramChannel& operator=(const DatagramChannel&) = delete;
 
   [[nodiscard]] ClientSession& get_session() const { return session_; }
   [[nodiscard]] bool is_open() const { return channel_id_ != 0; }

@@ -64,6 +64,8 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void flush_requests() override {
+    // The retransmission timeout starts at the send, which may be long after the last submit.
+    if (!deferred_sessions_.is_empty()) read_clock();
     while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
   }
 

@@ -12,16 +12,17 @@ constexpr std::uint32_t kReplayWindowSize = 32;
 
 // The first generation is below half of the range, so that it does not wrap.
 DatagramChannelTable::DatagramChannelTable(Arena& arena, std::size_t slot_count, std::uint64_t random_value)
-    : slots_(arena.allocate_array<Slot>(slot_count)), generation_(random_value >> (kSlotIndexBits + 1)) {
+    : slots_(arena.allocate_array<Slot>(slot_count)) {
   CHECK_LE(slot_count, std::size_t{1} << kSlotIndexBits);
+  for (Slot& slot : slots_) slot.generation = random_value >> (kSlotIndexBits + 1);
 }
 
 std::uint64_t DatagramChannelTable::open_channel(std::size_t slot_index, const Connection& connection,
                                                  std::uint32_t client_token) {
-  const std::uint64_t generation = ++generation_;
+  Slot& slot = slots_[slot_index];
+  const std::uint64_t generation = ++slot.generation;
   const std::uint64_t channel_id = generation << kSlotIndexBits | slot_index;
   const ConnectionInfo& info = connection.get_info();
-  Slot& slot = slots_[slot_index];
   slot.replay_window = std::bit_cast<std::uint64_t>(ReplayWindow{static_cast<std::uint8_t>(generation), 0, 1});
   slot.info.store({channel_id, info.identity, client_token, info.remote.host, info.local.host,
                    connection.derive_packet_keys(channel_id)});

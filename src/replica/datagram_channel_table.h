@@ -51,11 +51,11 @@ class DatagramChannelTable {
 
   struct Slot {
     Seqlock<DatagramChannelInfo> info;
+    std::uint64_t generation = 0;  // Of its latest channel. Successive ones differ in ReplayWindow::generation.
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> replay_window;
   };
 
   std::span<Slot> slots_;
-  std::atomic<std::uint64_t> generation_;
 };
 
 }  // namespace flatlog

@@ -60,6 +60,20 @@ void History::record_outcome(CommandId id, Status status, Index index, Bytes res
   observed_count_ = std::max(observed_count_, applied.result.command_count);
 }
 
+void History::record_datagram_request(Bytes payload, bool is_retransmission) {
+  const std::optional<CommandId> id = find_command_id(payload);
+  if (!id) return;
+  ++(is_retransmission ? datagram_counts_.retransmission_count : datagram_counts_.attempt_count);
+  if (is_retransmission) ++commands_[*id].retransmission_count;
+}
+
+void History::check_send_order(CommandId id, std::uint32_t send_count) const {
+  const Command& command = commands_.at(id);
+  require_property(
+      command.outcome != Status::kOk || send_count > 1 + command.retransmission_count || !command.follows_later_command,
+      "send order changed: command_id={} was applied after a later command of its session", id);
+}
+
 void History::record_read(std::uint64_t observed_count_at_start, Bytes result) {
   const StateDigest digest = load_digest(result);
   require_property(digest.command_count >= observed_count_at_start, "stale read: command_count={} expected at least {}",
@@ -111,6 +125,9 @@ void History::record_first_apply(const AppliedCommand& applied, Bytes payload) {
   }));
   require_property(copy_count >= quorum_size_, "committed without a durable majority: index={} copy_count={} of {}",
                    applied.index, copy_count, quorum_size_);
+  const auto later_command = applied_sequences_.upper_bound({applied.session_id, applied.sequence});
+  command.follows_later_command =
+      later_command != applied_sequences_.end() && later_command->first == applied.session_id;
   command.position = applied_commands_.size();
   applied_commands_.push_back(applied);
   record_checksum("payload", applied.index, compute_checksum(payload));

@@ -49,6 +49,14 @@ struct AppliedCommand {
   bool operator==(const AppliedCommand&) const = default;
 };
 
+struct DatagramCounts {
+  std::uint64_t attempt_count = 0;  // Of commands.
+  std::uint64_t retransmission_count = 0;
+  std::uint64_t preemption_count = 0;  // Of a datagram worker inside its poll.
+
+  bool operator==(const DatagramCounts&) const = default;
+};
+
 // Every record_ and check_ method throws Violation.
 class History {
  public:
@@ -62,6 +70,13 @@ class History {
   [[nodiscard]] std::vector<std::byte> get_payload(CommandId id) const;
   // The final outcome that the application saw.
   void record_outcome(CommandId id, Status status, Index index, Bytes result);
+
+  // A client put the request with `payload` into a datagram.
+  void record_datagram_request(Bytes payload, bool is_retransmission);
+  void record_preemption() { ++datagram_counts_.preemption_count; }
+  // A command that was accepted at its only attempt precedes all later commands of its session. `send_count` includes
+  // the retransmissions of that attempt.
+  void check_send_order(CommandId id, std::uint32_t send_count) const;
 
   // A read is linearizable if it includes every command that any client had observed when it started.
   [[nodiscard]] std::uint64_t get_observed_count() const { return observed_count_; }
@@ -91,6 +106,7 @@ class History {
   [[nodiscard]] const std::vector<AppliedCommand>& get_applied_commands() const { return applied_commands_; }
   [[nodiscard]] bool is_applied(CommandId id) const { return commands_.at(id).position.has_value(); }
   [[nodiscard]] std::optional<Status> get_outcome(CommandId id) const { return commands_.at(id).outcome; }
+  [[nodiscard]] const DatagramCounts& get_datagram_counts() const { return datagram_counts_; }
   [[nodiscard]] std::size_t get_leader_count() const { return leaders_.size(); }
   // The highest commit index that a replica has reported.
   [[nodiscard]] Index get_commit_index() const { return commit_index_; }
@@ -101,6 +117,8 @@ class History {
     std::size_t size_bytes = 0;
     std::optional<Status> outcome;
     std::optional<std::size_t> position;  // In applied_commands_.
+    std::uint32_t retransmission_count = 0;
+    bool follows_later_command = false;  // Of its session, in the log.
     // The (index, timestamp, replica) of each entry with this command that was ever durable.
     std::set<std::tuple<Index, Nanoseconds, ReplicaId>> durable_copies;
   };
@@ -115,6 +133,7 @@ class History {
   std::vector<Command> commands_;
   std::vector<AppliedCommand> applied_commands_;
   std::set<std::pair<SessionId, Sequence>> applied_sequences_;
+  DatagramCounts datagram_counts_;
   std::uint64_t observed_count_ = 0;
   bool is_within_fault_bound_ = true;
   bool are_log_time_jumps_allowed_ = false;

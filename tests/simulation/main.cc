@@ -26,9 +26,12 @@ void run_verbosely(const SweepOptions& options) {
   CHECK(std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ) == 0);
   for (std::uint64_t offset = 0; offset <= options.last_seed - options.first_seed; ++offset) {
     const RunSummary summary = run_random_simulation(options.first_seed + offset, true);
-    fmt::print("seed {} passed: event_count={} command_count={} leader_count={} state_checksum={:016x}\n",
-               options.first_seed + offset, summary.event_count, summary.command_count, summary.leader_count,
-               summary.state_checksum);
+    fmt::print(
+        "seed {} passed: event_count={} command_count={} leader_count={} state_checksum={:016x} "
+        "datagram_attempt_count={} retransmission_count={} preemption_count={}\n",
+        options.first_seed + offset, summary.event_count, summary.command_count, summary.leader_count,
+        summary.state_checksum, summary.datagrams.attempt_count, summary.datagrams.retransmission_count,
+        summary.datagrams.preemption_count);
   }
 }
 

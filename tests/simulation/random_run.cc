@@ -4,6 +4,7 @@
 
 #include <initializer_list>
 
+#include "simulation/datagram_fault_injector.h"
 #include "simulation/fault_injector.h"
 
 namespace flatlog {
@@ -74,7 +75,7 @@ ClusterOptions draw_cluster_options(Random& random) {
 // Open-loop traffic in bursts, from all clients.
 class Workload {
  public:
-  explicit Workload(SimulatedCluster& cluster)
+  Workload(SimulatedCluster& cluster, bool favors_datagrams)
       : scheduler_(cluster.get_scheduler()), timer_(scheduler_, [this] { submit_burst(); }) {
     Random& random = scheduler_.get_random();
     mean_gap_ns_ = draw_one_of(random, {5, 10, 30}) * kMillisecond;
@@ -82,12 +83,19 @@ class Workload {
     max_command_bytes_ = draw_one_of<std::size_t>(random, {64, 512, 2048, kMaxCommandBytes});
     query_probability_ = draw_one_of(random, {0.05, 0.2, 0.5});
     churn_probability_ = draw_one_of(random, {0.0, 0.02, 0.1});
+    std::uint32_t channel_number_limit = kDefaultChannelNumberLimit;
+    if (favors_datagrams) {
+      mean_gap_ns_ = draw_one_of(random, {1, 2, 5}) * kMillisecond;
+      max_command_bytes_ = draw_one_of(random, {64, 512, 1400});
+      churn_probability_ /= 4;
+      channel_number_limit = draw_one_of(random, {8U, 64U, kDefaultChannelNumberLimit});
+    }
     for (int count = draw_uniform(random, 1, 3); count > 0; --count) {
-      clients_.push_back(
-          &cluster.add_client({.session_count = draw_one_of(random, {1U, 2U}),
-                               .window_size = draw_one_of(random, {4U, 64U, kLargestWindowSize}),
-                               .uses_standby_connections = draw_one_of(random, {false, true}),
-                               .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond}));
+      clients_.push_back(&cluster.add_client({.session_count = draw_one_of(random, {1U, 2U}),
+                                              .window_size = draw_one_of(random, {4U, 64U, kLargestWindowSize}),
+                                              .uses_standby_connections = draw_one_of(random, {false, true}),
+                                              .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond,
+                                              .channel_number_limit = channel_number_limit}));
     }
     timer_.schedule_at(scheduler_.get_now_ns());
   }
@@ -125,7 +133,9 @@ class Workload {
 
 class RandomRun {
  public:
-  RandomRun(const ClusterOptions& options, FaultSet fault_set) : cluster_(options), workload_(cluster_) {
+  RandomRun(const ClusterOptions& options, FaultSet fault_set, bool has_datagram_faults)
+      : cluster_(options), workload_(cluster_, has_datagram_faults) {
+    if (has_datagram_faults) datagram_injector_.emplace(cluster_.get_network());
     if (cluster_.get_scheduler().draw_chance(0.4)) subscribers_.push_back(&cluster_.add_subscriber());
     injector_ = std::make_unique<FaultInjector>(cluster_, workload_.get_clients(), subscribers_, fault_set);
   }
@@ -134,12 +144,14 @@ class RandomRun {
     Scheduler& scheduler = cluster_.get_scheduler();
     if (scheduler.draw_chance(0.8)) cluster_.wait_until([this] { return cluster_.find_leader() != 0; });
     injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond);
+    datagram_injector_.reset();
     injector_->stop_faults();
     if (scheduler.draw_chance(0.4)) check_recovery_without_minority();
     check_recovery();
     const History& history = cluster_.get_history();
     const StateDigest digest = history.get_applied_commands().back().result;
-    return {scheduler.get_event_count(), digest.command_count, digest.checksum, history.get_leader_count()};
+    return {scheduler.get_event_count(), digest.command_count, digest.checksum, history.get_leader_count(),
+            history.get_datagram_counts()};
   }
 
  private:
@@ -262,6 +274,7 @@ class RandomRun {
   Workload workload_;
   std::vector<SimulatedSubscriber*> subscribers_;
   std::unique_ptr<FaultInjector> injector_;
+  std::optional<DatagramFaultInjector> datagram_injector_;
 };
 
 }  // namespace
@@ -270,7 +283,13 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   Random random(seed);
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
-  return RandomRun(options, seed < kFirstStorageFaultSeed ? FaultSet::kBasic : FaultSet::kWithStorageFaults)
+  const bool has_datagram_faults = seed >= kFirstDatagramFaultSeed;
+  const bool has_storage_faults = seed >= kFirstStorageFaultSeed && !has_datagram_faults;
+  if (has_datagram_faults) {
+    options.node.client_agent_count = draw_one_of(random, {1, 2, 3});
+    options.node.worker_preemption_probability = draw_one_of(random, {0.0, 0.005, 0.05});
+  }
+  return RandomRun(options, has_storage_faults ? FaultSet::kWithStorageFaults : FaultSet::kBasic, has_datagram_faults)
       .run_phases();
 }
 

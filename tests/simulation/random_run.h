@@ -3,13 +3,19 @@
 
 #include <cstdint>
 
+#include "simulation/history.h"
+
 namespace flatlog {
+
+// From this seed on, the runs add datagram faults, and have denser traffic that mostly fits in datagrams.
+inline constexpr std::uint64_t kFirstDatagramFaultSeed = 2'000'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;
   std::uint64_t command_count = 0;   // Applied.
   std::uint64_t state_checksum = 0;  // After the last command.
   std::uint64_t leader_count = 0;
+  DatagramCounts datagrams;
 
   bool operator==(const RunSummary&) const = default;
 };

@@ -2,8 +2,8 @@
 
 namespace flatlog {
 
-RawClient::RawClient(SimulatedCluster& cluster, ReplicaId replica_id)
-    : cluster_(cluster), endpoint_(cluster.get_network(), {.host_id = 300}) {
+RawClient::RawClient(SimulatedCluster& cluster, ReplicaId replica_id, HostId host_id)
+    : cluster_(cluster), endpoint_(cluster.get_network(), {.host_id = host_id}) {
   const auto dialer = endpoint_.create_dialer();
   dialer->start_dial(cluster.get_config().get_node(replica_id).address, Channel::kClient, replica_id);
   cluster.advance_time(kMillisecond);

@@ -16,7 +16,10 @@ class RawClient {
   };
 
   // Blocks until it is connected.
-  RawClient(SimulatedCluster& cluster, ReplicaId replica_id);
+  RawClient(SimulatedCluster& cluster, ReplicaId replica_id, HostId host_id = 300);
+
+  SimulatedEndpoint& get_endpoint() { return endpoint_; }
+  FrameConnection& get_connection() { return connection_; }
 
   void send_request(RequestType type, RequestHeader header, Bytes payload = {});
   // Sends bytes that need not be a frame, or drops them if the output buffer is full.

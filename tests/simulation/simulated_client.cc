@@ -1,8 +1,14 @@
 #include "simulation/simulated_client.h"
 
+#include "client/datagram_endpoint.h"
 #include "stream/entry_stream.h"
 
 namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kPollDelayNs = 10 * kMicrosecond;
+
+}  // namespace
 
 SimulatedClient::SimulatedClient(HostId host_id, const Config& config, SimulatedNetwork& network, History& history,
                                  const SimulatedClientOptions& options)
@@ -18,9 +24,11 @@ SimulatedClient::SimulatedClient(HostId host_id, const Config& config, Simulated
                               {.max_requests = 256,
                                .payload_pool_bytes = 128 * kKibibyte,
                                .uses_standby_connections = options.uses_standby_connections,
-                               .retransmission_timeout_ns = 4 * config.election_timeout_ns})) {
+                               .retransmission_timeout_ns = 4 * config.election_timeout_ns},
+                              options.channel_number_limit)) {
   for (std::size_t index = 0; index < options.session_count; ++index) sessions_.push_back(open_session());
   endpoint_.set_activity_callback([this] { request_poll(); });
+  endpoint_.set_datagram_observer(std::bind_front(&SimulatedClient::record_datagram, this));
   request_poll();
 }
 
@@ -75,14 +83,25 @@ SimulatedClient::Session SimulatedClient::open_session() {
 }
 
 void SimulatedClient::request_poll() {
-  poll_timer_.schedule_no_later_than(std::max(scheduler_.get_now_ns() + 10 * kMicrosecond, pause_end_ns_));
+  poll_timer_.schedule_no_later_than(std::max(scheduler_.get_now_ns() + kPollDelayNs, pause_end_ns_));
 }
 
 void SimulatedClient::poll_loop() {
   const std::span<const Completion> completions = loop_->poll(0);
   for (const Completion& completion : completions) record_completion(completion);
   if (!completions.empty()) request_poll();
-  poll_timer_.schedule_no_later_than(scheduler_.get_now_ns() + config_.heartbeat_interval_ns);
+  poll_timer_.schedule_no_later_than(scheduler_.get_now_ns() +
+                                     std::clamp(loop_->get_wait_timeout_ns(), kPollDelayNs, kSecond));
+}
+
+// The simulated cipher does not encrypt.
+void SimulatedClient::record_datagram(std::size_t socket_index, Bytes datagram) {
+  const bool is_retransmission = socket_index == static_cast<std::size_t>(DatagramEndpoint::Socket::kRetransmission);
+  Bytes body =
+      datagram.subspan(sizeof(PacketHeader), datagram.size() - sizeof(PacketHeader) - sizeof(PacketCipher::Tag));
+  for (Bytes frame; !(frame = take_packet_frame(body, sizeof(RequestHeader), kMaxRequestBytes)).empty();) {
+    history_.record_datagram_request(frame.subspan(sizeof(RequestHeader)), is_retransmission);
+  }
 }
 
 void SimulatedClient::record_completion(const Completion& completion) {
@@ -93,6 +112,7 @@ void SimulatedClient::record_completion(const Completion& completion) {
                    get_name(completion.reason));
   if (!completion.is_query) {
     history_.record_outcome(completion.token, completion.status, completion.index, completion.get_result());
+    history_.check_send_order(completion.token, completion.attempt_count);
     return;
   }
   const Query& query = queries_.at(completion.token);

@@ -18,6 +18,7 @@ struct SimulatedClientOptions {
   std::uint32_t window_size = 64;
   bool uses_standby_connections = true;
   Nanoseconds request_timeout_ns = 20 * kSecond;
+  std::uint32_t channel_number_limit = kDefaultChannelNumberLimit;
 };
 
 // Polls one EventLoop whenever it may have work. No method blocks.
@@ -55,6 +56,7 @@ class SimulatedClient {
   Session open_session();
   void request_poll();
   void poll_loop();
+  void record_datagram(std::size_t socket_index, Bytes datagram);
   void record_completion(const Completion& completion);
 
   HostId host_id_;

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "base/logging.h"
+#include "simulation/preemptible_agent.h"
 #include "support/fiber.h"
 
 namespace flatlog {
@@ -49,6 +50,7 @@ struct SimulatedNode::Process {
   ProcessStatistics statistics;
   Replica replica;
   std::vector<AgentThread> agents;  // Empty until the replica has recovered.
+  std::list<PreemptibleAgent> preemptible_agents;
   std::list<Fiber> fibers;
   Nanoseconds pause_end_ns = 0;
   Nanoseconds next_status_time_ns = 0;
@@ -117,12 +119,32 @@ void SimulatedNode::start_threads() {
   const ReplicaAgents& agents = process_->replica.get_agents();
   process_->agents = {{agents.sequencer}, {agents.log_writer}};
   for (Agent* agent : agents.client_agents) process_->agents.push_back({agent});
-  for (Agent* agent : agents.datagram_workers) process_->agents.push_back({agent});
   for (Agent* agent : agents.peer_agents) process_->agents.push_back({agent});
   for (const NamedTask& named : agents.tasks) {
     process_->fibers.emplace_back(scheduler_, [this, &task = *named.task] { run_task(task); });
   }
+  for (Agent* agent : agents.datagram_workers) {
+    if (environment_.options.worker_preemption_probability > 0) {
+      start_preemptible_worker(*agent);
+    } else {
+      process_->agents.push_back({agent});
+    }
+  }
   request_poll();
+}
+
+void SimulatedNode::start_preemptible_worker(Agent& worker) {
+  PreemptibleAgent& agent = process_->preemptible_agents.emplace_back(worker, scheduler_, clock_);
+  process_->agents.push_back({&agent});
+  process_->fibers.emplace_back(scheduler_, [this, &agent] { agent.run_polls([this] { request_poll(); }); });
+  environment_.network.set_preemption_hook(id_, [this] {
+    if (std::ranges::none_of(process_->preemptible_agents, &PreemptibleAgent::is_executing) ||
+        !scheduler_.draw_chance(environment_.options.worker_preemption_probability)) {
+      return;
+    }
+    environment_.history.record_preemption();
+    scheduler_.sleep_for(256 * kMillisecond >> draw_uniform(scheduler_.get_random(), 0, 14));
+  });
 }
 
 void SimulatedNode::run_task(Task& task) {

@@ -17,6 +17,7 @@ struct NodeOptions {
   std::size_t peer_agent_count = 1;
   Nanoseconds max_poll_delay_ns = 20 * kMicrosecond;  // From new work to the next round of polls.
   double poll_skip_probability = 0;                   // That an agent sits out a round.
+  double worker_preemption_probability = 0;           // That a datagram worker stops at a step inside its poll.
   Nanoseconds max_timer_slack_ns = kMillisecond;      // Added to the sleeps of tasks.
   bool is_alone_on_host = false;
   SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
@@ -102,6 +103,7 @@ class SimulatedNode {
 
   void start_threads();
   void run_task(Task& task);
+  void start_preemptible_worker(Agent& worker);
   // Calls `work`, and schedules the process's exit if it throws an Error or a SimulatedCrash.
   template <typename Work>
   bool run_guarded(const Work& work);

@@ -26,6 +26,7 @@ std::size_t SimulatedDatagramSockets::receive_datagrams(std::size_t socket_index
     copy_bytes(datagram.bytes, bytes.first(datagram.bytes.size()));
     datagram.remote = packets.front().source;
   }
+  if (!packets.empty()) endpoint_.notify_activity();  // Readiness is level-triggered.
   if (count > 0) network_.run_preemption_hook(host_id_);
   return count;
 }
@@ -35,6 +36,7 @@ void SimulatedDatagramSockets::send_datagrams(std::size_t socket_index, std::spa
   const NetworkConditions& conditions = network_.conditions_;
   Scheduler& scheduler = network_.scheduler_;
   for (const Datagram& datagram : datagrams) {
+    if (endpoint_.datagram_observer_) endpoint_.datagram_observer_(socket_index, datagram.bytes);
     const IpEndpoint remote = remote_.value_or(datagram.remote);
     const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(remote.host)));
     if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) continue;

@@ -150,6 +150,9 @@ class SimulatedEndpoint final : public Network {
 
   // `callback` runs when input, buffer space, a connection or a dial result arrives. It must not block.
   void set_activity_callback(std::function<void()> callback) { activity_callback_ = std::move(callback); }
+  // `observer` sees each datagram that this process sends, including those that are lost.
+  using DatagramObserver = std::function<void(std::size_t socket_index, Bytes datagram)>;
+  void set_datagram_observer(DatagramObserver observer) { datagram_observer_ = std::move(observer); }
 
  private:
   friend class SimulatedDatagramSockets;
@@ -171,6 +174,7 @@ class SimulatedEndpoint final : public Network {
   std::vector<SimulatedListener*> listeners_;
   std::map<Channel, std::size_t> accepted_counts_;
   std::function<void()> activity_callback_;
+  DatagramObserver datagram_observer_;
 };
 
 }  // namespace flatlog

@@ -1,0 +1,215 @@
+// The client library's side of docs/datagram-protocol.md, against real replicas.
+#include <gmock/gmock.h>
+
+#include "io/packet.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kLargestDatagramCommandBytes = 1328;
+
+class DatagramClientScenario : public Scenario {
+ protected:
+  struct SentPacket {
+    PacketHeader header;
+    std::size_t size_bytes = 0;
+  };
+
+  // Returns with an open channel and a measured response time.
+  void start_client(const SimulatedClientOptions& options = {}) {
+    ClusterOptions cluster_options{.replica_count = 3, .node = {.client_agent_count = 2}};
+    cluster_options.config.queue_size_bytes = cluster_options.config.ring_size_bytes = 256 * kKibibyte;
+    cluster_options.config.segment_size_bytes = 512 * kKibibyte;
+    start_cluster(cluster_options);
+    client_ = &get_cluster().add_client(options);
+    get_network().set_datagram_filter([this](HostId source, HostId destination, Bytes bytes) {
+      if (destination == client_->get_host_id()) return !take_drop(dropped_reply_count_);
+      if (source != client_->get_host_id()) return true;
+      sent_packets_.push_back({load_struct<PacketHeader>(bytes), bytes.size()});
+      return !take_drop(dropped_request_count_);
+    });
+    advance_time(100 * kMillisecond);
+    for (int count = 0; count < 20; ++count) commit_batch(1);
+    sent_packets_.clear();
+  }
+
+  std::vector<CommandId> submit_batch(std::size_t count, std::size_t size_bytes = 64) {
+    std::vector<CommandId> ids(count);
+    for (CommandId& id : ids) id = client_->submit_command(size_bytes);
+    return ids;
+  }
+
+  void expect_commits(const std::vector<CommandId>& ids) {
+    for (const CommandId id : ids) EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+  }
+
+  // Returns how many of the commands were sent in datagrams.
+  std::uint64_t commit_batch(std::size_t count, std::size_t size_bytes = 64) {
+    const std::uint64_t previous_count = get_history().get_datagram_counts().attempt_count;
+    expect_commits(submit_batch(count, size_bytes));
+    return get_history().get_datagram_counts().attempt_count - previous_count;
+  }
+
+  // Returns how many full packets the client sends before any reply can arrive.
+  std::size_t measure_congestion_window() {
+    sent_packets_.clear();
+    const std::vector<CommandId> ids = submit_batch(30, kLargestDatagramCommandBytes);
+    advance_time(30 * kMicrosecond);
+    const std::size_t packet_count = sent_packets_.size();
+    expect_commits(ids);
+    return packet_count;
+  }
+
+  SimulatedClient* client_ = nullptr;
+  std::vector<SentPacket> sent_packets_;
+  // The next packets to drop.
+  std::size_t dropped_request_count_ = 0;
+  std::size_t dropped_reply_count_ = 0;
+
+ private:
+  static bool take_drop(std::size_t& count) { return count > 0 && count-- > 0; }
+};
+
+TEST_F(DatagramClientScenario, DeferredCommandsShareOnePacket) {
+  start_client();
+  EXPECT_EQ(commit_batch(10), 10);
+  ASSERT_FALSE(sent_packets_.empty());
+  EXPECT_EQ(sent_packets_[0].size_bytes,
+            sizeof(PacketHeader) + 10 * (sizeof(RequestHeader) + 64) + sizeof(PacketCipher::Tag));
+}
+
+TEST_F(DatagramClientScenario, LostRequestOrReplyCostsOneRetransmission) {
+  start_client();
+  for (std::size_t* dropped_count : {&dropped_request_count_, &dropped_reply_count_}) {
+    sent_packets_.clear();
+    *dropped_count = 1;
+    const CommandId id = client_->submit_command();
+    advance_time(3 * kMillisecond);
+    EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+    ASSERT_EQ(sent_packets_.size(), 2);
+    EXPECT_EQ(sent_packets_[1].header.min_request_number, sent_packets_[0].header.min_request_number);
+    EXPECT_GT(sent_packets_[1].header.packet_number, sent_packets_[0].header.packet_number);
+  }
+}
+
+TEST_F(DatagramClientScenario, LossOfTheFirstPacketKeepsTheSendOrder) {
+  start_client();
+  dropped_request_count_ = 1;
+  const std::vector<CommandId> ids = submit_batch(5, kLargestDatagramCommandBytes);
+  expect_commits(ids);
+  std::vector<CommandId> applied_ids;
+  for (const AppliedCommand& applied : std::span(get_history().get_applied_commands()).last(ids.size())) {
+    applied_ids.push_back(applied.id);
+  }
+  EXPECT_EQ(applied_ids, ids);
+}
+
+TEST_F(DatagramClientScenario, PauseOfTheLeaderCausesFewRetransmissions) {
+  start_client();
+  get_node(1).pause_process(40 * kMillisecond);
+  const std::vector<CommandId> ids = submit_batch(8, kLargestDatagramCommandBytes);
+  advance_time(40 * kMillisecond);
+  EXPECT_THAT(sent_packets_.size() - ids.size(), testing::AllOf(testing::Ge(2), testing::Le(5)));
+  expect_commits(ids);
+  EXPECT_EQ(commit_batch(1), 1);
+}
+
+TEST_F(DatagramClientScenario, CongestionWindowGrowsToItsLimitAndIsHalvedByATimeout) {
+  start_client();
+  EXPECT_EQ(measure_congestion_window(), 10);
+  std::size_t packet_count = 0;
+  for (int round = 0; round < 40; ++round) packet_count = std::max(packet_count, measure_congestion_window());
+  EXPECT_EQ(packet_count, 24);
+  for (const std::size_t max_count : {12, 7, 4, 3, 2, 2}) {
+    dropped_request_count_ = 1;
+    commit_batch(1);
+    sent_packets_.clear();
+    const std::vector<CommandId> ids = submit_batch(max_count + 1, kLargestDatagramCommandBytes);
+    advance_time(30 * kMicrosecond);
+    EXPECT_THAT(sent_packets_.size(), testing::AllOf(testing::Ge(2), testing::Le(max_count)));
+    expect_commits(ids);
+  }
+}
+
+TEST_F(DatagramClientScenario, OversizedAndBulkCommandsUseTheConnection) {
+  start_client();
+  EXPECT_EQ(commit_batch(1, kLargestDatagramCommandBytes), 1);
+  EXPECT_EQ(sent_packets_.at(0).size_bytes, kMaxDatagramBytes);
+  EXPECT_EQ(commit_batch(1, kLargestDatagramCommandBytes + 1), 0);
+  EXPECT_EQ(commit_batch(32), 32);
+  EXPECT_EQ(commit_batch(33), 0);
+  EXPECT_EQ(commit_batch(1), 1);
+}
+
+TEST_F(DatagramClientScenario, OversizedCommandWaitsForALostDatagram) {
+  start_client();
+  dropped_request_count_ = 2;
+  const std::vector<CommandId> ids = {client_->submit_command(), client_->submit_command(kMaxCommandBytes)};
+  expect_commits(ids);
+  EXPECT_EQ(get_history().get_applied_commands().back().id, ids.back());
+}
+
+TEST_F(DatagramClientScenario, BlockedDatagramsFallBackToTheConnectionAndReturn) {
+  start_client();
+  for (std::size_t* dropped_count : {&dropped_request_count_, &dropped_reply_count_}) {
+    *dropped_count = SIZE_MAX;
+    const CommandId id = client_->submit_command();
+    advance_time(250 * kMillisecond);
+    EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+    EXPECT_EQ(commit_batch(1), 0);
+    *dropped_count = 0;
+    advance_time(1100 * kMillisecond);
+    EXPECT_EQ(commit_batch(1), 1);
+  }
+}
+
+TEST_F(DatagramClientScenario, UnansweredPingsCostNoTimeAndBackOff) {
+  dropped_request_count_ = SIZE_MAX;
+  start_client();
+  const CommandId id = client_->submit_command();
+  advance_time(2 * kMillisecond);
+  EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+  advance_time(10 * kSecond);
+  EXPECT_THAT(sent_packets_.size(), testing::AllOf(testing::Ge(1), testing::Le(5)));
+  EXPECT_THAT(sent_packets_, testing::Each(testing::Field(&SentPacket::size_bytes, kMaxDatagramBytes)));
+  dropped_request_count_ = 0;
+  advance_time(30 * kSecond);
+  EXPECT_EQ(commit_batch(1), 1);
+}
+
+// The datagram waits in the socket of a paused leader, and the retry on the connection is never answered.
+TEST_F(DatagramClientScenario, AbandonedDatagramIsNeverReportedAsRefused) {
+  start_client({.request_timeout_ns = 220 * kMillisecond});
+  get_node(1).pause_process(kSecond);
+  crash_nodes({2, 3});
+  EXPECT_EQ(wait_for_outcome(client_->submit_command()), Status::kOutcomeUnknown);
+}
+
+TEST_F(DatagramClientScenario, ExhaustedChannelIsReplaced) {
+  start_client({.channel_number_limit = 8});
+  std::uint64_t datagram_count = 0;
+  for (int count = 0; count < 40; ++count) datagram_count += commit_batch(1);
+  EXPECT_GE(datagram_count, 30);
+  std::set<std::uint64_t> channel_ids;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> nonces;
+  for (const SentPacket& packet : sent_packets_) {
+    channel_ids.insert(packet.header.channel_id);
+    EXPECT_TRUE(nonces.emplace(packet.header.channel_id, packet.header.packet_number).second);
+    EXPECT_LE(packet.header.packet_number, 10);
+  }
+  EXPECT_GE(channel_ids.size(), 5);
+}
+
+TEST_F(DatagramClientScenario, NewLeaderGetsAChannel) {
+  start_client();
+  const std::vector<CommandId> ids = submit_batch(4);
+  advance_time(200 * kMicrosecond);
+  crash_nodes({1});
+  expect_commits(ids);
+  advance_time(100 * kMillisecond);
+  EXPECT_EQ(commit_batch(1), 1);
+}
+
+}  // namespace
+}  // namespace flatlog
