@@ -58,10 +58,10 @@ get_job_count() {
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((memory_gib < 1 ? 1 : memory_gib < core_count ? memory_gib : core_count))}"
 }
 
-# Configures and builds the CMake preset $1 with its tests, and runs them. A test may start several threads
-# or processes, so each gets two cores.
+# Configures and builds the CMake preset $1 with its tests, and runs them. $2 may name a build and test preset that
+# selects some of them. A test may start several threads or processes, so each gets two cores.
 test_preset() {
   cmake --preset "$1" --log-level=WARNING > /dev/null
-  cmake --build --preset "$1" --parallel "$(get_job_count)"
-  ctest --preset "$1" --parallel "$((($(get_job_count) + 1) / 2))"
+  cmake --build --preset "${2:-$1}" --parallel "$(get_job_count)"
+  ctest --preset "${2:-$1}" --parallel "$((($(get_job_count) + 1) / 2))"
 }

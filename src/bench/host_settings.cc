@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "disk/linux_disk.h"
+#include "net/udp_sockets.h"
 #include "os/host_resources.h"
 
 namespace flatlog::bench {
@@ -56,7 +57,8 @@ HostSettings read_host_settings(const std::filesystem::path& directory) {
           .forced_unit_access = device.empty() ? "" : read_first_line(device / "queue/fua"),
           .is_volatile_storage = is_volatile_storage(directory),
           .max_descriptors = get_hard_limit(RLIMIT_NOFILE),
-          .max_locked_bytes = get_hard_limit(RLIMIT_MEMLOCK)};
+          .max_locked_bytes = get_hard_limit(RLIMIT_MEMLOCK),
+          .max_receive_buffer_bytes = read_first_line("/proc/sys/net/core/rmem_max")};
 }
 
 std::vector<SettingCheck> check_host_settings(const HostSettings& settings) {
@@ -88,6 +90,12 @@ std::vector<SettingCheck> check_host_settings(const HostSettings& settings) {
       make_check("locked memory compaction", settings.compacts_locked_memory,
                  settings.compacts_locked_memory.empty() || settings.compacts_locked_memory == "0",
                  "It causes page faults on hot threads. Run `sysctl vm.compact_unevictable_allowed=0`."),
+      make_check(
+          "socket receive buffer", settings.max_receive_buffer_bytes,
+          settings.max_receive_buffer_bytes.empty() ||
+              std::stoull(settings.max_receive_buffer_bytes) >= UdpSockets::kBufferBytes,
+          fmt::format("A short stall overflows it, and clients must retransmit. Run `sysctl net.core.rmem_max={}`.",
+                      UdpSockets::kBufferBytes)),
       make_check("descriptor limit", fmt::to_string(settings.max_descriptors),
                  settings.max_descriptors >= kMinDescriptorCount,
                  "It limits the connections of a process. Raise `ulimit -Hn`, or LimitNOFILE under systemd."),

@@ -23,6 +23,7 @@ struct HostSettings {
   bool is_volatile_storage = false;
   std::uint64_t max_descriptors = 0;
   std::uint64_t max_locked_bytes = 0;
+  std::string max_receive_buffer_bytes;
 };
 
 // Changes nothing. `directory` exists.

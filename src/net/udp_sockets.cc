@@ -13,8 +13,6 @@
 namespace flatlog {
 namespace {
 
-// The kernel limits both to net.core.rmem_max and wmem_max.
-constexpr int kBufferBytes = 4 * kMebibyte;
 constexpr std::size_t kIpv4Offset = 12;  // In an IpAddress.
 
 union InternetAddress {

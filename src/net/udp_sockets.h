@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/units.h"
 #include "io/datagram.h"
 #include "os/file_descriptor.h"
 
@@ -15,6 +16,9 @@ IpEndpoint convert_to_endpoint(const sockaddr& address);
 
 class UdpSockets final : public DatagramSockets {
  public:
+  // Of each direction. The kernel limits them to net.core.rmem_max and wmem_max.
+  static constexpr std::uint32_t kBufferBytes = 4 * kMebibyte;
+
   // Binds to the address and port number of `tcp_socket`. The kernel gives each sender's datagrams to one of the
   // sockets. Returns null, with a warning, if the port is in use.
   static std::unique_ptr<UdpSockets> bind_beside(int tcp_socket, std::size_t socket_count);

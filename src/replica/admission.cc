@@ -20,7 +20,7 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
       state_(state),
       replies_(replies),
       storage_statistics_(replica.storage.get_statistics()),
-      orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes),
+      orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes, queues.repeat_count),
       evictor_(state.get_sessions(), 2 * replica.config.election_timeout_ns, replica.config.session_timeout_ns, arena) {
 }
 

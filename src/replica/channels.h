@@ -7,6 +7,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/counter.h"
 #include "base/record_queue.h"
 #include "base/seqlock.h"
 #include "io/network.h"
@@ -77,6 +78,7 @@ struct ClientQueues {
   std::vector<ClientChannel*> channels;
   std::vector<RecordQueue*> requests;  // Of the channels and of the datagram workers.
   SharedReplyQueue& datagram_replies;
+  Counter& repeat_count;               // Further copies of datagram requests.
   std::size_t channel_slot_count = 0;  // Of the DatagramChannelTable.
 };
 

@@ -245,6 +245,7 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
   const Bytes payload = frame.subspan(sizeof(RequestHeader));
   const RequestType type{request.frame.type};
   const RequestRule rule = get_request_rule(type);
+  if (type == RequestType::kCommand || type == RequestType::kQuery) request_count_.add();
   if (!rule.is_known || payload.size() != rule.payload_size_bytes.value_or(payload.size())) {
     answer_request(slot, request, Status::kInvalidRequest, Reason::kMalformedFrame);
   } else if (rule.needs_admin && !slot.is_admin) {

@@ -40,6 +40,7 @@ class ClientAgent final : public Agent {
 
   [[nodiscard]] ClientChannel& get_channel() { return channel_; }
   [[nodiscard]] const ReplyCounters& get_reply_counters() const { return reply_counters_; }
+  [[nodiscard]] std::uint64_t get_request_count() const { return request_count_.get(); }
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count_.load(std::memory_order_relaxed); }
 
  private:
@@ -115,6 +116,7 @@ class ClientAgent final : public Agent {
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;
   ReplyCounters reply_counters_;
+  Counter request_count_;                                               // Commands and queries.
   alignas(kCacheLineBytes) std::atomic<Nanoseconds> next_poll_ns_ = 0;  // For has_work.
 };
 

@@ -17,7 +17,9 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
                 worker_count * ClientAgent::get_slot_count(get_connections_per_agent(replica.config, worker_count)),
                 random_seed),
       datagram_replies_(arena, replica.config.queue_size_bytes / sizeof(DatagramReply)),
-      queues_{.datagram_replies = datagram_replies_, .channel_slot_count = channels_.get_slot_count()} {
+      queues_{.datagram_replies = datagram_replies_,
+              .repeat_count = repeat_count_,
+              .channel_slot_count = channels_.get_slot_count()} {
   const ClientAgent::SharedParts shared{status, admitted_connection_count_, sockets_ == nullptr ? nullptr : &channels_};
   const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
   for (std::uint32_t index = 0; index < worker_count; ++index) {
@@ -37,6 +39,13 @@ std::size_t ClientService::count_connections() const {
   std::size_t count = 0;
   for (const auto& agent : client_agents_) count += agent->get_connection_count();
   return count;
+}
+
+RequestCounts ClientService::count_requests() const {
+  RequestCounts counts{.repeat_count = repeat_count_.get()};
+  for (const auto& agent : client_agents_) counts.connection_count += agent->get_request_count();
+  for (const auto& worker : workers_) counts.datagram_count += worker->get_request_count();
+  return counts;
 }
 
 ReplyCounts ClientService::count_replies() const {

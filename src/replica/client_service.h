@@ -21,6 +21,7 @@ class ClientService {
 
   // ---- Any thread ----
   [[nodiscard]] std::size_t count_connections() const;
+  [[nodiscard]] RequestCounts count_requests() const;
   [[nodiscard]] ReplyCounts count_replies() const;
 
  private:
@@ -35,6 +36,7 @@ class ClientService {
   std::unique_ptr<DatagramSockets> sockets_;
   DatagramChannelTable channels_;
   SharedReplyQueue datagram_replies_;
+  Counter repeat_count_;
   std::atomic<std::size_t> admitted_connection_count_ = 0;
   std::vector<std::unique_ptr<ClientAgent>> client_agents_;
   std::vector<std::unique_ptr<DatagramWorker>> workers_;

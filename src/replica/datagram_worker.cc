@@ -88,6 +88,7 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
   if ((type != RequestType::kCommand && type != RequestType::kQuery) || request.frame.reserved >= kMaxRequestSpan) {
     return;
   }
+  request_count_.add();
   const Bytes payload = frame.subspan(sizeof(RequestHeader));
   auto* record = requests_.emplace_record<RequestRecord>(payload);
   if (record == nullptr) return;

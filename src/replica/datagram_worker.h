@@ -37,6 +37,7 @@ class DatagramWorker final : public Agent {
 
   [[nodiscard]] RecordQueue& get_request_queue() { return requests_; }
   [[nodiscard]] const ReplyCounters& get_reply_counters() const { return reply_counters_; }
+  [[nodiscard]] std::uint64_t get_request_count() const { return request_count_.get(); }
 
  private:
   std::size_t receive_requests(std::size_t socket_index, Nanoseconds now_ns);
@@ -65,6 +66,7 @@ class DatagramWorker final : public Agent {
   std::uint64_t packet_number_;  // Its top byte is index_, so that no two workers use one nonce.
   std::size_t receive_batch_size_ = 1;
   ReplyCounters reply_counters_;
+  Counter request_count_;  // Commands and queries.
 };
 
 }  // namespace flatlog

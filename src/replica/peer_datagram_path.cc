@@ -6,6 +6,8 @@ namespace {
 // Fewer than a socket buffer of Linux's default size holds.
 constexpr std::uint64_t kMaxUnacknowledgedCount = 128;
 constexpr int kUnansweredHeartbeatCount = 3;
+// Of packets that yield no frame, so that a stream of invalid ones cannot stop the agent's other work.
+constexpr std::size_t kMaxReceivesPerCall = 16;
 // The circuit breaker (RFC 8084): after this many losses within a period, the connection's congestion control applies.
 constexpr std::uint32_t kMaxLossesPerPeriod = 8;
 constexpr std::uint64_t kPeriodPacketCount = 256;
@@ -111,8 +113,8 @@ void PeerDatagramPath::send_packets(Nanoseconds now_ns) {
 // ---- Receiving ----
 
 Bytes PeerDatagramPath::peek_frame(bool reads_socket, Nanoseconds now_ns) {
-  for (;;) {
-    if (!has_packet() && !(reads_socket && receive_packet(now_ns))) return {};
+  for (std::size_t receive_count = 0;;) {
+    if (!has_packet() && !(reads_socket && ++receive_count <= kMaxReceivesPerCall && receive_packet(now_ns))) return {};
     const Bytes frame = flatlog::peek_frame(state_.unread_frames, sizeof(PeerHeader), kMaxPeerFrameBytes).frame;
     const bool is_due = static_cast<std::int32_t>(state_.received_stream_bytes - state_.required_stream_bytes) >= 0;
     if (!frame.empty() && is_due) return frame;

@@ -17,7 +17,8 @@ class PeerDatagramPath {
   // `cipher` is null without TLS.
   PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena);
 
-  // Starts again with `connection`, which may be null and must stay open until the next call.
+  // Starts again with `connection`, which may be null and must stay open until the next call. Packet numbers restart,
+  // so attaching one connection twice would repeat its nonces.
   void attach_connection(Connection* connection);
 
   // Returns false, having sent nothing, if the caller must write the frames to the connection instead.

@@ -172,6 +172,7 @@ ReplicaMetrics Replica::get_metrics() const {
           .details = get_details(),
           .commit_latency = &parts_->sequencer->get_commit_latency(),
           .storage = &parts_->storage->get_statistics(),
+          .request_counts = parts_->clients.count_requests(),
           .reply_counts = parts_->clients.count_replies(),
           .connection_count = parts_->clients.count_connections(),
           .subscriber_count = parts_->stream_server.get_subscriber_count()};

@@ -51,6 +51,7 @@ struct ReplicaMetrics {
   StatusDetails details;
   const LatencyCounters* commit_latency = nullptr;
   const StorageStatistics* storage = nullptr;
+  RequestCounts request_counts;
   ReplyCounts reply_counts{};
   std::uint64_t connection_count = 0;
   std::uint64_t subscriber_count = 0;

@@ -11,6 +11,13 @@ template <typename T>
 using ReplyTable = std::array<std::array<T, 32>, 8>;  // By Status, then by Reason.
 using ReplyCounts = ReplyTable<std::uint64_t>;
 
+// The commands and queries that a replica has received.
+struct RequestCounts {
+  std::uint64_t connection_count = 0;
+  std::uint64_t datagram_count = 0;
+  std::uint64_t repeat_count = 0;  // Of those in datagrams.
+};
+
 // The replies that one agent sent to commands, queries and session requests.
 class ReplyCounters {
  public:

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/counter.h"
 #include "replica/channels.h"
 #include "replica/datagram_channel_table.h"
 
@@ -18,8 +19,9 @@ class RequestOrderer {
     kHeld,    // It is stored, or it belongs to a closed channel.
   };
 
-  RequestOrderer(Arena& arena, std::size_t channel_slot_count, std::size_t buffer_size_bytes)
-      : channels_(arena.allocate_array<ChannelOrder>(channel_slot_count)),
+  RequestOrderer(Arena& arena, std::size_t channel_slot_count, std::size_t buffer_size_bytes, Counter& repeat_count)
+      : repeat_count_(repeat_count),
+        channels_(arena.allocate_array<ChannelOrder>(channel_slot_count)),
         buffer_(arena.allocate_array<std::byte>(buffer_size_bytes)),
         index_(arena.allocate_array<HeldRequest>(std::bit_ceil(buffer_size_bytes / sizeof(RequestRecord)))) {}
 
@@ -34,7 +36,10 @@ class RequestOrderer {
       order = {requester.connection_token};
     }
     order.next_number = std::max(order.next_number, requester.request_number - requester.request_number_offset);
-    if (requester.request_number < order.next_number) return Position::kRepeat;
+    if (requester.request_number < order.next_number) {
+      repeat_count_.add();
+      return Position::kRepeat;
+    }
     if (requester.request_number == order.next_number) {
       ++order.next_number;
       return Position::kNext;
@@ -91,6 +96,7 @@ class RequestOrderer {
     write_position_ += round_up(record.size(), alignof(RequestRecord));
   }
 
+  Counter& repeat_count_;
   std::span<ChannelOrder> channels_;
   MutableBytes buffer_;
   std::span<HeldRequest> index_;  // Direct-mapped.

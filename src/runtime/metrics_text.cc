@@ -102,6 +102,11 @@ void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
 }
 
 void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
+  writer.start_family("requests_total", "counter", "Commands and queries received, retransmissions included.");
+  writer.add_sample(format_label("transport", "tcp"), metrics.request_counts.connection_count);
+  writer.add_sample(format_label("transport", "udp"), metrics.request_counts.datagram_count);
+  writer.add_counter("repeated_datagram_requests_total", metrics.request_counts.repeat_count,
+                     "Further copies of requests in datagrams, after a lost or late reply.");
   writer.start_family("replies_total", "counter", "Replies to clients, by status and reason.");
   for (std::size_t status = 0; status <= static_cast<std::size_t>(Status::kInvalidRequest); ++status) {
     for (std::size_t reason = 0; reason < metrics.reply_counts[status].size(); ++reason) {

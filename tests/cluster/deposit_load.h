@@ -17,8 +17,9 @@ class DepositLoad {
  public:
   static constexpr ledger::AccountId kAccountId = 1000;
 
-  explicit DepositLoad(const TestCluster& cluster)
-      : client_(cluster.get_config_path()),
+  explicit DepositLoad(const TestCluster& cluster, std::uint32_t window_size = 64)
+      : window_size_(window_size),
+        client_(cluster.get_config_path()),
         thread_([this](const std::stop_token& stop_token) { run_load(stop_token); }) {}
 
   void wait_for_acknowledgements(std::uint64_t additional_count) const {
@@ -34,12 +35,10 @@ class DepositLoad {
   }
 
  private:
-  static constexpr std::uint32_t kWindowSize = 64;
-
   void run_load(const std::stop_token& stop_token) {
     const std::unique_ptr<EventLoop> loop =
-        client_.create_event_loop({.max_requests = kWindowSize, .payload_pool_bytes = kMebibyte});
-    const SessionHandle session = loop->open_session({.window_size = kWindowSize});
+        client_.create_event_loop({.max_requests = window_size_, .payload_pool_bytes = kMebibyte});
+    const SessionHandle session = loop->open_session({.window_size = window_size_});
     std::array<std::byte, ledger::kMaxRequestBytes> command{};
     ledger::encode_request({.operation = ledger::Operation::kDeposit, .account_id = kAccountId, .amount = 1}, command);
     std::size_t unfinished_count = 0;
@@ -58,6 +57,7 @@ class DepositLoad {
     loop->close_all_sessions(kTimeoutNs);
   }
 
+  std::uint32_t window_size_;
   Client client_;
   std::atomic<std::uint64_t> acknowledged_count_ = 0;
   std::jthread thread_;

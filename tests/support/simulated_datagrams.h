@@ -20,6 +20,12 @@ inline IpEndpoint get_ip_endpoint(const EndpointOptions& options) {
   return {get_ip_address(options.host_id), options.address ? options.address->port : std::uint16_t{0}};
 }
 
+inline PacketKey get_simulated_key(std::uint64_t channel_id, HostId sender_id) {
+  PacketKey key;
+  store_struct(key.key, std::array<std::uint64_t, 2>{channel_id, sender_id});
+  return key;
+}
+
 class SimulatedDatagramSockets final : public DatagramSockets {
  public:
   // The sockets share `port`. If it is 0, each has a port of its own.

@@ -28,6 +28,8 @@ class SimulatedSocket;
 
 using HostId = std::uint32_t;
 
+inline constexpr std::uint16_t kFirstEphemeralPort = 32769;  // Of each process.
+
 // May change at any time.
 struct NetworkConditions {
   Nanoseconds min_delay_ns = 20 * kMicrosecond;  // One way.
@@ -170,7 +172,7 @@ class SimulatedEndpoint final : public Network {
   SimulatedNetwork& network_;
   EndpointOptions options_;
   bool is_listening_ = false;
-  std::uint16_t last_ephemeral_port_ = 32768;
+  std::uint16_t last_ephemeral_port_ = kFirstEphemeralPort - 1;
   std::vector<SimulatedListener*> listeners_;
   std::map<Channel, std::size_t> accepted_counts_;
   std::function<void()> activity_callback_;

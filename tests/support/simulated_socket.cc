@@ -109,10 +109,7 @@ void SimulatedSocket::send_frames(Bytes bytes) {
 }
 
 PacketKeys SimulatedSocket::derive_packet_keys(std::uint64_t channel_id) const {
-  PacketKeys keys;
-  store_struct(keys.sending.key, std::array<std::uint64_t, 2>{channel_id, host_id_});
-  store_struct(keys.receiving.key, std::array<std::uint64_t, 2>{channel_id, remote_host_id_});
-  return keys;
+  return {get_simulated_key(channel_id, host_id_), get_simulated_key(channel_id, remote_host_id_)};
 }
 
 void SimulatedSocket::enqueue_segment(Bytes bytes) {

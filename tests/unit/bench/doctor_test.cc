@@ -26,14 +26,17 @@ TEST(HostSettingsTest, AdvisesOnlyOnUnsuitableSettings) {
                         .cpu_governor = "performance",
                         .write_cache = "write through",
                         .max_descriptors = 65'536,
-                        .max_locked_bytes = 64 * kGibibyte};
+                        .max_locked_bytes = 64 * kGibibyte,
+                        .max_receive_buffer_bytes = "4194304"};
   EXPECT_THAT(list_settings_to_change(settings), testing::IsEmpty());
   settings.transparent_huge_pages = "always madvise [never]";
   settings.cpu_governor = "powersave";
   settings.write_cache = "write back";
   settings.max_descriptors = 1024;
+  settings.max_receive_buffer_bytes = "212992";
   EXPECT_THAT(list_settings_to_change(settings),
-              testing::ElementsAre("storage", "CPU governor", "transparent huge pages", "descriptor limit"));
+              testing::ElementsAre("storage", "CPU governor", "transparent huge pages", "socket receive buffer",
+                                   "descriptor limit"));
 }
 
 TEST(FloorProbeTest, RecordsEveryArrival) {

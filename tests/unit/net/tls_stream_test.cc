@@ -171,6 +171,21 @@ TEST_P(TlsInteroperabilityTest, RemoteSideReceivesTheAlertForACorruptRecord) {
   EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
 }
 
+TEST_P(TlsInteroperabilityTest, DatagramKeysComeFromTheExporterOfTheRemoteSide) {
+  finish_handshake();
+  constexpr std::string_view kLabel = "EXPERIMENTAL flatlog datagram";
+  TlsSecret root{};
+  ASSERT_EQ(SSL_export_keying_material(remote_.get(), get_octets(root), root.size(), kLabel.data(), kLabel.size(),
+                                       nullptr, 0, 0),
+            1);
+  const PacketKeys remote_keys =
+      DatagramSecret(root).derive_keys(5, GetParam() == TlsSide::kDialing ? TlsSide::kAccepting : TlsSide::kDialing);
+  const PacketKeys keys = stream_->derive_packet_keys(5);
+  EXPECT_EQ(keys.sending, remote_keys.receiving);
+  EXPECT_EQ(keys.receiving, remote_keys.sending);
+  EXPECT_NE(keys.sending, keys.receiving);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sides, TlsInteroperabilityTest, testing::Values(TlsSide::kDialing, TlsSide::kAccepting));
 
 // A stream, and the key with which the test seals its input.
