@@ -42,6 +42,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       {"partition", &FaultInjector::split_network},
       {"asymmetric partition", &FaultInjector::block_random_links},
       {"degraded network", &FaultInjector::degrade_network},
+      {"slow link", &FaultInjector::slow_down_link},
+      {"larger ring", &FaultInjector::grow_ring},
       {"loss of one message type", &FaultInjector::drop_message_type},
       {"paused and deposed leader", &FaultInjector::depose_paused_leader},
       {"rollback in a bare majority", &FaultInjector::roll_back_majority_member},
@@ -438,6 +440,20 @@ void FaultInjector::degrade_network(SimulatedNode& /*node*/) {
   conditions.max_delay_ns = base_conditions_.max_delay_ns + (draw_chance(0.3) ? draw_duration_ns() / 16 : 0);
   // Some runs stay degraded until the faults stop.
   if (draw_chance(0.8)) schedule_undo([this, &conditions] { conditions = base_conditions_; });
+}
+
+void FaultInjector::slow_down_link(SimulatedNode& node) {
+  SimulatedNetwork& network = cluster_.get_network();
+  network.set_host_delay(node.get_id(), draw_duration_ns() / 2);
+  schedule_undo([&network, id = node.get_id()] { network.set_host_delay(id, 0); });
+}
+
+// The node keeps the larger ring, because its log may no longer fit in the previous one.
+void FaultInjector::grow_ring(SimulatedNode& node) {
+  // A leader respects only the rings that it has heard of, and every founding member votes in the first election.
+  if (cluster_.get_history().get_log_time_ns() == 0) return;
+  node.set_ring_size_factor(32);
+  crash_node(node);
 }
 
 void FaultInjector::drop_message_type(SimulatedNode& node) {

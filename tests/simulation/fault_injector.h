@@ -89,6 +89,8 @@ class FaultInjector {
   void split_network(SimulatedNode& node);
   void block_random_links(SimulatedNode& node);
   void degrade_network(SimulatedNode& node);
+  void slow_down_link(SimulatedNode& node);
+  void grow_ring(SimulatedNode& node);
   void drop_message_type(SimulatedNode& node);
   void depose_paused_leader(SimulatedNode& node);
   void roll_back_majority_member(SimulatedNode& node);

@@ -27,7 +27,7 @@ struct AgentThread {
 // The members are destroyed in the reverse order: first the fibers, then what they use.
 struct SimulatedNode::Process {
   explicit Process(SimulatedNode& node)
-      : config(node.environment_.config),
+      : config(node.get_local_config()),
         endpoint(node.environment_.network,
                  {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
         replica(config, node.id_, *node.type_,
@@ -113,6 +113,12 @@ void SimulatedNode::start_process() {
   process_->fibers.emplace_back(scheduler_, [this, &replica = process_->replica] {
     if (run_guarded([&] { replica.recover(); })) start_threads();
   });
+}
+
+Config SimulatedNode::get_local_config() const {
+  Config config = environment_.config;
+  config.ring_size_bytes *= ring_size_factor_;
+  return config;
 }
 
 void SimulatedNode::start_threads() {

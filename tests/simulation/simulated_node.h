@@ -63,6 +63,8 @@ class SimulatedNode {
   void pause_task(std::string_view name, Nanoseconds duration_ns);
   // Replaces the executable from the next start on. `type` outlives this node.
   void set_state_machine_type(const StateMachineType& type) { type_ = &type; }
+  // From the next start, this node's ring is `factor` times as large as the configured one.
+  void set_ring_size_factor(std::size_t factor) { ring_size_factor_ = factor; }
   // Runs after the process exits by itself: after a shutdown, a disk error or a SimulatedCrash.
   void set_exit_callback(std::function<void()> callback) { exit_callback_ = std::move(callback); }
 
@@ -101,6 +103,7 @@ class SimulatedNode {
  private:
   struct Process;
 
+  [[nodiscard]] Config get_local_config() const;
   void start_threads();
   void run_task(Task& task);
   void start_preemptible_worker(Agent& worker);
@@ -127,6 +130,7 @@ class SimulatedNode {
   Timer exit_timer_;
   std::function<void()> exit_callback_;
   std::uint64_t start_count_ = 0;
+  std::size_t ring_size_factor_ = 1;
   Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
   bool is_polling_ = false;
   std::vector<std::string> allowed_error_texts_;
