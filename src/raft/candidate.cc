@@ -1,6 +1,11 @@
 #include "raft/candidate.h"
 
 namespace flatlog {
+namespace {
+
+constexpr int kFirstRetryDivisor = 16;  // Of the heartbeat interval.
+
+}  // namespace
 
 bool Ballot::send_due_requests(std::uint64_t is_transfer) {
   if (context_.now_ns < next_request_ns_) return false;
@@ -18,7 +23,10 @@ bool Ballot::send_due_requests(std::uint64_t is_transfer) {
       context_.host.send_frame(*peer, view_bytes(request));
     }
   }
-  next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+  // A voter that notices the leader's failure a moment later refuses the first request.
+  const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
+  request_interval_ns_ = std::clamp(2 * request_interval_ns_, heartbeat_ns / kFirstRetryDivisor, heartbeat_ns);
+  next_request_ns_ = context_.now_ns + request_interval_ns_;
   return true;
 }
 

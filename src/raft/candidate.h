@@ -23,7 +23,7 @@ class Ballot {
   Ballot(RaftContext& context, RecoveryQuorum& recovery, PeerMessageType request_type, Term proposed_term)
       : context_(context), recovery_(recovery), request_type_(request_type), proposed_term_(proposed_term) {}
 
-  // Asks the voters that have not granted, once per heartbeat interval. Returns whether that was due.
+  // Asks the voters that have not granted, at least once per heartbeat interval. Returns whether that was due.
   // Precondition: the term and the vote are durable, so that this replica's own vote may count.
   bool send_due_requests(std::uint64_t is_transfer);
   // Returns false, and ignores `response`, if it answers another ballot.
@@ -38,6 +38,7 @@ class Ballot {
   Term proposed_term_;
   PerPeer<Vote> votes_{};
   Nanoseconds next_request_ns_ = 0;
+  Nanoseconds request_interval_ns_ = 0;
 };
 
 // Asks whether it could win the next term, without changing any term or vote. A replica that is cut off therefore

@@ -124,6 +124,8 @@ InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& reque
 bool Raft::grant_pre_vote(const Peer& peer, const VoteRequest& request) {
   const Term term = context_.state.term;
   if (!is_log_current(request.last_id)) {
+    const bool is_first_in_term = outdated_candidate_term_ != term && deferred_term_ != term;
+    if (is_first_in_term && std::holds_alternative<Follower>(role_)) timer_.advance_deadline(peer.id);
     outdated_candidate_term_ = term;
     return false;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "raft/heartbeat_gaps.h"
 #include "raft/raft_context.h"
 
 namespace flatlog {
@@ -14,12 +15,16 @@ class ElectionTimer {
   void reset_deadline();
   // Sets the next deadline after an expiry.
   void handle_expiry();
+  // This replica has refused the pre-vote of `outdated_id`, and need not wait for that attempt to fail.
+  void advance_deadline(ReplicaId outdated_id);
   void record_candidacy();
   void record_victory() { failed_candidacy_count_ = 0; }
 
   // An append request of the current term has arrived.
-  void record_leader_contact();
+  void record_leader_contact(ReplicaId leader_id);
   [[nodiscard]] bool has_recent_leader_contact() const;
+  // How long a leader may be silent: the election timeout, or less while its requests arrive regularly.
+  [[nodiscard]] Nanoseconds get_silence_timeout_ns() const;
 
   // The leader's connection has closed. Pre-votes start at once, but the connection may only have been reset.
   void record_leader_disconnect(ReplicaId leader_id);
@@ -28,9 +33,14 @@ class ElectionTimer {
   void forget_disconnect() { disconnected_leader_id_ = 0; }
 
  private:
+  [[nodiscard]] Nanoseconds get_stagger_ns(ReplicaId excluded_id) const;
+
   RaftContext& context_;
+  HeartbeatGaps gaps_;
   Nanoseconds deadline_ns_ = 0;
   Nanoseconds leader_contact_ns_ = 0;
+  Nanoseconds leader_contact_monotonic_ns_ = 0;
+  Term leader_contact_term_ = 0;
   ReplicaId disconnected_leader_id_ = 0;
   int failed_candidacy_count_ = 0;  // Since the last contact with a leader, including the current one.
 };

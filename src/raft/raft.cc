@@ -184,7 +184,7 @@ InputStatus Raft::handle_append_request(const Peer& peer, const AppendRequest& r
   }
   if (is_leader()) return InputStatus::kRejected;
   Follower& follower = follow_leader(peer.id);
-  timer_.record_leader_contact();
+  timer_.record_leader_contact(peer.id);
   follower.handle_append_request(peer, request, entries);
   return InputStatus::kDone;
 }

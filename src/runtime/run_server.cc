@@ -8,6 +8,7 @@
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
 #include "flatlog/server.h"
+#include "os/address_space_holder.h"
 #include "os/code_pages.h"
 #include "os/cpu_set.h"
 #include "os/stop_signals.h"
@@ -55,6 +56,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
   const StopSignals signals;
+  const AddressSpaceHolder address_space_holder;
   if (config.fault_injection) install_thread_stall_handler();
 
   const auto published = std::make_unique<PublishedState>();

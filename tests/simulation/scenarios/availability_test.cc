@@ -69,6 +69,59 @@ TEST_F(AvailabilityScenario, ReplicaThatCannotCatchUpDoesNotBlockARecovery) {
   commit_commands(1);
 }
 
+ClusterOptions get_default_timing_options(std::uint64_t seed) {
+  ClusterOptions options{.seed = seed};
+  options.config.heartbeat_interval_ns = Config().heartbeat_interval_ns;
+  options.config.election_timeout_ns = Config().election_timeout_ns;
+  return options;
+}
+
+TEST_F(AvailabilityScenario, SilentLeaderIsReplacedWithin75MsAfterRegularHeartbeats) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_cluster(get_default_timing_options(seed));
+    advance_time(2 * kSecond);
+    const Nanoseconds start_ns = get_now_ns();
+    power_off_nodes({1});
+    wait_for_leader(1);
+    EXPECT_LE(get_now_ns() - start_ns, 75 * kMillisecond) << "seed=" << seed;
+  }
+}
+
+TEST_F(AvailabilityScenario, ShortTimeoutSurvivesAPauseOrASuddenDelayOf40Ms) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_cluster(get_default_timing_options(seed));
+    advance_time(2 * kSecond + seed * kMillisecond);
+    const Term term = get_status(1).term;
+    if (seed % 2 == 0) {
+      get_node(1).pause_process(40 * kMillisecond);
+    } else {
+      for (const ReplicaId id : kAllIds) get_network().set_host_delay(id, 40 * kMillisecond);
+    }
+    advance_time(kSecond);
+    EXPECT_EQ(get_status(wait_for_leader()).term, term) << "seed=" << seed;
+  }
+}
+
+// A TCP retransmission timeout stalls a connection for 200 ms.
+TEST_F(AvailabilityScenario, StalledLinkDeposesTheLeaderOnlyIfTheMajorityNeedsIt) {
+  start_cluster(get_default_timing_options(1));
+  const auto count_elections_during_stalls = [&] {
+    const std::size_t leader_count = get_history().get_leader_count();
+    for (int count = 0; count < 5; ++count) {
+      const ReplicaId leader_id = wait_for_leader();
+      get_network().block_link(leader_id, leader_id == 3 ? 2 : 3);
+      advance_time(200 * kMillisecond);
+      heal_network();
+      advance_time(800 * kMillisecond);
+    }
+    return get_history().get_leader_count() - leader_count;
+  };
+  EXPECT_EQ(count_elections_during_stalls(), 0);
+  crash_nodes({4, 5});
+  EXPECT_EQ(count_elections_during_stalls(), 5);
+  commit_commands(1);
+}
+
 TEST_F(AvailabilityScenario, EveryPortChangesByRollingRestart) {
   start_cluster({.replica_count = 3});
   for (const ReplicaId id : {3, 2, 1}) {
