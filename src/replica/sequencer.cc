@@ -106,6 +106,12 @@ void Sequencer::replay_entry(const Entry& entry) {
   if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
     while (apply_entries() > 0) parts_.ring.release_entries(applied_index_);
   }
+  // An observer stores only committed entries, and no leader limits their commit distance to its ring.
+  while (is_observer_ && parts_.ring.get_free_bytes() < size_bytes) {
+    log_.advance_commit(applied_index_ + 1);
+    apply_entries();
+    parts_.ring.release_entries(applied_index_);
+  }
   if (parts_.ring.get_free_bytes() < size_bytes) {
     throw_error("the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size",
                 entry.header.index, config_.ring_size_bytes);

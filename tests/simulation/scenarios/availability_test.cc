@@ -156,9 +156,8 @@ TEST_F(AvailabilityScenario, SmallRingsCommitWhatALeaderWithALargeRingAdmitted) 
   options.config.segment_size_bytes *= 64;
   start_cluster(options);
   crash_nodes({1});
-  get_cluster().get_config().ring_size_bytes *= 32;
+  get_node(1).set_ring_size_factor(32);
   start_nodes({1});
-  get_cluster().get_config().ring_size_bytes /= 32;
   converge_cluster();
   ASSERT_TRUE(send_member_request(wait_for_leader(), RequestType::kTransferLeadership, 1).is_ok());
   wait_until("replica 1 leads", [&] { return get_cluster().find_leader() == 1; });
@@ -179,6 +178,27 @@ TEST_F(AvailabilityScenario, SmallRingsCommitWhatALeaderWithALargeRingAdmitted) 
   crash_nodes({2, 3});
   start_nodes({2, 3});
   wait_for_leader();
+  converge_cluster();
+}
+
+TEST_F(AvailabilityScenario, ObserverWithASmallRingRestarts) {
+  ClusterOptions options{.replica_count = 3, .observer_count = 1};
+  options.config.segment_size_bytes *= 64;
+  start_cluster(options);
+  crash_nodes({1, 2, 3});
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).set_ring_size_factor(32);
+  start_nodes({1, 2, 3});
+  std::vector<SimulatedClient*> clients;
+  while (clients.size() < 8) clients.push_back(&get_cluster().add_client());
+  advance_time(kSecond);
+  stall_disks({1, 2, 3}, 50 * kMillisecond);
+  for (std::size_t count = 0; count < 60; ++count) {
+    clients[count % clients.size()]->submit_command(kMaxCommandBytes);
+    advance_time(kMillisecond / 2);
+  }
+  advance_time(kSecond);
+  crash_nodes({4});
+  start_nodes({4});
   converge_cluster();
 }
 
