@@ -47,7 +47,7 @@ std::uint64_t SnapshotSchedule::get_early_threshold_bytes(std::uint64_t capacity
 }
 
 std::uint64_t SnapshotSchedule::get_threshold_bytes(std::uint64_t capacity_bytes) const {
-  if (snapshot_size_bytes_ == 0) return get_early_threshold_bytes(capacity_bytes);
+  if (snapshot_size_bytes_ == 0 || peak_bytes_per_ns_ == 0) return get_early_threshold_bytes(capacity_bytes);
   const double duration_ns = (kSaveDurationFactor * static_cast<double>(save_busy_ns_)) + kStallNs;
   const std::uint64_t headroom_bytes = std::max({capacity_bytes / kMinHeadroomDivisor, snapshot_size_bytes_,
                                                  static_cast<std::uint64_t>(peak_bytes_per_ns_ * duration_ns)});
