@@ -128,5 +128,6 @@ snapshot of 174 MB.
   five times in 5 s. Followers kept missing heartbeats for 25 s more, after all five were back. That suggests the leader's
   machine or network, but the run had no probe. Its other two such windows were normal (p99 29 and 44 ms). Five repeats on those machines
   had no miss or election, though two had 2.0 and 2.2 times the p99. The 11 windows above had none either.
+  [failure-detection.md](failure-detection.md#five-re-elections-with-three-of-five-replicas) traces the mechanism.
 - In six preliminary runs of 0.1.1, one kill and one partition took two elections (gaps of 143 and 388 ms). That did not
   recur in the 72 runs of the first table.

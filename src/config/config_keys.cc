@@ -193,7 +193,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"heartbeat_interval_ms", make_integer_codec(FIELD(heartbeat_interval_ns), 1, kHourMs, kMillisecond),
      "Between the leader's heartbeats."},
     {"election_timeout_ms", make_integer_codec(FIELD(election_timeout_ns), 3, kHourMs, kMillisecond),
-     "A follower campaigns after 1 to 1.5 times this long without a leader. Keep it above the longest pause."},
+     "A follower campaigns after 1 to 1.5 times this long without a leader, or up to 50 ms sooner on a steady link."},
     {"recovery_timeout_ms", make_integer_codec(FIELD(recovery_timeout_ns), 3, kHourMs, kMillisecond),
      "After reboots, how long the cluster waits for a member that does not answer."},
     {"disk_stall_timeout_ms", make_integer_codec(FIELD(disk_stall_timeout_ns), 1, kHourMs, kMillisecond),

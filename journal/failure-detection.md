@@ -1,0 +1,1 @@
+# Detecting a dead or silent leader
