@@ -28,10 +28,12 @@ std::uint64_t compute_log_budget_bytes(const StorageStatistics& statistics) {
 
 void SnapshotSchedule::record_log_progress(Nanoseconds now_ns, std::uint64_t written_bytes, bool is_catching_up) {
   if (sample_time_ns_ != 0 && !is_catching_up) {
-    if (now_ns - sample_time_ns_ < kRateIntervalNs) return;
-    const double bytes_per_ns =
-        static_cast<double>(written_bytes - sample_written_bytes_) / static_cast<double>(now_ns - sample_time_ns_);
+    // An unfinished interval gives a lower bound, because a burst can fill a small log before it ends.
+    const Nanoseconds elapsed_ns = now_ns - sample_time_ns_;
+    const double bytes_per_ns = static_cast<double>(written_bytes - sample_written_bytes_) /
+                                static_cast<double>(std::max(elapsed_ns, kRateIntervalNs));
     peak_bytes_per_ns_ = std::max(peak_bytes_per_ns_, bytes_per_ns);
+    if (elapsed_ns < kRateIntervalNs) return;
   }
   sample_time_ns_ = now_ns;
   sample_written_bytes_ = written_bytes;
@@ -47,7 +49,7 @@ std::uint64_t SnapshotSchedule::get_early_threshold_bytes(std::uint64_t capacity
 }
 
 std::uint64_t SnapshotSchedule::get_threshold_bytes(std::uint64_t capacity_bytes) const {
-  if (snapshot_size_bytes_ == 0 || peak_bytes_per_ns_ == 0) return get_early_threshold_bytes(capacity_bytes);
+  if (snapshot_size_bytes_ == 0) return get_early_threshold_bytes(capacity_bytes);
   const double duration_ns = (kSaveDurationFactor * static_cast<double>(save_busy_ns_)) + kStallNs;
   const std::uint64_t headroom_bytes = std::max({capacity_bytes / kMinHeadroomDivisor, snapshot_size_bytes_,
                                                  static_cast<std::uint64_t>(peak_bytes_per_ns_ * duration_ns)});

@@ -222,22 +222,25 @@ TEST_F(ReplicationScenario, EachReplicaDownInTurnCausesNoRefusalAndCatchesUp) {
 }
 
 TEST_F(ReplicationScenario, UncommittedEntriesDoNotFillTheLogOfAFastFollower) {
-  ClusterOptions options{.replica_count = 3, .network = kLossyPartitions};
-  options.config.ring_size_bytes = 256 * kKibibyte;
-  options.config.disk_stall_timeout_ns = kForever;
-  options.node.disk.block_size_bytes = 4096;
-  start_cluster(options);
-  // Replica 2 writes each entry as its own batch, and no entry commits.
-  stall_disks({1, 3}, 80 * kMillisecond);
-  for (int count = 0; count < 60; ++count, advance_time(kMillisecond)) get_client().submit_command();
-  set_partition({2});
-  crash_nodes({3});
-  advance_time(30 * kMillisecond);
-  crash_nodes({1});
-  heal_network();
-  start_nodes({1});
-  elect_leader(1);
-  commit_commands(1);
+  // Whether the entries would fill the log depends on the schedule.
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ClusterOptions options{.seed = seed, .replica_count = 3, .network = kLossyPartitions};
+    options.config.ring_size_bytes = 256 * kKibibyte;
+    options.config.disk_stall_timeout_ns = kForever;
+    options.node.disk.block_size_bytes = 4096;
+    start_cluster(options);
+    // Replica 2 writes each entry as its own batch, and no entry commits.
+    stall_disks({1, 3}, 80 * kMillisecond);
+    for (int count = 0; count < 60; ++count, advance_time(kMillisecond)) get_client().submit_command();
+    set_partition({2});
+    crash_nodes({3});
+    advance_time(30 * kMillisecond);
+    crash_nodes({1});
+    heal_network();
+    start_nodes({1});
+    elect_leader(1);
+    commit_commands(1);
+  }
 }
 
 TEST_F(ReplicationScenario, LeaderRefusesCommandsWhileNoMajorityHasLogSpace) {
