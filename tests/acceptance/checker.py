@@ -12,12 +12,13 @@ import struct
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import xxhash
 
 from history import Attempt, History, load_history
-from ledger_model import LedgerModel
+from ledger_model import REQUEST, Code, LedgerModel, Operation
 from wire import ENTRY_HEADER, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries
 
 Violations = Iterator[tuple[str, str]]  # The name of a rule, and a description.
@@ -25,17 +26,31 @@ Violations = Iterator[tuple[str, str]]  # The name of a rule, and a description.
 VALID_REASONS = {Status.BUSY: range(1, 7), Status.INVALID_REQUEST: range(16, 28)}
 VALID_STREAM_REASONS = range(8)
 REFUSALS = set(Status) - {Status.OK, Status.OUTCOME_UNKNOWN}
+# The difference between log time and a wall clock at which a replica warns, and the largest rate correction.
+MAX_LOG_TIME_DRIFT_NS = 5_000_000_000
+MAX_LOG_TIME_SLEW = 0.0005
 
 
 def describe_attempt(attempt: Attempt) -> str:
     return (
         f"{RequestType(attempt.request_type).name} session_id={attempt.session_id} sequence={attempt.sequence} "
-        f"node_id={attempt.node_id} send_time_ns={attempt.send_time_ns} reply={attempt.reply}"
+        f"node_id={attempt.node_id} request_number={attempt.request_number} send_time_ns={attempt.send_time_ns} "
+        f"reply={attempt.reply} ignored_replies={attempt.ignored_replies}"
     )
 
 
+def iterate_replies(attempt: Attempt) -> Iterator[tuple[Attempt, Reply]]:
+    """Yields each reply, with the attempt as a client that took this reply would have recorded it."""
+    if attempt.reply:
+        yield attempt, attempt.reply
+    for reply, time_ns in attempt.ignored_replies:
+        yield replace(attempt, reply=reply, reply_time_ns=time_ns), reply
+
+
 def is_refused(attempt: Attempt) -> bool:
-    return attempt.reply is not None and attempt.reply.status in REFUSALS
+    """A late datagram gets result_discarded even if its first copy was applied. check_discards covers that reply."""
+    refusals = REFUSALS - {Status.RESULT_DISCARDED} if attempt.request_number else REFUSALS
+    return any(reply.status in refusals for _, reply in iterate_replies(attempt))
 
 
 class Checker:
@@ -48,9 +63,9 @@ class Checker:
         for attempt in history.attempts:
             if attempt.request_type == RequestType.COMMAND:
                 self.attempts_by_command[attempt.session_id, attempt.sequence].append(attempt)
-            is_operation = attempt.request_type in (RequestType.COMMAND, RequestType.QUERY)
-            if is_operation and attempt.reply and attempt.reply.status == Status.OK:
-                self.acknowledged.append((attempt, attempt.reply))
+            if attempt.request_type in (RequestType.COMMAND, RequestType.QUERY):
+                self.acknowledged += [each for each in iterate_replies(attempt) if each[1].status == Status.OK]
+        self.max_log_time_drift_ns = 0
 
     def find_violations(self) -> Violations:
         yield from self.merge_streams()
@@ -58,7 +73,10 @@ class Checker:
         yield from self.check_final_state()
         yield from self.check_sessions()
         yield from self.check_command_origins()
+        yield from self.check_discards()
         yield from self.check_results()
+        yield from self.check_ledger_ids()
+        yield from self.check_log_time()
         yield from self.check_real_time_order()
         yield from self.check_send_order()
         yield from self.check_replies()
@@ -141,6 +159,17 @@ class Checker:
             elif all(map(is_refused, matching_attempts)):
                 yield "refused_but_applied", f"index={entry.log_index}: {describe_attempt(matching_attempts[0])}"
 
+    def check_discards(self) -> Violations:
+        marks: dict[int, list[tuple[int, int]]] = defaultdict(list)  # By session: each new highest mark, and its time.
+        for attempt in self.history.attempts:
+            if not marks[attempt.session_id] or attempt.mark > marks[attempt.session_id][-1][0]:
+                marks[attempt.session_id].append((attempt.mark, attempt.send_time_ns))
+        for attempt, reply in itertools.chain.from_iterable(map(iterate_replies, self.history.attempts)):
+            if reply.status == Status.RESULT_DISCARDED:
+                higher_mark_times_ns = (time_ns for mark, time_ns in marks[attempt.session_id] if mark > attempt.sequence)
+                if next(higher_mark_times_ns, 2**64) > attempt.reply_time_ns:
+                    yield "early_discard", f"{describe_attempt(attempt)} arrived before a higher mark was sent"
+
     def check_results(self) -> Violations:
         replies_by_index = defaultdict(list)
         for attempt, reply in self.acknowledged:
@@ -163,6 +192,31 @@ class Checker:
         for attempt, _ in itertools.chain.from_iterable(replies_by_index.values()):
             yield "lost_command", f"{describe_attempt(attempt)}, but the log ends at index={len(self.log)}"
 
+    def check_ledger_ids(self) -> Violations:
+        """Uses no model: of the deposits, holds or settles with one id, at most one entry has the result `ok`."""
+        indexes: dict[tuple[int, bytes], int] = {}
+        for attempt, reply in self.acknowledged:
+            operation, flags, _, _, id_bytes, _ = REQUEST.unpack_from(attempt.payload)
+            # Version 1 ignores a deposit's id, and declines the flag.
+            has_id = operation in (Operation.HOLD, Operation.SETTLE) or (operation == Operation.DEPOSIT and flags)
+            if has_id and any(id_bytes) and reply.payload[0] == Code.OK:
+                if (index := indexes.setdefault((operation, id_bytes), reply.log_index)) != reply.log_index:
+                    yield "id_applied_twice", f"{describe_attempt(attempt)} repeats the id of index={index}"
+
+    def check_log_time(self) -> Violations:
+        """A command's timestamp is taken between its first attempt and its reply, which bounds the clocks' offset."""
+        first_bounds: tuple[int, int, int] | None = None
+        for entry, attempts in self.get_commands():
+            if len(attempts) != 1 or not attempts[0].reply or attempts[0].reply.status != Status.OK:
+                continue
+            time_ns = attempts[0].send_time_ns
+            low_ns, high_ns = entry.timestamp_ns - attempts[0].reply_time_ns, entry.timestamp_ns - time_ns
+            first_time_ns, first_low_ns, first_high_ns = first_bounds = first_bounds or (time_ns, low_ns, high_ns)
+            drift_ns = max(low_ns - first_high_ns, first_low_ns - high_ns)
+            self.max_log_time_drift_ns = max(self.max_log_time_drift_ns, drift_ns)
+            if drift_ns > MAX_LOG_TIME_DRIFT_NS + MAX_LOG_TIME_SLEW * (time_ns - first_time_ns):
+                yield "log_time_drift", f"index={entry.log_index} has drift_ns={drift_ns} from the recorder's clock"
+
     def check_real_time_order(self) -> Violations:
         completions = sorted((attempt.reply_time_ns, reply.log_index) for attempt, reply in self.acknowledged)
         highest_indexes = list(itertools.accumulate((index for _, index in completions), max, initial=0))
@@ -182,19 +236,19 @@ class Checker:
         last_indexes: dict[int, int] = defaultdict(int)
         for attempt, reply in self.acknowledged:
             if len(self.attempts_by_command.get((attempt.session_id, attempt.sequence), [])) == 1:
-                if reply.log_index <= last_indexes[attempt.connection_id]:
+                if reply.log_index < last_indexes[attempt.connection_id]:
                     yield "send_order", f"{describe_attempt(attempt)} precedes an earlier command of its connection"
                 last_indexes[attempt.connection_id] = reply.log_index
 
     def check_replies(self) -> Violations:
         for attempt in self.history.attempts:
-            if attempt.reply is None:
-                if not attempt.is_disconnected:
-                    yield "unanswered_request", describe_attempt(attempt)
-            elif attempt.reply.status > Status.INVALID_REQUEST:
-                yield "untyped_refusal", describe_attempt(attempt)
-            elif attempt.reply.reason not in VALID_REASONS.get(Status(attempt.reply.status), [0]):
-                yield "untyped_refusal", describe_attempt(attempt)
+            if attempt.reply is None and not attempt.is_disconnected:
+                yield "unanswered_request", describe_attempt(attempt)
+            for _, reply in iterate_replies(attempt):
+                if reply.status > max(Status) or reply.reason not in VALID_REASONS.get(Status(reply.status), [0]):
+                    yield "untyped_refusal", describe_attempt(attempt)
+        for description in self.history.invalid_packets:
+            yield "invalid_packet", description
         for reply in self.history.unsolicited_replies:
             yield "unsolicited_reply", str(reply)
 
@@ -214,12 +268,16 @@ class Checker:
         """Call after find_violations."""
         attempts = self.history.attempts
         replies = Counter((attempt.reply.status, attempt.reply.reason) for attempt in attempts if attempt.reply)
-        delays_ns = sorted(attempt.reply_time_ns - attempt.send_time_ns for attempt in attempts if is_refused(attempt))
+        refused_attempts = [each for each in attempts if each.reply and each.reply.status in REFUSALS]
+        delays_ns = sorted(attempt.reply_time_ns - attempt.send_time_ns for attempt in refused_attempts)
         command_indexes = {reply.log_index for _, reply in self.acknowledged if reply.session_id}
         return {
             "attempts": len(attempts),
             "acknowledged_commands": len(command_indexes),
             "acknowledged_reads": sum(not reply.session_id for _, reply in self.acknowledged),
+            "datagram_attempts": sum(attempt.request_number > 0 for attempt in attempts),
+            "ignored_replies": sum(len(attempt.ignored_replies) for attempt in attempts),
+            "max_log_time_drift_ms": self.max_log_time_drift_ns // 1_000_000,
             "entries": len(self.log),
             "terms": len({entry.term for entry in self.log}),
             "replies_by_status_and_reason": {f"{key[0]}/{key[1]}": count for key, count in sorted(replies.items())},

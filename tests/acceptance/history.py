@@ -21,7 +21,10 @@ class Attempt:
     send_time_ns: int
     reply: Reply | None = None
     reply_time_ns: int = 0
-    is_disconnected: bool = False  # The connection closed before a reply arrived.
+    is_disconnected: bool = False  # The connection closed, or the attempt was abandoned, before a reply arrived.
+    request_number: int = 0  # Nonzero if it was sent in datagrams.
+    # With their arrival times. The network could have delivered any of these in place of `reply`.
+    ignored_replies: tuple[tuple[Reply, int], ...] = ()
 
 
 @dataclass(slots=True)
@@ -38,6 +41,7 @@ class Subscription:
 class History:
     attempts: list[Attempt] = field(default_factory=list)  # In send order.
     unsolicited_replies: list[Reply] = field(default_factory=list)
+    invalid_packets: list[str] = field(default_factory=list)
     subscriptions: list[Subscription] = field(default_factory=list)
     statuses: list[NodeStatus] = field(default_factory=list)
     # After the last fault: the index of one more command, and new subscriptions to every voter and observer.

@@ -8,7 +8,9 @@ import argparse
 import asyncio
 import contextlib
 import gc
+import itertools
 import logging
+import resource
 import signal
 import struct
 from collections import deque
@@ -26,6 +28,8 @@ WINDOW_SIZE = 64
 MAX_WINDOW_SIZE = 16384
 CALLERS_PER_SESSION = 16
 FINAL_TIMEOUT_S = 90.0
+# The gateways' transports, in rotation. None is the connection alone, and the others are rates of datagram faults.
+DATAGRAM_FAULT_RATES = (None, 0.0, 0.02, 0.1)
 
 
 class Session:
@@ -80,8 +84,8 @@ class Recorder:
         self.random = self.workload.random
         self.gateways: list[Gateway] = []
 
-    def create_gateway(self) -> Gateway:
-        self.gateways.append(Gateway(self.cluster, self.history))
+    def create_gateway(self, datagram_fault_rate: float | None = None) -> Gateway:
+        self.gateways.append(Gateway(self.cluster, self.history, datagram_fault_rate))
         return self.gateways[-1]
 
     async def open_session(self, gateway: Gateway) -> Session:
@@ -97,8 +101,7 @@ class Recorder:
             if self.random.random() < 0.05:
                 session.send_stale_attempt()
 
-    async def run_sessions(self, rate_per_s: float) -> None:
-        gateway = self.create_gateway()
+    async def run_sessions(self, gateway: Gateway, rate_per_s: float) -> None:
         while True:
             session = await self.open_session(gateway)
             arguments = (session, self.random.randint(100, 3000), rate_per_s / CALLERS_PER_SESSION)
@@ -110,9 +113,8 @@ class Recorder:
             if reply and reply.status == Status.OK:
                 await gateway.call_leader(RequestType.CLOSE_SESSION, b"", struct.unpack_from("<Q", reply.payload)[0])
 
-    async def run_bursts(self) -> None:
+    async def run_bursts(self, gateway: Gateway) -> None:
         """Pipelines commands on one connection without retries, so that an overload refuses some in each burst."""
-        gateway = self.create_gateway()
         while True:
             session = await self.open_session(gateway)
             connection = gateway.connections[gateway.leader_id]
@@ -126,9 +128,8 @@ class Recorder:
                 await asyncio.sleep(0.05)
             await gateway.call_leader(RequestType.CLOSE_SESSION, b"", session.session_id)
 
-    async def query_all_replicas(self) -> None:
+    async def query_all_replicas(self, gateway: Gateway) -> None:
         """Does not wait for replies, so a paused or partitioned leader has new queries after it is deposed."""
-        gateway = self.create_gateway()
         while True:
             for connection in gateway.connections.values():
                 connection.send_request(RequestType.QUERY, self.workload.create_query())
@@ -188,14 +189,13 @@ class Recorder:
             await gateway.retry_until_ok(RequestType.QUERY, self.workload.create_query())
             status = await self.cluster.fetch_status(gateway.leader_id)
         self.history.final_node_ids = status.voter_ids + self.cluster.observer_ids
-        # A request makes a connection to a host that lost power fail, instead of staying half open.
         connections = [connection for each in self.gateways for connection in each.connections.values()]
         for connection in connections:
             if connection.pending:
-                connection.send_request(RequestType.QUERY, self.workload.create_query())
+                connection.probe_connection()
         queries = [encode_operation(Operation.BALANCE, account_id) for account_id in range(ACCOUNT_COUNT)]
         await asyncio.gather(*(gateway.retry_until_ok(RequestType.QUERY, query) for query in queries))
-        while any(connection.pending for connection in connections):
+        while any(connection.has_unanswered_requests() for connection in connections):
             await asyncio.sleep(0.05)
         # A node that is rebuilt from a snapshot of the last entry serves nothing until there is a later one.
         while True:
@@ -213,8 +213,11 @@ class Recorder:
         async with asyncio.TaskGroup() as group:
             monitors = [group.create_task(self.follow_stream(node_id)) for node_id in self.cluster.nodes]
             monitors += [group.create_task(self.poll_status(node_id)) for node_id in self.cluster.nodes]
-            load = [group.create_task(self.run_sessions(rate_per_s / session_count)) for _ in range(session_count)]
-            load += [group.create_task(self.query_all_replicas()), group.create_task(self.run_bursts())]
+            fault_rates = itertools.islice(itertools.cycle(DATAGRAM_FAULT_RATES), session_count)
+            clients = [self.run_sessions(self.create_gateway(each), rate_per_s / session_count) for each in fault_rates]
+            for run_client in (self.query_all_replicas, self.run_bursts):
+                clients += [run_client(self.create_gateway()), run_client(self.create_gateway(datagram_fault_rate=0.02))]
+            load = list(map(group.create_task, clients))
             await stop_event.wait()
             for task in load:
                 task.cancel()
@@ -233,6 +236,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns about each write to a killed node.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     gc.set_threshold(100_000, 50, 1_000_000)  # A full collection of the history would pause the load.
     recorder = Recorder(ClusterFile(arguments.config), arguments.seed)
     asyncio.run(recorder.record_history(arguments.sessions, arguments.rate))

@@ -3,16 +3,22 @@
 import asyncio
 import itertools
 import random
+import struct
 import time
 from collections import deque
 
+from datagram_channel import DatagramChannel
 from history import Attempt, History
 from ledger_model import MAX_BALANCE, Operation, encode_operation, make_time_ordered_id
-from wire import CONNECTION_ERRORS, Channel, ClusterFile, Reply, Status, decode_reply, encode_request, read_frame
+from packet_protection import KeyLog
+from wire import (
+    CONNECTION_ERRORS, Channel, ClusterFile, Reply, RequestType, Status, decode_reply, encode_request, read_frame,
+)
 
 ACCOUNT_COUNT = 100
 RETRY_TIMEOUT_S = 0.3
 RETRY_PAUSE_S = 0.02
+DATAGRAM_REQUEST_TYPES = (RequestType.COMMAND, RequestType.QUERY)
 CONNECTION_IDS = itertools.count(1)
 REQUEST_NUMBERS = itertools.count(1)  # The `sequence` of requests other than commands.
 
@@ -68,12 +74,17 @@ class Workload:
 
 class Connection:
     """A connection to one node. It reconnects after the node closes it, and never closes it first, so a late reply
-    from a deposed leader is recorded."""
+    from a deposed leader is recorded. Unless `datagram_fault_rate` is None, it opens a DatagramChannel."""
 
-    def __init__(self, cluster: ClusterFile, node_id: int, history: History) -> None:
+    def __init__(self, cluster: ClusterFile, node_id: int, history: History, datagram_fault_rate: float | None) -> None:
         self.cluster = cluster
         self.node_id = node_id
         self.history = history
+        self.datagram_fault_rate = datagram_fault_rate
+        needs_key_log = cluster.values["tls"] and datagram_fault_rate is not None
+        self.tls_context = cluster.create_tls_context("client") if needs_key_log else None
+        self.key_log = KeyLog(self.tls_context) if self.tls_context else None
+        self.channel: DatagramChannel | None = None
         self.connection_id = 0
         self.writer: asyncio.StreamWriter | None = None
         self.task: asyncio.Task[None] | None = None
@@ -92,25 +103,57 @@ class Connection:
         key = (request_type, session_id, sequence)
         # Replies may be reordered, so two different requests with one key could not be told apart.
         is_ambiguous = key in self.pending and self.pending[key][0][0].payload != payload
-        if self.writer is None or self.writer.is_closing() or is_ambiguous:
+        channel = self._select_channel(request_type)
+        if self.writer is None or self.writer.is_closing() or is_ambiguous or (channel and channel.is_window_full()):
             future.set_result(None)
             return future
         attempt = Attempt(self.node_id, self.connection_id, *key, mark, payload, time.monotonic_ns())
         self.history.attempts.append(attempt)
-        self.pending.setdefault(key, deque()).append((attempt, future))
-        self.writer.write(encode_request(*key, mark, payload))
+        if channel:
+            channel.send_attempt(attempt, future)
+        else:
+            self.pending.setdefault(key, deque()).append((attempt, future))
+            self.writer.write(encode_request(*key, mark, payload))
         return future
+
+    def has_unanswered_requests(self) -> bool:
+        return bool(self.pending or (self.channel and self.channel.pending))
+
+    def probe_connection(self) -> None:
+        """Makes a connection to a host that lost power fail, instead of staying half open."""
+        self.send_request(RequestType.GET_STATUS, b"")
+
+    def _select_channel(self, request_type: int) -> DatagramChannel | None:
+        if request_type not in DATAGRAM_REQUEST_TYPES or not (self.channel and self.channel.is_confirmed):
+            return None
+        return None if any(key[0] in DATAGRAM_REQUEST_TYPES for key in self.pending) else self.channel
+
+    async def _open_datagram_channel(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, fault_rate: float
+    ) -> None:
+        writer.write(encode_request(RequestType.OPEN_DATAGRAM_CHANNEL, 0, 0, 0, struct.pack("<I4x", self.connection_id)))
+        if (reply := decode_reply(await read_frame(reader))).status == Status.OK:
+            self.channel = DatagramChannel(
+                writer.get_extra_info("peername"), struct.unpack("<Q", reply.payload)[0], self.connection_id,
+                self.key_log.export_root_secret() if self.key_log else None, self.history, fault_rate,
+                self.probe_connection,
+            )
 
     async def _receive_replies(self) -> None:
         try:
-            reader, self.writer = await self.cluster.open_channel(self.node_id, Channel.CLIENT)
+            reader, writer = await self.cluster.open_channel(self.node_id, Channel.CLIENT, self.tls_context)
             self.connection_id = next(CONNECTION_IDS)
+            if self.datagram_fault_rate is not None:
+                await self._open_datagram_channel(reader, writer, self.datagram_fault_rate)
+            self.writer = writer
             while True:
                 self._record_reply(decode_reply(await read_frame(reader)))
         except CONNECTION_ERRORS:
             if self.writer:
                 self.writer.transport.abort()
-            self.writer = None
+            if self.channel:
+                self.channel.close()
+            self.writer = self.channel = None
             for attempt, future in itertools.chain.from_iterable(self.pending.values()):
                 attempt.is_disconnected = True
                 future.set_result(None)
@@ -132,8 +175,10 @@ class Connection:
 class Gateway:
     """One connection to each replica, and a guess at the leader."""
 
-    def __init__(self, cluster: ClusterFile, history: History) -> None:
-        self.connections = {node_id: Connection(cluster, node_id, history) for node_id in cluster.replica_ids}
+    def __init__(self, cluster: ClusterFile, history: History, datagram_fault_rate: float | None = None) -> None:
+        self.connections = {
+            node_id: Connection(cluster, node_id, history, datagram_fault_rate) for node_id in cluster.replica_ids
+        }
         self.node_ids = itertools.cycle(cluster.replica_ids)
         self.leader_id = next(self.node_ids)
 

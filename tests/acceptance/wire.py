@@ -18,7 +18,11 @@ ENTRY_HEADER = struct.Struct("<QQQqQQIIHHB3x")
 CONNECT_TIMEOUT_S = 5.0
 
 Channel = IntEnum("Channel", "CLIENT STREAM", start=2)
-RequestType = IntEnum("RequestType", "COMMAND QUERY REGISTER_SESSION KEEP_ALIVE CLOSE_SESSION WATCH_LEADER GET_STATUS")
+RequestType = IntEnum(
+    "RequestType",
+    "COMMAND QUERY REGISTER_SESSION KEEP_ALIVE CLOSE_SESSION WATCH_LEADER GET_STATUS GET_STATUS_DETAILS "
+    "OPEN_DATAGRAM_CHANNEL",
+)
 Status = IntEnum(
     "Status", "OK BUSY NOT_LEADER OUTCOME_UNKNOWN SESSION_EXPIRED RESULT_DISCARDED INVALID_REQUEST", start=0
 )
@@ -80,11 +84,11 @@ class ClusterFile:
         self.observer_ids: list[int] = [node["id"] for node in self.values.get("observer", [])]
         self.nodes = {node["id"]: node for node in self.values["replica"] + self.values.get("observer", [])}
         self.tls_contexts = {
-            channel: self._create_tls_context(name) if self.values["tls"] else None
+            channel: self.create_tls_context(name) if self.values["tls"] else None
             for channel, name in ((Channel.CLIENT, "client"), (Channel.STREAM, "subscriber"))
         }
 
-    def _create_tls_context(self, name: str) -> ssl.SSLContext:
+    def create_tls_context(self, name: str) -> ssl.SSLContext:
         directory = self.path.parent / self.values["tls_directory"]
         context = ssl.create_default_context(cafile=directory / "ca.pem")
         context.check_hostname = False
@@ -98,11 +102,13 @@ class ClusterFile:
     def get_marker_path(self, node_id: int) -> Path:
         return Path(self.values["marker_directory"], f"flatlog-{self.values['cluster_id']}-{node_id}.marker")
 
-    async def open_channel(self, node_id: int, channel: Channel) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    async def open_channel(
+        self, node_id: int, channel: Channel, tls_context: ssl.SSLContext | None = None
+    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         """Connects and completes the handshake. Raises one of CONNECTION_ERRORS."""
-        node = self.nodes[node_id]
+        node, tls_context = self.nodes[node_id], tls_context or self.tls_contexts[channel]
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(node["host"], node["port"], ssl=self.tls_contexts[channel])
+            reader, writer = await asyncio.open_connection(node["host"], node["port"], ssl=tls_context)
             try:
                 writer.write(HELLO.pack(0x474F4C46, 1, channel, 0, self.values["cluster_id"], 0, node_id))
                 error_size_bytes = HELLO.unpack(await reader.readexactly(HELLO.size))[3]
