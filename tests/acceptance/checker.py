@@ -166,8 +166,8 @@ class Checker:
                 marks[attempt.session_id].append((attempt.mark, attempt.send_time_ns))
         for attempt, reply in itertools.chain.from_iterable(map(iterate_replies, self.history.attempts)):
             if reply.status == Status.RESULT_DISCARDED:
-                higher_mark_times_ns = (time_ns for mark, time_ns in marks[attempt.session_id] if mark > attempt.sequence)
-                if next(higher_mark_times_ns, 2**64) > attempt.reply_time_ns:
+                send_times_ns = (time_ns for mark, time_ns in marks[attempt.session_id] if mark > attempt.sequence)
+                if next(send_times_ns, 2**64) > attempt.reply_time_ns:
                     yield "early_discard", f"{describe_attempt(attempt)} arrived before a higher mark was sent"
 
     def check_results(self) -> Violations:

@@ -94,7 +94,8 @@ class DatagramChannel:
 
     def _encode_frame(self, number: int) -> bytes:
         attempt = self.attempts[number]
-        frame = encode_request(attempt.request_type, attempt.session_id, attempt.sequence, attempt.mark, attempt.payload)
+        key = (attempt.request_type, attempt.session_id, attempt.sequence)
+        frame = encode_request(*key, attempt.mark, attempt.payload)
         return frame[:6] + struct.pack("<H", number - self._get_min_request_number()) + frame[8:]
 
     def _send_packet(self, udp_socket: socket.socket, body: bytes) -> None:
@@ -117,7 +118,7 @@ class DatagramChannel:
         if self._draw_fault() and self.attempts[self._get_min_request_number()].send_time_ns < overdue_time_ns:
             self._abandon_attempt(self._get_min_request_number())
         bodies = [b""]
-        for number in itertools.takewhile(lambda each: self.attempts[each].send_time_ns < overdue_time_ns, self.pending):
+        for number in (each for each in self.pending if self.attempts[each].send_time_ns < overdue_time_ns):
             frame = self._encode_frame(number)
             if len(bodies[-1]) + len(frame) > MAX_BODY_SIZE_BYTES:
                 if len(bodies) == MAX_RETRANSMITTED_PACKETS:

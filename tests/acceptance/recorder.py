@@ -216,8 +216,8 @@ class Recorder:
             fault_rates = itertools.islice(itertools.cycle(DATAGRAM_FAULT_RATES), session_count)
             clients = [self.run_sessions(self.create_gateway(each), rate_per_s / session_count) for each in fault_rates]
             for run_client in (self.query_all_replicas, self.run_bursts):
-                clients += [run_client(self.create_gateway()), run_client(self.create_gateway(datagram_fault_rate=0.02))]
-            load = list(map(group.create_task, clients))
+                clients += [run_client(self.create_gateway(fault_rate)) for fault_rate in (None, 0.02)]
+            load = [group.create_task(client) for client in clients]
             await stop_event.wait()
             for task in load:
                 task.cancel()

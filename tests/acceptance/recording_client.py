@@ -131,7 +131,8 @@ class Connection:
     async def _open_datagram_channel(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, fault_rate: float
     ) -> None:
-        writer.write(encode_request(RequestType.OPEN_DATAGRAM_CHANNEL, 0, 0, 0, struct.pack("<I4x", self.connection_id)))
+        payload = struct.pack("<I4x", self.connection_id)
+        writer.write(encode_request(RequestType.OPEN_DATAGRAM_CHANNEL, 0, 0, 0, payload))
         if (reply := decode_reply(await read_frame(reader))).status == Status.OK:
             self.channel = DatagramChannel(
                 writer.get_extra_info("peername"), struct.unpack("<Q", reply.payload)[0], self.connection_id,

@@ -12,6 +12,7 @@ import xxhash
 from campaign import RunOptions, record_run
 from checker import Checker
 from history import Attempt, History, Subscription, load_history
+from ledger_model import Operation, encode_operation
 from wire import ENTRY_HEADER, Entry, EntryType, RequestType, Status
 
 EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
@@ -39,6 +40,7 @@ def test_promises_hold_under_faults(tmp_path: Path, seed: int, fault_names: list
     checker = Checker(load_history(record_run(options, tmp_path, seed)))
     assert list(checker.find_violations()) == []
     assert len(checker.acknowledged) > 500
+    assert {attempt.request_number > 0 for attempt, _ in checker.acknowledged} == {False, True}
     assert checker.log[-1].term > checker.log[0].term
 
 
@@ -133,6 +135,32 @@ class HistoryMutator:
     def refuse_applied_command(self) -> None:
         self._change_reply(self.command, status=Status.BUSY, reason=1)
 
+    def refuse_copy_of_applied_command(self) -> None:
+        assert self.command.reply
+        self.command.request_number = 1
+        self.command.ignored_replies = ((self.command.reply._replace(status=Status.NOT_LEADER), 0),)
+
+    def discard_unfinished_result(self) -> None:
+        self.command.request_number, self.command.reply_time_ns = 1, self.command.send_time_ns
+        self._change_reply(self.command, status=Status.RESULT_DISCARDED)
+
+    def change_result_of_copy(self) -> None:
+        assert self.command.reply
+        self.command.ignored_replies = ((self.command.reply._replace(payload=b"\x01" * 17), 2**63),)
+
+    def apply_id_twice(self) -> None:
+        for _, (attempt,) in list(self._find_commands())[:2]:
+            attempt.payload = encode_operation(Operation.DEPOSIT, hold_id=1, flags=1)
+            self._change_reply(attempt, payload=bytes(17))
+
+    def step_log_time(self) -> None:
+        later_entries = self.log[self.entry.log_index - 1 :]
+        stepped_entries = [entry._replace(timestamp_ns=entry.timestamp_ns + 600 * 10**9) for entry in later_entries]
+        self._replace_log(self.log[: self.entry.log_index - 1] + stepped_entries)
+
+    def repeat_packet_number(self) -> None:
+        self.history.invalid_packets.append("channel_id=1 packet_number=1 names two different packets")
+
     def change_result(self) -> None:
         self._change_reply(self.command, payload=b"\x01" * 17)
 
@@ -153,6 +181,11 @@ class HistoryMutator:
 
     def reverse_send_order(self) -> None:
         self.history.attempts.reverse()
+
+    def reverse_datagram_order(self) -> None:
+        attempts = self.history.attempts
+        datagram_attempts = [each for each in attempts if each.request_number]
+        self.history.attempts = [each for each in attempts if not each.request_number] + datagram_attempts[::-1]
 
     def drop_reply(self) -> None:
         self.command.reply = None
@@ -193,12 +226,19 @@ class HistoryMutator:
         (HistoryMutator.grant_session_twice, "session_reused"),
         (HistoryMutator.remove_request, "phantom_command"),
         (HistoryMutator.refuse_applied_command, "refused_but_applied"),
+        (HistoryMutator.refuse_copy_of_applied_command, "refused_but_applied"),
+        (HistoryMutator.discard_unfinished_result, "early_discard"),
+        (HistoryMutator.change_result_of_copy, "wrong_result"),
+        (HistoryMutator.apply_id_twice, "id_applied_twice"),
+        (HistoryMutator.step_log_time, "log_time_drift"),
+        (HistoryMutator.repeat_packet_number, "invalid_packet"),
         (HistoryMutator.change_result, "wrong_result"),
         (HistoryMutator.answer_duplicate_at_other_index, "lost_command"),
         (HistoryMutator.change_read_result, "wrong_read"),
         (HistoryMutator.delay_old_read, "stale_read"),
         (HistoryMutator.delay_command, "real_time_order"),
         (HistoryMutator.reverse_send_order, "send_order"),
+        (HistoryMutator.reverse_datagram_order, "send_order"),
         (HistoryMutator.drop_reply, "unanswered_request"),
         (HistoryMutator.repeat_reply, "unsolicited_reply"),
         (HistoryMutator.omit_busy_reason, "untyped_refusal"),

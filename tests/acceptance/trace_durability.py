@@ -1,8 +1,9 @@
 """Confirms, from kernel tracepoints, that a majority has synced each command before the client has its reply.
 
-It starts a cluster and sends commands from concurrent callers, so that log writes can overlap. `perf` records the
-completion of each direct write, which for a synchronous write follows the cache flush. The batch headers on disk say
-which entries each write held. It needs root, `perf`, and a file system that uses iomap, such as ext4 or XFS.
+It starts a cluster and sends commands from concurrent callers, so that log writes can overlap. Half of them use
+datagrams, and send some requests twice. `perf` records the completion of each direct write, which for a synchronous
+write follows the cache flush. The batch headers on disk say which entries each write held. It needs root, `perf`, and
+a file system that uses iomap, such as ext4 or XFS.
 
 With --split-writes, which needs ext4, pairs of followers are paused in turn. Replies then depend on followers that
 write their backlog in parts, and such a batch counts from the end of an fdatasync that started after its last part.
@@ -11,6 +12,7 @@ write their backlog in parts, and such a batch counts from the end of an fdatasy
 import argparse
 import asyncio
 import bisect
+import itertools
 import json
 import re
 import signal
@@ -24,6 +26,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from checker import iterate_replies
 from history import History
 from local_cluster import LocalCluster, create_cluster
 from recording_client import Gateway, Workload
@@ -34,6 +37,7 @@ FILE_SYNC = re.compile(r"(\d+) +(\d+\.\d+): +ext4:ext4_sync_file_(enter|exit): d
 MAJORITY = 3
 CALLER_COUNT = 4
 PAUSE_DURATION_S = 0.06
+DATAGRAM_FAULT_RATE = 0.05
 
 
 class Batch(NamedTuple):
@@ -78,25 +82,29 @@ async def pause_followers_in_turn(cluster: LocalCluster, leader_id: int) -> None
 
 
 async def send_commands(cluster: LocalCluster, command_count: int, leader_id: int | None) -> dict[int, int]:
-    """Returns the arrival time of each reply, by index. With `leader_id`, its followers are paused in turn."""
+    """Returns the time of the first reply, by index. With `leader_id`, its followers are paused in turn."""
     history, workload = History(), Workload(seed=1)
-    gateway = Gateway(cluster.file, history)
+    gateways = (Gateway(cluster.file, history), Gateway(cluster.file, history, DATAGRAM_FAULT_RATE))
 
-    async def run_caller() -> None:
+    async def run_caller(gateway: Gateway) -> None:
         registration = await gateway.retry_until_ok(RequestType.REGISTER_SESSION, struct.pack("<Q", 64))
         (session_id,) = struct.unpack_from("<Q", registration.payload)
         for sequence in range(1, command_count // CALLER_COUNT + 1):
             await gateway.call_leader(RequestType.COMMAND, workload.create_command(), session_id, sequence, sequence)
 
     pause_task = asyncio.create_task(pause_followers_in_turn(cluster, leader_id)) if leader_id else None
-    await asyncio.gather(*(run_caller() for _ in range(CALLER_COUNT)))
+    await asyncio.gather(*(run_caller(gateways[index % 2]) for index in range(CALLER_COUNT)))
     if pause_task:
         pause_task.cancel()
-    return {
-        attempt.reply.log_index: attempt.reply_time_ns
-        for attempt in history.attempts
-        if attempt.request_type == RequestType.COMMAND and attempt.reply and attempt.reply.status == Status.OK
-    }
+    datagram_count = sum(attempt.request_number > 0 for attempt in history.attempts)
+    print(f"Attempts in datagrams: {datagram_count}")
+    if not datagram_count:
+        sys.exit("no command was sent in a datagram, so the trace proves nothing about that transport")
+    reply_times_ns: dict[int, int] = {}
+    for attempt, reply in itertools.chain.from_iterable(map(iterate_replies, history.attempts)):
+        if attempt.request_type == RequestType.COMMAND and reply.status == Status.OK:
+            reply_times_ns[reply.log_index] = min(attempt.reply_time_ns, reply_times_ns.get(reply.log_index, 2**64))
+    return reply_times_ns
 
 
 def trace_commands(
@@ -171,13 +179,14 @@ def main() -> None:
     parser.add_argument("--executable", type=Path, default=Path("build/release/flatlog"))
     parser.add_argument("--directory", type=Path, help="the parent of the data directories; not on tmpfs")
     parser.add_argument("--disk-backend", default="aio")
+    parser.add_argument("--thread-mode", default="compact", help="with dedicated, peers also use datagrams")
     parser.add_argument("--write-depth", type=int, default=0)
     parser.add_argument("--split-writes", action="store_true", help="replies depend on log writes in parts")
     parser.add_argument("--commands", type=int, default=3000, help="at most 4000, so that no segment is reused")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     executable = arguments.executable
-    settings = {"thread_mode": "compact", "segment_size_mib": 8}
+    settings = {"thread_mode": arguments.thread_mode, "segment_size_mib": 8}
     settings |= {"disk_backend": arguments.disk_backend, "write_depth": arguments.write_depth}
     if arguments.split_writes:
         settings["transfer_size_kib"] = 8

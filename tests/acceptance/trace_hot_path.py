@@ -95,13 +95,16 @@ def main() -> None:
                 if arguments.slow_follower:
                     follower_id = min(set(cluster.voter_ids) - {cluster.wait_for_leader().node_id})
                     cluster.retry_admin_command("inject-fault", f"--replica={follower_id}", "--disk-delay-us=20000")
-                first_index = cluster.wait_for_leader().commit_index
+                first_status = cluster.wait_for_leader()
                 results = measure_threads(cluster, arguments.duration_s)
-                print(f"Entries committed while measuring: {cluster.wait_for_leader().commit_index - first_index}")
+                last_status = cluster.wait_for_leader()
+                print(f"Entries committed while measuring: {last_status.commit_index - first_status.commit_index}")
             finally:
                 load.kill()
     for label, counters in sorted(results.items()):
         print(f"{label:28}", *(f"{name}={counters[name]}" for name in COUNTER_NAMES))
+    if last_status.term != first_status.term:
+        sys.exit("an election occurred, and a follower's I/O threads sleep, so the measurement proves nothing")
     control = results.pop("other threads")
     if not results or not all(control[name] for name in COUNTER_NAMES):
         sys.exit("no hot thread was found, or a counter of the other threads is 0, so the measurement proves nothing")
