@@ -39,7 +39,8 @@ install_build_packages() {
 install_test_packages() {
   install_build_packages
   install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-xxhash \
-    python3-pip python3-setuptools python3-wheel gnuplot-nox patch git golang-go openjdk-17-jdk-headless
+    python3-cryptography python3-pip python3-setuptools python3-wheel gnuplot-nox patch git golang-go \
+    openjdk-17-jdk-headless
 }
 
 # Provides prometheus and promtool in build/prometheus/usr/bin. Installing the package would start a server.
