@@ -57,6 +57,9 @@ struct VoteRequest {
   std::uint64_t is_transfer = 0;  // Overrides leader stickiness.
 };
 
+// A value of VoteResponse::is_granted: the voter has also found that the process of its term's leader is gone.
+inline constexpr std::uint64_t kGrantedAfterExit = 2;
+
 struct VoteResponse {
   PeerHeader header;
   Term proposed_term = 0;

@@ -23,7 +23,7 @@ class Ballot {
   Ballot(RaftContext& context, RecoveryQuorum& recovery, PeerMessageType request_type, Term proposed_term)
       : context_(context), recovery_(recovery), request_type_(request_type), proposed_term_(proposed_term) {}
 
-  // Asks the voters that have not granted, at least once per heartbeat interval. Returns whether that was due.
+  // Asks the voters, at least once per heartbeat interval. Returns whether that was due.
   // Precondition: the term and the vote are durable, so that this replica's own vote may count.
   bool send_due_requests(std::uint64_t is_transfer);
   // Returns false, and ignores `response`, if it answers another ballot.

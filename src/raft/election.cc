@@ -17,7 +17,7 @@ void Raft::handle_peer_exit(ReplicaId id) {
   handle_peer_disconnect(id);
   if (id != timer_.get_disconnected_leader_id()) return;
   log_message(LogLevel::kInfo, "replica {} finds that leader {} has exited", context_.options.id, id);
-  timer_.forget_disconnect();
+  timer_.record_leader_exit();
   if (std::holds_alternative<PreCandidate>(role_)) count_votes();
 }
 
@@ -66,7 +66,11 @@ void Raft::run_election() {
 
 void Raft::handle_vote_response(const Peer& peer, const VoteResponse& response) {
   if (auto* pre_candidate = std::get_if<PreCandidate>(&role_)) {
-    if (pre_candidate->handle_response(peer, response)) count_votes();
+    if (!pre_candidate->handle_response(peer, response)) return;
+    // This replica's own dial waits for a background thread, which may be slower than the voter's.
+    if (response.is_granted == kGrantedAfterExit && response.header.term == context_.state.term)
+      timer_.forget_disconnect();
+    count_votes();
   } else if (auto* candidate = std::get_if<Candidate>(&role_)) {
     if (candidate->handle_response(peer, response)) count_votes();
   }
@@ -111,11 +115,12 @@ InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& reque
     is_granted = type == PeerMessageType::kPreVoteRequest ? grant_pre_vote(peer, request) : grant_vote(request);
   }
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
+  const std::uint64_t grant = timer_.has_leader_exited() ? kGrantedAfterExit : 1;
   const VoteResponse response{.header = context_.make_header(get_response_type(type), sizeof(VoteResponse)),
                               .proposed_term = request.proposed_term,
                               .candidate_incarnation_id = request.header.incarnation_id,
                               .wall_time_ns = context_.host.get_wall_ns(),
-                              .is_granted = is_granted ? 1U : 0U,
+                              .is_granted = is_granted ? grant : 0,
                               .clock_anchor = context_.log_clock.export_anchor(context_.monotonic_ns)};
   context_.host.send_frame(peer, view_bytes(response));
   return InputStatus::kDone;

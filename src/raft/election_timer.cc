@@ -45,6 +45,7 @@ void ElectionTimer::record_leader_contact(ReplicaId leader_id) {
   leader_contact_monotonic_ns_ = context_.monotonic_ns;
   leader_contact_ns_ = context_.now_ns;
   failed_candidacy_count_ = 0;
+  exit_term_.reset();
   forget_disconnect();
 
   const Nanoseconds timeout_ns = get_silence_timeout_ns();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "raft/heartbeat_gaps.h"
 #include "raft/raft_context.h"
 
@@ -31,6 +33,11 @@ class ElectionTimer {
   // The leader whose connection closed, until it is known to be gone or back, or else 0. A candidacy waits for that.
   [[nodiscard]] ReplicaId get_disconnected_leader_id() const { return disconnected_leader_id_; }
   void forget_disconnect() { disconnected_leader_id_ = 0; }
+  void record_leader_exit() {
+    forget_disconnect();
+    exit_term_ = context_.state.term;
+  }
+  [[nodiscard]] bool has_leader_exited() const { return exit_term_ == context_.state.term; }
 
  private:
   [[nodiscard]] Nanoseconds get_stagger_ns(ReplicaId excluded_id) const;
@@ -42,6 +49,7 @@ class ElectionTimer {
   Nanoseconds leader_contact_monotonic_ns_ = 0;
   Term leader_contact_term_ = 0;
   ReplicaId disconnected_leader_id_ = 0;
+  std::optional<Term> exit_term_;   // The term whose leader is known to be gone.
   int failed_candidacy_count_ = 0;  // Since the last contact with a leader, including the current one.
 };
 

@@ -87,6 +87,18 @@ TEST_F(VoterTest, ClosedConnectionStartsACandidacyOnlyAfterTheLeaderHasExited) {
   EXPECT_EQ(get_role(), Role::kCandidate);
 }
 
+TEST_F(VoterTest, VoterCanConfirmTheLeadersExit) {
+  receive_heartbeat();
+  get_raft().handle_peer_disconnect(2);
+  advance_time(kMillisecond);
+  grant_votes({3});
+  forget_sent_frames();
+  advance_time(kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kPreVoteRequest));
+  deliver_frame(3, view_bytes(make_vote_response(3, kGrantedAfterExit)));
+  EXPECT_EQ(get_role(), Role::kCandidate);
+}
+
 TEST_F(VoterTest, StalledDiskPreventsACampaign) {
   get_disk().is_stalled = true;
   advance_time(kSecond);
