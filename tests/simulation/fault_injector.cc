@@ -185,10 +185,14 @@ void FaultInjector::stop_node(SimulatedNode& node) {
 
 void FaultInjector::forget_repaired_disks() {
   std::erase_if(data_losses_, [this](const auto& item) {
-    const SimulatedNode& node = cluster_.get_node(item.first);
+    SimulatedNode& node = cluster_.get_node(item.first);
     const ReplicaStatus status = node.get_status();
-    return node.get_start_count() > item.second.start_count && status.recovery_state == RecoveryState::kVerified &&
-           status.durable_index >= item.second.min_durable_index;
+    const bool is_repaired = node.get_start_count() > item.second.start_count &&
+                             status.recovery_state == RecoveryState::kVerified &&
+                             status.durable_index >= item.second.min_durable_index;
+    // An unreadable block that the log reaches later would be a loss outside the fault bound.
+    if (is_repaired) node.get_disk().clear_read_failures();
+    return is_repaired;
   });
 }
 
