@@ -63,7 +63,7 @@ class RecordQueue {
     if (read_position_ == cached_tail_) {
       cached_tail_ = tail_.load(std::memory_order_acquire);
       if (read_position_ == cached_tail_) return {};
-      prefetch_first_lines();
+      prefetch_first_lines(read_position_, cached_tail_);
     }
     prefetch_records(0);
     if (load_size() == kWrapMarker) read_position_ += buffer_.size() - get_offset(read_position_);
@@ -96,6 +96,21 @@ class RecordQueue {
     return head_.load(std::memory_order_acquire) != tail_.load(std::memory_order_acquire);
   }
 
+  // Any thread. As has_records, and starts to load the first of them.
+  [[nodiscard]] bool prefetch_if_any() const {
+    const std::uint64_t head = head_.load(std::memory_order_acquire);
+    const std::uint64_t tail = tail_.load(std::memory_order_acquire);
+    prefetch_first_lines(head, tail);
+    return head != tail;
+  }
+
+  // Any thread. Returns whether one of `queues` has records. The misses of all of them overlap.
+  static bool prefetch_queues(std::span<RecordQueue* const> queues) {
+    bool has_records = false;
+    for (const RecordQueue* queue : queues) has_records |= queue->prefetch_if_any();
+    return has_records;
+  }
+
   // Any thread. Returns whether published records that have not been released take half of the capacity.
   [[nodiscard]] bool is_half_full() const {
     const std::uint64_t head = head_.load(std::memory_order_acquire);
@@ -114,9 +129,9 @@ class RecordQueue {
   [[nodiscard]] std::uint64_t load_size() const { return load_struct<std::uint64_t>(get_prefix(read_position_)); }
 
   // A few new records fill no whole block of read_prefetcher_.
-  void prefetch_first_lines() const {
-    const std::uint64_t end_position = std::min(cached_tail_, read_position_ + 2 * kKibibyte);
-    for (std::uint64_t position = read_position_; position < end_position; position += kCacheLineBytes) {
+  void prefetch_first_lines(std::uint64_t head, std::uint64_t tail) const {
+    const std::uint64_t end_position = std::min(tail, head + 2 * kKibibyte);
+    for (std::uint64_t position = head; position < end_position; position += kCacheLineBytes) {
       prefetch_for_read(&buffer_[get_offset(position)]);
     }
   }

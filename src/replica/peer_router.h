@@ -26,7 +26,7 @@ class PeerRouter {
   std::size_t publish_frames(Raft& raft, const Membership& membership);
 
   // Any thread.
-  [[nodiscard]] bool has_frames() const { return std::ranges::any_of(inbound_queues_, &RecordQueue::has_records); }
+  [[nodiscard]] bool has_frames() const { return RecordQueue::prefetch_queues(inbound_queues_); }
 
  private:
   void update_targets(const PeerTable& peers, const Membership& membership);

@@ -8,6 +8,8 @@ namespace {
 constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
 // Lines that are prefetched further ahead of the apply cursor would be evicted again.
 constexpr Index kMaxPrefetchLead = 128;
+// The dependent misses of one entry cost as much as those of several.
+constexpr Index kMinPrefetchCount = 4;
 // A poll applies this fraction of the committed entries, so that the first replies of a large commit, and a
 // follower's next frames, do not wait for all of it.
 constexpr Index kApplyDivisor = 8;
@@ -144,7 +146,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   replies_.publish_replies();
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.
-  if (!is_installing_) prefetch_entries();
+  if (!is_installing_ && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
   work_count += synchronize_hard_state();
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
@@ -154,9 +156,11 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
 }
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
-  return now_ns >= next_poll_ns_.load(std::memory_order_relaxed) || parts_.peers.has_frames() ||
-         std::ranges::any_of(parts_.clients.requests, &RecordQueue::has_records) ||
-         writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed);
+  // No test is skipped, so that the cache misses of the next poll start before it takes the lock.
+  const bool has_frames = parts_.peers.has_frames();
+  const bool has_requests = RecordQueue::prefetch_queues(parts_.clients.requests);
+  return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
+         has_requests || now_ns >= next_poll_ns_.load(std::memory_order_relaxed);
 }
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
