@@ -18,6 +18,35 @@ constexpr int kMaxDialIntervalFactor = 10;
 // intervals, and from then on once per kIdleReadIntervalNs.
 constexpr int kActiveHeartbeatCount = 4;
 constexpr Nanoseconds kIdleReadIntervalNs = 100 * kMicrosecond;
+// After this many successive frames in datagrams, the connection is read only once per interval, or when a datagram
+// waits for it.
+constexpr std::uint64_t kMinDatagramRunLength = 16;
+constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
+
+// Under load a batch has a request for every one or two entries, and their headers would take a quarter of it.
+// If `next`, which follows `previous` in memory, continues it, makes `previous` carry both and returns true.
+bool merge_append_requests(MutableBytes& previous, Bytes next) {
+  constexpr std::size_t kMaxMergedBytes = 4 * kKibibyte;
+  const auto is_append = [](Bytes frame) {
+    return !frame.empty() && PeerMessageType{load_struct<FrameHeader>(frame).type} == PeerMessageType::kAppendRequest;
+  };
+  if (!is_append(previous) || !is_append(next) || previous.size() + next.size() > kMaxMergedBytes) return false;
+  const auto first = load_struct<AppendRequest>(previous);
+  auto merged = load_struct<AppendRequest>(next);
+  EntryId last_id = first.previous_id;
+  Bytes entries = previous.subspan(sizeof(first));
+  while (const std::optional<Entry> entry = take_entry(entries)) last_id = entry->get_id();
+  if (merged.header.term != first.header.term || merged.stream_id != first.stream_id || merged.previous_id != last_id) {
+    return false;
+  }
+  const Bytes added = next.subspan(sizeof(merged));
+  std::memmove(previous.data() + previous.size(), added.data(), added.size());
+  previous = {previous.data(), previous.size() + added.size()};
+  merged.header.frame.size_bytes = previous.size();
+  merged.previous_id = first.previous_id;
+  store_struct(previous, merged);
+  return true;
+}
 
 }  // namespace
 
@@ -189,13 +218,17 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
   std::size_t work_count = 0;
   if (stream.unsent.empty()) {
     std::size_t size_bytes = 0;
+    MutableBytes last_frame = stream.output.first(0);
     while (size_bytes + kMaxPeerFrameBytes <= stream.output.size()) {
       const Bytes record = queue.peek_record();
       if (record.empty()) break;
       const auto outbound = load_struct<OutboundRecord>(record);
       if (faults_.network_delay_ns > 0 && now_ns_ < outbound.queued_ns + faults_.network_delay_ns) break;
       if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
-        size_bytes += encode_record(record, stream.output.subspan(size_bytes, kMaxPeerFrameBytes));
+        const MutableBytes output = stream.output.subspan(size_bytes, kMaxPeerFrameBytes);
+        const MutableBytes frame = output.first(encode_record(record, output));
+        if (!merge_append_requests(last_frame, frame)) last_frame = frame;
+        size_bytes = last_frame.data() + last_frame.size() - stream.output.data();
       }
       queue.pop_record();
       ++work_count;
@@ -234,7 +267,12 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
 
 // Datagrams that were sent before the connection's bytes have arrived before them, so the connection is read first.
 std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
-  const TransferResult result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
+  TransferResult result;
+  if (poller_ != nullptr || now_ns_ >= stream.next_connection_read_ns || stream.datagrams->has_packet()) {
+    result = stream.connection->read_bytes(stream.input.subspan(stream.input_size_bytes));
+    const bool has_only_datagrams = result.size_bytes == 0 && stream.datagram_run_length >= kMinDatagramRunLength;
+    stream.next_connection_read_ns = has_only_datagrams ? now_ns_ + kConnectionReadIntervalNs : 0;
+  }
   stream.input_size_bytes += result.size_bytes;
   stream.may_have_datagrams = true;
   const bool has_input = deliver_frames(link, stream) > 0 || result.size_bytes > 0;
@@ -251,6 +289,7 @@ std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
     next = peek_frame(input, sizeof(PeerHeader), kMaxPeerFrameBytes);
     if (next.status != FrameStatus::kComplete || !deliver_frame(link, next.frame)) break;
     stream.datagrams->record_connection_frame(next.frame);
+    stream.datagram_run_length = 0;
     input = input.subspan(next.frame.size());
   }
   inbound_.publish_records();
@@ -266,6 +305,7 @@ bool PeerAgent::deliver_datagram_frames(const Link& link, Stream& stream, std::s
   for (Bytes frame; !(frame = path.peek_frame(stream.may_have_datagrams, now_ns_)).empty(); ++frame_count) {
     if (!deliver_frame(link, frame)) return false;
     path.pop_frame(frame);
+    ++stream.datagram_run_length;
     inbound_.publish_records();
   }
   stream.may_have_datagrams = path.has_packet();

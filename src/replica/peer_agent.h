@@ -49,6 +49,8 @@ class PeerAgent final : public Agent {
     Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
     Nanoseconds next_read_ns = 0;         // Without a Poller.
     Nanoseconds active_until_ns = 0;
+    Nanoseconds next_connection_read_ns = 0;
+    std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
   };
 
   struct Link {
