@@ -19,13 +19,17 @@ constexpr std::size_t kStackBytes = 256 * kKibibyte;
   for (std::size_t offset = 0; offset < stack.size(); offset += kKibibyte) stack[offset] = std::byte{0};
 }
 
+bool applies_to_role(Activation activation, bool is_leader) {
+  return activation == Activation::kAlways || is_leader == (activation == Activation::kWhileLeader);
+}
+
 }  // namespace
 
 PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessStatistics& statistics)
     : plan_(std::move(plan)), replica_(replica), statistics_(statistics) {
   descriptors_.push_back({.fd = wake_semaphore_.get_descriptor(), .events = POLLIN});
-  for (const SharedAgent* shared : plan_.agents) {
-    const int descriptor = shared->get_agent().get_wait_descriptor();
+  for (const Duty& duty : plan_.duties) {
+    const int descriptor = duty.agent->get_agent().get_wait_descriptor();
     if (descriptor >= 0 && std::ranges::count(descriptors_, descriptor, &pollfd::fd) == 0) {
       descriptors_.push_back({.fd = descriptor, .events = POLLIN});
     }
@@ -33,10 +37,7 @@ PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessSta
 }
 
 bool PollingThread::is_active() const {
-  using Activation = ThreadPlan::Activation;
-  return !is_stop_requested_.load(std::memory_order_relaxed) &&
-         (plan_.activation == Activation::kAlways ||
-          replica_.is_leader() == (plan_.activation == Activation::kWhileLeader));
+  return !is_stop_requested_.load(std::memory_order_relaxed) && applies_to_role(plan_.activation, replica_.is_leader());
 }
 
 void PollingThread::run_loop() {
@@ -59,8 +60,8 @@ void PollingThread::run_loop() {
 void PollingThread::run_active_period() {
   if (plan_.is_leader_only()) move_thread(0, plan_.cpus);
   if (plan_.keeps_locks) {
-    for (SharedAgent* shared : plan_.agents) {
-      while (!shared->try_lock()) {
+    for (const Duty& duty : plan_.duties) {
+      while (!duty.agent->try_lock()) {
       }
     }
   }
@@ -79,7 +80,7 @@ void PollingThread::run_active_period() {
     }
   }
   if (plan_.keeps_locks) {
-    for (SharedAgent* shared : plan_.agents) shared->unlock();
+    for (const Duty& duty : plan_.duties) duty.agent->unlock();
   }
   record_usage();
 }
@@ -91,37 +92,33 @@ Nanoseconds PollingThread::read_clock() {
 }
 
 // Each poll reads the clock under the lock, so that an agent's time never decreases when it changes threads.
-std::size_t PollingThread::poll_own_agent(SharedAgent& shared, std::size_t max_poll_count) {
-  Agent& agent = shared.get_agent();
-  if (plan_.checks_for_work && !agent.has_work(now_ns_)) return 0;
-  if (!plan_.keeps_locks && !shared.try_lock()) return 0;
+std::size_t PollingThread::run_duty(const Duty& duty, bool is_leader) {
+  if (!applies_to_role(duty.activation, is_leader)) return 0;
+  SharedAgent& shared = *duty.agent;
+  if (duty.owner != nullptr) {
+    if (!shared.try_take_over(*duty.owner, now_ns_)) return 0;
+  } else if ((plan_.checks_for_work && !shared.get_agent().has_work(now_ns_)) ||
+             (!plan_.keeps_locks && !shared.try_lock())) {
+    return 0;
+  }
   std::size_t work_count = 0;
-  for (std::size_t count = 0; count < max_poll_count; ++count) {
-    const std::size_t poll_work_count = agent.poll(read_clock());
+  for (std::size_t count = 0; count < duty.max_poll_count; ++count) {
+    const std::size_t poll_work_count = shared.get_agent().poll(read_clock());
     if (poll_work_count == 0) break;
     work_count += poll_work_count;
   }
-  if (plan_.checks_for_work) read_clock();
+  if (work_count > 0) read_clock();
   if (!plan_.keeps_locks) shared.unlock();
-  return work_count;
-}
-
-std::size_t PollingThread::poll_standby_agent(const StandbyAgent& standby) {
-  if (!standby.agent->try_take_over(*standby.owner, now_ns_)) return 0;
-  const std::size_t work_count = standby.agent->get_agent().poll(read_clock());
-  standby.agent->unlock();
   return work_count;
 }
 
 std::size_t PollingThread::poll_agents() {
   read_clock();
+  const bool is_leader = replica_.is_leader();
   std::size_t work_count = 0;
-  for (SharedAgent* const& shared : plan_.agents) {
-    work_count += poll_own_agent(*shared, &shared == &plan_.agents.back() ? plan_.last_agent_poll_count : 1);
-  }
-  for (const StandbyAgent& standby : urgent_standby_agents_) work_count += poll_standby_agent(standby);
-  if (!standby_agents_.empty()) {
-    work_count += poll_standby_agent(standby_agents_[standby_cursor_++ % standby_agents_.size()]);
+  for (const Duty& duty : plan_.duties) work_count += run_duty(duty, is_leader);
+  if (!plan_.rotating_duties.empty()) {
+    work_count += run_duty(plan_.rotating_duties[rotation_count_++ % plan_.rotating_duties.size()], is_leader);
   }
   if (work_count > 0) {
     for (PollingThread* consumer : work_consumers_) consumer->wake_up();

@@ -17,15 +17,17 @@
 
 namespace flatlog {
 
-// An agent that a thread polls only while `owner` has expired.
-struct StandbyAgent {
+enum class Activation : std::uint8_t { kAlways, kWhileLeader, kWhileNotLeader };
+
+// An agent in the loop of one thread.
+struct Duty {
   SharedAgent* agent = nullptr;
-  const Heartbeat* owner = nullptr;
+  Activation activation = Activation::kAlways;
+  const Heartbeat* owner = nullptr;  // If set, the thread is a standby, and polls only while this has expired.
+  std::size_t max_poll_count = 1;    // In a row, while the agent has work.
 };
 
 struct ThreadPlan {
-  enum class Activation : std::uint8_t { kAlways, kWhileLeader, kWhileNotLeader };
-
   [[nodiscard]] bool is_leader_only() const { return activation == Activation::kWhileLeader; }
 
   std::string name;
@@ -33,15 +35,15 @@ struct ThreadPlan {
   // replica may lead on these, and the last thread of a killed process frees all of its memory.
   CpuList cpus;
   // Polled in this order. Each is locked for one poll, and skipped while another thread has it.
-  std::vector<SharedAgent*> agents;
+  std::vector<Duty> duties;
+  std::vector<Duty> rotating_duties;       // One of these in each loop.
   std::optional<std::size_t> guard_index;  // In the PreemptionGuard that protects it.
   Activation activation = Activation::kAlways;
-  bool keeps_locks = false;               // Locks its agents for as long as it is active.
-  bool checks_for_work = false;           // Locks an agent only if it has work, because other threads stand by for it.
-  std::size_t last_agent_poll_count = 1;  // In a row, while that agent has work.
-  Nanoseconds idle_timeout_ns = 0;        // The longest sleep without work. 0: the thread spins.
-  bool is_hot_path = true;                // Its allocations and page faults are counted.
-  bool may_block = false;                 // In disk submissions, so its context switches are not counted.
+  bool keeps_locks = false;         // Locks its agents for as long as it is active.
+  bool checks_for_work = false;     // Locks an agent only if it has work, because other threads stand by for it.
+  Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
+  bool is_hot_path = true;          // Its allocations and page faults are counted.
+  bool may_block = false;           // In disk submissions, so its context switches are not counted.
 };
 
 // Runs one ThreadPlan.
@@ -54,10 +56,10 @@ class PollingThread {
   // `other` needs a wake-up when this thread sees the leadership change.
   void wake_after_role_change(PollingThread& other) { role_consumers_.push_back(&other); }
 
-  // The thread checks `agent` in each loop if `is_urgent`, and otherwise in turn with the other such agents.
-  void stand_by_for(SharedAgent& agent, const PollingThread& owner, bool is_urgent) {
-    (is_urgent ? urgent_standby_agents_ : standby_agents_).push_back({&agent, &owner.heartbeat_});
-  }
+  // Before the thread starts, for duties that name another thread.
+  void add_duty(const Duty& duty) { plan_.duties.push_back(duty); }
+  void add_rotating_duty(const Duty& duty) { plan_.rotating_duties.push_back(duty); }
+  [[nodiscard]] const Heartbeat& get_heartbeat() const { return heartbeat_; }
 
   [[nodiscard]] const ThreadPlan& get_plan() const { return plan_; }
   // Returns after request_stop.
@@ -75,22 +77,19 @@ class PollingThread {
   [[nodiscard]] bool is_active() const;
   void run_active_period();
   std::size_t poll_agents();
-  std::size_t poll_own_agent(SharedAgent& shared, std::size_t max_poll_count);
-  std::size_t poll_standby_agent(const StandbyAgent& standby);
+  std::size_t run_duty(const Duty& duty, bool is_leader);
   Nanoseconds read_clock();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
   void handle_role_change();
   static Usage read_usage();
   void record_usage();
 
-  const ThreadPlan plan_;
+  ThreadPlan plan_;
   const Replica& replica_;
   ProcessStatistics& statistics_;
   std::vector<PollingThread*> work_consumers_;
   std::vector<PollingThread*> role_consumers_;
-  std::vector<StandbyAgent> urgent_standby_agents_;
-  std::vector<StandbyAgent> standby_agents_;
-  std::size_t standby_cursor_ = 0;
+  std::size_t rotation_count_ = 0;
   EventSemaphore wake_semaphore_;
   std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
   Usage usage_;

@@ -19,8 +19,8 @@ constexpr std::size_t kMaxThreadNameBytes = 15;
 constexpr std::size_t kMaxCompactSequencerPollCount = 64;
 constexpr int kBatchNiceValue = 5;
 
-void append_agents(std::vector<SharedAgent*>& agents, const std::vector<SharedAgent*>& more) {
-  agents.insert(agents.end(), more.begin(), more.end());
+void append_duties(std::vector<Duty>& duties, const std::vector<Duty>& more) {
+  duties.insert(duties.end(), more.begin(), more.end());
 }
 
 // Only a leader's threads are protected, because the quorum hides a preempted follower.
@@ -93,29 +93,28 @@ ThreadRuntime::~ThreadRuntime() {
   for (PollingThread& poller : pollers_) poller.request_stop();
 }
 
-std::vector<SharedAgent*> ThreadRuntime::share_agents(const std::vector<Agent*>& agents) {
-  std::vector<SharedAgent*> shared;
-  shared.reserve(agents.size());
-  for (Agent* agent : agents) shared.push_back(&shared_agents_.emplace_back(*agent));
-  return shared;
+std::vector<Duty> ThreadRuntime::create_duties(const std::vector<Agent*>& agents) {
+  std::vector<Duty> duties;
+  duties.reserve(agents.size());
+  for (Agent* agent : agents) duties.push_back({&shared_agents_.emplace_back(*agent)});
+  return duties;
 }
 
 PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
   return pollers_.emplace_back(std::move(plan), replica_, statistics_);
 }
 
-// A follower spins on its own two CPUs: its sequencer's thread also does the peer I/O, and a background thread
-// redirects clients. A leader adds one spinning thread per peer agent, and the workers.
+// A follower spins on its own two CPUs, and a background thread redirects its clients. One thread does the peer I/O.
+// The other runs the sequencer between its writes, so that an entry is written, and then acknowledged, without waiting
+// for a send or a receive. A leader runs the sequencer alone on the first thread, and adds one spinning thread per peer
+// agent, and the workers.
 void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
-  using Activation = ThreadPlan::Activation;
   const ReplicaAgents& agents = replica_.get_agents();
-  const std::vector<SharedAgent*> peers = share_agents(agents.peer_agents);
-  std::vector<SharedAgent*> sequencer_agents;
-  SharedAgent* sequencer = share_agents({agents.sequencer}).front();
-  for (SharedAgent* peer : peers) append_agents(sequencer_agents, {peer, sequencer});
+  const std::vector<Duty> peers = create_duties(agents.peer_agents);
+  SharedAgent* sequencer = create_duties({agents.sequencer}).front().agent;
   PollingThread& main = add_poller({.name = "hot-sequencer",
                                     .cpus = {cpu_map.own_cpus[0]},
-                                    .agents = sequencer_agents,
+                                    .duties = peers,
                                     .guard_index = 0,
                                     .checks_for_work = true});
   CpuList guarded_cpus = {cpu_map.own_cpus[0]};
@@ -124,13 +123,15 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   std::vector<Agent*> writer_agents = {agents.log_writer};
   if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
   PollingThread& writer = add_poller(
-      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .agents = share_agents(writer_agents), .may_block = true});
+      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .duties = create_duties(writer_agents), .may_block = true});
+  main.add_duty({sequencer, Activation::kWhileLeader});
+  main.add_duty({sequencer, Activation::kWhileNotLeader, &writer.get_heartbeat()});
+  writer.add_duty({sequencer, Activation::kWhileNotLeader});
   for (std::size_t index = 0; index < peers.size(); ++index) {
-    // A follower's sequencer that has a backlog stays in one poll for long, and the next frames are read meanwhile.
-    writer.stand_by_for(*peers[index], main, /*is_urgent=*/false);
+    writer.add_rotating_duty({peers[index].agent, Activation::kWhileNotLeader, &main.get_heartbeat()});
     main.wake_after_role_change(add_poller({.name = fmt::format("hot-peer-{}", index),
                                             .cpus = {cpu_map.leader_cpus[index]},
-                                            .agents = {peers[index]},
+                                            .duties = {peers[index]},
                                             .guard_index = 1 + index,
                                             .activation = Activation::kWhileLeader,
                                             .keeps_locks = true}));
@@ -141,31 +142,31 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
 // Each worker thread has one datagram worker and one client agent. It stands by for the sequencer and for the other
 // client agents.
 void ThreadRuntime::plan_workers(std::span<const int> cpus, PollingThread& main, SharedAgent& sequencer) {
-  using Activation = ThreadPlan::Activation;
-  const std::vector<SharedAgent*> workers = share_agents(replica_.get_agents().datagram_workers);
-  std::vector<SharedAgent*> clients = share_agents(replica_.get_agents().client_agents);
+  const std::vector<Duty> workers = create_duties(replica_.get_agents().datagram_workers);
+  std::vector<Duty> clients = create_duties(replica_.get_agents().client_agents);
   std::vector<PollingThread*> threads;
   for (std::size_t index = 0; index < clients.size(); ++index) {
-    std::vector<SharedAgent*> agents = {clients[index]};
-    if (!workers.empty()) agents.push_back(workers[index]);
+    std::vector<Duty> duties = {clients[index]};
+    if (!workers.empty()) duties.push_back(workers[index]);
     threads.push_back(&add_poller({.name = fmt::format("hot-client-{}", index),
                                    .cpus = {cpus[index]},
-                                   .agents = agents,
+                                   .duties = duties,
                                    .guard_index = pollers_.size() - 1,
                                    .activation = Activation::kWhileLeader,
                                    .checks_for_work = true}));
     main.wake_after_role_change(*threads.back());
   }
   for (std::size_t index = 0; index < threads.size(); ++index) {
-    threads[index]->stand_by_for(sequencer, main, /*is_urgent=*/true);
+    threads[index]->add_duty({&sequencer, Activation::kAlways, &main.get_heartbeat()});
     for (std::size_t step = 1; step < threads.size(); ++step) {
       const std::size_t other_index = (index + step) % threads.size();
-      threads[index]->stand_by_for(*clients[other_index], *threads[other_index], /*is_urgent=*/false);
+      threads[index]->add_rotating_duty(
+          {clients[other_index].agent, Activation::kAlways, &threads[other_index]->get_heartbeat()});
     }
   }
-  append_agents(clients, workers);
+  append_duties(clients, workers);
   main.wake_after_role_change(add_poller({.name = "standby-client",
-                                          .agents = clients,
+                                          .duties = clients,
                                           .activation = Activation::kWhileNotLeader,
                                           .idle_timeout_ns = config_.heartbeat_interval_ns,
                                           .is_hot_path = false}));
@@ -174,17 +175,15 @@ void ThreadRuntime::plan_workers(std::span<const int> cpus, PollingThread& main,
 // The log writer has a thread of its own even here, so that heartbeats never wait for the disk.
 void ThreadRuntime::plan_compact() {
   const ReplicaAgents& agents = replica_.get_agents();
-  std::vector<SharedAgent*> main_agents = share_agents(agents.peer_agents);
-  append_agents(main_agents, share_agents(agents.client_agents));
-  append_agents(main_agents, share_agents(agents.datagram_workers));
-  append_agents(main_agents, share_agents({agents.sequencer}));
+  std::vector<Duty> main_duties = create_duties(agents.peer_agents);
+  append_duties(main_duties, create_duties(agents.client_agents));
+  append_duties(main_duties, create_duties(agents.datagram_workers));
+  append_duties(main_duties, create_duties({agents.sequencer}));
+  main_duties.back().max_poll_count = kMaxCompactSequencerPollCount;
   const Nanoseconds heartbeat_ns = config_.heartbeat_interval_ns;
-  PollingThread& main = add_poller({.name = "hot-main",
-                                    .agents = main_agents,
-                                    .last_agent_poll_count = kMaxCompactSequencerPollCount,
-                                    .idle_timeout_ns = heartbeat_ns / 4});
+  PollingThread& main = add_poller({.name = "hot-main", .duties = main_duties, .idle_timeout_ns = heartbeat_ns / 4});
   PollingThread& writer = add_poller(
-      {.name = "disk-log", .agents = share_agents({agents.log_writer}), .idle_timeout_ns = 2 * heartbeat_ns});
+      {.name = "disk-log", .duties = create_duties({agents.log_writer}), .idle_timeout_ns = 2 * heartbeat_ns});
   main.wake_after_work(writer);
   writer.wake_after_work(main);
 }

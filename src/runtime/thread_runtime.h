@@ -34,7 +34,7 @@ class ThreadRuntime {
   ThreadRuntime& operator=(const ThreadRuntime&) = delete;
 
  private:
-  std::vector<SharedAgent*> share_agents(const std::vector<Agent*>& agents);
+  std::vector<Duty> create_duties(const std::vector<Agent*>& agents);
   PollingThread& add_poller(ThreadPlan plan);
   void plan_dedicated(const CpuMap& cpu_map);
   void plan_workers(std::span<const int> cpus, PollingThread& main, SharedAgent& sequencer);
