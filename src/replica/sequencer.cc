@@ -16,6 +16,9 @@ constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
+// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's polls start at least
+// this far apart, which is less than a peer agent needs for one send. See journal/data-path.md.
+constexpr Nanoseconds kMinPollIntervalNs = 3 * kMicrosecond;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
@@ -150,17 +153,19 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += synchronize_hard_state();
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
-  next_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
+  latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
+  earliest_poll_ns_.store(is_idle ? now_ns + kMinPollIntervalNs : 0, std::memory_order_relaxed);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   return work_count + query_count;
 }
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
+  if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
   // No test is skipped, so that the cache misses of the next poll start before it takes the lock.
   const bool has_frames = parts_.peers.has_frames();
   const bool has_requests = RecordQueue::prefetch_queues(parts_.clients.requests);
   return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
-         has_requests || now_ns >= next_poll_ns_.load(std::memory_order_relaxed);
+         has_requests || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
 }
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {

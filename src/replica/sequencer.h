@@ -102,7 +102,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;
   // What has_work needs. Other threads read it only while this one's thread is stalled.
-  alignas(kCacheLineBytes) std::atomic<Nanoseconds> next_poll_ns_ = 0;
+  alignas(kCacheLineBytes) std::atomic<Nanoseconds> latest_poll_ns_ = 0;
+  std::atomic<Nanoseconds> earliest_poll_ns_ = 0;
   std::atomic<Index> polled_durable_index_ = 0;
 };
 
