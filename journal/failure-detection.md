@@ -46,7 +46,7 @@ is refused 0.5 ms later, and the vote and the no-op take 0.5 ms. The three above
 
 So the median meets the target, and the longest gap does not. Neither of the last two changes has enough samples to show
 its gain. In those two rows, some clients also waited 100 to 330 ms, whenever the new leader had itself restarted about
-2 s earlier; with the second row's clients that was 17 ms at most. The suspected cause is a slower redial of standby
+2 s earlier; with the second row's clients that was 18 ms at most. The suspected cause is a slower redial of standby
 connections.
 
 ## A silent leader
