@@ -12,6 +12,7 @@
 #include "net/acceptor.h"
 #include "net/connector.h"
 #include "net/udp_sockets.h"
+#include "os/cpu_set.h"
 #include "os/linux_clock.h"
 #include "tls/packet_protection.h"
 
@@ -56,6 +57,7 @@ class NetworkThread final : public EventHandler {
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     pthread_setname_np(pthread_self(), fmt::format("network-{}", thread_index).c_str());
+    request_short_time_slice();  // A dial needs several wakeups on CPUs that it shares with snapshots.
   }
 
   void run_event_loop() {

@@ -1,8 +1,11 @@
 #include "os/cpu_set.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <system_error>
 
 #include "base/check.h"
@@ -37,6 +40,20 @@ void move_thread(pid_t thread_id, std::span<const int> cpus) {
 bool set_idle_priority() {
   const sched_param parameters{};
   return sched_setscheduler(0, SCHED_IDLE, &parameters) == 0;
+}
+
+void request_short_time_slice() {
+  // The first version of the kernel's sched_attr, whose header conflicts with glibc's.
+  struct {
+    std::uint32_t size_bytes, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  attributes.runtime_ns = 100'000;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace flatlog

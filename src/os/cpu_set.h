@@ -27,4 +27,8 @@ void move_thread(pid_t thread_id, std::span<const int> cpus);
 // Gives the calling thread the SCHED_IDLE policy. Returns false if the kernel refuses.
 bool set_idle_priority();
 
+// Asks for the shortest time slice, so that the calling thread preempts others when it wakes. Its share of the CPU
+// does not change. It needs no privilege, and has no effect before Linux 6.12.
+void request_short_time_slice();
+
 }  // namespace flatlog
