@@ -45,12 +45,6 @@ void Closer::close_connection(std::unique_ptr<LinuxConnection> connection) {
   constexpr std::size_t kMaxLingeringCount = 128;
   const int socket = connection->get_socket();
   const bool must_linger = has_unacknowledged_output(socket);
-  // A client that closed gracefully would keep its source port in TIME_WAIT, and a reconnect storm would run out of
-  // them.
-  if (const ConnectionInfo& info = connection->get_info();
-      !must_linger && info.channel == Channel::kClient && info.remote_id != 0) {
-    return set_close_mode(socket, CloseMode::kReset);
-  }
   if (connection->get_tls() != nullptr) connection->get_tls()->send_close_notification();
   connection->set_tls(nullptr);
   set_close_mode(socket, CloseMode::kGraceful);
