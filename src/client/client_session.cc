@@ -306,6 +306,7 @@ bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload, Nanos
   switch (static_cast<RequestType>(header.frame.type)) {
     case RequestType::kCommand:
     case RequestType::kQuery:
+      datagrams_.detect_overload(header);
       handle_request_reply(header, payload, arrival_time_ns);
       return true;
     case RequestType::kOpenDatagramChannel:

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxWindowBytes = 24 * kMaxPacketBodyBytes;  // Within the
 constexpr Nanoseconds kMaxBackoffNs = 32 * kMillisecond;
 constexpr Nanoseconds kMaxPingIntervalNs = 30 * kSecond;
 constexpr int kSilenceTimeoutCount = 8;
+constexpr Nanoseconds kOverloadDurationNs = 500 * kMillisecond;
 
 }  // namespace
 
@@ -43,7 +44,9 @@ void DatagramChannel::close_channel() {
   keys_ = {};
   is_validated_ = false;
   packet_number_ = 0;
-  first_number_ = next_number_ = 1;
+  first_number_ = next_number_ = first_sampled_number_ = 1;
+  timed_out_number_ = 0;
+  has_loss_ = false;
   in_flight_bytes_ = 0;
   context_.datagram_timers.cancel_timer(*this);
 }
@@ -109,14 +112,23 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
   }
   if (socket == Socket::kFirstTransmission) {
     // A refusal comes sooner than a commit.
-    if (reply.status == Status::kOk) context_.datagrams.record_response_time(arrival_time_ns - attempt.send_time_ns);
+    if (reply.status == Status::kOk &&
+        (reply.request_number >= first_sampled_number_ || reply.request_number == timed_out_number_)) {
+      context_.datagrams.record_response_time(arrival_time_ns - attempt.send_time_ns);
+    }
     // One packet more for each window that is answered.
     congestion_window_bytes_ =
         std::min(kMaxWindowBytes,
                  congestion_window_bytes_ + kMaxPacketBodyBytes * attempt.size_bytes / congestion_window_bytes_);
   }
   finish_attempt(attempt);
+  has_loss_ = (has_loss_ || socket == Socket::kRetransmission) && first_number_ < first_sampled_number_;
   return true;
+}
+
+void DatagramChannel::detect_overload(const ReplyHeader& reply) {
+  if (reply.status == Status::kBusy && reply.reason != Reason::kWindowFull)
+    overload_end_ns_ = context_.now_ns + kOverloadDurationNs;
 }
 
 void DatagramChannel::finish_attempt(Attempt& attempt) {
@@ -153,6 +165,8 @@ bool DatagramChannel::handle_timer() {
     return false;
   }
   if (timeout_count_ == 1) congestion_window_bytes_ = std::max(kMinWindowBytes, congestion_window_bytes_ / 2);
+  if (first_number_ >= first_sampled_number_) timed_out_number_ = first_number_;
+  first_sampled_number_ = next_number_;
   retransmit_attempts();
   return true;
 }
@@ -161,7 +175,10 @@ Request* DatagramChannel::find_request(const Attempt& attempt) const {
   return (attempt.is_query ? queries_ : commands_).find_request(attempt.sequence);
 }
 
+// A timeout may mean a pause, and sends one packet. Once a loss is certain, all attempts go at once, since a burst of
+// losses would otherwise take a timeout for each packet.
 void DatagramChannel::retransmit_attempts() {
+  const bool sends_all = std::exchange(has_loss_, false);
   for (std::uint32_t number = first_number_; number < next_number_; ++number) {
     Attempt& attempt = get_attempt(number);
     if (attempt.size_bytes != 0 && find_request(attempt) == nullptr) finish_attempt(attempt);
@@ -169,7 +186,10 @@ void DatagramChannel::retransmit_attempts() {
   for (std::uint32_t number = first_number_; number < next_number_; ++number) {
     const Attempt& attempt = get_attempt(number);
     if (attempt.size_bytes == 0) continue;
-    if (body_size_bytes_ + attempt.size_bytes > kMaxPacketBodyBytes) break;
+    if (body_size_bytes_ + attempt.size_bytes > kMaxPacketBodyBytes) {
+      if (!sends_all) break;
+      queue_packet(Socket::kRetransmission);
+    }
     Request& request = *find_request(attempt);
     ++request.completion.attempt_count;
     append_frame(request, number);

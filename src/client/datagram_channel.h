@@ -28,7 +28,9 @@ class DatagramChannel : public TimerNode {
     return std::max<std::uint64_t>(next_number_, packet_number_) >= context_.channel_number_limit;
   }
   // Whether it takes new attempts, once they fit in its window.
-  [[nodiscard]] bool is_ready() const { return is_validated_ && !is_exhausted(); }
+  [[nodiscard]] bool is_ready() const {
+    return is_validated_ && !is_exhausted() && context_.now_ns >= overload_end_ns_;
+  }
   [[nodiscard]] static bool fits_in_packet(const Request& request) {
     return get_frame_size(request) <= kMaxPacketBodyBytes;
   }
@@ -50,6 +52,10 @@ class DatagramChannel : public TimerNode {
   Bytes receive_packet(const Datagram& datagram);
   // Returns false unless `reply` is the first answer to an attempt.
   bool accept_reply(const ReplyHeader& reply, DatagramEndpoint::Socket socket, Nanoseconds arrival_time_ns);
+
+  // Call for each reply to a command or query, from either carrier. While the leader is overloaded, the channel is not
+  // ready: a connection loses nothing, and its cost per request falls as the backlog grows. See journal/overload.md.
+  void detect_overload(const ReplyHeader& reply);
 
   // Retransmits. Returns false instead if the leader has been silent for so long that the channel counts as broken.
   bool handle_timer();
@@ -96,6 +102,12 @@ class DatagramChannel : public TimerNode {
   Nanoseconds progress_time_ns_ = 0;  // When first_number_ last changed, or was sent.
   Nanoseconds timeout_ns_ = 0;
   int timeout_count_ = 0;  // Since then.
+  // The attempts that were unanswered at the last timeout may wait at the leader for a lost one. Their response times
+  // would feed the timeout back into itself, so only that of the oldest is sampled.
+  std::uint32_t first_sampled_number_ = 1;
+  std::uint32_t timed_out_number_ = 0;
+  bool has_loss_ = false;  // A retransmission was answered, and attempts from before it are still unanswered.
+  Nanoseconds overload_end_ns_ = 0;
 };
 
 }  // namespace flatlog

@@ -105,6 +105,38 @@ TEST_F(DatagramClientScenario, LossOfTheFirstPacketKeepsTheSendOrder) {
   EXPECT_EQ(applied_ids, ids);
 }
 
+TEST_F(DatagramClientScenario, BurstOfLossesCostsTwoTimeouts) {
+  start_client();
+  dropped_request_count_ = 10;
+  const std::vector<CommandId> ids = submit_batch(10, kLargestDatagramCommandBytes);
+  advance_time(5 * kMillisecond);
+  EXPECT_EQ(get_history().get_outcome(ids.back()), Status::kOk);
+}
+
+TEST_F(DatagramClientScenario, CommandsThatWaitForALostOneDoNotRaiseTheTimeout) {
+  start_client();
+  for (int round = 0; round < 10; ++round) {
+    dropped_request_count_ = 1;
+    std::vector<CommandId> ids = submit_batch(1);
+    advance_time(30 * kMicrosecond);
+    std::ranges::copy(submit_batch(20), std::back_inserter(ids));
+    advance_time(3 * kMillisecond);
+    ASSERT_EQ(get_history().get_outcome(ids.back()), Status::kOk) << "round=" << round;
+  }
+}
+
+TEST_F(DatagramClientScenario, RefusedSessionUsesTheConnectionForAWhile) {
+  start_client();
+  stall_disks({2, 3}, 30 * kMillisecond);
+  for (int count = 0; count < 64; ++count) get_client().submit_command(kLargestDatagramCommandBytes + 1);
+  advance_time(10 * kMillisecond);
+  EXPECT_EQ(wait_for_outcome(client_->submit_command(kLargestDatagramCommandBytes)), Status::kBusy);
+  advance_time(100 * kMillisecond);
+  EXPECT_EQ(commit_batch(1), 0);
+  advance_time(500 * kMillisecond);
+  EXPECT_EQ(commit_batch(1), 1);
+}
+
 TEST_F(DatagramClientScenario, PauseOfTheLeaderCausesFewRetransmissions) {
   start_client();
   get_node(1).pause_process(40 * kMillisecond);
