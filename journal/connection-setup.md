@@ -69,3 +69,58 @@ The second and third rows differ only in this change, and in one to overloads. [
 The reconnecting sessions themselves still wait: with them, the phase's p99.99 was 3 to 27 ms on `emulated` and 40 to 133 ms on `disk`.
 Their dials run on three background CPUs that five replicas and the benchmark share. In the one traced stall, of 33 ms, no network thread
 was scheduled for the first 20 ms. The cause of that was not found.
+
+## 2,000 TLS sessions at once
+
+Problem: with five replicas, `session_open_ms` was 9,332 against a target of 1,000. A profile showed the three background CPUs
+saturated by 11,250 handshakes, at 2.4 ms each for both ends together. The leader got only a fifth of them in every second: the
+benchmark's 250 event loops each pace their standby dials, but not against each other.
+
+CPU time of one handshake in µs with OpenSSL 3.0.19, over a BIO pair in one thread. Each row is one run of 300 on a busy host,
+so differences under about 15% mean nothing.
+
+| Option | Client | Node | Decision |
+|---|---|---|---|
+| P-256 certificates, X25519 | 551 | 530 | |
+| Ed25519 certificates | 492 | 478 | Small gain, and none for existing certificates |
+| P-256 key exchange | 508 | 493 | Within the noise |
+| No chain verification, the bound of a cache of verified certificates | 423 | 406 | The certificate is still decoded |
+| A library context whose provider has only the needed key decoders | 386 | 368 | It would bypass the providers of `openssl.cnf` |
+| The same without chain verification | 340 | 327 | |
+| Resumption with a self-contained ticket | 142 | 292 | The node decodes the certificate in the ticket |
+| Resumption from the node's cache | 134 | 135 | **Chosen** |
+
+The cache also suits revocation, since it belongs to the `SSL_CTX` that a changed `ca.pem` replaces. A resumed session gets no
+further ticket, so a verification counts for one hour at most. The client must know whether to wait for a ticket before it takes
+the secrets from OpenSSL, and clients that never resume should not fill the cache. ALPN settles both, and a 0.1.2 node ignores it.
+The ticket is record 0 under the node's traffic secret, so `TlsHandshake` counts the records and the stream continues from there.
+
+More handshake threads were not tried: three already had all background CPUs.
+
+Standby dials now wait while their loop dials the leader, and while the process has dials queued behind successful ones. A low
+priority in the connector was rejected unbuilt, because a queued standby dial would keep it when its replica becomes the leader.
+
+With both changes, `session_open_ms` was 975 and 1,029 in two runs on `emulated`, the first under `perf`. The two changes were not
+timed separately. The leader's share of the handshakes went from a fifth to over nine tenths while the sessions open, and a connection
+from 2.4 to about 1.1 ms of CPU time, of which 0.4 ms is in the kernel. Both ends share the three CPUs here. A gateway process's first
+connection to a node is still a full handshake, which took about 1 ms of the node's CPU time in the first profile.
+
+## 5,000 reconnections per second among 19,000 sessions
+
+Latency of each session's first request after a reconnection, one run per row, at 300,000 requests/s:
+
+| Variant | Profile, duration | p50 / p99 / maximum, ms | Other sessions' p99, ms |
+|---|---|---|---|
+| Before, under `perf` | `emulated`, 5 s | 0.08 / 0.43 / 12 | 0.12 |
+| Before, under `perf` | `disk`, 12 s | 0.40 / 81 / 163 | 1.3 |
+| The network threads have a time slice of 100 µs | `disk`, 12 s | 0.39 / 16 / 45 | 0.9 |
+| Also: a client resets an idle connection instead of closing it; reverted | `disk`, 12 s | 0.42 / 177 / 392 | 3.4 |
+
+On `disk`, the interrupt's CPU leaves two background CPUs. They run both ends of every dial (125 µs in total, so 0.6 CPUs), five
+snapshotters (0.5) and the benchmark's model. They were 70 to 97% busy, and the slow seconds were among the busiest. A dial needs
+about four wakeups there, and each could wait for another thread's whole time slice. The short slice removes that wait, but not the
+shortage of CPU time.
+
+- Wrong guess: that sockets in TIME_WAIT use up the source ports. `__inet_hash_connect` had 2.5% of the network threads' samples,
+  and the reset did not help. Its run also had a commit stall of 27 ms, so it does not show that the reset is harmful.
+- Single runs vary widely here, so the gain of the short slice is likely, not proven.

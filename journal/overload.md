@@ -165,3 +165,40 @@ In the second run on `emulated`, five of the flood phase's stalls over 1 ms were
   other four, no function dominated a client agent's samples; two coincide with a gap.
 
 No cause in the server was found, and nothing was changed. An effect at p99.99 below this host's noise is not ruled out.
+
+## Overload with datagrams
+
+The setting is that of the final runs: `overload.toml`'s 2,000,000/s against a log that takes about 990,000/s, with 200,000 accounts.
+One run per row, with 2 s of overload in the first two and 5 s in the third.
+
+| Variant | Goodput | Server's `busy` replies | `busy` p50 / p99, ms | Client p99 in the second second afterwards, ms |
+|---|---|---|---|---|
+| Before | 830,000 | 29,702, and 1,388,000 from the library | 21 / 38 | 15,502 |
+| Recover from bursts of losses | 995,000 | 1,942,000 | 4.5 / 868 | 6.0 |
+| Also: a refused session uses its connection for 500 ms | 991,000 | 5,006,000 | 3.6 / 9.8 | 5.8 |
+
+The client p99 before the overload was 6.0 to 6.1 ms.
+
+**Sessions hung for 10 s.** The kernel dropped 12,000 datagrams at full socket buffers, and 175,000 requests then timed out, nearly all of
+them unsent. Two faults explain it, and a scenario reproduces each; they were not measured separately.
+
+- The leader holds the requests behind a lost one. Their replies arrive on the first socket, so they were sampled, and each sample
+  contained the timeout itself. The timeout at least doubled with each loss. Karn's rule would discard all samples across a
+  timeout, but then a client never learns of a slower disk. So the oldest attempt, which waits for no other, still counts.
+- Each timeout sent one packet, so a lost window took up to 24 timeouts.
+
+**Datagrams do not batch.** A late reader of a connection gets more requests from each system call, while a late reader of a socket gets a
+full buffer and losses. With only the first change, the sessions took over a second to reach their connections through halved windows.
+Now the first `busy` moves a session, once its datagrams are answered.
+
+Not kept:
+
+- **Moving a session after 100 ms of admission delays above 1 ms**, as in CoDel. Here the first `busy` comes sooner, after about 60 ms. On one
+  saturated compact thread, with 2,000 sessions on a busy host, the `busy` p99 was still 1.3 s with it. That case remains slow: the thread
+  reads too little to fill any queue, so the backlog stays in the sockets.
+- **Refusing by waiting time in the sequencer**, unbuilt. A refusal costs the same system calls as a commit.
+
+**The 2 ms are missed.** In the steady state the p99 is 9 to 10 ms, with no retransmission. All sessions are then on connections. The likely cause is that of
+the sections above: each of eight saturated agents visits 250 connections in turn, with two system calls for each, and the saturated
+generator reads replies as seldom. The stages of a refusal were not timed again. The earlier 1.5 to 5.1 ms came with a generator lag of 7 to 15 ms at
+the median, which made larger batches and is not part of `busy_us`. That lag is now 1.2 ms.
