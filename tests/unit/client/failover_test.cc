@@ -147,6 +147,17 @@ TEST_F(ClientFailoverTest, StandbyConnectionsReturnAtTheConfiguredPace) {
   EXPECT_EQ(get_replica(2).get_accepted_count(), 101);
 }
 
+TEST_F(ClientFailoverTest, StandbyDialsWaitForThoseToTheLeader) {
+  network_.get_conditions().min_delay_ns = 10 * kMillisecond;
+  network_.get_conditions().max_delay_ns = 10 * kMillisecond;
+  create_loop();
+  for (int count = 0; count < 200; ++count) loop_->open_session();
+  for (int step = 0; step < 2000 && get_replica(1).get_accepted_count() < 180; ++step)
+    collect_completions(kMillisecond);
+  EXPECT_GE(get_replica(1).get_accepted_count(), 180);
+  EXPECT_LE(get_replica(2).get_accepted_count(), 2);
+}
+
 TEST_F(ClientFailoverTest, StandbyDialsOverlapOnASlowNetwork) {
   network_.get_conditions().min_delay_ns = 10 * kMillisecond;
   network_.get_conditions().max_delay_ns = 10 * kMillisecond;
