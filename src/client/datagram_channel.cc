@@ -127,7 +127,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
 }
 
 void DatagramChannel::detect_overload(const ReplyHeader& reply) {
-  if (reply.status == Status::kBusy && reply.reason != Reason::kWindowFull)
+  if (reply.status == Status::kBusy && (reply.reason == Reason::kQueueFull || reply.reason == Reason::kRingFull))
     overload_end_ns_ = context_.now_ns + kOverloadDurationNs;
 }
 
