@@ -68,7 +68,7 @@ class DatagramClientScenario : public Scenario {
   std::size_t dropped_reply_count_ = 0;
 
  private:
-  static bool take_drop(std::size_t& count) { return count > 0 && count-- > 0; }
+  static bool take_drop(std::size_t& count) { return std::exchange(count, count == 0 ? 0 : count - 1) > 0; }
 };
 
 TEST_F(DatagramClientScenario, DeferredCommandsShareOnePacket) {
