@@ -97,7 +97,9 @@ The ticket is record 0 under the node's traffic secret, so `TlsHandshake` counts
 
 More handshake threads were not tried: three already had all background CPUs.
 
-Standby dials now wait while their loop dials the leader, and while the process has dials queued behind successful ones. A low
+Standby dials now wait while their loop dials the leader, and while the process has dials to the leader queued behind successful
+ones. At first a queue to any replica counted, so the standby dials to a restarted replica deferred each other. When that replica became
+the leader 2 s later, the slowest request took 97 to 197 ms instead of 5 to 17; this is the suspected cause. A low
 priority in the connector was rejected unbuilt, because a queued standby dial would keep it when its replica becomes the leader.
 
 With both changes, `session_open_ms` was 975 and 1,029 in two runs on `emulated`, the first under `perf`. The two changes were not

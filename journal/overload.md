@@ -189,7 +189,7 @@ them unsent. Two faults explain it, and a scenario reproduces each; they were no
 
 **Datagrams do not batch.** A late reader of a connection gets more requests from each system call, while a late reader of a socket gets a
 full buffer and losses. With only the first change, the sessions took over a second to reach their connections through halved windows.
-Now the first `busy` moves a session, once its datagrams are answered.
+Now the first `busy` for a full queue or ring moves a session, once its datagrams are answered.
 
 Not kept:
 

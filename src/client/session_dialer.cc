@@ -81,9 +81,10 @@ void SessionDialer::finish_dials(std::size_t slot_index, Nanoseconds now_ns) {
 
 bool SessionDialer::must_defer_standby_dials(Nanoseconds now_ns) const {
   const auto& leader = tracker_.get_leader();
-  const Slot* slot = leader ? &slots_[leader->slot_index] : nullptr;
-  return (slot != nullptr && slot->pending_count > 0 && now_ns < slot->last_dial_time_ns + kLeaderPriorityNs) ||
-         network_.has_dial_backlog();
+  if (!leader) return false;
+  const Slot& slot = slots_[leader->slot_index];
+  return (slot.pending_count > 0 && now_ns < slot.last_dial_time_ns + kLeaderPriorityNs) ||
+         network_.has_dial_backlog(leader->id);
 }
 
 void SessionDialer::start_dials(std::size_t slot_index, Nanoseconds now_ns) {

@@ -114,9 +114,9 @@ class Network {
   virtual ~Network() = default;
   virtual std::unique_ptr<Poller> create_poller() = 0;
   virtual std::unique_ptr<Dialer> create_dialer() = 0;
-  // Returns whether dials are queued behind others that are succeeding, so that optional ones should wait.
+  // Returns whether dials to `recipient_id` are queued behind others that are succeeding.
   // Any thread; does not allocate.
-  [[nodiscard]] virtual bool has_dial_backlog() const { return false; }
+  [[nodiscard]] virtual bool has_dial_backlog(ReplicaId /*recipient_id*/) const { return false; }
   // The connections of a channel go to its listeners in turn. Call before start_listening.
   virtual std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) = 0;
   // Sockets that share the UDP port of the node's address. Returns null, with a warning, if that is in use.

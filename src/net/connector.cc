@@ -179,6 +179,11 @@ void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result
                                       outgoing.addresses[first_index % outgoing.addresses.size()]);
   }
   if (result.status == DialStatus::kConnected) {
+    if (!outgoing.destination.waiting.empty()) {
+      auto& end_times_ns = state_.dial_backlog_end_times_ns;
+      end_times_ns[outgoing.attempt.recipient_id % end_times_ns.size()].store(read_monotonic_ns() + kBacklogDurationNs,
+                                                                              std::memory_order_relaxed);
+    }
     connection->prioritize_if_peer();
     outgoing.attempt.finish_attempt(result.status, std::move(connection), {});
   } else {
@@ -187,9 +192,6 @@ void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result
       closer_.close_connection(std::move(connection));
   }
   Destination& destination = outgoing.destination;
-  if (result.status == DialStatus::kConnected && !destination.waiting.empty()) {
-    state_.dial_backlog_end_ns.store(read_monotonic_ns() + kBacklogDurationNs, std::memory_order_relaxed);
-  }
   if (outgoing.is_active) {
     --destination.active_count;
   } else {

@@ -111,8 +111,9 @@ class LinuxNetwork final : public Network {
     return threads_[dialer_count_.fetch_add(1) % threads_.size()]->create_dialer();
   }
 
-  [[nodiscard]] bool has_dial_backlog() const override {
-    return read_monotonic_ns() < state_.dial_backlog_end_ns.load(std::memory_order_relaxed);
+  [[nodiscard]] bool has_dial_backlog(ReplicaId recipient_id) const override {
+    const auto& end_times_ns = state_.dial_backlog_end_times_ns;
+    return read_monotonic_ns() < end_times_ns[recipient_id % end_times_ns.size()].load(std::memory_order_relaxed);
   }
 
   std::unique_ptr<Listener> create_listener(std::span<const Channel> channels) override {

@@ -1,6 +1,7 @@
 // What the background threads of one Linux network share.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <limits>
 #include <memory>
@@ -46,7 +47,8 @@ struct NetworkState {
   std::unique_ptr<TlsContext> tls;  // Null in plaintext.
   FileDescriptor listen_socket;
   std::atomic<bool> is_listening = false;
-  std::atomic<Nanoseconds> dial_backlog_end_ns = 0;  // For Network::has_dial_backlog.
+  // For Network::has_dial_backlog, by recipient id modulo the size.
+  std::array<std::atomic<Nanoseconds>, 64> dial_backlog_end_times_ns{};
   ListenerRegistry listeners;
   Resolver resolver;
   RateLimitedLog log;
