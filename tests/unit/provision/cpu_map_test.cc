@@ -1,5 +1,6 @@
 #include "provision/cpu_map.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -104,9 +105,11 @@ TEST(DiskInterruptTest, FindsTheCpuByItsColumnAndIgnoresOtherDevices) {
 
 TEST(DiskInterruptTest, PreviousWriterOfAMultiQueueDriveIsNoInterruptCpu) {
   for (const std::string name : {"nvme0q", "virtio1-req.", "mpt3sas0-msix", "megasas0-msix"}) {
-    EXPECT_THAT(find_disk_interrupt_cpus("CPU0 CPU1\n 40: 3 0 PCI-MSIX 1-edge " + name + "1\n" +
-                                         " 41: 0 90000 PCI-MSIX 2-edge " + name + "2\n 42: 70 0 PCI-MSI ahci0\n"),
-                IsEmpty())
+    EXPECT_THAT(
+        find_disk_interrupt_cpus(fmt::format(
+            "CPU0 CPU1\n 40: 3 0 PCI-MSIX 1-edge {0}1\n 41: 0 90000 PCI-MSIX 2-edge {0}2\n 42: 70 0 PCI-MSI ahci0\n",
+            name)),
+        IsEmpty())
         << name;
   }
 }
