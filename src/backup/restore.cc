@@ -2,6 +2,7 @@
 #include "archive/archive_reader.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
+#include "provision/format_record.h"
 #include "provision/format_replica.h"
 #include "stream/local_state.h"
 #include "stream/restored_index.h"
@@ -71,6 +72,8 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());
   const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
+  // First, so that `flatlog cluster` does not turn an interrupted restore into an empty cluster.
+  for (const ReplicaId id : ids) save_format_record(config_path, config.cluster_id, id);
   for (const ReplicaId id : ids) format_replica(config, id, snapshot);
   return result;
 }

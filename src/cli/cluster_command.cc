@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <fstream>
 #include <set>
 
 #include "base/check.h"
@@ -11,8 +10,8 @@
 #include "cli/init_options.h"
 #include "cli/standard_output.h"
 #include "disk/linux_disk.h"
-#include "os/private_directory.h"
 #include "os/stop_signals.h"
+#include "provision/format_record.h"
 #include "provision/local_cluster.h"
 
 namespace flatlog {
@@ -34,16 +33,12 @@ bool has_joined_an_election(const NodeConfig& node) {
   return !metadata || metadata->get_record().term > 0 || metadata->get_record().is_damaged != 0;
 }
 
-// This file tells a cluster that has served from a new one, even if no data volume is mounted.
-std::filesystem::path get_start_record_path(const std::filesystem::path& config_path, const Config& config) {
-  return config_path.parent_path() / fmt::format(".started-{}", config.cluster_id);
-}
-
 // Once the cluster has run, a member without data has lost it, and must rejoin from its peers instead.
-std::vector<ReplicaId> find_replicas_to_format(const Config& config) {
+std::vector<ReplicaId> find_replicas_to_format(const std::filesystem::path& config_path, const Config& config) {
   std::vector<ReplicaId> ids;
   for (const NodeConfig& node : config.nodes) {
     if (has_joined_an_election(node)) return {};
+    if (std::filesystem::exists(get_format_record_path(config_path, config.cluster_id, node.id))) continue;
     if (!node.is_observer && node.is_founding_member && !is_formatted(node)) ids.push_back(node.id);
   }
   return ids;
@@ -60,9 +55,7 @@ class Supervisor {
 
   void run_nodes() {
     const Config& config = cluster_.get_config();
-    if (!std::filesystem::exists(get_start_record_path(config_path_, config))) {
-      cluster_.format_replicas(find_replicas_to_format(config));
-    }
+    cluster_.format_replicas(find_replicas_to_format(config_path_, config));
     connection_.emplace(config, "client", Channel::kClient);
     cluster_.start_nodes();
     for (const NodeConfig& node : config.nodes) running_ids_.insert(node.id);
@@ -95,9 +88,9 @@ class Supervisor {
     const ReplicaId leader_id = find_serving_leader(connection_->get_client().get_statuses(kStatusTimeoutNs));
     if (leader_id == 0) return;
     connection_.reset();
-    // The configuration's directory may be read-only.
-    const std::filesystem::path record_path = get_start_record_path(config_path_, cluster_.get_config());
-    if (std::ofstream(record_path)) sync_directory_entries(std::filesystem::absolute(record_path).parent_path());
+    // `format` of version 0.1 saved no record.
+    const Config& config = cluster_.get_config();
+    for (const NodeConfig& node : config.nodes) save_format_record(config_path_, config.cluster_id, node.id);
     print_event({{"event", "ready"}, {"leader_id", leader_id}, {"config", config_path_}},
                 fmt::format("The cluster is ready: replica {} is the leader. Press Ctrl-C to stop it.\n"
                             "Try: flatlog status --config {}",

@@ -7,6 +7,7 @@
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
 #include "disk/linux_disk.h"
+#include "provision/format_record.h"
 #include "provision/format_replica.h"
 #include "tls/certificates.h"
 
@@ -53,6 +54,7 @@ void run_format(const FormatArguments& arguments) {
   fmt::print(stderr, "Formatting replica {}: {} MiB of log in {}\n", node.id, log_size_bytes / kMebibyte,
              node.data_directory.string());
   format_replica(config, node.id);
+  save_format_record(arguments.config_path, config.cluster_id, node.id);
   if (arguments.is_json) {
     print_json({{"replica", node.id}, {"data_directory", node.data_directory}, {"log_size_bytes", log_size_bytes}});
   } else {
