@@ -1,8 +1,11 @@
 // Copies a running cluster's snapshot and log into a new directory.
 #include "flatlog/backup.h"
 
+#include <fmt/format.h>
+
 #include "backup/archive_writer.h"
 #include "backup/incomplete_backup.h"
+#include "base/logging.h"
 #include "config/config_file.h"
 #include "os/private_directory.h"
 #include "os/scoped_directory.h"
@@ -25,6 +28,22 @@ bool copy_entries(EntryStream& stream, ArchiveWriter& writer, Index min_last_ind
     writer.append_entries(entries);
   }
   return true;
+}
+
+void warn_about_unread_replicas(const Config& config, const std::vector<LogEnd>& log_ends) {
+  if (std::ranges::any_of(log_ends, &LogEnd::is_up_to_date)) return;
+  std::vector<ReplicaId> ids;
+  for (const NodeConfig& node : config.nodes) {
+    const auto log_end = std::ranges::find(log_ends, node.id, &LogEnd::node_id);
+    const bool has_entries = log_end != log_ends.end() && (log_end->commit_index > 0 || !log_end->entries.empty());
+    if (!node.is_observer && !has_entries) ids.push_back(node.id);
+  }
+  // Fewer than half cannot have committed an entry by themselves.
+  if (2 * ids.size() < config.count_replicas()) return;
+  log_message(LogLevel::kWarning,
+              "the backup lacks any acknowledged command that only replicas {} hold, which are unreachable or have no "
+              "readable log; if their disks exist, start them with all volumes mounted, and repeat this command",
+              fmt::join(ids, ", "));
 }
 
 BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::vector<LogEnd>& log_ends,
@@ -78,6 +97,7 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
       BackupResult result = write_backup(log, temporary.get_path(), log_ends, min_snapshot_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());
+      warn_about_unread_replicas(log.get_config(), log_ends);
       return result;
     } catch (const IndexNotRetained& error) {
       // The snapshot may have come from a node that is far behind.

@@ -49,6 +49,7 @@ TEST(DisasterTest, BackupWithoutLeaderHasTheLastAcknowledgedCommand) {
 
   const CommandResult result = cluster.run_command({"backup", "--directory", backup});
   ASSERT_THAT(result, Succeeds());
+  EXPECT_THAT(result.error, testing::HasSubstr("lacks any acknowledged command that only replicas"));
   EXPECT_GE(result.parse_json().at("last_index"), index);
   EXPECT_LT(result.parse_json().at("commit_index"), result.parse_json().at("last_index"));
   EXPECT_EQ(parse_json_lines(run_flatlog({"read-archive", "--directory", backup}).output).back().at("index"), index);
