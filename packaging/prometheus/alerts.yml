@@ -137,6 +137,12 @@ groups:
         annotations:
           summary: A disk has less free space than one snapshot and 1 GiB.
           description: Free some space. Without new snapshots, the log fills.
+      - alert: FlatlogFileDeleted
+        expr: flatlog_has_deleted_file == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A file was deleted under a running node, which loses it when it stops.
+          description: Run `flatlog backup`, and then restart one such node at a time.
       - alert: FlatlogMixedVersions
         # A node of version 0.1 has no flatlog_build_info.
         expr: >-

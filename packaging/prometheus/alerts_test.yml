@@ -263,6 +263,18 @@ tests:
               description: Free some space. Without new snapshots, the log fills.
   - interval: 15s
     input_series:
+      - {series: 'flatlog_has_deleted_file{job="flatlog",instance="a"}', values: 0x12 1x32}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: FlatlogFileDeleted}
+      - eval_time: 4m
+        alertname: FlatlogFileDeleted
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, severity: critical}
+            exp_annotations:
+              summary: A file was deleted under a running node, which loses it when it stops.
+              description: Run `flatlog backup`, and then restart one such node at a time.
+  - interval: 15s
+    input_series:
       - {series: 'flatlog_term{job="flatlog",instance="a"}', values: 1x600}
       - {series: 'flatlog_build_info{job="flatlog",instance="a",version="0.2.0"}', values: 1x600}
       - {series: 'flatlog_term{job="flatlog",instance="b"}', values: 1x600}

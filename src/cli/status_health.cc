@@ -162,6 +162,17 @@ void check_disks(const Json& report, Warnings& warnings) {
   }
 }
 
+void check_deleted_files(const Json& report, Warnings& warnings) {
+  NodesByValue nodes;
+  for (const Json& node : select_all_nodes(report, "has_deleted_file")) {
+    if (node["has_deleted_file"].get<bool>()) nodes["deleted"].push_back(node["id"]);
+  }
+  if (nodes.empty()) return;
+  warnings.push_back(fmt::format(
+      "files in use were {}, and are lost at a stop. Run `flatlog backup`, and then restart one such node at a time",
+      describe_values(nodes)));
+}
+
 void check_results(const Json& report, Warnings& warnings) {
   NodesByValue states;
   for (const Json& node : select_all_nodes(report, "result_state")) {
@@ -253,8 +264,9 @@ std::optional<std::string> get_version(const NodeStatus& node) {
 
 Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   Json result;
-  for (const char* field : {"version", "settings", "results", "certificates", "disks", "snapshot_size_bytes", "archive",
-                            "state_machine", "result_state", "confirmed_result_index", "log_time"}) {
+  for (const char* field :
+       {"version", "settings", "results", "certificates", "disks", "snapshot_size_bytes", "archive", "state_machine",
+        "result_state", "confirmed_result_index", "log_time", "has_deleted_file"}) {
     result[field] = nullptr;
   }
   if (const auto version = get_version(node)) result["version"] = *version;
@@ -280,6 +292,7 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   result["state_machine"] = {{"version", details.state_machine_version},
                              {"min_version", details.min_state_machine_version},
                              {"max_version", details.max_state_machine_version}};
+  result["has_deleted_file"] = details.has_deleted_file != 0;
   result["result_state"] = get_name(details.result_state);
   result["confirmed_result_index"] = details.confirmed_result_index;
   if (details.log_time_ns != 0) {
@@ -298,6 +311,7 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
 
 void add_health_json(Json& report, std::int64_t now_s) {
   Warnings warnings;
+  check_deleted_files(report, warnings);
   check_results(report, warnings);
   check_clocks(report, warnings);
   if (const NodesByValue versions = group_by_version(report); versions.size() > 1) {

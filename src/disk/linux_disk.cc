@@ -48,6 +48,14 @@ class LinuxDisk final : public Disk {
     return names;
   }
 
+  [[nodiscard]] bool has_file(const std::string& name, const File& file) const override {
+    struct stat named_status{};
+    struct stat open_status{};
+    return fstatat(directory_.get(), name.c_str(), &named_status, 0) == 0 &&
+           fstat(dynamic_cast<const LinuxFile&>(file).get_descriptor(), &open_status) == 0 &&
+           named_status.st_dev == open_status.st_dev && named_status.st_ino == open_status.st_ino;
+  }
+
   std::unique_ptr<File> open_file(const std::string& name) override {
     std::string path = path_ / name;
     // tmpfs never waits, but only O_NONBLOCK tells io_uring so. Without it, each write needs a worker thread.

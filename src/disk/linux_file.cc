@@ -1,5 +1,6 @@
 #include "disk/linux_file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -97,6 +98,12 @@ void LinuxFile::sync_data() {
   if (fdatasync(descriptor_.get()) == 0) return;
   const int error_number = errno;
   throw_modification_error(error_number, fmt::format("cannot sync {}: {}", path_, describe_errno(error_number)));
+}
+
+void LinuxFile::redirect_to(const File& other) {
+  if (dup3(dynamic_cast<const LinuxFile&>(other).get_descriptor(), descriptor_.get(), O_CLOEXEC) < 0) {
+    throw_system_error("cannot reopen {}", path_);
+  }
 }
 
 std::uint64_t LinuxFile::get_size_bytes() const {

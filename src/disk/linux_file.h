@@ -18,6 +18,7 @@ class LinuxFile final : public File {
   std::future<std::size_t> start_read(std::uint64_t offset, MutableBytes buffer) override;
   void write_at(std::uint64_t offset, Bytes bytes) override;
   void sync_data() override;
+  void redirect_to(const File& other) override;
   [[nodiscard]] std::uint64_t get_size_bytes() const override;
   [[nodiscard]] std::size_t get_block_size_bytes() const override { return kDiskBufferAlignment; }
 

@@ -47,6 +47,8 @@ class File {
   // Writes all of `bytes`, extending the file if needed. They are durable only after sync_data. Both throw DiskFull.
   virtual void write_at(std::uint64_t offset, Bytes bytes) = 0;
   virtual void sync_data() = 0;
+  // Atomically makes this object refer to the file of `other`, which is from the same Disk.
+  virtual void redirect_to(const File& other) = 0;
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
   // That of its Disk.
   [[nodiscard]] virtual std::size_t get_block_size_bytes() const = 0;
@@ -76,6 +78,8 @@ class Disk {
   [[nodiscard]] virtual std::size_t get_block_size_bytes() const = 0;
   [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;
   [[nodiscard]] virtual std::vector<std::string> list_files() const = 0;
+  // False if `file` was deleted, renamed or replaced since it was opened as `name`.
+  [[nodiscard]] virtual bool has_file(const std::string& name, const File& file) const = 0;
   // Creates the file, empty, if it is missing. Creation and renaming are durable after sync_directory.
   virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;

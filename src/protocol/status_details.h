@@ -58,8 +58,8 @@ struct StatusDetails {
   StateMachineVersion min_state_machine_version = 0;  // The range that the executable implements.
   StateMachineVersion max_state_machine_version = 0;
   ResultState result_state = ResultState::kConsistent;
-  std::uint8_t reserved = 0;
-  Index confirmed_result_index = 0;  // The node's results before it are those that the cluster recorded.
+  std::uint8_t has_deleted_file = 0;  // 1 if a file that the node needs was deleted while it ran.
+  Index confirmed_result_index = 0;   // The node's results before it are those that the cluster recorded.
   Nanoseconds log_time_ns = 0;
   Nanoseconds wall_clock_offset_ns = 0;  // The node's wall clock minus log time.
   Nanoseconds log_time_slowdown_ns = 0;  // What log time has yet to lose by running at half speed.

@@ -121,6 +121,7 @@ struct Replica::Parts final : StatusSource {
     result.host = process.host.load();
     result.log_written_bytes = storage->get_statistics().written_bytes.get();
     result.snapshot_written_bytes = snapshotter.get_written_bytes();
+    result.has_deleted_file = snapshotter.has_deleted_file() ? 1 : 0;
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     return result;
   }

@@ -7,6 +7,7 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
+constexpr Nanoseconds kFileCheckIntervalNs = kSecond;
 
 struct SaveAborted {};
 
@@ -32,6 +33,7 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
 void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
+  if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_) check_for_deleted_files();
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
   if (replica_.published.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
@@ -57,6 +59,32 @@ void Snapshotter::begin_repair_if_allowed() {
   if (!replica_.published.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   log_message(LogLevel::kInfo, "replica {} begins the repair of its directory", replica_.id);
   replica_.storage.begin_repair();
+}
+
+// The replica keeps running, because its descriptors may be the only way to the data.
+void Snapshotter::check_for_deleted_files() {
+  std::string path = replica_.storage.find_deleted_file();
+  if (!path.empty()) {
+    run_as_owner(&Snapshotter::restore_snapshot_files);
+    path = replica_.storage.find_deleted_file();
+  }
+  if (!path.empty() && !has_deleted_file_) {
+    log_message(LogLevel::kError,
+                "{} was deleted while in use, and replica {} loses it when it stops; run `flatlog backup`, and then "
+                "restart one such node at a time",
+                path, replica_.id);
+  }
+  has_deleted_file_ = !path.empty();
+  file_check_time_ns_ = replica_.clock.get_monotonic_ns() + kFileCheckIntervalNs;
+}
+
+void Snapshotter::restore_snapshot_files() {
+  try {
+    replica_.storage.get_snapshot_store().restore_deleted_files();
+  } catch (const Error& error) {
+    if (has_deleted_file_) return;
+    log_message(LogLevel::kError, "replica {} cannot restore a deleted snapshot: {}", replica_.id, error.what());
+  }
 }
 
 void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {

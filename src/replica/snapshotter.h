@@ -38,6 +38,7 @@ class Snapshotter final : public Task {
   void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
   // Of all saves, aborted ones included.
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_.get(); }
+  [[nodiscard]] bool has_deleted_file() const { return has_deleted_file_; }
   [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:
@@ -49,6 +50,8 @@ class Snapshotter final : public Task {
   };
 
   void begin_repair_if_allowed();
+  void check_for_deleted_files();
+  void restore_snapshot_files();
   // Runs `action` as the writer's owner, unless another Task owns or requests it.
   void run_as_owner(void (Snapshotter::*action)());
   void load_snapshot();
@@ -68,7 +71,9 @@ class Snapshotter final : public Task {
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
   Nanoseconds retry_time_ns_ = 0;          // No snapshot is due earlier, because one found the disk full.
   std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
+  Nanoseconds file_check_time_ns_ = 0;
 
+  std::atomic<bool> has_deleted_file_ = false;
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;
   std::atomic<bool> is_saving_ = false;

@@ -122,6 +122,37 @@ void SnapshotSlots::clear_slots() {
   previous_.store({});
 }
 
+std::string SnapshotSlots::find_deleted_file() const {
+  for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
+    const std::string name = get_snapshot_name(slot);
+    if (!disk_.has_file(name, *files_[slot])) return fmt::format("{}/{}", disk_.get_path(), name);
+  }
+  return {};
+}
+
+void SnapshotSlots::restore_deleted_files() {
+  const AlignedBuffer buffer(get_chunk_size_bytes());
+  for (const std::size_t slot : {newest_.load().slot, 1 - newest_.load().slot}) {
+    const std::string name = get_snapshot_name(slot);
+    File& file = *files_.at(slot);
+    if (disk_.has_file(name, file)) continue;
+    const std::unique_ptr<File> copy = disk_.open_file(name);
+    const std::size_t chunk_size_bytes = buffer.get_bytes().size();
+    for (std::size_t chunk = 0; chunk * chunk_size_bytes < file.get_size_bytes(); ++chunk) {
+      copy->write_at(chunk * chunk_size_bytes, buffer.read_file(file, chunk * chunk_size_bytes));
+      if ((chunk + 1) % kTransfersPerSync == 0) copy->sync_data();
+    }
+    copy->sync_data();
+    disk_.sync_directory();
+    file.redirect_to(*copy);
+    log_message(LogLevel::kWarning, "restored {}/{}, which was deleted while in use", disk_.get_path(), name);
+  }
+}
+
+std::size_t SnapshotSlots::get_chunk_size_bytes() const {
+  return round_up(std::min(options_.transfer_size_bytes, kMaxChunkSizeBytes), get_slot_size_bytes(disk_));
+}
+
 std::unique_ptr<SnapshotReader> SnapshotSlots::open_slot(const SlotContents& contents) {
   if (contents.header.sequence == 0) return nullptr;
   const auto count_corrupt_read = [this, sequence = contents.header.sequence] {
@@ -133,11 +164,9 @@ std::unique_ptr<SnapshotReader> SnapshotSlots::open_slot(const SlotContents& con
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(std::size_t)> before_write) {
-  const std::size_t chunk_size_bytes =
-      round_up(std::min(options_.transfer_size_bytes, kMaxChunkSizeBytes), get_slot_size_bytes(disk_));
   const SnapshotHeader header{.cluster_id = options_.cluster_id,
                               .replica_id = options_.replica_id,
-                              .chunk_size_bytes = static_cast<std::uint32_t>(chunk_size_bytes),
+                              .chunk_size_bytes = static_cast<std::uint32_t>(get_chunk_size_bytes()),
                               .sequence = ++last_sequence_};
   const std::size_t slot = 1 - newest_.load().slot;
   previous_.store({});

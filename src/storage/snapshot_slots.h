@@ -41,12 +41,16 @@ class SnapshotSlots final : public SnapshotStore {
   // Durably discards both snapshots.
   void clear_slots();
 
+  // As Storage::find_deleted_file.
+  [[nodiscard]] std::string find_deleted_file() const;
+
   // ---- SnapshotStore ----
 
   [[nodiscard]] SnapshotInfo get_newest_info() const override { return newest_.load().header.info; }
   std::unique_ptr<SnapshotReader> open_newest() override { return open_slot(newest_.load()); }
   std::unique_ptr<SnapshotReader> open_previous() override { return open_slot(previous_.load()); }
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
+  void restore_deleted_files() override;
 
  private:
   class SlotWriter;
@@ -56,6 +60,7 @@ class SnapshotSlots final : public SnapshotStore {
     SnapshotHeader header;
   };
 
+  [[nodiscard]] std::size_t get_chunk_size_bytes() const;
   std::unique_ptr<SnapshotReader> open_slot(const SlotContents& contents);
 
   StorageOptions options_;

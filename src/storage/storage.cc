@@ -84,6 +84,16 @@ class DirectoryStorage final : public Storage {
     start_writing();
   }
 
+  [[nodiscard]] std::string find_deleted_file() const override {
+    const Disk& disk = devices_.log_disk;
+    const auto get_path = [&](const std::string& name) { return fmt::format("{}/{}", disk.get_path(), name); };
+    if (!disk.has_file(kMetadataFileName, directory_->metadata.get_file())) return get_path(kMetadataFileName);
+    for (const Segment& segment : directory_->segments.get_segments()) {
+      if (!disk.has_file(segment.name, *segment.file)) return get_path(segment.name);
+    }
+    return snapshots_.find_deleted_file();
+  }
+
   LogWriter& get_log_writer() override { return writer_; }
   SnapshotStore& get_snapshot_store() override { return snapshots_; }
   [[nodiscard]] const StorageStatistics& get_statistics() const override { return log_state_.statistics; }

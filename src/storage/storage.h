@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "base/agent.h"
 #include "base/arena.h"
@@ -150,6 +151,8 @@ class SnapshotStore {
   virtual std::unique_ptr<SnapshotReader> open_previous() = 0;
   // `before_write` is called with the size of each disk write. It paces by sleeping, and may throw.
   virtual std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) = 0;
+  // Durably copies each file that was deleted while open back to its name. Counts as a writer.
+  virtual void restore_deleted_files() = 0;
 };
 
 // Receives the durable state in order during Storage::recover.
@@ -189,6 +192,9 @@ class Storage {
   // Persists the damaged state, discards what recovery could not use, and starts the writer. Blocks.
   // Precondition: is_read_only, and the cluster is known to hold every committed entry without this directory.
   virtual void begin_repair() = 0;
+  // Returns the path of an open file that was deleted or replaced, or an empty string. Its content ends with the
+  // process. Blocks. Precondition: !is_read_only.
+  [[nodiscard]] virtual std::string find_deleted_file() const = 0;
 
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;

@@ -59,12 +59,7 @@ TEST_P(MissingVolumeTest, ClusterServesEveryDepositOnceTheVolumeIsBack) {
   expect_consistent_state(cluster_, deposit_count, kReplicaCount);
 }
 
-TEST(ClusterCommandTest, FormatsNothingAfterARebootWithoutAnyVolume) {
-  TestCluster cluster({.replica_count = 1});
-  FlatlogProcess first_run({"cluster", "--directory", cluster.get_directory()});
-  first_run.wait_for_output("ready");
-  first_run.send_signal(SIGTERM);
-  ASSERT_THAT(first_run.wait_for_result(), Succeeds());
+void expect_no_format_after_reboot_without_volume(TestCluster& cluster) {
   cluster.get_nodes().wipe_node(1);
   cluster.get_nodes().remove_marker(1);
 
@@ -75,6 +70,63 @@ TEST(ClusterCommandTest, FormatsNothingAfterARebootWithoutAnyVolume) {
   EXPECT_TRUE(std::filesystem::is_empty(cluster.get_node(1).data_directory));
   second_run.send_signal(SIGTERM);
   EXPECT_THAT(second_run.wait_for_result(), Succeeds());
+}
+
+TEST(ClusterCommandTest, FormatsNothingAfterARebootWithoutAnyVolume) {
+  TestCluster cluster({.replica_count = 1});
+  FlatlogProcess first_run({"cluster", "--directory", cluster.get_directory()});
+  first_run.wait_for_output("ready");
+  first_run.send_signal(SIGTERM);
+  ASSERT_THAT(first_run.wait_for_result(), Succeeds());
+  expect_no_format_after_reboot_without_volume(cluster);
+}
+
+TEST(ClusterCommandTest, FormatsNoReplicaThatWasFormattedOrRestoredBefore) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 100);
+  const std::string backup = cluster.get_directory() / "backup";
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  cluster.get_nodes().kill_node(1);
+  expect_no_format_after_reboot_without_volume(cluster);
+
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  expect_no_format_after_reboot_without_volume(restored);
+}
+
+TEST(DeletedFileTest, RunningNodeRestoresItsSnapshots) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const std::uint64_t deposit_count = run_deposits(cluster, kLogWrapDepositCount);
+  cluster.run_request({"admin", "snapshot"});
+  for (const char* name : {"snapshot-0", "snapshot-1"}) {
+    ASSERT_TRUE(std::filesystem::remove(cluster.get_node(1).snapshot_directory / name));
+    wait_until("the copy", [&] { return std::filesystem::exists(cluster.get_node(1).snapshot_directory / name); });
+  }
+  // The thread that copies also computes the checksum.
+  cluster.run_request({"admin", "checksum"});
+  EXPECT_EQ(cluster.get_node_status(1).at("has_deleted_file"), false);
+  cluster.restart_node(1);
+  EXPECT_EQ(cluster.read_balance(DepositLoad::kAccountId), deposit_count);
+}
+
+TEST(DeletedFileTest, StatusNamesTheNodesAndARollingRestartLosesNothing) {
+  TestCluster cluster({.replica_count = kReplicaCount});
+  cluster.start_cluster();
+  const std::uint64_t deposit_count = run_deposits(cluster, kLogWrapDepositCount);
+  std::filesystem::remove_all(cluster.get_node(1).data_directory);
+  std::filesystem::remove(cluster.get_node(2).data_directory / "metadata");
+  std::filesystem::remove(cluster.get_node(3).data_directory / "segment-0001");
+  wait_until("the warning", [&] {
+    return cluster.get_status().at("warnings").dump().find("deleted on nodes 1, 2, 3") != std::string::npos;
+  });
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    cluster.restart_node(id);
+    cluster.wait_for_convergence();
+    EXPECT_EQ(cluster.get_node_status(id).at("has_deleted_file"), false);
+  }
+  expect_consistent_state(cluster, deposit_count, kReplicaCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Volumes, MissingVolumeTest, testing::Values("Data", "Snapshot", "Shared"),

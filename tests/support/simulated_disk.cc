@@ -53,6 +53,8 @@ class SimulatedDisk::SimulatedFile final : public File {
     disk_.flush_range(*inode_, 0, get_size_bytes());
   }
 
+  void redirect_to(const File& other) override { inode_ = dynamic_cast<const SimulatedFile&>(other).inode_; }
+
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return inode_->cached.size(); }
   [[nodiscard]] std::size_t get_block_size_bytes() const override { return disk_.get_block_size_bytes(); }
   [[nodiscard]] const std::shared_ptr<SimulatedInode>& get_inode() const { return inode_; }
@@ -127,6 +129,11 @@ std::vector<std::string> SimulatedDisk::list_files() const {
   names.reserve(directory_.size());
   for (const auto& [name, inode] : directory_) names.push_back(name);
   return names;
+}
+
+bool SimulatedDisk::has_file(const std::string& name, const File& file) const {
+  const auto entry = directory_.find(name);
+  return entry != directory_.end() && entry->second == dynamic_cast<const SimulatedFile&>(file).get_inode();
 }
 
 std::unique_ptr<File> SimulatedDisk::open_file(const std::string& name) {

@@ -51,6 +51,7 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] std::size_t get_block_size_bytes() const override { return options_.block_size_bytes; }
   [[nodiscard]] std::uint64_t get_free_bytes() const override;
   [[nodiscard]] std::vector<std::string> list_files() const override;
+  [[nodiscard]] bool has_file(const std::string& name, const File& file) const override;
   std::unique_ptr<File> open_file(const std::string& name) override;
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;

@@ -53,6 +53,8 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
   [[nodiscard]] bool is_read_only() const override { return false; }
   void begin_repair() override {}
+  [[nodiscard]] std::string find_deleted_file() const override { return {}; }
+  void restore_deleted_files() override {}
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
   [[nodiscard]] SegmentCounts count_segments_above(Index /*index*/) const override { return {}; }
