@@ -195,6 +195,51 @@ Both were in docs/guarantees.md.
    of 134 switches were in a sync that ran on the submitting thread, and 23 in the preemption guard's
    `sched_setaffinity`. 119 lasted under 1 ms, and 6 lasted 4 to 8 ms. docs/architecture.md already had the exception.
 
+## Version 0.2.0: operator and payment mistakes
+
+A model that wrote none of the recovery and ledger changes followed docs/ on real processes: one host, compact threads,
+logs of 6 MiB. A deleted marker stood for a reboot, and a renamed directory for an unmounted volume. After each mistake,
+a linearizable read had to return the sum of the acknowledged deposits, or no answer.
+
+| Tried | Result |
+|---|---|
+| Data, snapshot or both volumes missing on 3 to 5 of 5, with and without a reboot; a changed key | No answer, and then everything |
+| Directories that are swapped, stale, crossed or from another cluster | Refused or damaged; everything once they are back |
+| 83 random rounds: one old or empty directory, killed during its repair, while a majority loses volumes | No loss, and equal state checksums |
+| A host move and back; 1 to 3 voters with old disks; 3 to 1 to 3 with the removed members running; all founders replaced | The right balance, or no answer |
+| Lower capacities, segment keys, cluster id and state machine; deleted tables; swapped ports; a replica run as an observer | Refused or no answer; no loss |
+| `format` or `restore` on a member that lost its disk | Counts as an old disk; no loss |
+| A full snapshot volume, with restarts and a reboot | `busy` after 10,557 deposits; continued once space was free |
+| `EIO` on a segment, a snapshot and the metadata; a volatile overlay; a 150 ms link; revocation; slow metrics clients | As documented |
+| `backup`, `archive --allow-gap`, `recover` and `restore`: repeated, mixed, from an observer, with a deposed leader's uncommitted entries | The right balance, or a refusal; ids stayed duplicates |
+| 12,000 commands, 3 in 4 drawn from earlier ones, with 4 remembered ids, 6 clocks from 1970 to 2262, and 4 reboots | None applied twice; the exact balance |
+| Contradicting fields; 2,000 repeated deposits; 200,000 holds that expire together under a light load | Declined; credited once; returned in 0.18 s |
+| libfaketime: 3 of 5 clocks 3 hours ahead, and all a year ahead or behind | A 1-hour hold stayed open. Each reboot with clocks ahead added 600 s. |
+| An embedded limit changed with and without a version | The total stayed 2,400, or there was no answer |
+| Downgrade to 0.1.2 after 1, 2 and 3 of 3 upgrades | Works until the last; then 0.1.2 exits, and 0.2.0 has everything |
+| Rolling upgrade from 0.1.2 at 10,000 commands/s: compact, compact with TLS, dedicated | The 0.2.0 benchmark verified, as did the 0.1.2 Python client, `tail` and `archive` |
+
+### Faults found
+
+- **Deleted files were lost at the next restart.** With the snapshots of three running replicas deleted, as an operator
+  might do on a full disk, they kept saving to the unlinked files and recycled their logs. Nothing was reported, and
+  after a restart all were damaged for good. Exiting on detection would destroy the last copies. A new snapshot would
+  not cover a diverged node. So a node copies a snapshot back from its descriptor. It cannot do that for a segment
+  without stopping the log writer, so it reports those, and a rolling restart repairs them. With every directory of all
+  three deleted, that kept 70,000 of 70,000 deposits.
+- **`flatlog cluster` served an empty ledger under the same cluster id**, if its first run after `format`, `restore` or
+  `recover` lacked the volumes. Only `cluster` itself had recorded that the cluster existed. Now all four do.
+- **`backup` and `recover` claimed "the best log of nodes 1, 2, 3"** although 1 and 2 lacked their snapshot volume and
+  had sent nothing. The result lacked 50 acknowledged deposits. They now name such replicas in a warning.
+
+### Left as it is
+
+- `restore --replica` with a different `--to` on each host forms a cluster from one of the states, not necessarily the
+  newest, without an error. Each gets its own range of indexes, so the others look like lagging replicas.
+- A marker from before the directory ran under another `marker_directory` makes it damaged. Trusting the higher metadata
+  sequence number would also accept a stale volume over a directory that was rebuilt. The runbook has the remedy.
+- A node whose log has not wrapped serves without its snapshot volume, and saves snapshots below the mount point.
+
 ## Not shown
 
 - The machines' power loss keeps O_DIRECT writes and tears no block, so it tests the buffered files and the recovery
