@@ -3,9 +3,13 @@
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
 # Installs those of the named Debian packages that are missing. Needs root or sudo only if one is.
 install_packages() {
-  local package missing_packages=() privilege_command=()
+  local package missing_packages=()
   if ! command -v dpkg-query > /dev/null; then
     echo "This is not a Debian system. Assuming that the equivalents of these packages are installed: $*" >&2
     return
@@ -16,10 +20,9 @@ install_packages() {
   done
   ((${#missing_packages[@]} > 0)) || return 0
 
-  ((EUID == 0)) || privilege_command=(sudo)
   echo "Installing ${missing_packages[*]}" >&2
-  if ! { "${privilege_command[@]}" apt-get update -qq &&
-    "${privilege_command[@]}" env DEBIAN_FRONTEND=noninteractive \
+  if ! { run_as_root apt-get update -qq &&
+    run_as_root env DEBIAN_FRONTEND=noninteractive \
       apt-get install -qq --no-install-recommends "${missing_packages[@]}"; } >&2; then
     echo "Cannot install the missing packages. Run as root: apt-get install ${missing_packages[*]}" >&2
     return 1
@@ -43,9 +46,16 @@ install_test_packages() {
     openjdk-17-jdk-headless
 }
 
+# clang-tidy reads the sanitizer headers from libclang-rt.
+install_lint_packages() {
+  install_test_packages
+  install_packages clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy shellcheck
+}
+
 # Provides prometheus and promtool in build/prometheus/usr/bin. Installing the package would start a server.
 unpack_prometheus() {
   [[ ! -x build/prometheus/usr/bin/promtool ]] || return 0
+  apt-cache show prometheus &> /dev/null || run_as_root apt-get update -qq
   mkdir -p build/prometheus
   (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb .)
 }
@@ -59,10 +69,15 @@ get_job_count() {
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((memory_gib < 1 ? 1 : memory_gib < core_count ? memory_gib : core_count))}"
 }
 
-# Configures and builds the CMake preset $1 with its tests, and runs them. $2 may name a build and test preset that
-# selects some of them. A test may start several threads or processes, so each gets two cores.
-test_preset() {
+# Configures and builds the CMake preset $1 with its tests. $2 may name a build and test preset that selects some of
+# them. The compilers have a low priority, so that they do not starve the clusters of concurrent tests.
+build_preset() {
   cmake --preset "$1" --log-level=WARNING > /dev/null
-  cmake --build --preset "${2:-$1}" --parallel "$(get_job_count)"
+  nice -n 19 cmake --build --preset "${2:-$1}" --parallel "$(get_job_count)"
+}
+
+# Also runs the tests. A test may start several threads or processes, so each gets two cores.
+test_preset() {
+  build_preset "$@"
   ctest --preset "${2:-$1}" --parallel "$((($(get_job_count) + 1) / 2))"
 }

@@ -3,9 +3,7 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-install_test_packages
-# clang-tidy reads the sanitizer headers from libclang-rt.
-install_packages clang-format-19 clang-tidy-19 flake8 git libclang-rt-19-dev mypy shellcheck
+install_lint_packages
 
 # Runs the command after `--` on the tracked files that match the patterns before it, if there are any.
 check_files() {
@@ -36,6 +34,7 @@ promtool=build/prometheus/usr/bin/promtool
 $promtool check rules packaging/prometheus/alerts.yml
 $promtool test rules packaging/prometheus/alerts_test.yml
 
-cmake --preset release --log-level=WARNING > /dev/null
+# A build directory of its own, because build/release may be in use.
+cmake --preset release -B build/lint --log-level=WARNING > /dev/null
 check_files '*.cc' -- --max-procs="$(get_job_count)" --max-args=1 \
-  clang-tidy-19 --quiet --extra-arg=-fno-caret-diagnostics -p build/release
+  clang-tidy-19 --quiet --extra-arg=-fno-caret-diagnostics -p build/lint
