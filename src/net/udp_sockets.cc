@@ -104,9 +104,12 @@ std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket) try {
   const int socket = result->sockets_.front().get();
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 0);
-  result->is_connected_ = bind(socket, local.get_pointer(), local.size_bytes) == 0 &&
-                          connect(socket, remote.get_pointer(), remote.size_bytes) == 0;
-  return result->is_connected_ ? std::move(result) : nullptr;
+  if (bind(socket, local.get_pointer(), local.size_bytes) != 0 ||
+      connect(socket, remote.get_pointer(), remote.size_bytes) != 0) {
+    return nullptr;
+  }
+  result->connected_remote_ = convert_to_endpoint(*remote.get_pointer());
+  return result;
 } catch (const Error&) {
   return nullptr;
 }
@@ -147,8 +150,11 @@ std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Da
   for (std::size_t index = 0; index < count; ++index) {
     const mmsghdr& message = messages[index];
     Datagram& datagram = datagrams[index];
-    datagram.bytes = datagram.bytes.first((message.msg_hdr.msg_flags & MSG_TRUNC) != 0 ? 0 : message.msg_len);
     datagram.remote = convert_to_endpoint(addresses[index].generic);
+    // Between bind and connect, the kernel queues the datagrams of every sender to the port.
+    const bool is_foreign = connected_remote_ && datagram.remote != *connected_remote_;
+    const bool is_truncated = (message.msg_hdr.msg_flags & MSG_TRUNC) != 0;
+    datagram.bytes = datagram.bytes.first(is_foreign || is_truncated ? 0 : message.msg_len);
     datagram.arrival_time_ns = get_arrival_time_ns(message.msg_hdr);
   }
   return count;
@@ -164,7 +170,7 @@ void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagr
     const Datagram& datagram = datagrams[index];
     vectors[index] = {datagram.bytes.data(), datagram.bytes.size()};
     messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
-    if (is_connected_) continue;
+    if (connected_remote_) continue;
     messages[index].msg_hdr.msg_name = &addresses[index];
     messages[index].msg_hdr.msg_namelen = convert_to_address(datagram.remote, family_, addresses[index]);
     if (selects_source_) select_source(messages[index].msg_hdr, controls[index], family_, datagram.local_host);

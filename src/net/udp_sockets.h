@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -23,7 +24,8 @@ class UdpSockets final : public DatagramSockets {
   // sockets. Returns null, with a warning, if the port is in use.
   static std::unique_ptr<UdpSockets> bind_beside(int tcp_socket, std::size_t socket_count);
   // One socket with the addresses and port numbers of the connected `tcp_socket`, which ignores Datagram::remote when
-  // it sends. Returns null if that port is in use or no descriptor is left.
+  // it sends, and leaves the datagram of any other sender empty. Returns null if that port is in use or no descriptor
+  // is left.
   static std::unique_ptr<UdpSockets> connect_beside(int tcp_socket);
   // Each socket gets an ephemeral port when it first sends.
   static std::unique_ptr<UdpSockets> create_unbound(std::size_t socket_count);
@@ -40,7 +42,7 @@ class UdpSockets final : public DatagramSockets {
 
  private:
   int family_;
-  bool is_connected_ = false;
+  std::optional<IpEndpoint> connected_remote_;
   bool selects_source_ = false;  // Bound to all addresses of the host, of which a client accepts only one.
   std::vector<FileDescriptor> sockets_;
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <thread>
 
 #include "io/packet.h"
 #include "os/socket.h"
@@ -89,6 +90,33 @@ TEST_P(UdpSocketsTest, FailedDatagramDoesNotStopItsBatch) {
                     Datagram{MutableBytes(bytes).first(3), node_endpoint_}});
   EXPECT_EQ((std::set{receive_datagram(*node_).bytes.size(), receive_datagram(*node_).bytes.size()}),
             (std::set<std::size_t>{1, 3}));
+}
+
+// Until it is connected, a new socket receives the datagrams of every sender to its port.
+TEST_P(UdpSocketsTest, ConnectedSocketDeliversNoDatagramOfAnotherSender) {
+  ASSERT_EQ(listen(tcp_socket_.get(), 1), 0);
+  const SocketAddress address =
+      parse_numeric_address(GetParam().dialed_host, node_endpoint_.port).value_or(SocketAddress{});
+  const FileDescriptor dialed(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(connect(dialed.get(), address.get_pointer(), address.size_bytes), 0);
+  FileDescriptor accepted;
+  ASSERT_TRUE(wait_until([&] {
+    accepted = FileDescriptor(accept4(tcp_socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    return accepted.is_open();
+  }));
+  const std::unique_ptr<UdpSockets> peer = UdpSockets::connect_beside(dialed.get());
+  if (peer == nullptr) GTEST_SKIP() << "the UDP counterpart of the ephemeral port is in use";
+  const std::jthread other_sender([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) send_pattern(*client_, 0, {.remote = node_endpoint_}, 1);
+  });
+  for (int count = 0; count < 1000; ++count) {
+    const std::unique_ptr<UdpSockets> connected = UdpSockets::connect_beside(accepted.get());
+    ASSERT_NE(connected, nullptr);
+    send_pattern(*peer, 0, {}, 2);
+    std::size_t size_bytes = 0;
+    while (size_bytes == 0) size_bytes = receive_datagram(*connected).bytes.size();
+    ASSERT_EQ(size_bytes, 2);
+  }
 }
 
 TEST_P(UdpSocketsTest, PortInUseGivesNoSockets) {
