@@ -11,7 +11,11 @@ constexpr std::size_t kMaxReceivesPerCall = 16;
 // The circuit breaker (RFC 8084): after this many losses within a period, the connection's congestion control applies.
 constexpr std::uint32_t kMaxLossesPerPeriod = 8;
 constexpr std::uint64_t kPeriodPacketCount = 256;
-constexpr Nanoseconds kSuspensionNs = 200 * kMillisecond;
+// The suspension grows while the loss persists. Each return to datagrams overtakes the bytes that the slow connection
+// still holds, and the resulting mismatch queues them on it once more.
+constexpr Nanoseconds kMinSuspensionNs = 200 * kMillisecond;
+constexpr Nanoseconds kMaxSuspensionNs = 16 * kMinSuspensionNs;
+constexpr int kSuspensionFactor = 4;
 
 }  // namespace
 
@@ -159,7 +163,12 @@ void PeerDatagramPath::handle_acknowledgement(const PeerPacketHeader& header, Na
   state_.acknowledged_number = header.acknowledged_number;
   state_.usable_until_ns = now_ns + kUnansweredHeartbeatCount * heartbeat_interval_ns_;
   const bool is_congested = was_usable && header.lost_count - state_.period_start_lost_count > kMaxLossesPerPeriod;
-  if (is_congested) state_.suspended_until_ns = now_ns + kSuspensionNs;
+  if (is_congested) {
+    const bool is_persistent = now_ns < state_.suspended_until_ns + kMinSuspensionNs;
+    state_.suspension_ns =
+        std::clamp(is_persistent ? kSuspensionFactor * state_.suspension_ns : 0, kMinSuspensionNs, kMaxSuspensionNs);
+    state_.suspended_until_ns = now_ns + state_.suspension_ns;
+  }
   if (is_congested || !was_usable || header.acknowledged_number - state_.period_start_number >= kPeriodPacketCount) {
     state_.period_start_number = header.acknowledged_number;
     state_.period_start_lost_count = header.lost_count;

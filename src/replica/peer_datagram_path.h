@@ -55,6 +55,7 @@ class PeerDatagramPath {
     std::uint64_t acknowledged_number = 0;
     Nanoseconds usable_until_ns = 0;
     Nanoseconds next_ping_ns = 0;
+    Nanoseconds suspension_ns = 0;
     Nanoseconds suspended_until_ns = 0;
     std::uint64_t period_start_number = 0;  // Of the acknowledged packets whose losses are being counted.
     std::uint32_t period_start_lost_count = 0;

@@ -180,6 +180,24 @@ TEST_F(PeerDatagramPathTest, MoreThanEightLossesInAPeriodSuspendIt) {
   EXPECT_TRUE(try_send());
 }
 
+TEST_F(PeerDatagramPathTest, SuspensionGrowsWhileTheLossPersists) {
+  const auto measure_suspension_ms = [&] {
+    for (int loss_count = 0; loss_count < 9; ++loss_count) EXPECT_TRUE(try_send());
+    get_sent_packets().clear();
+    exchange_pings();
+    const Nanoseconds start_ns = now_ns_;
+    while (!try_send()) exchange_pings();
+    return (now_ns_ - start_ns) / kMillisecond;
+  };
+  exchange_pings();
+  for (const int expected_ms : {200, 800, 3200, 3200}) {
+    EXPECT_EQ(measure_suspension_ms(), expected_ms);
+    deliver_to_follower();
+  }
+  for (int count = 0; count < 20; ++count) exchange_pings();
+  EXPECT_EQ(measure_suspension_ms(), 200);
+}
+
 TEST_F(PeerDatagramPathTest, KeyChangesWithTheEpoch) {
   constexpr std::uint64_t kEpochPacketCount = 1U << 22U;
   exchange_pings();
