@@ -25,9 +25,10 @@ public final class Gateway {
   private static final int BATCH_SIZE = 512; // Payments per sync of the journal.
   private static final long POLL_TIMEOUT_NANOS = 100_000_000;
   private static final long BACKOFF_MILLIS = 2;
-  // The journal has a record for each payment, in the order of the file: the id, whether the payment is finished,
-  // and its result code. A missing record reads as zeros.
-  private static final int RECORD_BYTES = 32;
+  // The journal has a record for each payment, in the order of the file: the id, the account, the amount, whether
+  // the payment is finished, and its result code. A missing record reads as zeros. The size is a power of two, so that
+  // a record spans no two sectors.
+  private static final int RECORD_BYTES = 64;
 
   private static final class Payment {
     long accountId;
@@ -75,7 +76,8 @@ public final class Gateway {
   private static List<Payment> readPayments(Path path) throws IOException {
     Pattern pattern = Pattern.compile("\\s*(\\d{1,18})\\s+(\\d{1,18})\\s*");
     List<Payment> payments = new ArrayList<>();
-    for (String line : Files.readAllLines(path)) {
+    String text = Files.readString(path).replace("\uFEFF", ""); // A byte order mark.
+    for (String line : text.lines().toList()) {
       Matcher fields = pattern.matcher(line);
       if (fields.matches()) {
         Payment payment = new Payment();
@@ -106,6 +108,9 @@ public final class Gateway {
   }
 
   private void chargePayments() throws IOException, InterruptedException {
+    for (int index = 0; index < payments.size(); index++) {
+      loadRecord(index);
+    }
     while (nextIndex < payments.size() || activeCount > 0) {
       if (activeCount < BATCH_SIZE) {
         startBatch();
@@ -128,7 +133,7 @@ public final class Gateway {
   private void startBatch() throws IOException {
     int previousCount = ready.size();
     for (; nextIndex < payments.size() && ready.size() - previousCount < BATCH_SIZE; nextIndex++) {
-      Payment payment = readRecord(nextIndex);
+      Payment payment = payments.get(nextIndex);
       if (payment.result != null) {
         continue;
       }
@@ -181,20 +186,27 @@ public final class Gateway {
     activeCount--;
   }
 
-  private Payment readRecord(int index) throws IOException {
+  /** Refuses the journal of another file, whose outcomes would be reported for these payments. */
+  private void loadRecord(int index) throws IOException {
     ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     journal.read(record, (long) index * RECORD_BYTES);
     Payment payment = payments.get(index);
     payment.idLow = record.rewind().getLong();
     payment.idHigh = record.getLong();
+    if (payment.idHigh == 0) {
+      return;
+    }
+    if (record.getLong() != payment.accountId || record.getLong() != payment.amount) {
+      throw new IOException("payment " + (index + 1)
+          + " differs from the journal's; use one journal per file, and only append to the file");
+    }
     payment.result = record.getLong() == 0 ? null : ResultCode.decode(record.get());
-    return payment;
   }
 
   private void writeRecord(int index) throws IOException {
     Payment payment = payments.get(index);
     ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    record.putLong(payment.idLow).putLong(payment.idHigh);
+    record.putLong(payment.idLow).putLong(payment.idHigh).putLong(payment.accountId).putLong(payment.amount);
     if (payment.result != null) {
       record.putLong(1).putLong(payment.result.getValue());
     }

@@ -4,6 +4,7 @@
 #include <flatlog/ledger.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
 #include <deque>
 #include <fstream>
@@ -21,11 +22,15 @@ constexpr std::size_t kBatchSize = 512;  // Payments per sync of the journal.
 constexpr flatlog::Nanoseconds kPollTimeoutNs = 100'000'000;
 constexpr std::chrono::milliseconds kBackoff(2);
 
-// The journal has one for each payment, in the order of the file. A missing one reads as zeros.
+// The journal has one for each payment, in the order of the file. A missing one reads as zeros. Its size is a power of
+// two, so that it spans no two sectors.
 struct JournalRecord {
   ledger::HoldId id;
+  ledger::AccountId account_id = 0;
+  ledger::Amount amount = 0;
   std::uint64_t is_finished = 0;
   std::uint64_t result_code = 0;  // kOk if the payment was charged.
+  std::array<std::uint64_t, 2> padding{};
 };
 
 struct Payment {
@@ -75,12 +80,27 @@ std::vector<Payment> read_payments(const std::string& path) {
   const std::regex pattern(R"(\s*(\d{1,18})\s+(\d{1,18})\s*)");
   std::vector<Payment> payments;
   for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);  // A byte order mark.
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     std::smatch fields;
     if (!std::regex_match(line, fields, pattern)) throw std::runtime_error("expected ACCOUNT AMOUNT, found " + line);
     payments.push_back({.account_id = std::stoull(fields[1]), .amount = std::stoull(fields[2])});
   }
   return payments;
+}
+
+// Refuses the journal of another file, whose outcomes would be reported for these payments.
+void load_records(const Journal& journal, std::vector<Payment>& payments) {
+  for (std::size_t index = 0; index < payments.size(); ++index) {
+    Payment& payment = payments[index];
+    payment.record = journal.read_record(index);
+    if (payment.record.id == ledger::HoldId{}) {
+      payment.record = {.id = {}, .account_id = payment.account_id, .amount = payment.amount};
+    } else if (payment.record.account_id != payment.account_id || payment.record.amount != payment.amount) {
+      throw std::runtime_error("payment " + std::to_string(index + 1) +
+                               " differs from the journal's; use one journal per file, and only append to the file");
+    }
+  }
 }
 
 // A request's token is the index of its payment.
@@ -111,7 +131,7 @@ class Gateway {
   void start_batch() {
     const std::size_t previous_count = ready_.size();
     for (; next_index_ < payments_.size() && ready_.size() - previous_count < kBatchSize; ++next_index_) {
-      JournalRecord& record = payments_[next_index_].record = journal_.read_record(next_index_);
+      JournalRecord& record = payments_[next_index_].record;
       if (record.is_finished != 0) continue;
       if (record.id == ledger::HoldId{}) record.id = ledger::generate_id();
       journal_.write_record(next_index_, record);
@@ -179,6 +199,7 @@ int main(int argument_count, char** arguments) {
     if (argument_count != 4) throw std::runtime_error("usage: gateway CLUSTER_TOML PAYMENTS JOURNAL");
     std::vector<Payment> payments = read_payments(arguments[2]);
     const Journal journal(arguments[3]);
+    load_records(journal, payments);
     Gateway(arguments[1], payments, journal).charge_payments();
     for (const Payment& payment : payments) print_outcome(payment);
     if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");

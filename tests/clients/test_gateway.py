@@ -13,7 +13,7 @@ ACCOUNT_IDS = range(1, 21)
 EMPTY_ACCOUNT_ID = 99
 OPENING_BALANCE = 10**9
 PAYMENT_COUNT = 20_000
-RECORD_BYTES = 32
+RECORD_BYTES = 64
 
 
 @pytest.fixture(scope="module", params=["cpp", "java"])
@@ -51,7 +51,8 @@ def test_each_payment_is_charged_once(gateway_command, start_cluster, tmp_path):
     generator = random.Random(1)
     payments = [(generator.choice([*ACCOUNT_IDS, EMPTY_ACCOUNT_ID]), generator.randrange(1, 1000))
                 for _ in range(PAYMENT_COUNT)]
-    (tmp_path / "payments").write_text("".join(f"{account_id} {amount}\r\n" for account_id, amount in payments))
+    payments_text = "".join(f"{account_id} {amount}\r\n" for account_id, amount in payments)
+    (tmp_path / "payments").write_text(payments_text, encoding="utf-8-sig")
     journal_path = tmp_path / "journal"
     command = [*gateway_command, cluster.config_path, tmp_path / "payments", journal_path]
 
@@ -75,10 +76,16 @@ def test_each_payment_is_charged_once(gateway_command, start_cluster, tmp_path):
 
     # The worst crash: every id is durable, and no outcome is.
     records = journal_path.read_bytes()
-    journal_path.write_bytes(b"".join(records[offset:offset + 16] + bytes(16)
+    journal_path.write_bytes(b"".join(records[offset:offset + 32] + bytes(32)
                                       for offset in range(0, len(records), RECORD_BYTES)))
     assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines() == outcomes
     assert read_balances(cluster) == compute_balances(payments)
+
+    (tmp_path / "other_payments").write_text(f"{payments[0][0]} {payments[0][1]}\n1 1000\n")
+    process = subprocess.run([*gateway_command, cluster.config_path, tmp_path / "other_payments", journal_path],
+                             capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert (process.returncode, process.stdout) == (1, "")
+    assert "payment 2 differs from the journal's" in process.stderr
 
     # Without its ids, the gateway charges again, and the balances show it.
     journal_path.unlink()
