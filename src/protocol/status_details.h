@@ -30,8 +30,8 @@ struct NodeSettings {
 inline constexpr std::size_t kMaxResultCodes = 32;
 
 struct ResultCount {
-  std::uint64_t count = 0;  // Of the entries that were committed since the process started.
-  Nanoseconds age_ns = 0;   // Since the last one was counted.
+  std::uint64_t count = 0;  // Of the entries that the process has received since it started.
+  Nanoseconds age_ns = 0;   // Of the last one.
 };
 using ResultCounts = std::array<ResultCount, kMaxResultCodes>;  // By the first byte of the result.
 

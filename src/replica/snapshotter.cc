@@ -123,7 +123,7 @@ bool Snapshotter::apply_entries(Index last_index) {
     }
     applied_bytes_ += get_entry_size(entry->payload.size());
     if (entry->header.type == EntryType::kCommand && entry->header.index > recovered_index_) {
-      result_counter_.count_result(state_.get_last_result().get_result(), now_ns);
+      result_counter_.count_result(state_.get_last_result().get_result(), entry->header.timestamp_ns, now_ns);
     }
     if (entry->header.type != EntryType::kCheckpoint) continue;
     state_checksum_.store({entry->header.index, state_.compute_state_checksum()});

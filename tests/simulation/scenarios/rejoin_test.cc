@@ -186,6 +186,19 @@ TEST_F(RejoinScenario, EmptyReplicaStaysDamagedAcrossARestartWithPartOfTheLog) {
   expect_full_recovery();
 }
 
+TEST_F(RejoinScenario, RebuiltReplicaReportsTheAgeOfOldResults) {
+  advance_time(10 * kSecond);
+  reboot_with_disk(3, {});
+  wait_for_state(3, RecoveryState::kVerified);
+  advance_time(kSecond);
+  std::uint64_t total_count = 0;
+  for (const auto& [count, age_ns] : get_node(3).get_details().result_counts) {
+    total_count += count;
+    EXPECT_TRUE(count == 0 || age_ns > 10 * kSecond) << "age_ns=" << age_ns;
+  }
+  EXPECT_GT(total_count, 0);
+}
+
 TEST_F(RejoinScenario, MarkerDetectsARestoredCopyWhileTheLeaderKnowsAHigherMatch) {
   commit_commands(150, 2000);
   set_partition({3});
