@@ -74,7 +74,7 @@ void print_result(const std::filesystem::path& path, const InitArguments& argume
   if (arguments.options.hosts.empty()) {
     fmt::print("Start it with: flatlog cluster --directory {}\n", arguments.options.directory.string());
   } else {
-    fmt::print("Copy it to each host, and run `flatlog format` once and then `flatlog serve` there.\n");
+    fmt::print("Copy cluster.toml to each host, and run `flatlog format` once and then `flatlog serve` there.\n");
   }
 }
 

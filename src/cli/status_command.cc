@@ -103,7 +103,7 @@ const char* get_state_name(const NodeStatus& node) {
 }
 
 std::string format_node_table(const NodeStatuses& nodes) {
-  constexpr std::string_view kRowFormat = "{:>4}  {:<21}  {:<13}  {:<10}  {:>6}  {:>12}  {:>12}  {:>12}  {:>10}  {}\n";
+  constexpr std::string_view kRowFormat = "{:>4}  {:<21}  {:<13}  {:<10}  {:>6}  {:>14}  {:>14}  {:>14}  {:>10}  {}\n";
   std::string text = fmt::format(kRowFormat, "ID", "ADDRESS", "ROLE", "STATE", "TERM", "COMMIT", "APPLIED", "SNAPSHOT",
                                  "HOT ALLOCS", "VERSION");
   for (const NodeStatus& node : nodes) {
