@@ -86,9 +86,9 @@ endfunction()
 
 # The same for a bug that random runs need too many seeds for, and the scenario or Raft test `test_name`.
 function(flatlog_add_scenario_mutation_test name test_name pattern)
-  add_test(NAME Mutation.${name} COMMAND mutation_test --gtest_filter=*.${test_name})
-  set_tests_properties(Mutation.${name} PROPERTIES ENVIRONMENT FLATLOG_MUTATION=${name}
-                                                   PASS_REGULAR_EXPRESSION "${pattern}")
+  add_test(NAME Mutation.${name}.${test_name} COMMAND mutation_test --gtest_filter=*.${test_name})
+  set_tests_properties(Mutation.${name}.${test_name} PROPERTIES ENVIRONMENT FLATLOG_MUTATION=${name}
+                                                                PASS_REGULAR_EXPRESSION "${pattern}")
 endfunction()
 
 set(lost_commit "differ|conflicts with|applied twice|verified without the log|two leaders|stale read")
@@ -111,6 +111,8 @@ flatlog_add_random_mutation_test(serve_before_no_op "CHECK|${lost_commit}|refuse
 flatlog_add_random_mutation_test(skip_deduplication "applied twice|CHECK")
 flatlog_add_random_mutation_test(skip_log_comparison ${lost_commit})
 flatlog_add_random_mutation_test(skip_request_ordering "send order changed" DATAGRAM_FAULTS)
+flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
+flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks

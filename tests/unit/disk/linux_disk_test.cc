@@ -206,7 +206,9 @@ class IoUringWorkerTest : public testing::Test {
 TEST_F(IoUringWorkerTest, DurableOverwriteStartsNoWorker) {
   const int flags = fcntl(get_descriptor(), F_GETFL);
   EXPECT_EQ(flags & O_SYNC, 0);
-  if ((flags & O_DIRECT) == 0) GTEST_SKIP() << "tmpfs has no O_DIRECT before Linux 6.6";
+  if (!FileDescriptor(open((directory_.get_path() / "segment").c_str(), O_RDONLY | O_DIRECT)).is_open())
+    GTEST_SKIP() << "tmpfs has no O_DIRECT before Linux 6.6";
+  EXPECT_NE(flags & O_DIRECT, 0);
   EXPECT_EQ(write_and_list_workers({}).size(), 0);
 }
 

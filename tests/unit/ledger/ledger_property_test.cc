@@ -173,8 +173,9 @@ TEST(LedgerPropertyTest, AgreesWithAMapModel) {
 TEST(LedgerPropertyTest, ResultsAndSnapshotsIgnorePrefetches) {
   expect_property([] {
     const StateMachineOptions options = generate_options();
-    TestLedger plain(options);
-    TestLedger prefetched(options);
+    const auto version = generate_uniform<StateMachineVersion>(1, 2);
+    TestLedger plain(options, version);
+    TestLedger prefetched(options, version);
     const std::vector<Step> steps = generate_steps();
     const auto lead_count = generate_uniform<std::size_t>(0, 20);
     Nanoseconds offset_ns = 0;

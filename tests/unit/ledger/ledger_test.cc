@@ -11,7 +11,7 @@ using enum ResultCode;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-class LedgerTest : public ::testing::Test {
+class LedgerTest : public ::testing::TestWithParam<StateMachineVersion> {
  protected:
   LedgerTest() { ledger_.apply_request(make_deposit(1, 100)); }
 
@@ -24,8 +24,14 @@ class LedgerTest : public ::testing::Test {
                       {"max_holds", 20},
                       {"max_early_releases", 1},
                       {"closed_hold_retention_ms", 1000},
-                      {"default_hold_timeout_ms", 5000}}};
+                      {"default_hold_timeout_ms", 5000}},
+                     GetParam()};
 };
+INSTANTIATE_TEST_SUITE_P(Versions, LedgerTest, ::testing::Values(1, 2));
+
+// The rules that version 2 changed.
+class LedgerVersion1Test : public LedgerTest {};
+INSTANTIATE_TEST_SUITE_P(Versions, LedgerVersion1Test, ::testing::Values(1));
 
 TEST(LedgerFormatTest, RequestAndResultHaveTheDocumentedBytes) {
   std::array<std::uint8_t, kRequestBytes> request{};
@@ -37,20 +43,20 @@ TEST(LedgerFormatTest, RequestAndResultHaveTheDocumentedBytes) {
   EXPECT_EQ(decode_result(std::as_bytes(std::span(result))), (Result{kInsufficientFunds, 257, 2}));
 }
 
-TEST_F(LedgerTest, PartialSettleReleasesTheRemainder) {
+TEST_P(LedgerTest, PartialSettleReleasesTheRemainder) {
   EXPECT_EQ(ledger_.apply_request(make_hold(1, 7, 60)), (Result{kOk, 40, 60}));
   EXPECT_EQ(ledger_.apply_request(make_settle(7, 61)), (Result{kSettleAboveHold, 40, 60}));
   EXPECT_EQ(ledger_.apply_request(make_settle(7, 25)), (Result{kOk, 75, 0}));
 }
 
-TEST_F(LedgerTest, DeclinedHoldLeavesNoRecord) {
+TEST_P(LedgerVersion1Test, DeclinedHoldLeavesNoRecord) {
   EXPECT_EQ(ledger_.apply_request(make_hold(1, 7, 101)), (Result{kInsufficientFunds, 100, 0}));
   EXPECT_EQ(ledger_.apply_request(make_hold(2, 7, 1)).code, kUnknownAccount);
   EXPECT_EQ(ledger_.apply_request(make_settle(7, 1)).code, kUnknownHold);
   EXPECT_EQ(ledger_.apply_request(make_hold(1, 7, 100)), (Result{kOk, 0, 100}));
 }
 
-TEST_F(LedgerTest, DepositThatOverflowsAvailablePlusHeldIsDeclined) {
+TEST_P(LedgerTest, DepositThatOverflowsAvailablePlusHeldIsDeclined) {
   ledger_.apply_request(make_hold(1, 7, 100));
   EXPECT_EQ(ledger_.apply_request(make_deposit(1, kMaxBalance - 99)), (Result{kBalanceOverflow, 0, 100}));
   EXPECT_EQ(ledger_.apply_request(make_deposit(1, kMaxBalance - 100)).code, kOk);
@@ -58,13 +64,13 @@ TEST_F(LedgerTest, DepositThatOverflowsAvailablePlusHeldIsDeclined) {
   EXPECT_EQ(ledger_.get_balance(2).code, kUnknownAccount);
 }
 
-TEST_F(LedgerTest, EarlyReleaseDeclinesTheLateHold) {
+TEST_P(LedgerTest, EarlyReleaseDeclinesTheLateHold) {
   EXPECT_EQ(ledger_.apply_request(make_release(7)).code, kOk);
   EXPECT_EQ(ledger_.apply_request(make_hold(1, 7, 10)).code, kHoldReleased);
   EXPECT_EQ(ledger_.get_balance(1), (Result{kOk, 100, 0}));
 }
 
-TEST_F(LedgerTest, ClosedHoldIsRememberedForTheRetentionTime) {
+TEST_P(LedgerVersion1Test, ClosedHoldIsRememberedForTheRetentionTime) {
   open_holds(1);
   ledger_.apply_request(make_settle(1, 1));
   ledger_.set_time(1000 * kMillisecond);
@@ -74,7 +80,7 @@ TEST_F(LedgerTest, ClosedHoldIsRememberedForTheRetentionTime) {
   EXPECT_EQ(ledger_.apply_request(make_hold(1, 1, 1)), (Result{kOk, 98, 1}));
 }
 
-TEST_F(LedgerTest, FullTablesDeclineByTypeAndStillCloseHolds) {
+TEST_P(LedgerTest, FullTablesDeclineByTypeAndStillCloseHolds) {
   open_holds(20);
   EXPECT_EQ(ledger_.apply_request(make_hold(1, 21, 1)), (Result{kHoldsFull, 80, 20}));
   EXPECT_EQ(ledger_.apply_request(make_release(30)).code, kOk);
@@ -85,7 +91,7 @@ TEST_F(LedgerTest, FullTablesDeclineByTypeAndStillCloseHolds) {
   EXPECT_THAT(ledger_.get_machine().get_occupancy(), ::testing::ElementsAre(2, 20, 1, 0, 0, 0));
 }
 
-TEST_F(LedgerTest, HoldExpiresExactlyAtItsDeadline) {
+TEST_P(LedgerTest, HoldExpiresExactlyAtItsDeadline) {
   EXPECT_EQ(ledger_.get_machine().get_next_deadline(), kNoDeadline);
   open_holds(1);
   EXPECT_EQ(ledger_.get_machine().get_next_deadline(), kStartTimeNs + 5 * kSecond);
@@ -98,7 +104,7 @@ TEST_F(LedgerTest, HoldExpiresExactlyAtItsDeadline) {
   EXPECT_EQ(ledger_.get_machine().get_next_deadline(), kNoDeadline);
 }
 
-TEST_F(LedgerTest, OverdueHoldIsExpiredBeforeTheBoundedSweepReachesIt) {
+TEST_P(LedgerTest, OverdueHoldIsExpiredBeforeTheBoundedSweepReachesIt) {
   open_holds(20, 10);
   ledger_.set_time(kSecond);
   ledger_.apply_no_op();
@@ -109,14 +115,14 @@ TEST_F(LedgerTest, OverdueHoldIsExpiredBeforeTheBoundedSweepReachesIt) {
   EXPECT_EQ(ledger_.get_balance(1), (Result{kOk, 94, 6}));
 }
 
-TEST_F(LedgerTest, TimersKeepUpWhenEveryCommandOpensAHold) {
+TEST_P(LedgerVersion1Test, TimersKeepUpWhenEveryCommandOpensAHold) {
   for (std::uint64_t id = 1; id <= 10'000; ++id) {
     ledger_.set_time(static_cast<Nanoseconds>(id / 5) * 600 * kMillisecond);
     ASSERT_EQ(ledger_.apply_request(make_hold(1, id, 1, 1)).code, kOk) << "id=" << id;
   }
 }
 
-TEST_F(LedgerTest, MalformedRequestsAreDeclined) {
+TEST_P(LedgerTest, MalformedRequestsAreDeclined) {
   std::vector<std::byte> bytes(kMaxRequestBytes + 1, std::byte{0xab});
   encode_request(make_deposit(1, 1), bytes);
   for (const std::size_t size_bytes : {std::size_t{0}, kRequestBytes - 1, kMaxRequestBytes + 1}) {
@@ -131,7 +137,7 @@ TEST_F(LedgerTest, MalformedRequestsAreDeclined) {
   EXPECT_EQ(ledger_.apply_bytes(Bytes(bytes).first(kMaxRequestBytes)), (Result{kOk, 101, 0}));
 }
 
-TEST_F(LedgerTest, SettingsOfTheLogOverrideTheLocalOnes) {
+TEST_P(LedgerTest, SettingsOfTheLogOverrideTheLocalOnes) {
   ledger_.get_machine().apply_settings({.capacities = {1, 1, 1}, .parameters = {1, 2}});
   EXPECT_EQ(ledger_.apply_request(make_deposit(2, 1)).code, kAccountsFull);
   open_holds(1);
@@ -139,7 +145,7 @@ TEST_F(LedgerTest, SettingsOfTheLogOverrideTheLocalOnes) {
   EXPECT_EQ(ledger_.get_machine().get_next_deadline(), kStartTimeNs + 2 * kMillisecond);
 }
 
-TEST_F(LedgerTest, CorruptSnapshotIsRejectedOrLoadsAConsistentLedger) {
+TEST_P(LedgerTest, CorruptSnapshotIsRejectedOrLoadsAConsistentLedger) {
   ledger_.apply_request(make_deposit(2, 5));
   open_holds(4);
   ledger_.apply_request(make_release(2));
@@ -164,22 +170,23 @@ TEST_F(LedgerTest, CorruptSnapshotIsRejectedOrLoadsAConsistentLedger) {
   EXPECT_EQ(ledger_.save_snapshot(), original);
 }
 
-TEST_F(LedgerTest, SnapshotAboveTheCapacityIsRejected) {
+TEST_P(LedgerTest, SnapshotAboveTheCapacityIsRejected) {
   open_holds(3);
-  TestLedger small({{"max_accounts", 1}, {"max_holds", 2}});
-  EXPECT_THAT([&] { small.load_snapshot(ledger_.save_snapshot()); },
-              ThrowsMessage<Error>(HasSubstr("open_hold_count=3 is above 2")));
+  TestLedger small({{"max_accounts", 1}, {"max_holds", 2}}, GetParam());
+  EXPECT_THAT(
+      [&] { small.load_snapshot(ledger_.save_snapshot()); },
+      ThrowsMessage<Error>(HasSubstr(GetParam() == 1 ? "open_hold_count=3 is above 2" : "hold_count=3 is above 2")));
 }
 
-TEST(LedgerScaleTest, SnapshotOfManyBlocksRoundTripsAndIsCompact) {
+TEST_P(LedgerTest, SnapshotOfManyBlocksRoundTripsAndIsCompact) {
   constexpr std::uint64_t kCount = 20'000;
-  TestLedger source({{"max_accounts", kCount}, {"max_holds", kCount}});
+  TestLedger source({{"max_accounts", kCount}, {"max_holds", kCount}}, GetParam());
   for (std::uint64_t id = 0; id < kCount; ++id) source.apply_request(make_deposit(id, 1000 + id));
   EXPECT_LT(source.save_snapshot().size(), 5 * kCount);
   for (std::uint64_t id = 0; id < kCount; ++id) source.apply_request(make_hold(id, id << 40, 10));
   for (std::uint64_t id = 0; id < kCount; id += 2) source.apply_request(make_settle(id << 40, 3));
 
-  TestLedger copy({});
+  TestLedger copy({}, GetParam());
   copy.load_snapshot(source.save_snapshot());
   EXPECT_EQ(copy.save_snapshot(), source.save_snapshot());
   for (std::uint64_t id = 0; id < kCount; ++id) {
