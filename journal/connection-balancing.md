@@ -1,5 +1,7 @@
 # Balancing connections among client agents
 
+Commit dfdc36c removed the balancer: any worker reads any datagram, and takes over the connections of a stalled thread.
+
 ## Problem
 
 On a quiet host the commit p99.99 was under 250 µs, but clients saw stalls of 2 to 10 ms, nearly all between send and read.

@@ -3,7 +3,7 @@
 ## Problem
 
 The other tests share the product's client, codecs and assumptions. This check was written by a model that wrote none
-of the product, from the brief and docs/ only. The source was read only to find the cause of a failure. The promises
+of the product, from the requirements and docs/ only. The source was read only to find the cause of a failure. The promises
 are listed in docs/guarantees.md.
 
 ## Method
