@@ -14,13 +14,17 @@
 #include "base/logging.h"
 #include "base/units.h"
 
+// glibc's other name for clone. ThreadSanitizer intercepts `clone` as a fork, and its handler in the child, which
+// shares the caller's thread state, makes it ignore the caller's locks.
+extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+
 namespace flatlog {
 namespace {
 
 constexpr std::size_t kStackSizeBytes = 64 * kKibibyte;
 
 // It shares the creating thread's thread-local storage, so it makes only raw system calls.
-[[gnu::no_sanitize("address", "undefined")]] int wait_for_parent_exit(void* read_end) {
+[[gnu::no_sanitize("address", "thread", "undefined")]] int wait_for_parent_exit(void* read_end) {
   if (syscall(SYS_dup3, *static_cast<const int*>(read_end), STDIN_FILENO, 0) < 0) return 1;
   if (syscall(SYS_close_range, STDIN_FILENO + 1, ~0U, 0) != 0) return 1;
   syscall(SYS_prctl, PR_SET_NAME, "memory-holder");
@@ -44,7 +48,7 @@ AddressSpaceHolder::AddressSpaceHolder() : stack_(kStackSizeBytes) {
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   // Without an exit signal, an embedding program's own wait calls do not see the child.
-  process_id_ = clone(wait_for_parent_exit, stack_.data() + stack_.size(), CLONE_VM, stack_.data());
+  process_id_ = __clone(wait_for_parent_exit, stack_.data() + stack_.size(), CLONE_VM, stack_.data());
   if (process_id_ < 0)
     log_message(LogLevel::kWarning, "cannot start the memory holder, so peers notice a crash later: {}",
                 describe_errno(errno));
