@@ -108,6 +108,7 @@ bool Raft::is_log_current(const EntryId& last_id) const {
 }
 
 InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& request) {
+  if (request.proposed_term > kMaxTerm) return InputStatus::kRejected;
   const PeerMessageType type{request.header.frame.type};
   bool is_granted = false;
   // The leader itself started a transfer.

@@ -109,7 +109,7 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   }
   const auto header = load_struct<PeerHeader>(frame);
   if (frame.size() < get_fixed_size(PeerMessageType{header.frame.type}) || header.incarnation_id == 0 ||
-      header.recovery_state > RecoveryState::kDamaged) {
+      header.recovery_state > RecoveryState::kDamaged || header.term > kMaxTerm) {
     return InputStatus::kRejected;
   }
   synchronize_with_log();
@@ -222,6 +222,7 @@ void Raft::become_follower(ReplicaId leader_id) {
 
 // Adopting the source's term first keeps a deposed leader from replacing or contradicting what the source sends.
 InputStatus Raft::prepare_catch_up(Term source_term) {
+  if (source_term > kMaxTerm) return InputStatus::kRejected;
   if (!observe_term(source_term)) return InputStatus::kRetry;
   if (std::holds_alternative<PreCandidate>(role_)) become_follower(0);
   return std::holds_alternative<Follower>(role_) ? InputStatus::kDone : InputStatus::kRejected;

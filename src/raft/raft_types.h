@@ -8,6 +8,9 @@
 
 namespace flatlog {
 
+// Elections never reach a higher term, so input with one is corrupt. Adopting it would let the term overflow.
+inline constexpr Term kMaxTerm = Term{1} << 62;
+
 struct RaftOptions {
   ReplicaId id = 0;
   bool is_observer = false;

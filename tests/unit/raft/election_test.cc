@@ -112,6 +112,16 @@ TEST_F(VoterTest, MalformedFramesAreRejected) {
   EXPECT_EQ(get_term(), 1);
 }
 
+TEST_F(VoterTest, TermThatCouldOverflowIsRejected) {
+  constexpr Term kCorruptTerm = ~Term{0};
+  const PeerHeader header = make_header(2, PeerMessageType::kTimeoutNow, kCorruptTerm);
+  EXPECT_EQ(deliver_frame(2, view_bytes(header)), InputStatus::kRejected);
+  const VoteRequest request{make_header(2, PeerMessageType::kVoteRequest, 1), kCorruptTerm, get_last_id()};
+  EXPECT_EQ(deliver_frame(2, view_bytes(request)), InputStatus::kRejected);
+  EXPECT_EQ(get_raft().handle_committed_entries(kCorruptTerm, {}), InputStatus::kRejected);
+  EXPECT_EQ(get_term(), 1);
+}
+
 class CandidateTest : public RaftTest {
  protected:
   void SetUp() override {
