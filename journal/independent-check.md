@@ -226,16 +226,25 @@ a linearizable read had to return the sum of the acknowledged deposits, or no an
   after a restart all were damaged for good. Exiting on detection would destroy the last copies. A new snapshot would
   not cover a diverged node. So a node copies a snapshot back from its descriptor. It cannot do that for a segment
   without stopping the log writer, so it reports those, and a rolling restart repairs them. With every directory of all
-  three deleted, that kept 70,000 of 70,000 deposits.
+  three deleted, that kept 70,000 of 70,000 deposits. The node still acknowledged new commands, so its log now counts as
+  full, which reuses the leadership transfer and the refusal without a majority. Reporting a stalled disk would refuse
+  nothing, and freezing the durable index would block the rejoin rounds of the rolling restart. A minority with deleted
+  files still acknowledges, but every quorum then includes an intact disk. Commands between the deletion and the next
+  check, a second or one snapshot later, are still acknowledged; a check per write would add a path lookup to each commit.
 - **`flatlog cluster` served an empty ledger under the same cluster id**, if its first run after `format`, `restore` or
   `recover` lacked the volumes. Only `cluster` itself had recorded that the cluster existed. Now all four do.
 - **`backup` and `recover` claimed "the best log of nodes 1, 2, 3"** although 1 and 2 lacked their snapshot volume and
-  had sent nothing. The result lacked 50 acknowledged deposits. They now name such replicas in a warning.
+  had sent nothing. The result lacked 50 acknowledged deposits. A warning left the exit status at 0, so they now
+  fail unless `--lost-replicas` names each such replica. A flag without ids would be in every run of the lost-site
+  procedure, and so hide the same mistake.
+- **`restore --replica` with a different `--to` on each host formed a cluster** from one of the states, not necessarily
+  the newest. Each has its own range of indexes, so the others looked like lagging replicas. The ranges cannot identify
+  a state, because they may overlap, and each host has its own `cluster.toml`. The directory now records its restored
+  state, and each peer frame has a hash of it. The Hello and the append request cannot grow, so the hash has the header's
+  last 16 bits, and misses one mistake in 65,535. A replica that was rebuilt from its peers has no record, and accepts any.
 
 ### Left as it is
 
-- `restore --replica` with a different `--to` on each host forms a cluster from one of the states, not necessarily the
-  newest, without an error. Each gets its own range of indexes, so the others look like lagging replicas.
 - A marker from before the directory ran under another `marker_directory` makes it damaged. Trusting the higher metadata
   sequence number would also accept a stale volume over a directory that was rebuilt. The runbook has the remedy.
 - A node whose log has not wrapped serves without its snapshot volume, and saves snapshots below the mount point.

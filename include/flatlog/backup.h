@@ -11,6 +11,11 @@
 
 namespace flatlog {
 
+struct BackupOptions {
+  // Accepts the loss of the commands that only these replicas hold.
+  std::vector<ReplicaId> lost_replica_ids;
+};
+
 struct BackupResult {
   Index snapshot_index = 0;  // 0 if the backup has all entries from index 1 instead.
   Index last_index = 0;
@@ -19,9 +24,10 @@ struct BackupResult {
 };
 
 // Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command
-// that was acknowledged before the call and that a reachable node holds, with or without a leader. The directory
-// appears only when it is complete and synced.
-BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory);
+// that was acknowledged before the call. Without a leader, each replica must send its log or be in lost_replica_ids.
+// The directory appears only when it is complete and synced.
+BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory,
+                           const BackupOptions& options = {});
 
 struct ArchiveOptions {
   Index last_index = kMaxIndex;

@@ -5,7 +5,6 @@
 
 #include "backup/archive_writer.h"
 #include "backup/incomplete_backup.h"
-#include "base/logging.h"
 #include "config/config_file.h"
 #include "os/private_directory.h"
 #include "os/scoped_directory.h"
@@ -30,20 +29,23 @@ bool copy_entries(EntryStream& stream, ArchiveWriter& writer, Index min_last_ind
   return true;
 }
 
-void warn_about_unread_replicas(const Config& config, const std::vector<LogEnd>& log_ends) {
+bool has_entries(const LogEnd& log_end) { return log_end.commit_index > 0 || !log_end.entries.empty(); }
+
+// The configuration need not match the voters, so without a leader any replica may belong to an unread majority.
+void check_replicas_were_read(const Config& config, const std::vector<LogEnd>& log_ends, const BackupOptions& options) {
   if (std::ranges::any_of(log_ends, &LogEnd::is_up_to_date)) return;
-  std::vector<ReplicaId> ids;
+  if (std::ranges::none_of(log_ends, has_entries)) throw_error("no replica has an entry yet; check `flatlog status`");
+  std::vector<ReplicaId> unread_ids;
   for (const NodeConfig& node : config.nodes) {
+    if (node.is_observer || std::ranges::count(options.lost_replica_ids, node.id) > 0) continue;
     const auto log_end = std::ranges::find(log_ends, node.id, &LogEnd::node_id);
-    const bool has_entries = log_end != log_ends.end() && (log_end->commit_index > 0 || !log_end->entries.empty());
-    if (!node.is_observer && !has_entries) ids.push_back(node.id);
+    if (log_end == log_ends.end() || !has_entries(*log_end)) unread_ids.push_back(node.id);
   }
-  // Fewer than half cannot have committed an entry by themselves.
-  if (2 * ids.size() < config.count_replicas()) return;
-  log_message(LogLevel::kWarning,
-              "the backup lacks any acknowledged command that only replicas {} hold, which are unreachable or have no "
-              "readable log; if their disks exist, start them with all volumes mounted, and repeat this command",
-              fmt::join(ids, ", "));
+  if (unread_ids.empty()) return;
+  throw_error(
+      "there is no leader, and replicas {} may hold acknowledged commands, but are unreachable or have no readable "
+      "log; start them with all volumes mounted, or accept the loss by listing them in --lost-replicas",
+      fmt::join(unread_ids, ","));
 }
 
 BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::vector<LogEnd>& log_ends,
@@ -81,11 +83,13 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::
 
 }  // namespace
 
-BackupResult create_backup(const fs::path& config_path, const fs::path& directory) {
+BackupResult create_backup(const fs::path& config_path, const fs::path& directory, const BackupOptions& options) {
   const fs::path path = normalize_backup_path(directory);
   if (fs::exists(path)) throw_error("{} exists; a backup needs a new directory", path.string());
   RemoteLog log(load_config(config_path));
+  for (const ReplicaId id : options.lost_replica_ids) std::ignore = log.get_config().get_node(id);
   const std::vector<LogEnd> log_ends = log.read_log_ends();
+  check_replicas_were_read(log.get_config(), log_ends, options);
   Index min_snapshot_index = 1;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {
@@ -97,7 +101,6 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
       BackupResult result = write_backup(log, temporary.get_path(), log_ends, min_snapshot_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());
-      warn_about_unread_replicas(log.get_config(), log_ends);
       return result;
     } catch (const IndexNotRetained& error) {
       // The snapshot may have come from a node that is far behind.

@@ -24,6 +24,10 @@ struct BackupArguments {
   bool is_json = false;
 };
 
+struct CreateBackupArguments : BackupArguments {
+  BackupOptions options;
+};
+
 struct ArchiveArguments : BackupArguments {
   ArchiveOptions options;
   std::uint32_t file_size_mib = ArchiveOptions().file_size_bytes / kMebibyte;
@@ -51,10 +55,10 @@ void discard_backup(const std::filesystem::path& incomplete_path) {
   if (!error) std::filesystem::remove_all(discarded_path, error);
 }
 
-void run_backup(const BackupArguments& arguments) {
+void run_backup(const CreateBackupArguments& arguments) {
   exit_on_stop_signal(StopOutcome::kIncomplete,
                       [path = get_incomplete_backup_path(arguments.directory)] { discard_backup(path); });
-  const BackupResult result = create_backup(arguments.config_path, arguments.directory);
+  const BackupResult result = create_backup(arguments.config_path, arguments.directory, arguments.options);
   if (arguments.is_json) {
     print_json({{"snapshot_index", result.snapshot_index},
                 {"last_index", result.last_index},
@@ -138,9 +142,10 @@ void add_backup_options(CLI::App& command, BackupArguments& arguments, const std
 }  // namespace
 
 void add_backup_command(CLI::App& app) {
-  auto arguments = std::make_shared<BackupArguments>();
+  auto arguments = std::make_shared<CreateBackupArguments>();
   CLI::App* command = app.add_subcommand("backup", "Copy a running cluster's snapshot and log to a new directory");
   add_backup_options(*command, *arguments, "The directory to create");
+  add_lost_replicas_option(*command, arguments->options.lost_replica_ids);
   command->callback([arguments] { run_backup(*arguments); });
 }
 

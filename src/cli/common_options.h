@@ -55,4 +55,17 @@ std::string format_fields(const Json& object);
 // Prints one line on standard output.
 void print_json(const Json& value);
 
+inline CLI::Option* add_replica_list_option(CLI::App& command, const std::string& name, std::vector<ReplicaId>& ids,
+                                            const std::string& description) {
+  return command.add_option(name, ids, description)
+      ->delimiter(',')
+      ->transform(make_decimal_validator(1, std::numeric_limits<ReplicaId>::max()))
+      ->type_name("ID,ID");
+}
+
+inline void add_lost_replicas_option(CLI::App& command, std::vector<ReplicaId>& ids) {
+  add_replica_list_option(command, "--lost-replicas", ids,
+                          "Accept the loss of the commands that only these replicas hold");
+}
+
 }  // namespace flatlog

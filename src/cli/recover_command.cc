@@ -21,6 +21,7 @@ constexpr Nanoseconds kStatusTimeoutNs = 2 * kSecond;
 struct RecoverArguments {
   fs::path config_path;
   std::vector<ReplicaId> survivor_ids;
+  BackupOptions backup_options;
   std::vector<fs::path> source_directories;
   ClusterInitOptions init_options;
   bool is_json = false;
@@ -40,9 +41,15 @@ void check_majority_is_lost(const NodeStatuses& nodes) {
       "backup`");
 }
 
+[[noreturn]] void throw_unreachable_survivor(ReplicaId id) {
+  throw_error("survivor {} does not answer, and may hold acknowledged commands; run `flatlog serve` for it", id);
+}
+
 void check_survivors_have_entries(const NodeStatuses& nodes, const std::vector<ReplicaId>& survivor_ids) {
   for (const NodeStatus& node : nodes) {
-    if (!has_answered(node) || node.status.last_index > 0 || std::ranges::count(survivor_ids, node.id) == 0) continue;
+    if (std::ranges::count(survivor_ids, node.id) == 0) continue;
+    if (!has_answered(node)) throw_unreachable_survivor(node.id);
+    if (node.status.last_index > 0) continue;
     throw_error(
         "survivor {} has no entries; wait until it has read its disk, or restart it with all its volumes mounted",
         node.id);
@@ -100,10 +107,9 @@ void create_cluster(const RecoverArguments& arguments, const Config& old_config)
   const fs::path config_path = run_init(init_options);
 
   const fs::path backup_directory = init_options.directory / "backup";
-  const BackupResult backup = create_backup(arguments.config_path, backup_directory);
+  const BackupResult backup = create_backup(arguments.config_path, backup_directory, arguments.backup_options);
   for (const ReplicaId id : arguments.survivor_ids) {
-    if (std::ranges::count(backup.node_ids, id) > 0) continue;
-    throw_error("survivor {} does not answer, and may hold acknowledged commands; run `flatlog serve` for it", id);
+    if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
   RestoreOptions options{.source_directories = arguments.source_directories};
   options.source_directories.push_back(backup_directory);
@@ -139,11 +145,10 @@ void add_recover_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("recover", "Create a new cluster from the best log of a cluster that lost its majority");
   add_config_option(*command, arguments->config_path);
-  command->add_option("--survivors", arguments->survivor_ids, "The nodes that still have their disks; all must run")
-      ->required()
-      ->delimiter(',')
-      ->transform(make_decimal_validator(1, std::numeric_limits<ReplicaId>::max()))
-      ->type_name("ID,ID");
+  add_replica_list_option(*command, "--survivors", arguments->survivor_ids,
+                          "The nodes that still have their disks; all must run")
+      ->required();
+  add_lost_replicas_option(*command, arguments->backup_options.lost_replica_ids);
   command->add_option("--from", arguments->source_directories, "An archive, which may reach further; repeatable");
   add_init_options(*command, arguments->init_options);
   add_json_flag(*command, arguments->is_json);

@@ -2,7 +2,6 @@
 // on the connection that the requester opened. Any frame may be lost, repeated or delayed.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/units.h"
@@ -45,8 +44,8 @@ struct PeerHeader {
   std::uint8_t is_log_full = 0;
   std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
   ResultState result_state = ResultState::kConsistent;
-  std::uint8_t ring_size_log2 = 0;  // Of the sender's entry ring in bytes. 0 below feature level 1.
-  std::array<std::uint8_t, 2> reserved{};
+  std::uint8_t ring_size_log2 = 0;        // Of the sender's entry ring in bytes. 0 below feature level 1.
+  std::uint16_t restore_fingerprint = 0;  // A hash of the state that the sender was restored from. 0 if it was not.
 };
 static_assert(sizeof(PeerHeader) == 32);
 

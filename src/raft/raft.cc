@@ -1,6 +1,7 @@
 // The cycle, message dispatch, and the transitions to the follower role.
 #include "raft/raft.h"
 
+#include "base/checksum.h"
 #include "base/logging.h"
 #include "raft/read_only_follower.h"
 
@@ -29,12 +30,19 @@ std::size_t get_fixed_size(PeerMessageType type) {
   return kMaxPeerFrameBytes + 1;
 }
 
+std::uint16_t compute_restore_fingerprint(const EntryId& restored_id) {
+  if (restored_id.index == 0) return 0;
+  return static_cast<std::uint16_t>(1 + (compute_checksum(view_bytes(restored_id)) % UINT16_MAX));
+}
+
 }  // namespace
 
-void Raft::start(const VoteState& state) {
+void Raft::start(const VoteState& state, const EntryId& restored_id) {
   CHECK_NE(state.incarnation_id, 0);
   CHECK_GE(state.term, context_.log.get_last_id().term);
   context_.state = state;
+  context_.restored_id = restored_id;
+  context_.restore_fingerprint = compute_restore_fingerprint(restored_id);
   context_.now_ns = 2 * std::max(context_.options.election_timeout_ns, context_.options.recovery_timeout_ns);
   recovery_.record_start();
   handle_state_saved(state);
@@ -112,6 +120,11 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
       header.recovery_state > RecoveryState::kDamaged || header.term > kMaxTerm) {
     return InputStatus::kRejected;
   }
+  if (header.restore_fingerprint != context_.restore_fingerprint && header.restore_fingerprint != 0 &&
+      context_.restore_fingerprint != 0) {
+    report_restore_mismatch(sender_id, header);
+    return InputStatus::kRejected;
+  }
   synchronize_with_log();
   // No message is handled, and so none is answered, until the term and the vote are durable.
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
@@ -125,6 +138,20 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
     timer_.reset_deadline();
   }
   return InputStatus::kDone;
+}
+
+// Two restored states share no history, so Raft would take one for a lagging log and overwrite it. A replica that has
+// only its restored state stops, because it would also serve that state to subscribers and to replicas that catch up.
+void Raft::report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header) {
+  if (context_.log.get_last_index() <= context_.restored_id.index) {
+    throw_error(
+        "replicas {} and {} were restored from different states; run `flatlog init` again, and restore every replica "
+        "with the same --from and --to. To keep a cluster that already has a leader, empty this replica's directories",
+        context_.options.id, sender_id);
+  }
+  if (std::exchange(mismatched_incarnation_id_, header.incarnation_id) == header.incarnation_id) return;
+  log_message(LogLevel::kError, "replica {} ignores replica {}, because they were restored from different states",
+              context_.options.id, sender_id);
 }
 
 void Raft::record_message(Peer& peer, const PeerHeader& header) {

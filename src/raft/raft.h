@@ -25,12 +25,14 @@ class Raft {
 
   // ---- Cycle and messages (raft.cc) ----
 
-  // Precondition: the log holds the recovered entries, and `state` is durable.
-  void start(const VoteState& state);
+  // Precondition: the log holds the recovered entries, and `state` is durable. `restored_id` is the last entry of
+  // the state that this replica was restored from, or zeros.
+  void start(const VoteState& state, const EntryId& restored_id = {});
   void begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk);
   // Runs timers, advances the commit index and sends what is due.
   void end_cycle();
-  // Throws Error if the leader's log conflicts with a committed entry.
+  // Throws Error if the leader's log conflicts with a committed entry, or if the sender was restored from another
+  // state and this replica has no entry after its own restored state.
   InputStatus handle_frame(ReplicaId sender_id, Bytes frame);
   [[nodiscard]] const VoteState& get_vote_state() const { return context_.state; }
   [[nodiscard]] const VoteState& get_saved_state() const { return context_.saved_state; }
@@ -122,6 +124,7 @@ class Raft {
   // raft.cc
   void synchronize_with_log();
   void retire_superseded_incarnation();
+  void report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header);
   void record_message(Peer& peer, const PeerHeader& header);
   InputStatus dispatch_frame(const Peer& peer, const PeerHeader& header, Bytes frame);
   InputStatus handle_append_request(const Peer& peer, const AppendRequest& request, Bytes entries);
@@ -153,6 +156,7 @@ class Raft {
   std::uint64_t election_count_ = 0;
   Term deferred_term_ = 0;                       // The last term in which this replica deferred to a pre-candidate.
   std::optional<Term> outdated_candidate_term_;  // The last term in which it refused a pre-vote for an outdated log.
+  std::uint64_t mismatched_incarnation_id_ = 0;  // Of the last sender that report_restore_mismatch logged.
   bool is_repair_allowed_ = false;
 };
 

@@ -23,7 +23,8 @@ PeerHeader RaftContext::make_header(PeerMessageType type, std::size_t size_bytes
           .is_log_full = disk.is_log_full,
           .feature_level = kFeatureLevel,
           .result_state = result_state,
-          .ring_size_log2 = static_cast<std::uint8_t>(std::countr_zero(log.get_ring().get_capacity_bytes()))};
+          .ring_size_log2 = static_cast<std::uint8_t>(std::countr_zero(log.get_ring().get_capacity_bytes())),
+          .restore_fingerprint = restore_fingerprint};
 }
 
 bool RaftContext::is_answering(const Peer& peer) const {

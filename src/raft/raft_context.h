@@ -53,6 +53,8 @@ struct RaftContext {
   ResultState result_state = ResultState::kConsistent;
   ResultProbe result_probe;
   Nanoseconds next_automatic_transfer_ns = 0;
+  EntryId restored_id;  // Zeros unless a restore created this replica's directory.
+  std::uint16_t restore_fingerprint = 0;
   bool is_stopping = false;
   bool is_fetch_needed = false;  // From the last leader, so that a fetch continues through an election.
   bool is_installing = false;    // The log is frozen, and the role is follower.

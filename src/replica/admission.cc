@@ -35,9 +35,10 @@ bool Admission::is_postponing_requests() const {
          overflow_term_ != raft_.get_vote_state().term;
 }
 
+// A log with a deleted file has no durable space.
 bool Admission::is_log_full(std::size_t unwritten_bytes) const {
   const std::size_t reserve_bytes = get_log_reserve_bytes(storage_statistics_.capacity_bytes.load());
-  return storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
+  return has_deleted_file_ || storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
 }
 
 // No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
@@ -330,6 +331,7 @@ Index Admission::close_session(Session& session) {
 }
 
 void Admission::run_timers() {
+  has_deleted_file_ = replica_.published.has_deleted_file;
   if (!is_serving()) not_serving_time_ns_ = raft_.get_running_time_ns();
   if (is_log_full(0)) return;
   update_settings();

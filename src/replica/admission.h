@@ -80,8 +80,9 @@ class Admission {
   Nanoseconds now_ns_ = 0;
   Nanoseconds not_serving_time_ns_ = 0;  // The last running time at which run_timers found this replica not serving.
   Index durable_index_ = 0;
-  bool admits_commands_ = false;  // is_serving, which only a request other than a command can end within a group.
-  bool has_group_space_ = false;  // Every request of the current group may append an entry.
+  bool has_deleted_file_ = false;  // A copy, so that admitting a command loads no further shared cache line.
+  bool admits_commands_ = false;   // is_serving, which only a request other than a command can end within a group.
+  bool has_group_space_ = false;   // Every request of the current group may append an entry.
 
   // The session table's occupancy once the registrations up to last_index are applied, ignoring closes.
   struct Registrations {

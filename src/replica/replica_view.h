@@ -32,6 +32,9 @@ struct PublishedState {
   // Set for good once the serving or the background instance has other results than the cluster.
   mutable std::atomic<bool> has_diverged = false;
 
+  // The snapshotter stores this: a file was deleted while open, so what the replica writes is lost when it stops.
+  mutable std::atomic<bool> has_deleted_file = false;
+
   // The fetcher stores these, for the stream server's staleness_ns.
   mutable std::atomic<bool> is_fetching = false;
   mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.

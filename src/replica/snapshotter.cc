@@ -61,20 +61,20 @@ void Snapshotter::begin_repair_if_allowed() {
   replica_.storage.begin_repair();
 }
 
-// The replica keeps running, because its descriptors may be the only way to the data.
+// The replica keeps running, because its descriptors may be the only way to the data. Its log counts as full.
 void Snapshotter::check_for_deleted_files() {
   std::string path = replica_.storage.find_deleted_file();
   if (!path.empty()) {
     run_as_owner(&Snapshotter::restore_snapshot_files);
     path = replica_.storage.find_deleted_file();
   }
-  if (!path.empty() && !has_deleted_file_) {
+  if (!path.empty() && !has_deleted_file()) {
     log_message(LogLevel::kError,
                 "{} was deleted while in use, and replica {} loses it when it stops; run `flatlog backup`, and then "
                 "restart one such node at a time",
                 path, replica_.id);
   }
-  has_deleted_file_ = !path.empty();
+  replica_.published.has_deleted_file = !path.empty();
   file_check_time_ns_ = replica_.clock.get_monotonic_ns() + kFileCheckIntervalNs;
 }
 
@@ -82,7 +82,7 @@ void Snapshotter::restore_snapshot_files() {
   try {
     replica_.storage.get_snapshot_store().restore_deleted_files();
   } catch (const Error& error) {
-    if (has_deleted_file_) return;
+    if (has_deleted_file()) return;
     log_message(LogLevel::kError, "replica {} cannot restore a deleted snapshot: {}", replica_.id, error.what());
   }
 }

@@ -38,7 +38,7 @@ class Snapshotter final : public Task {
   void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
   // Of all saves, aborted ones included.
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_.get(); }
-  [[nodiscard]] bool has_deleted_file() const { return has_deleted_file_; }
+  [[nodiscard]] bool has_deleted_file() const { return replica_.published.has_deleted_file; }
   [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:
@@ -73,7 +73,6 @@ class Snapshotter final : public Task {
   std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
   Nanoseconds file_check_time_ns_ = 0;
 
-  std::atomic<bool> has_deleted_file_ = false;
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;
   std::atomic<bool> is_saving_ = false;

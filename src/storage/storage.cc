@@ -64,7 +64,8 @@ class DirectoryStorage final : public Storage {
     }
     return {{record_.term, record_.voted_for, record_.log_start_index, state_},
             record_.incarnation_id,
-            metadata.get_identity().founding_membership};
+            metadata.get_identity().founding_membership,
+            read_restored_id(devices_.log_disk, metadata.get_identity())};
   }
 
   [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }

@@ -169,6 +169,7 @@ struct RecoveredState {
   HardState hard_state;
   std::uint64_t incarnation_id = 0;
   Membership founding_membership;  // Empty unless this directory was created by format_storage.
+  EntryId restored_id;             // InitialSnapshot::last_id if format_storage had one, else zeros.
 };
 
 struct SegmentCounts {

@@ -23,6 +23,14 @@ void restart_only(TestCluster& cluster, const std::vector<ReplicaId>& survivor_i
   }
 }
 
+std::string format_other_ids(TestCluster& cluster, const std::vector<ReplicaId>& excluded_ids) {
+  std::vector<ReplicaId> ids;
+  for (const NodeConfig& node : cluster.get_nodes().get_config().nodes) {
+    if (std::ranges::count(excluded_ids, node.id) == 0) ids.push_back(node.id);
+  }
+  return fmt::format("{}", fmt::join(ids, ","));
+}
+
 // Deposits 100, and leaves that command at the end of the log, where `flatlog ledger` would also close its session.
 Index deposit_last_command(const TestCluster& cluster, EventLoop& loop) {
   std::array<std::byte, ledger::kMaxRequestBytes> command{};
@@ -47,9 +55,11 @@ TEST(DisasterTest, BackupWithoutLeaderHasTheLastAcknowledgedCommand) {
   wait_until("the leader's write", [&] { return cluster.get_node_status(leader_id).at("durable_index") >= index; });
   restart_only(cluster, {leader_id});
 
-  const CommandResult result = cluster.run_command({"backup", "--directory", backup});
+  EXPECT_THAT(cluster.run_command({"backup", "--directory", backup}), FailsWith("--lost-replicas"));
+  EXPECT_FALSE(fs::exists(backup));
+  const CommandResult result =
+      cluster.run_command({"backup", "--directory", backup, "--lost-replicas", format_other_ids(cluster, {leader_id})});
   ASSERT_THAT(result, Succeeds());
-  EXPECT_THAT(result.error, testing::HasSubstr("lacks any acknowledged command that only replicas"));
   EXPECT_GE(result.parse_json().at("last_index"), index);
   EXPECT_LT(result.parse_json().at("commit_index"), result.parse_json().at("last_index"));
   EXPECT_EQ(parse_json_lines(run_flatlog({"read-archive", "--directory", backup}).output).back().at("index"), index);
@@ -69,9 +79,17 @@ TEST(DisasterTest, RecoverBuildsClusterFromTheBestOfTwoSurvivors) {
   cluster.get_nodes().kill_node(lagging_id);
   const ReplicaId current_id = cluster.find_follower();
   const std::uint64_t deposit_count = early_count + run_deposits(cluster, 2 * kLogWrapDepositCount);
-  const Arguments arguments = {"recover",     "--survivors", fmt::format("{},{}", lagging_id, current_id),
-                               "--directory", new_directory, "--replicas",
-                               "3",           "--base-port", "0"};
+  const Arguments arguments = {"recover",
+                               "--survivors",
+                               fmt::format("{},{}", lagging_id, current_id),
+                               "--directory",
+                               new_directory,
+                               "--replicas",
+                               "3",
+                               "--base-port",
+                               "0",
+                               "--lost-replicas",
+                               format_other_ids(cluster, {lagging_id, current_id})};
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("has not lost its majority"));
 
   Client client(cluster.get_config_path());
@@ -103,6 +121,95 @@ TEST(DisasterTest, RecoverBuildsClusterFromTheBestOfTwoSurvivors) {
   EXPECT_EQ(read_balance(DepositLoad::kAccountId), deposit_count);
   EXPECT_EQ(read_balance(1), 100);
   recovered.remove_data();
+}
+
+TEST(DisasterTest, BackupAndRecoverFailWhileReplicasWithLaterEntriesLackTheirVolume) {
+  const TemporaryDirectory directory;
+  const std::string output_directory = directory.get_path() / "output";
+  TestCluster cluster;
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 1);
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(3);
+  const Index index = cluster.deposit_amount(1, 100).at("index");
+  restart_only(cluster, {});
+  const auto get_unmounted_path = [&](ReplicaId id) { return directory.get_path() / fmt::to_string(id); };
+  for (const ReplicaId id : {1, 2}) fs::rename(cluster.get_node(id).data_directory, get_unmounted_path(id));
+  restart_only(cluster, {1, 2, 3});
+
+  for (Arguments arguments : {Arguments{"backup"}, Arguments{"recover", "--survivors", "3", "--base-port", "0"}}) {
+    arguments.insert(arguments.end(), {"--directory", output_directory});
+    EXPECT_THAT(cluster.run_command(arguments), FailsWith("replicas 1,2 may hold acknowledged commands"));
+    arguments.insert(arguments.end(), {"--lost-replicas", "1"});
+    EXPECT_THAT(cluster.run_command(arguments), FailsWith("replicas 2 may hold acknowledged commands"));
+    EXPECT_FALSE(fs::exists(output_directory));
+  }
+
+  restart_only(cluster, {});
+  for (const ReplicaId id : {1, 2}) fs::rename(get_unmounted_path(id), cluster.get_node(id).data_directory);
+  restart_only(cluster, {1, 2, 3});
+  const CommandResult result = cluster.run_command({"backup", "--directory", output_directory});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GE(result.parse_json().at("last_index"), index);
+}
+
+// Deposits `amount` in a new cluster, backs that up to `backup`, and returns the deposit's index.
+std::string create_deposit_backup(const std::string& backup, std::uint64_t amount) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const std::string index = cluster.deposit_amount(1, amount).at("index").dump();
+  EXPECT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  return index;
+}
+
+void restore_replica(const TestCluster& cluster, ReplicaId id, const std::string& backup, const std::string& index) {
+  ASSERT_THAT(cluster.run_command({"restore", "--from", backup, "--to", index, "--replica", fmt::to_string(id)}),
+              Succeeds());
+}
+
+TEST(DisasterTest, ReplicasRestoredToDifferentIndexesFormNoCluster) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  const Index index = std::stoull(create_deposit_backup(backup, 100));
+  TestCluster cluster;
+  for (const ReplicaId id : {1, 2, 3}) restore_replica(cluster, id, backup, fmt::to_string(index + 1 - id));
+  LocalCluster& nodes = cluster.get_nodes();
+  nodes.start_nodes();
+  const std::array<ReplicaId, 3> ids = {1, 2, 3};
+  wait_until("two exits",
+             [&] { return std::ranges::count_if(ids, [&](ReplicaId id) { return nodes.is_running(id); }) <= 1; });
+  for (const ReplicaId id : ids) {
+    if (nodes.is_running(id)) continue;
+    EXPECT_THAT(read_file(nodes.get_log_path(id)), testing::HasSubstr("were restored from different states; run"));
+  }
+}
+
+TEST(DisasterTest, ReplicaRestoredFromAnotherBackupStopsAndTheClusterContinues) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  const std::string other_backup = directory.get_path() / "other_backup";
+  const std::string index = create_deposit_backup(backup, 100);
+  const std::string other_index = create_deposit_backup(other_backup, 7);
+  TestCluster cluster({.replica_count = 5});
+  LocalCluster& nodes = cluster.get_nodes();
+  for (const ReplicaId id : {1, 2, 3, 4}) {
+    restore_replica(cluster, id, backup, index);
+    nodes.start_node(id);
+  }
+  cluster.deposit_amount(1, 1);
+  cluster.wait_for_convergence();
+
+  restore_replica(cluster, 5, other_backup, other_index);
+  nodes.start_node(5);
+  EXPECT_EQ(nodes.wait_for_exit(5, kTimeoutNs), 1);
+  EXPECT_THAT(read_file(nodes.get_log_path(5)), testing::HasSubstr("were restored from different states; run"));
+  EXPECT_EQ(cluster.read_balance(1), 101);
+
+  nodes.wipe_node(5);
+  nodes.start_node(5);
+  cluster.wait_for_convergence();
+  EXPECT_EQ(cluster.get_node_status(5).at("verified"), true);
+  EXPECT_EQ(cluster.read_balance(1), 101);
 }
 
 TEST(DisasterTest, AllowGapSkipsOnlyWhatNoNodeRetains) {

@@ -111,6 +111,52 @@ TEST(DeletedFileTest, RunningNodeRestoresItsSnapshots) {
   EXPECT_EQ(cluster.read_balance(DepositLoad::kAccountId), deposit_count);
 }
 
+// The status can report a deleted file one heartbeat before admission does.
+void expect_refused_deposit(const TestCluster& cluster) {
+  wait_until("a refused deposit", [&] {
+    const CommandResult result =
+        cluster.run_command({"ledger", "deposit", "--account", "999", "--amount", "1", "--timeout-ms", "500"});
+    return result.exit_status != 0 && (result.output + result.error).find("log_full") != std::string::npos;
+  });
+}
+
+void delete_metadata_file(const TestCluster& cluster, ReplicaId id) {
+  ASSERT_TRUE(std::filesystem::remove(cluster.get_node(id).data_directory / "metadata"));
+  wait_until("the detection", [&] { return cluster.get_node_status(id).at("has_deleted_file") == true; });
+}
+
+TEST(DeletedFileTest, SingleReplicaRefusesCommandsAndServesABackup) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 100);
+  delete_metadata_file(cluster, 1);
+  expect_refused_deposit(cluster);
+  const std::string backup = cluster.get_directory() / "backup";
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(1), 100);
+}
+
+TEST(DeletedFileTest, CommandsNeedAMajorityWithoutDeletedFiles) {
+  TestCluster cluster({.replica_count = kReplicaCount});
+  const ReplicaId first_leader_id = cluster.start_cluster();
+  delete_metadata_file(cluster, first_leader_id);
+  wait_until("the leadership transfer", [&] { return cluster.wait_for_leader() != first_leader_id; });
+  cluster.deposit_amount(1, 100);
+
+  // The ids add up to 6.
+  const ReplicaId follower_id = 6 - first_leader_id - cluster.wait_for_leader();
+  delete_metadata_file(cluster, follower_id);
+  expect_refused_deposit(cluster);
+  cluster.restart_node(follower_id);
+  cluster.wait_for_convergence();
+  cluster.deposit_amount(1, 1);
+  EXPECT_EQ(cluster.read_balance(1), 101);
+}
+
 TEST(DeletedFileTest, StatusNamesTheNodesAndARollingRestartLosesNothing) {
   TestCluster cluster({.replica_count = kReplicaCount});
   cluster.start_cluster();
@@ -121,6 +167,7 @@ TEST(DeletedFileTest, StatusNamesTheNodesAndARollingRestartLosesNothing) {
   wait_until("the warning", [&] {
     return cluster.get_status().at("warnings").dump().find("deleted on nodes 1, 2, 3") != std::string::npos;
   });
+  expect_refused_deposit(cluster);
   for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
     cluster.restart_node(id);
     cluster.wait_for_convergence();
