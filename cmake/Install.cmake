@@ -8,7 +8,7 @@ list(REMOVE_ITEM library_targets flatlog_bench flatlog_c_api flatlog_cli flatlog
 install(TARGETS ${library_targets} EXPORT flatlogTargets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/flatlog TYPE INCLUDE)
 install(DIRECTORY docs/ examples TYPE DOC)
-install(FILES LICENSE TYPE DOC)
+install(FILES CHANGELOG.md LICENSE TYPE DOC)
 install(DIRECTORY clients/go/flatlog/ DESTINATION ${CMAKE_INSTALL_DATADIR}/flatlog/go PATTERN *_test.go EXCLUDE)
 if(FLATLOG_BUILD_JAVA)
   install(FILES ${PROJECT_BINARY_DIR}/flatlog.jar DESTINATION ${CMAKE_INSTALL_DATADIR}/java)
