@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <deque>
-#include <set>
 #include <vector>
 
-#include "client/event_loop.h"
+#include "completion_checker.h"
+#include "frame_edits.h"
 #include "protocol/client_messages.h"
 #include "support/simulated_clock.h"
 #include "support/simulated_network.h"
@@ -51,11 +51,11 @@ class ClientFuzzer {
                                        &ClientFuzzer::send_notice, &ClientFuzzer::submit_request,
                                        &ClientFuzzer::use_session_hook};
     for (int count = 0; count < 200 && !input_.empty(); ++count) {
-      poll_for(draw_small(3) * 300 * kMicrosecond);
+      checker_.poll_for(*loop_, draw_small(3) * 300 * kMicrosecond);
       (this->*kSteps.at(draw_small(kSteps.size() - 1)))();
     }
-    poll_for(kRequestTimeoutNs + kMillisecond);
-    CHECK(unfinished_tokens_.empty());
+    checker_.poll_for(*loop_, kRequestTimeoutNs + kMillisecond);
+    checker_.check_all_completed();
   }
 
  private:
@@ -65,26 +65,8 @@ class ClientFuzzer {
     return bytes;
   }
 
-  template <typename T>
-  T draw_value() {
-    T value{};
-    copy_bytes(view_mutable_bytes(value), take_bytes(sizeof(T)));
-    return value;
-  }
-
-  std::uint32_t draw_small(std::uint32_t maximum) { return draw_value<std::uint8_t>() % (maximum + 1); }
+  std::uint32_t draw_small(std::uint32_t maximum) { return take_value<std::uint8_t>(input_) % (maximum + 1); }
   bool draw_bool() { return draw_small(1) == 1; }
-
-  void poll_for(Nanoseconds duration_ns) {
-    const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + duration_ns;
-    do {
-      for (const Completion& completion : loop_->poll(deadline_ns - clock_.get_monotonic_ns())) {
-        CHECK(unfinished_tokens_.erase(completion.token) == 1);
-        CHECK(completion.result_size_bytes <= kMaxResultBytes && completion.status <= Status::kInvalidRequest);
-        CHECK(completion.status != Status::kOk || completion.attempt_count > 0);
-      }
-    } while (clock_.get_monotonic_ns() < deadline_ns);
-  }
 
   // Writes to one of a replica's latest connections.
   void send_bytes(Bytes first, Bytes second = {}) {
@@ -101,7 +83,7 @@ class ClientFuzzer {
 
   void send_reply() {
     const auto type = static_cast<RequestType>(draw_small(5));
-    const RegisterResult result{draw_small(2), 64, draw_value<Nanoseconds>()};
+    const RegisterResult result{draw_small(2), 64, take_value<Nanoseconds>(input_)};
     const Bytes payload = draw_bool() ? view_bytes(result) : Bytes();
     const ReplyHeader header{.frame = make_frame_header(type, sizeof(ReplyHeader) + payload.size()),
                              .session_id = draw_small(2),
@@ -123,10 +105,10 @@ class ClientFuzzer {
 
   void submit_request() {
     const std::vector<std::byte> payload(draw_small(255) * 17);
-    const RequestOptions options{++last_token_, kRequestTimeoutNs >> draw_small(7), draw_bool()};
+    const RequestOptions options{checker_.create_token(), kRequestTimeoutNs >> draw_small(7), draw_bool()};
     const SubmitResult result = draw_bool() ? loop_->submit_query(session_, payload, options)
                                             : loop_->submit_command(session_, payload, options);
-    if (result.is_accepted()) unfinished_tokens_.insert(options.token);
+    if (result.is_accepted()) checker_.expect_completion(options.token);
   }
 
   void use_session_hook() {
@@ -150,8 +132,7 @@ class ClientFuzzer {
   SimulatedEndpoint endpoint_{network_, {.host_id = 100}};
   std::unique_ptr<EventLoop> loop_;
   SessionHandle session_;
-  std::uint64_t last_token_ = 0;
-  std::set<std::uint64_t> unfinished_tokens_;
+  CompletionChecker checker_{clock_};
 };
 
 }  // namespace

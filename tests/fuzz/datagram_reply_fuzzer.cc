@@ -1,7 +1,6 @@
 // Drops, delays and edits the packets from a simulated replica to an event loop, and protects them again. Whatever
 // arrives, each accepted request completes exactly once, by its timeout.
-#include <set>
-
+#include "completion_checker.h"
 #include "flatlog/ledger.h"
 #include "frame_edits.h"
 #include "io/packet.h"
@@ -30,7 +29,7 @@ class DatagramReplyFuzzer {
                               {.max_requests = 8, .payload_pool_bytes = 4 * kMaxCommandBytes}, 32);
     session_ = loop_->open_session({.window_size = 4});
     CHECK(loop_->wait_until_ready(kSecond));
-    poll_for(2 * kMillisecond);
+    checker_.poll_for(*loop_, 2 * kMillisecond);
     cluster_.get_network().set_datagram_filter([this](HostId source, HostId /*destination*/, Bytes packet) {
       if (source != kNodeHostId || is_injecting_) return true;
       packets_.emplace_back(packet.begin(), packet.end() - sizeof(PacketCipher::Tag));
@@ -46,30 +45,20 @@ class DatagramReplyFuzzer {
       } else if (!packets_.empty()) {
         inject_packet(packets_.rbegin()[choice / 2 % static_cast<int>(packets_.size())]);
       }
-      poll_for(take_value<std::uint8_t>(input_) * 4 * kMicrosecond);
+      checker_.poll_for(*loop_, take_value<std::uint8_t>(input_) * 4 * kMicrosecond);
     }
-    poll_for(kRequestTimeoutNs + kMillisecond);
-    CHECK(unfinished_tokens_.empty());
+    checker_.poll_for(*loop_, kRequestTimeoutNs + kMillisecond);
+    checker_.check_all_completed();
   }
 
  private:
-  void poll_for(Nanoseconds duration_ns) {
-    const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + duration_ns;
-    do {
-      for (const Completion& completion : loop_->poll(deadline_ns - clock_.get_monotonic_ns())) {
-        CHECK(unfinished_tokens_.erase(completion.token) == 1);
-        CHECK(completion.result_size_bytes <= kMaxResultBytes && completion.status <= Status::kInvalidRequest);
-      }
-    } while (clock_.get_monotonic_ns() < deadline_ns);
-  }
-
   void submit_request(unsigned choice) {
     const std::vector<std::byte> payload(take_value<std::uint8_t>(input_) * std::size_t{6});
-    const RequestOptions options{++last_token_, kRequestTimeoutNs >> choice / 32, (choice & 2U) != 0};
+    const RequestOptions options{checker_.create_token(), kRequestTimeoutNs >> choice / 32, (choice & 2U) != 0};
     const SubmitResult result = (choice & 4U) != 0 ? loop_->submit_query(session_, payload, options)
                                                    : loop_->submit_command(session_, payload, options);
     if (!result.is_accepted()) return;
-    unfinished_tokens_.insert(options.token);
+    checker_.expect_completion(options.token);
     if ((choice & 28U) == 24) loop_->duplicate_command(session_, result.sequence);
   }
 
@@ -103,8 +92,7 @@ class DatagramReplyFuzzer {
   std::vector<std::vector<std::byte>> packets_;
   std::unique_ptr<EventLoop> loop_;
   SessionHandle session_;
-  std::uint64_t last_token_ = 0;
-  std::set<std::uint64_t> unfinished_tokens_;
+  CompletionChecker checker_{clock_};
 };
 
 }  // namespace
