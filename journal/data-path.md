@@ -1,0 +1,109 @@
+# A data path that hides stalled threads and lost packets
+
+Times are in µs, on `peak.toml` with the `emulated` profile, which is not durable. A triple is p50 / p99 / p99.99. "Quiet" is
+the benchmark machine, "local" a development machine of the same kind with builds stopped. The probe is a bare
+pipeline with interchangeable threads over UDP, without sessions, checksums, a ledger or an MTU.
+
+## Problem
+
+In 0.1.2 a request needed three particular threads, and one thread alone is stopped for over 100 µs in about 100 of
+a million instants, which is all that a p99.99 allows. A lost packet cost a gateway TCP's 200 ms. Three quiet runs of 15 s:
+
+| | Client | Commit |
+|---|---|---|
+| 0.1.2 | 133 / 360 / 2,769; 104 / 224 / 991; 110 / 232 / 930 | 82 / 159 / 1,434; 68 / 139 / 213; 71 / 137 / 208 |
+| The same path with kernel timestamps (ec42982) | 135 / 344 / 2,589; 125 / 276 / 1,130; 117 / 241 / 1,458 | 93 / 177 / 1,679; 88 / 167 / 565; 86 / 161 / 362 |
+| Probe | 65 / 128 / 964; 60 / 116 / 266; 59 / 110 / 192 | |
+| Probe with its peers on TCP | 74 / 135 / 231; 77 / 146 / 3,698; 74 / 136 / 234 | |
+
+The commit figure of 0.1.2 left out the wait in the socket, about 15 µs at the median. [instruments.md](instruments.md) has
+the generator's share of the gain.
+
+## Design choices
+
+**Where the send order is restored.** Two workers can hold successive datagrams of one session, and each has its own
+queue. A lock per connection in the workers would not help, because the order is lost again between the queues, and a
+stalled worker would hold the lock. So the sequencer orders them: one compare per request, and a copy only for one that
+arrives early. Workers keep no state of a connection except its replay window.
+
+**What a retransmission is.** Three options were considered, and only the last was built:
+
+- A new attempt, with the client deciding when a refusal is final. It can never know that no copy is still on its way,
+  and a copy that is appended after its refusal breaks the send order.
+- A reliable transport that caches replies until they are acknowledged. That needs a pool that all workers share.
+- The same request number, which the sequencer admits once. A further copy only looks the result up in the session's
+  window, which already is a reply cache. So only the sequencer may refuse: a worker's `busy` could be false. The price
+  is that a lost refusal comes back as `busy` whatever it was.
+
+**The reorder buffer** is a ring that overwrites, with a direct-mapped index. Losing an entry costs one retransmission, so
+it needs no free list and nothing at a connection's close.
+
+**Two carriers, never at once.** Numbering the requests on TCP too would let both carriers run together, but a dropped
+reorder entry would then leave a client agent waiting for a reply. A session instead drains one carrier before it uses
+the other, which costs one round trip per change, and the TCP protocol stays as released. Bulk stays on TCP: a
+datagram holds 3 or 4 commands, and a TCP write 200.
+
+**One pair of sockets per event loop**, not per session, keeps 19,000 sessions within 20,000 descriptors. The second socket
+gives retransmissions another flow hash without a second port on the node, and tells which transmission a reply answers.
+
+**Keys are expanded for each packet.** A cipher per connection would need a lock or, with OpenSSL, an allocation. TLS cost 2 µs at
+p50 in one local pair of 8 s runs (88 and 90).
+
+**TCP connections stay in shards**, one per worker, which other workers take over as they do the sequencer. A lock per
+connection would have made the output pool and the flow control concurrent. Takeover replaced the connection balancer
+and the follower's offload agent.
+
+**Peers.** Raft already recovers lost frames, so peer datagrams have no retransmission. They use the TCP connection's own
+address pair, so nothing is negotiated and a 0.1.2 peer simply never answers a ping.
+
+## Steps
+
+STEPS
+
+## Where the median goes
+
+A local trace of 60,000 entries, with clock readings at each stage; the median time since the leader's append:
+
+| Stage | Follower's sequencer on its I/O thread | On its log writer's thread |
+|---|---|---|
+| The peer agent starts to send | 4 | 4 |
+| The send returns | 9 | 8 to 13 |
+| The follower has read the frame | 14 | 11 to 15 |
+| Its write starts | 19 | 17 |
+| It is durable, 20 later by assumption | 40 | 38 |
+| The acknowledgement's send starts | 47 | 44 |
+| Committed | 53; with grouped applies 57 and 59 | 49 and 51 |
+
+A follower's one thread was saturated: it needed 15 µs per loop to read two datagrams, run the sequencer and send one
+acknowledgement. Each loopback send takes 4 to 5 µs on this machine, because it includes the receiver's kernel work. The
+probe sends a batch as one datagram of any size, and flatlog keeps to 1,400 bytes.
+
+Outside the commit, the median has 4 of generator lag, 4 from the send to the leader's socket, 5 until the append, 2 until
+a worker has the reply, and 10 until the client has read it.
+
+## Wrong guesses
+
+- **Applying a busy follower's entries in groups of 16** should have shortened its loop. Client p50 was 87 and 85 against 81,
+  so it was dropped before it was committed.
+- **A deeper write queue.** `write_depth = 4` gave a commit p50 of 60 against 64 in one run each, within the noise.
+- **Prefetching the queues before the lock** and prefetching the ledger in groups of four did not measurably lower the
+  sequencer's share of the time: 60% and 46% against 63% and 44%. The share follows the CPUs that a run gets. Both
+  stayed, because they only move or merge cache misses.
+- **Polling all sockets from every idle worker**, as the probe does, spent a third of the workers' time on the sockets'
+  reference counts and spinlocks. A kernel spinlock also spreads one virtual CPU's stall to the others.
+
+## The serial step's share
+
+With one of the leader's 12 threads stopped for 2 ms every 100 ms, about 17 stalls hit the sequencer's thread in a run.
+Each that falls inside a poll delays about 750 requests by over 400 µs, and a p99.9 of 400 allows 6,600. So the share must be
+well under half. It was 44 to 63%, in 340,000 to 500,000 polls per second. One local run each:
+
+| Least time between the starts of polls | Client p50 / p99.9 during the stalls | p50 outside them |
+|---|---|---|
+| None | 83 / 598 | 84 |
+| 3 µs, chosen | 83 / 232 | 80 |
+| 5 µs, with 1.3 s of steal time | 91 / 1,122 | 80 |
+
+The count of such hits is binomial, so single runs decide little; [docs/performance.md](../docs/performance.md) has the
+final runs. Not built: letting the peer agents create append requests, and skipping polls for acknowledgements that
+commit nothing. Each would remove about a fifth of the step, by its profile.
