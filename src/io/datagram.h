@@ -37,6 +37,8 @@ class DatagramSockets {
   virtual std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) = 0;
   // Sends at most kMaxDatagramBatch datagrams. A failure counts as a loss.
   virtual void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) = 0;
+  // Returns the MTU of the route of a connected socket, or 0.
+  [[nodiscard]] virtual std::size_t get_route_mtu_bytes() const { return 0; }
   // Readable when the socket has input, or -1.
   [[nodiscard]] virtual int get_wait_descriptor(std::size_t socket_index) const = 0;
 };

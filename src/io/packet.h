@@ -11,25 +11,25 @@ namespace flatlog {
 
 using PacketBuffer = std::array<std::byte, kMaxDatagramBytes>;
 
-inline constexpr std::size_t kMaxPacketBodyBytes = kMaxDatagramBytes - sizeof(PacketHeader) - sizeof(PacketCipher::Tag);
+inline constexpr std::size_t kPacketOverheadBytes = sizeof(PacketHeader) + sizeof(PacketCipher::Tag);
+inline constexpr std::size_t kMaxPacketBodyBytes = kMaxDatagramBytes - kPacketOverheadBytes;
 
-inline MutableBytes get_packet_body(PacketBuffer& buffer) {
-  return MutableBytes(buffer).subspan(sizeof(PacketHeader), kMaxPacketBodyBytes);
+inline MutableBytes get_packet_body(MutableBytes buffer) {
+  return buffer.subspan(sizeof(PacketHeader), buffer.size() - kPacketOverheadBytes);
 }
 
 // Completes the packet whose body is the first `body_size_bytes` of get_packet_body, and returns it.
 template <FixedLayout Header = PacketHeader>
-MutableBytes seal_packet(PacketCipher* cipher, const PacketKey& key, const Header& header, PacketBuffer& buffer,
+MutableBytes seal_packet(PacketCipher* cipher, const PacketKey& key, const Header& header, MutableBytes buffer,
                          std::size_t body_size_bytes) {
   static_assert(sizeof(Header) == sizeof(PacketHeader) &&
                 offsetof(Header, packet_number) == offsetof(PacketHeader, packet_number));
   store_struct(buffer, header);
   const std::size_t size_bytes = sizeof(header) + body_size_bytes;
-  if (cipher == nullptr) return MutableBytes(buffer).first(size_bytes);
-  store_struct(
-      MutableBytes(buffer).subspan(size_bytes),
-      cipher->seal_text(key, header.packet_number, view_bytes(header), get_packet_body(buffer).first(body_size_bytes)));
-  return MutableBytes(buffer).first(size_bytes + sizeof(PacketCipher::Tag));
+  if (cipher == nullptr) return buffer.first(size_bytes);
+  store_struct(buffer.subspan(size_bytes), cipher->seal_text(key, header.packet_number, view_bytes(header),
+                                                             get_packet_body(buffer).first(body_size_bytes)));
+  return buffer.first(size_bytes + sizeof(PacketCipher::Tag));
 }
 
 // The header is not authentic until open_packet succeeds.

@@ -109,6 +109,11 @@ std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket) try {
     return nullptr;
   }
   result->connected_remote_ = convert_to_endpoint(*remote.get_pointer());
+  int mtu_bytes = 0;
+  socklen_t size_bytes = sizeof(mtu_bytes);
+  const bool is_ipv4 = result->family_ == AF_INET;
+  getsockopt(socket, is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6, is_ipv4 ? IP_MTU : IPV6_MTU, &mtu_bytes, &size_bytes);
+  result->route_mtu_bytes_ = mtu_bytes;
   return result;
 } catch (const Error&) {
   return nullptr;

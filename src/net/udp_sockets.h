@@ -34,6 +34,7 @@ class UdpSockets final : public DatagramSockets {
 
   std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
   void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
+  [[nodiscard]] std::size_t get_route_mtu_bytes() const override { return route_mtu_bytes_; }
   [[nodiscard]] int get_wait_descriptor(std::size_t socket_index) const override {
     return sockets_[socket_index].get();
   }
@@ -43,6 +44,7 @@ class UdpSockets final : public DatagramSockets {
  private:
   int family_;
   std::optional<IpEndpoint> connected_remote_;
+  std::size_t route_mtu_bytes_ = 0;
   bool selects_source_ = false;  // Bound to all addresses of the host, of which a client accepts only one.
   std::vector<FileDescriptor> sockets_;
 };

@@ -26,7 +26,7 @@ constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
 // Under load a batch has a request for every one or two entries, and their headers would take a quarter of it.
 // If `next`, which follows `previous` in memory, continues it, makes `previous` carry both and returns true.
 bool merge_append_requests(MutableBytes& previous, Bytes next) {
-  constexpr std::size_t kMaxMergedBytes = 4 * kKibibyte;
+  constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
   const auto is_append = [](Bytes frame) {
     return !frame.empty() && PeerMessageType{load_struct<FrameHeader>(frame).type} == PeerMessageType::kAppendRequest;
   };

@@ -22,11 +22,16 @@ constexpr int kSuspensionFactor = 4;
 PeerDatagramPath::PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena)
     : cipher_(cipher),
       heartbeat_interval_ns_(heartbeat_interval_ns),
-      input_(arena.allocate_array<PacketBuffer>(1).front()),
-      output_(arena.allocate_array<PacketBuffer>(kMaxPacketsPerBatch)) {}
+      input_(arena.allocate_array<JumboBuffer>(1).front()),
+      output_(arena.allocate_array<JumboBuffer>(kMaxPacketsPerBatch)) {}
 
 void PeerDatagramPath::attach_connection(Connection* connection) {
   state_ = {.connection = connection, .socket = connection == nullptr ? nullptr : connection->get_datagram_socket()};
+  constexpr std::size_t kEthernetMtuBytes = 1500;
+  const std::size_t mtu_bytes =
+      std::max(kEthernetMtuBytes, state_.socket == nullptr ? 0 : state_.socket->get_route_mtu_bytes());
+  max_body_bytes_ =
+      std::min(kMaxDatagramBytes + mtu_bytes - kEthernetMtuBytes, sizeof(JumboBuffer)) - kPacketOverheadBytes;
 }
 
 // ---- Sending ----
@@ -38,7 +43,8 @@ bool PeerDatagramPath::is_usable(Nanoseconds now_ns) const {
 
 bool PeerDatagramPath::try_send_frames(Bytes frames, Nanoseconds now_ns) {
   packet_count_ = 0;
-  bool fits = is_usable(now_ns) && frames.size() <= kMaxPacketsPerBatch * kMaxPacketBodyBytes;
+  bool fits =
+      is_usable(now_ns) && frames.size() <= std::max(kMaxPacketsPerBatch * kMaxPacketBodyBytes, max_body_bytes_);
   for (Bytes rest = frames; fits && !rest.empty();) {
     fits = pack_frame(take_packet_frame(rest, sizeof(PeerHeader), kMaxPeerFrameBytes));
   }
@@ -51,11 +57,11 @@ bool PeerDatagramPath::try_send_frames(Bytes frames, Nanoseconds now_ns) {
 }
 
 MutableBytes PeerDatagramPath::reserve_body(std::size_t size_bytes) {
-  if (packet_count_ == 0 || body_sizes_[packet_count_ - 1] + size_bytes > kMaxPacketBodyBytes) {
-    if (packet_count_ == kMaxPacketsPerBatch || size_bytes > kMaxPacketBodyBytes) return {};
+  if (packet_count_ == 0 || body_sizes_[packet_count_ - 1] + size_bytes > max_body_bytes_) {
+    if (packet_count_ == kMaxPacketsPerBatch || size_bytes > max_body_bytes_) return {};
     body_sizes_[packet_count_++] = 0;
   }
-  return get_packet_body(output_[packet_count_ - 1]).subspan(body_sizes_[packet_count_ - 1]);
+  return get_packet_body(output_[packet_count_ - 1]).first(max_body_bytes_).subspan(body_sizes_[packet_count_ - 1]);
 }
 
 bool PeerDatagramPath::pack_frame(Bytes frame) {
@@ -95,8 +101,8 @@ bool PeerDatagramPath::pack_append_request(Bytes frame) {
 void PeerDatagramPath::send_due_ping(Nanoseconds now_ns) {
   if (state_.socket == nullptr || now_ns < state_.next_ping_ns) return;
   packet_count_ = 1;
-  body_sizes_[0] = kMaxPacketBodyBytes;
-  std::ranges::fill(get_packet_body(output_[0]), std::byte{0});
+  body_sizes_[0] = max_body_bytes_;
+  std::ranges::fill(get_packet_body(output_[0]).first(max_body_bytes_), std::byte{0});
   send_packets(now_ns);
 }
 

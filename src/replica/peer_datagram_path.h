@@ -37,6 +37,7 @@ class PeerDatagramPath {
 
  private:
   static constexpr std::size_t kMaxPacketsPerBatch = 4;
+  using JumboBuffer = std::array<std::byte, 8900>;  // For an MTU of 9,000 bytes.
 
   // The keys of one direction, for the packet numbers of one epoch.
   struct EpochKey {
@@ -82,8 +83,9 @@ class PeerDatagramPath {
 
   PacketCipher* cipher_;
   Nanoseconds heartbeat_interval_ns_;
-  PacketBuffer& input_;
-  std::span<PacketBuffer> output_;
+  JumboBuffer& input_;
+  std::span<JumboBuffer> output_;
+  std::size_t max_body_bytes_ = kMaxPacketBodyBytes;
   std::array<std::size_t, kMaxPacketsPerBatch> body_sizes_{};
   std::size_t packet_count_ = 0;
   State state_;
