@@ -17,6 +17,7 @@ constexpr std::size_t kMaxThreadNameBytes = 15;
 // This many polls of the sequencer admit and apply what one poll of a client agent can read. With too few,
 // an overloaded thread spends its time on refusals, and the request queue never drains.
 constexpr std::size_t kMaxCompactSequencerPollCount = 64;
+constexpr std::size_t kManyConnectionCount = 1024;
 constexpr int kBatchNiceValue = 5;
 
 void append_duties(std::vector<Duty>& duties, const std::vector<Duty>& more) {
@@ -52,8 +53,11 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   if (!cpu_map.is_dedicated) return {};
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.count_replicas() - 1;
-  // One peer agent per follower, since a send takes microseconds; but most CPUs go to the workers.
-  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, cpu_count * 2 / 5), 1);
+  // One peer agent per follower, if that leaves enough workers. Few connections need few, because their requests batch.
+  const std::size_t worker_count = config.max_connections > kManyConnectionCount
+                                       ? cpu_count - cpu_count * 2 / 5
+                                       : std::min<std::size_t>(cpu_count - cpu_count * 2 / 5, 3);
+  const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, cpu_count - worker_count), 1);
   return {cpu_count - peer_agent_count, peer_agent_count};
 }
 
