@@ -37,7 +37,6 @@ enum class ThreadMode : std::uint8_t {
 
 struct ThreadConfig {
   ThreadMode mode = ThreadMode::kAuto;
-  bool uses_preemption_guard = true;
   CpuList leader_cpus;      // The current leader's client and peer I/O threads spin on these.
   CpuList background_cpus;  // Snapshots, streams, handshakes and metrics.
   CpuList generator_cpus;   // Left free for `flatlog bench`.

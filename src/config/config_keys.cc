@@ -226,8 +226,6 @@ std::vector<Key<Config>> make_cluster_keys() {
 
     {"thread_mode", make_enum_codec(FIELD(threads.mode), {"auto", "dedicated", "compact"}),
      R"("dedicated": pinned, spinning threads. "compact": threads that sleep when idle. "auto": dedicated if it fits.)"},
-    {"preemption_guard", make_boolean_codec(FIELD(threads.uses_preemption_guard)),
-     "Moves a leader's spinning thread to another CPU when something preempts it. Isolated CPUs do not need it."},
     {"leader_cpus", make_cpu_codec(FIELD(threads.leader_cpus)),
      "The current leader's client and peer I/O threads spin on these. Replicas on one host share them."},
     {"background_cpus", make_cpu_codec(FIELD(threads.background_cpus)),
@@ -314,8 +312,8 @@ std::span<const Key<NodeConfig>> get_node_keys() {
 const Key<Config>* find_cluster_key(std::string_view name) { return find_key(get_cluster_keys(), name); }
 
 void set_cluster_key(Config& config, std::string_view name, const toml::node& value) {
-  // Every file of 0.1.x has this key, whose value is now derived from the membership.
-  if (name == "allow_bare_majority") return;
+  // Every file of 0.1.x has these keys. The first is now derived from the membership, and takeover replaced the second.
+  if (name == "allow_bare_majority" || name == "preemption_guard") return;
   set_key(get_cluster_keys(), config, name, value);
 }
 

@@ -65,11 +65,6 @@ bool Leader::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_
              preceding_bytes + get_entry_size(payload_size_bytes) + ring.get_capacity_bytes() / kReserveDivisor;
 }
 
-bool Leader::has_follower_quorum() const {
-  const auto is_current = [&](const Peer& peer) { return !context_.is_local(peer) && replicator_.is_caught_up(peer); };
-  return context_.peers.count_voters(is_current) >= context_.peers.get_quorum_size();
-}
-
 void Leader::forget_incarnation(const Peer& peer) {
   replicator_.reset_progress(peer);
   reports_.forget_report(peer);

@@ -42,8 +42,6 @@ class Leader {
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
   // Returns whether a majority of voters last reported enough free log space.
   [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
-  // Returns whether the followers that are caught up can commit without this replica's own log writes.
-  [[nodiscard]] bool has_follower_quorum() const;
 
   // Returns a round that starts after this call. A read is current once that round is confirmed.
   std::uint64_t request_read_round() { return requested_read_round_ = read_round_ + 1; }

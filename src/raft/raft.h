@@ -86,7 +86,6 @@ class Raft {
   [[nodiscard]] bool can_serve() const { return is_leader() && get_leader().can_serve(); }
   [[nodiscard]] bool is_newly_elected() const { return is_leader() && get_leader().is_newly_elected(); }
   [[nodiscard]] bool is_transferring() const { return is_leader() && get_leader().get_transfer().is_active(); }
-  [[nodiscard]] bool has_follower_quorum() const { return is_leader() && get_leader().has_follower_quorum(); }
 
   // The rest have the precondition is_leader().
   [[nodiscard]] Index get_term_start_index() const { return get_leader().get_term_start_index(); }

@@ -162,8 +162,6 @@ const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
 
 bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
 
-bool Replica::has_follower_quorum() const { return parts_->sequencer->has_follower_quorum(); }
-
 ReplicaStatus Replica::get_status() const { return parts_->get_status(); }
 
 StatusDetails Replica::get_details() const { return parts_->get_details(); }

@@ -90,8 +90,6 @@ class Replica {
 
   // True from winning an election until stepping down.
   [[nodiscard]] bool is_leader() const;
-  // Raft::has_follower_quorum, at most one heartbeat interval old.
-  [[nodiscard]] bool has_follower_quorum() const;
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] StatusDetails get_details() const;
   [[nodiscard]] ReplicaMetrics get_metrics() const;

@@ -16,9 +16,9 @@ constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
-// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's polls start at least
-// this far apart, which is less than a peer agent needs for one send. See journal/data-path.md.
-constexpr Nanoseconds kMinPollIntervalNs = 3 * kMicrosecond;
+// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
+// pause of 1.5 times its duration, but at most by about the time of one send. See journal/data-path.md.
+constexpr Nanoseconds kMaxPollPauseNs = 5 * kMicrosecond;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
@@ -54,6 +54,10 @@ VoteState get_vote_state(const HardState& state) {
 
 SnapshotBase get_snapshot_base(const ReplicatedState& state) {
   return {state.get_applied_id(), state.get_timestamp_ns(), state.get_membership(), state.get_incarnations()};
+}
+
+Nanoseconds get_pause_end_ns(Nanoseconds poll_start_ns, Nanoseconds poll_end_ns) {
+  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 3 / 2, kMaxPollPauseNs);
 }
 
 // Leaves the cache line shared with its readers if the value is unchanged.
@@ -154,7 +158,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
   latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
-  earliest_poll_ns_.store(is_idle ? now_ns + kMinPollIntervalNs : 0, std::memory_order_relaxed);
+  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(now_ns, parts_.replica.clock.get_monotonic_ns()) : 0,
+                          std::memory_order_relaxed);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   return work_count + query_count;
 }
@@ -303,7 +308,6 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
   admission_.run_timers();
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
-  store_if_changed(has_follower_quorum_, raft_.has_follower_quorum());
   publish_status(now_ns);
   log_wait_reason(now_ns);
   if (!is_shutdown_requested_) return;

@@ -43,7 +43,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   // ---- Any thread ----
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
   [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
-  [[nodiscard]] bool has_follower_quorum() const { return has_follower_quorum_.load(std::memory_order_relaxed); }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
   void request_shutdown() { is_shutdown_requested_ = true; }
   [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
@@ -98,7 +97,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Nanoseconds exit_time_ns_ = 0;
 
   alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
-  std::atomic<bool> has_follower_quorum_ = false;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;
   // What has_work needs. Other threads read it only while this one's thread is stalled.

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,8 +35,7 @@ struct ThreadPlan {
   CpuList cpus;
   // Polled in this order. Each is locked for one poll, and skipped while another thread has it.
   std::vector<Duty> duties;
-  std::vector<Duty> rotating_duties;       // One of these in each loop.
-  std::optional<std::size_t> guard_index;  // In the PreemptionGuard that protects it.
+  std::vector<Duty> rotating_duties;  // One of these in each loop.
   Activation activation = Activation::kAlways;
   bool keeps_locks = false;         // Locks its agents for as long as it is active.
   bool checks_for_work = false;     // Locks an agent only if it has work, because other threads stand by for it.

@@ -18,34 +18,12 @@ constexpr std::size_t kMaxThreadNameBytes = 15;
 // an overloaded thread spends its time on refusals, and the request queue never drains.
 constexpr std::size_t kMaxCompactSequencerPollCount = 64;
 constexpr std::size_t kManyConnectionCount = 1024;
+constexpr std::size_t kPipelinedWorkerCount = 3;
 constexpr int kBatchNiceValue = 5;
 
 void append_duties(std::vector<Duty>& duties, const std::vector<Duty>& more) {
   duties.insert(duties.end(), more.begin(), more.end());
 }
-
-// Only a leader's threads are protected, because the quorum hides a preempted follower.
-class GuardAgent final : public Agent {
- public:
-  GuardAgent(PreemptionGuard& guard, const Replica& replica) : guard_(guard), replica_(replica) {}
-
-  std::size_t poll(Nanoseconds now_ns) override {
-    // A new leader's threads are still waking up, and its own log writes are on the critical path.
-    if (!replica_.is_leader()) {
-      guard_.restore_cpus();
-      start_ns_ = now_ns + 10 * kMillisecond;
-    } else if (now_ns >= start_ns_ && replica_.has_follower_quorum()) {
-      // A swap can delay the log writer for a scheduler tick, which only a quorum of followers hides.
-      guard_.check_next_thread(now_ns);
-    }
-    return 0;
-  }
-
- private:
-  PreemptionGuard& guard_;
-  const Replica& replica_;
-  Nanoseconds start_ns_ = 0;
-};
 
 }  // namespace
 
@@ -54,9 +32,8 @@ AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map) {
   const std::size_t cpu_count = cpu_map.leader_cpus.size();
   const std::size_t follower_count = config.count_replicas() - 1;
   // One peer agent per follower, if that leaves enough workers. Few connections need few, because their requests batch.
-  const std::size_t worker_count = config.max_connections > kManyConnectionCount
-                                       ? cpu_count - cpu_count * 2 / 5
-                                       : std::min<std::size_t>(cpu_count - cpu_count * 2 / 5, 3);
+  std::size_t worker_count = cpu_count - cpu_count * 2 / 5;
+  if (config.max_connections <= kManyConnectionCount) worker_count = std::min(worker_count, kPipelinedWorkerCount);
   const std::size_t peer_agent_count = std::max<std::size_t>(std::min(follower_count, cpu_count - worker_count), 1);
   return {cpu_count - peer_agent_count, peer_agent_count};
 }
@@ -82,12 +59,7 @@ ThreadRuntime::ThreadRuntime(const Config& config, const CpuMap& cpu_map, const 
   // The sequencer's thread is last, so that the others are ready when it starts.
   for (PollingThread& thread : std::views::reverse(pollers_)) {
     const ThreadPlan& plan = thread.get_plan();
-    start_thread(plan.name, plan.is_leader_only() ? CpuList{} : plan.cpus, [this, &thread, &plan] {
-      using Pinning = PreemptionGuard::Pinning;
-      const Pinning pinning = plan.is_leader_only() ? Pinning::kWhileSpinning : Pinning::kPermanent;
-      if (plan.guard_index) guard_->register_thread(*plan.guard_index, pinning);
-      thread.run_loop();
-    });
+    start_thread(plan.name, plan.is_leader_only() ? CpuList{} : plan.cpus, [&thread] { thread.run_loop(); });
   }
 }
 
@@ -116,18 +88,12 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   const ReplicaAgents& agents = replica_.get_agents();
   const std::vector<Duty> peers = create_duties(agents.peer_agents);
   SharedAgent* sequencer = create_duties({agents.sequencer}).front().agent;
-  PollingThread& main = add_poller({.name = "hot-sequencer",
-                                    .cpus = {cpu_map.own_cpus[0]},
-                                    .duties = peers,
-                                    .guard_index = 0,
-                                    .checks_for_work = true});
-  CpuList guarded_cpus = {cpu_map.own_cpus[0]};
-  guarded_cpus.insert(guarded_cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
-  guard_agent_ = std::make_unique<GuardAgent>(guard_.emplace(cpu_map.own_cpus[1], guarded_cpus), replica_);
-  std::vector<Agent*> writer_agents = {agents.log_writer};
-  if (config_.threads.uses_preemption_guard) writer_agents.push_back(guard_agent_.get());
-  PollingThread& writer = add_poller(
-      {.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .duties = create_duties(writer_agents), .may_block = true});
+  PollingThread& main =
+      add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .duties = peers, .checks_for_work = true});
+  PollingThread& writer = add_poller({.name = "disk-log",
+                                      .cpus = {cpu_map.own_cpus[1]},
+                                      .duties = create_duties({agents.log_writer}),
+                                      .may_block = true});
   main.add_duty({sequencer, Activation::kWhileLeader});
   main.add_duty({sequencer, Activation::kWhileNotLeader, &writer.get_heartbeat()});
   writer.add_duty({sequencer, Activation::kWhileNotLeader});
@@ -136,7 +102,6 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
     main.wake_after_role_change(add_poller({.name = fmt::format("hot-peer-{}", index),
                                             .cpus = {cpu_map.leader_cpus[index]},
                                             .duties = {peers[index]},
-                                            .guard_index = 1 + index,
                                             .activation = Activation::kWhileLeader,
                                             .keeps_locks = true}));
   }
@@ -155,7 +120,6 @@ void ThreadRuntime::plan_workers(std::span<const int> cpus, PollingThread& main,
     threads.push_back(&add_poller({.name = fmt::format("hot-client-{}", index),
                                    .cpus = {cpus[index]},
                                    .duties = duties,
-                                   .guard_index = pollers_.size() - 1,
                                    .activation = Activation::kWhileLeader,
                                    .checks_for_work = true}));
     main.wake_after_role_change(*threads.back());

@@ -3,13 +3,10 @@
 #include <atomic>
 #include <deque>
 #include <functional>
-#include <memory>
-#include <optional>
 #include <thread>
 #include <vector>
 
 #include "os/linux_clock.h"
-#include "os/preemption_guard.h"
 #include "provision/cpu_map.h"
 #include "runtime/polling_thread.h"
 
@@ -46,8 +43,6 @@ class ThreadRuntime {
   const Replica& replica_;
   LinuxClock& clock_;
   ProcessStatistics& statistics_;
-  std::optional<PreemptionGuard> guard_;
-  std::unique_ptr<Agent> guard_agent_;
   std::deque<SharedAgent> shared_agents_;
   std::deque<PollingThread> pollers_;
   std::atomic<bool> is_stop_requested_ = false;

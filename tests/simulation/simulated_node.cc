@@ -257,8 +257,6 @@ void SimulatedNode::return_to_host(const HostImage& host) {
 
 bool SimulatedNode::is_leader() const { return process_ && !process_->agents.empty() && process_->replica.is_leader(); }
 
-bool SimulatedNode::has_follower_quorum() const { return is_leader() && process_->replica.has_follower_quorum(); }
-
 ReplicaStatus SimulatedNode::get_status() const {
   return process_ && !process_->agents.empty() ? process_->replica.get_status() : ReplicaStatus{};
 }

@@ -93,7 +93,6 @@ class SimulatedNode {
   [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
   // False while the process is down or recovers.
   [[nodiscard]] bool is_leader() const;
-  [[nodiscard]] bool has_follower_quorum() const;
   // Default-initialized while the process is down or recovers.
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] StatusDetails get_details() const;

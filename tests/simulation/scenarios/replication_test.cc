@@ -42,19 +42,6 @@ class ReplicationScenario : public Scenario {
   }
 };
 
-TEST_F(ReplicationScenario, LeaderReportsWhetherItsFollowersCanCommitWithoutIt) {
-  start_cluster();
-  crash_nodes({5});
-  advance_time(kSecond);
-  EXPECT_TRUE(get_node(1).has_follower_quorum());
-  crash_nodes({4});
-  advance_time(kSecond);
-  EXPECT_TRUE(get_node(1).is_leader());
-  EXPECT_FALSE(get_node(1).has_follower_quorum());
-  start_nodes({4});
-  wait_until("a quorum of followers", [&] { return get_node(1).has_follower_quorum(); });
-}
-
 TEST_F(ReplicationScenario, ReplyWaitsForTheSyncOfAMajority) {
   start_cluster();
   stall_disks({3, 4, 5}, 150 * kMillisecond);
