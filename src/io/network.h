@@ -65,7 +65,8 @@ class Poller {
   virtual void remove_connection(Connection& connection) = 0;
   // At most once. `sockets` come from Network::create_client_sockets, and have successive tokens.
   virtual void add_sockets(DatagramSockets& sockets, std::uint64_t first_token) = 0;
-  // Any thread. Returns whether wait_readable would have a result.
+  // Any thread. Returns whether wait_readable would have a result. While one thread is in either function, the others
+  // may find no input.
   [[nodiscard]] virtual bool has_input() const = 0;
   // Stores the tokens of ready connections and returns their count. Blocks up to `timeout_ns`, which
   // is 0 in an Agent. Repeated calls rotate through the ready connections.

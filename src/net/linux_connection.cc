@@ -67,16 +67,24 @@ void LinuxPoller::add_sockets(DatagramSockets& sockets, std::uint64_t first_toke
   }
 }
 
+// epoll_wait sleeps on a mutex while another caller is stalled inside it, even with a timeout of 0.
+std::size_t LinuxPoller::try_wait_events(std::span<epoll_event> events, Nanoseconds timeout_ns) const {
+  if (is_waiting_.load(std::memory_order_relaxed) || is_waiting_.exchange(true, std::memory_order_relaxed)) return 0;
+  const std::size_t count = epoll_.wait_events(events, timeout_ns);
+  is_waiting_.store(false, std::memory_order_relaxed);
+  return count;
+}
+
 bool LinuxPoller::has_input() const {
   epoll_event event{};
-  return epoll_.wait_events({&event, 1}, 0) > 0;
+  return try_wait_events({&event, 1}, 0) > 0;
 }
 
 std::size_t LinuxPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
   if (tokens.empty()) return 0;
   const std::span<epoll_event> events = std::span(events_).first(std::min(tokens.size(), events_.size()));
   std::size_t count = 0;
-  for (const epoll_event& event : events.first(epoll_.wait_events(events, timeout_ns))) {
+  for (const epoll_event& event : events.first(try_wait_events(events, timeout_ns))) {
     if (std::ranges::any_of(socket_tokens_, [&](const std::uint64_t& token) { return &token == event.data.ptr; })) {
       tokens[count++] = *static_cast<const std::uint64_t*>(event.data.ptr);
       continue;

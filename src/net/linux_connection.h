@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <memory>
 
@@ -93,9 +94,12 @@ class LinuxPoller final : public Poller {
  private:
   static constexpr std::size_t kMaxEventCount = 512;
 
+  // Returns 0 while another thread is in this function.
+  std::size_t try_wait_events(std::span<epoll_event> events, Nanoseconds timeout_ns) const;
   std::size_t report_buffered_connections(std::span<std::uint64_t> tokens);
 
   Epoll epoll_;
+  mutable std::atomic<bool> is_waiting_ = false;
   LinuxConnection::List buffered_connections_;
   std::list<std::uint64_t> socket_tokens_;  // The address of each is the context of its datagram socket in epoll_.
   EventSemaphore buffered_signal_;          // In epoll_. Positive while buffered_connections_ is not empty.

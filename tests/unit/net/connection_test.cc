@@ -1,10 +1,15 @@
 // The contracts of Connection, Poller, Dialer and Listener, in plaintext and with TLS.
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <latch>
 #include <set>
+#include <thread>
 
 #include "base/random.h"
 #include "network_fixture.h"
 #include "os/code_pages.h"
+#include "os/cpu_set.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
@@ -52,6 +57,32 @@ class ConnectionTest : public NetworkFixture, public testing::WithParamInterface
   std::unique_ptr<Poller> poller_;
   std::array<std::uint64_t, 1> tokens_{};
 };
+
+// With more threads than CPUs, one that spins on a mutex in the kernel sleeps at the end of its time slice.
+TEST_P(ConnectionTest, ThreadsThatCheckOnePollerNeverSleep) {
+  const auto [dialed, accepted] = connect_pair(*client_);
+  poller_->add_connection(*accepted, 0);
+  ASSERT_EQ(dialed->write_bytes(make_random_bytes(1)).size_bytes, 1);
+  ASSERT_TRUE(wait_until([&] { return poller_->has_input(); }));
+  const auto get_sleep_count = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  constexpr int kThreadCount = 6;
+  std::latch all_started(kThreadCount);  // A page fault can sleep while another thread maps its stack.
+  const auto check_poller = [&] {
+    const std::vector<int> cpus = get_thread_affinity();
+    set_thread_affinity(std::array{cpus.front(), cpus.back()});
+    all_started.arrive_and_wait();
+    const Nanoseconds end_ns = read_monotonic_ns() + 300 * kMillisecond;
+    const auto initial_sleep_count = get_sleep_count();
+    while (read_monotonic_ns() < end_ns) static_cast<void>(poller_->has_input());
+    EXPECT_EQ(get_sleep_count(), initial_sleep_count);
+  };
+  std::array<std::jthread, kThreadCount> threads;
+  for (std::jthread& thread : threads) thread = std::jthread(check_poller);
+}
 
 TEST_P(ConnectionTest, ReadReportsTheArrivalInTheSocketAndNotTheTimeOfTheRead) {
   const auto [dialed, accepted] = connect_pair(*client_);
