@@ -73,6 +73,23 @@ inline std::uint64_t run_deposits(const TestCluster& cluster, std::uint64_t depo
   return load.finish_load();
 }
 
+struct RetainedEntries {
+  Index first_index = 1;
+  CommandResult tail;
+};
+
+// Runs `flatlog tail` from index 1, and then from the index that each refusal names. An idle cluster also appends
+// entries, which may recycle a segment between two runs, so a refusal is valid if it names a higher index.
+inline RetainedEntries tail_retained_entries(const TestCluster& cluster, const std::string& last_index) {
+  for (Index first_index = 1;;) {
+    CommandResult tail = cluster.run_command({"tail", "--from", std::to_string(first_index), "--to", last_index});
+    if (tail.exit_status != 3) return {first_index, std::move(tail)};
+    const Index available_index = Json::parse(tail.error).at("first_available_index");
+    if (available_index <= first_index) throw_error("--from {} was refused with {}", first_index, tail.error);
+    first_index = available_index;
+  }
+}
+
 // Expects the balance of kAccountId, and equal state checksums on `node_count` nodes.
 inline void expect_consistent_state(TestCluster& cluster, std::uint64_t deposit_count, std::size_t node_count) {
   cluster.wait_for_convergence();

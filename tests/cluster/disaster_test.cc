@@ -224,11 +224,11 @@ TEST(DisasterTest, AllowGapSkipsOnlyWhatNoNodeRetains) {
   ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--allow-gap", "--to", last_index}), Succeeds());
 
   // The nodes' first index only rises, so whatever they serve now, they retained then.
-  const CommandResult refused = cluster.run_command({"tail", "--from", "1"});
-  const std::string first_index = Json::parse(refused.error).at("first_available_index").dump();
-  const CommandResult served = cluster.run_command({"tail", "--from", first_index, "--to", last_index});
+  const auto [first_index, served] = tail_retained_entries(cluster, last_index);
+  EXPECT_GT(first_index, 1);
   EXPECT_GT(parse_json_lines(served.output).size(), 1000);
-  const CommandResult archived = run_flatlog({"read-archive", "--directory", archive, "--from", first_index});
+  const CommandResult archived =
+      run_flatlog({"read-archive", "--directory", archive, "--from", std::to_string(first_index)});
   EXPECT_THAT(archived, Succeeds());
   EXPECT_TRUE(archived.output == served.output);
 

@@ -112,8 +112,15 @@ def test_overwritten_index_raises_with_the_first_available_one(start_cluster):
     with open_client(cluster) as client:
         error = wait_until(write_until_overwritten)
     assert error.index == 1 < error.first_available_index
-    with Subscription(cluster.config_path, error.first_available_index) as subscription:
-        assert next(subscription).log_index == error.first_available_index
+    index = error.first_available_index
+    while True:
+        try:
+            with Subscription(cluster.config_path, index) as subscription:
+                assert next(subscription).log_index == index
+                return
+        except NotRetainedError as later_error:  # An idle cluster also appends entries, which may recycle a segment.
+            assert later_error.first_available_index > index
+            index = later_error.first_available_index
 
 
 def test_idle_session_outlives_the_session_timeout(start_cluster):
