@@ -5,7 +5,6 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
-constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
 
 }  // namespace
 
@@ -260,46 +259,6 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
   defer_appended(requester, registrations_.last_index);
 }
 
-void Admission::admit_member_request(const Requester& requester, const MemberRequest& request) {
-  Reason reason = Reason::kNone;
-  if (requester.type == RequestType::kTransferLeadership) {
-    reason = raft_.start_transfer(request.id);
-  } else if (requester.type == RequestType::kAddLearner) {
-    const bool has_address = request.address.port != 0 && !request.address.get_host().empty();
-    reason = has_address ? raft_.add_learner(request.id, request.address) : Reason::kMalformedFrame;
-  } else if (requester.type == RequestType::kPromoteLearner) {
-    reason = raft_.promote_learner(request.id);
-  } else {
-    reason = raft_.remove_member(request.id);
-  }
-  if (reason != Reason::kNone) {
-    replies_.send_reply(requester, reason < Reason::kMalformedFrame ? Status::kBusy : Status::kInvalidRequest, reason);
-  } else if (requester.type != RequestType::kTransferLeadership && log_.has_uncommitted_membership()) {
-    replies_.defer_reply(requester, log_.get_last_index());
-  } else {
-    replies_.send_reply(requester, Status::kOk, Reason::kNone, log_.get_commit_index());
-  }
-}
-
-void Admission::admit_wall_clock_request(const Requester& requester, const WallClockRequest& request) {
-  if (!reserve_space(requester, 0)) return;
-  const Reason reason = raft_.adopt_wall_clocks(request.is_cancellation != 0);
-  if (reason != Reason::kNone) return replies_.send_reply(requester, Status::kInvalidRequest, reason);
-  defer_appended(requester, raft_.append_entry(EntryType::kNoOp));
-}
-
-void Admission::admit_local_request(const Requester& requester, Bytes payload) {
-  if (requester.type == RequestType::kAllowBareMajority) {
-    const Nanoseconds duration_ns = load_struct<BareMajorityRequest>(payload).duration_ns;
-    raft_.allow_bare_majority(std::clamp<Nanoseconds>(duration_ns, 0, kMaxBareMajorityDurationNs));
-  } else if (replica_.config.fault_injection) {
-    faults_.store(load_struct<FaultSettings>(payload));
-  } else {
-    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kFaultInjectionDisabled);
-  }
-  replies_.send_reply(requester, Status::kOk);
-}
-
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
   const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes, 0);
   if (reason != Reason::kNone) replies_.send_reply(requester, Status::kBusy, reason);
@@ -328,66 +287,6 @@ Index Admission::close_session(Session& session) {
                              .payload_checksum = compute_payload_checksum({}),
                              .type = EntryType::kCloseSession},
                             {});
-}
-
-void Admission::run_timers() {
-  has_deleted_file_ = replica_.published.has_deleted_file;
-  if (!is_serving()) not_serving_time_ns_ = raft_.get_running_time_ns();
-  if (is_log_full(0)) return;
-  update_settings();
-  if (!is_serving()) return;
-  expire_sessions();
-  advance_log_time();
-}
-
-void Admission::update_settings() {
-  const Term term = raft_.get_vote_state().term;
-  if (!has_applied_term_start() || !raft_.has_room_for(sizeof(ClusterSettings)) ||
-      (settings_id_.term == term && settings_id_.index > state_.get_applied_id().index)) {
-    return;
-  }
-  if (const std::optional<ClusterSettings> settings = raft_.find_new_settings(state_.get_settings())) {
-    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(*settings)), term};
-  }
-}
-
-// Visits the whole table about eight times per timeout.
-void Admission::expire_sessions() {
-  const Config& config = replica_.config;
-  const std::span<Session> table = state_.get_sessions().get_table_slots();
-  const std::size_t visit_count =
-      std::min(table.size(), 1 + table.size() * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
-  for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
-    Session& session = table[expiry_cursor_++ % table.size()];
-    if (session.replicated.id == 0) continue;
-    adopt_idle_session(session);
-    if (session.admitted_mark != Session::kClosingMark &&
-        raft_.get_running_time_ns() - session.last_request_ns > config.session_timeout_ns) {
-      close_session(session);
-    }
-  }
-}
-
-// Commands advance log time too, so no-ops are appended only after a heartbeat interval without any.
-void Admission::advance_log_time() {
-  const bool is_idle = timer_last_index_ == log_.get_last_index() && timer_last_index_ == state_.get_applied_id().index;
-  const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
-  if (is_idle && deadline_ns <= raft_.get_log_time_ns() && raft_.has_room_for(0)) raft_.append_entry(EntryType::kNoOp);
-  timer_last_index_ = log_.get_last_index();
-}
-
-// Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.
-std::size_t Admission::drain_overdue_timers() {
-  if (!is_serving() || state_.get_state_machine().get_next_deadline() > state_.get_timestamp_ns()) {
-    timer_pacer_.stop_pacing();
-    return 0;
-  }
-  const std::size_t count =
-      timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
-  std::size_t appended_count = 0;
-  for (; appended_count < count && check_space(0, 0) == Reason::kNone; ++appended_count)
-    raft_.append_entry(EntryType::kNoOp);
-  return appended_count;
 }
 
 }  // namespace flatlog

@@ -1,0 +1,66 @@
+// The entries that a leader appends without a request.
+#include "replica/admission.h"
+
+namespace flatlog {
+
+void Admission::run_timers() {
+  has_deleted_file_ = replica_.published.has_deleted_file;
+  if (!is_serving()) not_serving_time_ns_ = raft_.get_running_time_ns();
+  if (is_log_full(0)) return;
+  update_settings();
+  if (!is_serving()) return;
+  expire_sessions();
+  advance_log_time();
+}
+
+void Admission::update_settings() {
+  const Term term = raft_.get_vote_state().term;
+  if (!has_applied_term_start() || !raft_.has_room_for(sizeof(ClusterSettings)) ||
+      (settings_id_.term == term && settings_id_.index > state_.get_applied_id().index)) {
+    return;
+  }
+  if (const std::optional<ClusterSettings> settings = raft_.find_new_settings(state_.get_settings())) {
+    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(*settings)), term};
+  }
+}
+
+// Visits the whole table about eight times per timeout.
+void Admission::expire_sessions() {
+  const Config& config = replica_.config;
+  const std::span<Session> table = state_.get_sessions().get_table_slots();
+  const std::size_t visit_count =
+      std::min(table.size(), 1 + table.size() * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
+  for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
+    Session& session = table[expiry_cursor_++ % table.size()];
+    if (session.replicated.id == 0) continue;
+    adopt_idle_session(session);
+    if (session.admitted_mark != Session::kClosingMark &&
+        raft_.get_running_time_ns() - session.last_request_ns > config.session_timeout_ns) {
+      close_session(session);
+    }
+  }
+}
+
+// Commands advance log time too, so no-ops are appended only after a heartbeat interval without any.
+void Admission::advance_log_time() {
+  const bool is_idle = timer_last_index_ == log_.get_last_index() && timer_last_index_ == state_.get_applied_id().index;
+  const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
+  if (is_idle && deadline_ns <= raft_.get_log_time_ns() && raft_.has_room_for(0)) raft_.append_entry(EntryType::kNoOp);
+  timer_last_index_ = log_.get_last_index();
+}
+
+// Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.
+std::size_t Admission::drain_overdue_timers() {
+  if (!is_serving() || state_.get_state_machine().get_next_deadline() > state_.get_timestamp_ns()) {
+    timer_pacer_.stop_pacing();
+    return 0;
+  }
+  const std::size_t count =
+      timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  std::size_t appended_count = 0;
+  for (; appended_count < count && check_space(0, 0) == Reason::kNone; ++appended_count)
+    raft_.append_entry(EntryType::kNoOp);
+  return appended_count;
+}
+
+}  // namespace flatlog
