@@ -58,7 +58,33 @@ address pair, so nothing is negotiated and a 0.1.2 peer simply never answers a p
 
 ## Steps
 
-STEPS
+Each row adds to the one before. Quiet runs are of 15 s, and local ones of 4 to 8 s. The quiet machine is a new one for each
+group of rows, so compare with the probe of the same group.
+
+| Step | Machine | Client | Commit | Probe |
+|---|---|---|---|---|
+| Interchangeable generator, TCP, owners | Local | 82 / 148 / 381 | | |
+| Client datagrams, workers and takeover; 2 peer threads | Local | 88 / 164 / 1,294, with 7.6 s stolen | 63 / 118 / 999 | |
+| The same with UDP blocked: takeover alone | Quiet, one run | 139 / 272 / 2,114 | 91 / 176 / 1,622 | 58 / 101 / 173 |
+| Peer datagrams | The same | 114 / 206 / 289 | 86 / 159 / 228 | |
+| Only neglected sockets are shared; 4 peer threads | Local | 79 / 133 / 1,933; 79 / 133 / 234 | 59 / 100 / 1,679; 61 / 102 / 181 | 55 / 101 / 332 |
+| The same | Quiet | 137 / 241 / 457; 125 / 224 / 930; 136 / 240 / 778 | 97, 89 and 96 at p50 | 65 / 125 / 328; 63 / 123 / 245; 62 / 118 / 236 |
+| Merged append requests; a follower's sequencer on its writer's thread; polls 3 µs apart | The same | 119 / 215 / 1,081; 124 / 225 / 1,483; 128 / 229 / 950 | 85, 86 and 91 | |
+| The same without the preemption guard | The same | 120 / 209 / 293; 120 / 219 / 4,047; 130 / 236 / 938 | 84, 86 and 91 | |
+
+Five of the six runs of the first quiet group lost 44 to 130 s to the hypervisor. They had a p99 of 3 to 31 ms, the probe had up
+to 2.8 ms, and they compare nothing. So the gain of client datagrams without peer datagrams has no quiet figure. Merging, jumbo
+frames between peers and the proportional pause have no figure by themselves.
+
+The guard showed no gain in three pairs, with a median commit p99.99 of 709 against 684 without it, and was removed. It could
+still have helped against a preemption inside a poll, which one run without it may have had.
+
+The independent check found that `has_work` called `epoll_wait` without the agent's lock. A worker that stalled in there held
+the epoll mutex, and the five others slept on it. A try-lock around the call fixed that.
+
+**The same code is 1.5 times slower at the median on the quiet machine than on the local one, and the probe only 1.1 times.**
+The saturated rate differs by more than 2 times. The cause is not traced. The suspects are the cost of cache and TLB misses, of
+which flatlog has many more than the probe.
 
 ## Where the median goes
 
@@ -104,6 +130,7 @@ well under half. It was 44 to 63%, in 340,000 to 500,000 polls per second. One l
 | 3 µs, chosen | 83 / 232 | 80 |
 | 5 µs, with 1.3 s of steal time | 91 / 1,122 | 80 |
 
+On the quiet machine a poll can itself last 3 µs, so the fixed interval became a pause of 1.5 times the poll, at most 5 µs.
 The count of such hits is binomial, so single runs decide little; [docs/performance.md](../docs/performance.md) has the
 final runs. Not built: letting the peer agents create append requests, and skipping polls for acknowledgements that
 commit nothing. Each would remove about a fifth of the step, by its profile.

@@ -1,0 +1,32 @@
+# Large state, storms and failures on the datagram path
+
+All runs are on the quiet machine with the `emulated` profile, which is not durable, at commit 62f36db or its parent: before
+jumbo frames, the epoll fix and the removal of the preemption guard. Times are in µs, as client p50 / p99 / p99.9 / p99.99. "Stolen" is the
+CPU time that the hypervisor took during the run.
+
+| Case | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `production.toml --tls`, 40 s | 156 / 303 / 979 / 2,015 | 161 / 54,264 / 425,722 / 641,728; 47 misses | 148 / 281 / 2,556 / 9,568 |
+| Stolen, s | 11.7 | 71 | 4.9 |
+| p99.9 during snapshots, and outside them | 922 and 1,229 | 497,025 and 25,821 | 4,751 and 324 |
+| Snapshot bytes per log byte | 0.26 | 0.23 | 0.23 |
+| 2,000 TLS sessions open, ms | 1,792 | 1,051 | 1,154 |
+| Leader killed twice: gap, ms | 2.8, 2.9 | 8.3, 10.2; 74 s stolen | 2.5, 3.6 |
+| Leader partitioned: gap, ms | 59.1 | 56.6 | 58.6 |
+| 19,000 sessions with 5,000 reconnects/s: all requests | p99 1.6 s and 26,568 misses; 107 s stolen | 109 / 228 / 13,107 / 58,982 | 115 / 230 / 36,700 / 67,109 |
+| The sessions that were not reconnecting | | 109 / 221 / 297 / 6,357 | 115 / 217 / 259 / 356 |
+| Followers killed: p99.9 in the three windows, and outside | 254, 420, 412 and 283 | 451, 1,028, 1,016 and 408 | 268, 938, 856 and 258 |
+| Overload: `busy` p99 | 12,452 | 14,418 | 12,124 |
+| Overload: goodput per second | 970,631 | 962,482 | 968,170 |
+| At 67c98fb, 500 requests at once at 400,000/s | 602 / 827 / 901 / 1,057 | 594 / 832 / 881 / 930 | 569 / 819 / 872 / 1,036 |
+| At 67c98fb, `capacity.toml` at 4,000,000/s: committed per second | 1,613,627 | 1,805,326 | 1,755,097 |
+
+- **Production.** In the one run with a clear contrast, the tail is in the snapshots, and most of it is the wait for the sequencer. Five
+  replicas write 0.7 GB each to tmpfs on one host. Whether the stalls are the hypervisor's first touch of those pages was not traced.
+- **Two followers down.** With exactly a majority, each remaining peer thread and follower is indispensable again. Peer agents
+  poll their sockets while they hold their lock, so they have no takeover on the leader.
+- **Bursts** are bound by system calls. The generator's 9 threads and the leader's 6 workers each need about 7 µs per request on loopback, which is 390
+  and 580 µs for 500. Commit p99 is 270 to 295.
+- **Overload.** Refused sessions move to TCP, where six workers each visit 333 connections in turn. 0.1.2 had eight, and a `busy` p99
+  of 1.5 to 5.1 ms, so this row became worse. [overload.md](overload.md) has the options that were tried.
+- **Capacity.** That commit gave pipelined workloads two peer threads instead of four, which was a mistake and is corrected.
