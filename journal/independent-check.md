@@ -249,6 +249,102 @@ a linearizable read had to return the sum of the acknowledged deposits, or no an
   sequence number would also accept a stale volume over a directory that was rebuilt. The runbook has the remedy.
 - A node whose log has not wrapped serves without its snapshot volume, and saves snapshots below the mount point.
 
+## Version 0.2.0: datagrams and takeover
+
+A model that wrote none of the product repeated the check. The new mechanisms were datagrams from clients and between
+peers, agents that other threads take over, ledger ids, versions and monotonic log time.
+
+### Additions
+
+- **A datagram client from docs/datagram-protocol.md alone.** Python's `ssl` has no exporter, so it is computed from the
+  key log. That keeps the check independent of the C++ library, and tests the specified key schedule.
+- **Faults inside the client.** It loses, duplicates and delays packets by up to 500 ms, which outlasts an election, and
+  abandons attempts. Loss in the network would hide the replies that matter. Here a "lost" reply is still recorded, and
+  must be as true as the one that the caller took.
+- **Rules.** `early_discard`, `invalid_packet` (size, tag, a repeated nonce), `log_time_drift`, and `id_applied_twice`,
+  which uses no model, because the ledger's author also wrote the model of version 2.
+
+34 mutated records each trigger their rule. Real servers with the simulator's bugs fail in one run of 10 faults:
+`append_repeated_datagram` and `skip_request_ordering` with `refused_but_applied` and `send_order`, and
+`refuse_repeat_without_lookup` with `refused_but_applied`.
+
+### Faults found
+
+None lost a command or gave a wrong answer.
+
+10. **One stalled worker blocked the others** (74d85aa). In 2 of 17 traces on an idle host, `hot-client` threads slept,
+    once 5 of 6 together. Call graphs of `sched_switch` showed `epoll_wait` in `__mutex_lock`. A worker checks another's
+    poller before a takeover, and a timeout of 0 does not avoid the mutex that the stalled owner holds. A second caller
+    now finds no input. Taking the agent's lock for the check would also have ended the takeover of replies. The first
+    test, with three threads on one CPU, passed without the fix; it needs two CPUs, so that a thread spins on the mutex.
+11. **Peer datagrams were worse than TCP alone under heavy loss** (the table below). The first guess was that the circuit
+    breaker moved heartbeats to a stalled connection. Three ways of exempting traffic from it removed no election, and TCP
+    alone has them too. Instead, a suspension that grows while the loss persists restored the latency. The likely
+    mechanism is that each return to datagrams overtakes the slow connection, and the mismatch queues the backlog again.
+12. **A peer's socket could deliver another sender's datagrams.** Between `bind` and `connect` it received 3,000 of 3,000
+    datagrams for its port, and kept them. Without TLS only the acknowledgement number rejected them. The source is now
+    compared, because draining the socket would miss a datagram that the kernel is still delivering.
+13. **The protocol said that every reply is true for its attempt.** A late copy of an applied command gets
+    `result_discarded`, which means "not appended": 47 times in 10,168 commands. The client has finished that command, so
+    the document changed. `early_discard` checks that the reply never precedes a higher mark.
+14. **The upgrade campaign ignored the changelog's order**, and 2 of 6 runs failed: an observer of 0.1.2 exits when the
+    ledger's version rises. It now upgrades observers first.
+
+Five machines, 2,000 commands/s, loss on what each replica sends; one run of 12 or 20 s each unless a range is given:
+
+| Peer transport | Loss | Client p50 / p99, ms | Misses | Elections |
+|---|---|---|---|---|
+| Datagrams, fixed suspension | 0.3% | 4 / 12 | 0 | 0 |
+| | 2% | 5 / 15 | 0 | 0 |
+| | 5%, two runs | 102 to 176 / 776 to 1,334 | 69 to 718 | 7 to 9 |
+| No circuit breaker | 5% | 16 / 566 | 64 | 9 |
+| Small frames and one batch per heartbeat exempt | 5% | 185 / 1,233 | 1,122 | 10 |
+| Batches of one packet exempt | 5% | 50 / 390 | 0 | 7 |
+| TCP alone | 0.3% | 3 / 10 | 0 | 0 |
+| | 2% | 6 / 29 | 0 | 0 |
+| | 5% | 6 / 192 | 0 | 4 |
+| **Datagrams, growing suspension** | 2%, four runs; the worst directly followed 5% | 3 to 15 / 12 to 89 | 0 | 0 |
+| | 3.5% | 4 / 40 | 0 | 0 |
+| | 5%, two runs | 10 to 12 / 210 to 327 | 0 | 2 |
+
+Elections at 5% remain, because TCP's retransmission timeout of 200 ms exceeds the election timeout. With a bare
+majority, 1% loss and 2% reordering caused one in 4 s.
+
+### Results
+
+No record had a violation. Half of the one-host runs in each row use TLS, and about two thirds of the attempts are
+datagrams.
+
+| Campaign | Build | Runs | Acknowledged commands | Reads |
+|---|---|---|---|---|
+| One host, 46 faults of all 23 kinds | 3fac37b | 24 | 2,409,389 | 316,217 |
+| | 9a657c4 | 16 | 1,542,104 | 191,144 |
+| One host, `--overload`, 23 faults | c59dead | 2 | 136,321 | 16,662 |
+| | 9a657c4 | 2 | 114,205 | 15,498 |
+| One host, rolling upgrade from 0.1.2, then 8 faults | bc74570 | 12 | 603,967 | 67,384 |
+| | 9a657c4 | 16 | 854,852 | 94,224 |
+| Five machines, TLS | 3fac37b | 1 | 670,243 | 95,318 |
+| | 9a657c4 | 1 | 277,628 | 38,996 |
+| Five machines, plaintext, a log of 48 MiB | 9a657c4 | 1 | 307,834 | 41,393 |
+
+The runs on five machines had 1% loss, 2% duplication and 2% reordering, or more. Their faults were a killed, a paused
+and a wiped leader, two partitions, one of them one-way, and a power loss of the leader and of all five. Those at 9a657c4
+also blocked UDP for 4 s. In them, a fault or a requested transfer explains every election but one, in which the leader
+of a bare majority lost its quorum. Under that loss, 3 of 8 transfers in a separate test timed out, as did one in each
+of those two runs; a leader gives a transfer one election timeout. Followers missed the leader for that long about as often on TCP alone.
+
+The machines had 8 cores, dedicated threads, an MTU of 1,500 and round trips of at least 2 ms. Their traffic passes
+through tunnels on their own cores, so the latencies compare only with each other.
+
+| Other check | Result |
+|---|---|
+| Transports, by packet counters on the leader at 3fac37b | In 7 s, 14,629 datagrams and 890 segments from clients, and 52,865 and 221 from peers. With UDP dropped for 40 s under load, TCP carried everything without a miss, and without an election until the loss was 5%. Peers returned to datagrams within 10 s. The clients had not, because their ping interval grows to 30 s. |
+| 2,000 sessions with TLS on 50 machines of one core, 7,500 commands/s, a leader kill, at bc74570 and 9a657c4 | All 2 × 50 benchmarks verified, with no miss in 450,039 and 337,675 requests, and one election each. It took 36 and 17 ms, but the slowest requests took 219 and 226 ms, which was not traced. |
+| A majority of wall clocks an hour ahead, through a leader kill | Log time stayed within 14 ms of the recorder's clock. |
+| Sync before reply at 9a657c4, half of the commands in datagrams: io_uring with dedicated threads, AIO with `write_depth = 2`, blocking, and `--split-writes` | Each of 11,936 first replies followed at least 3 syncs, by at least 35 µs. At c59dead, by 24 µs. |
+| Hot threads at the peak: 20 traces of 5 s after fix 10, and 4 of 8 s at 9a657c4, with and without TLS and a slow follower | 0 allocations and page faults on all 20 threads, and 0 blocking switches on the 15 other than `disk-log`. |
+| The code against the behavior of Linux | Faults 10 and 12. A failed datagram in `sendmmsg` is skipped, a truncated one is dropped, and an ICMP error costs one call. Connected sockets on a `SO_REUSEPORT` port did not skew its distribution on Linux 7.3. A write that outlives a killed process still holds its file's lock, which the next start waits for. |
+
 ## Not shown
 
 - The machines' power loss keeps O_DIRECT writes and tears no block, so it tests the buffered files and the recovery
@@ -258,3 +354,6 @@ a linearizable read had to return the sum of the acknowledged deposits, or no an
 - No run sent the 128 GiB after which a TLS connection updates its keys.
 - The recorder sends at most 5,000 commands/s. At the peak, only the product's own verifier checks the replies.
 - The ledger model has no capacities or retention. Backup, restore and TLS roles rely on their own tests.
+- A worker that takes over a client agent can still sleep in `epoll_ctl`, if it adds or removes a connection while the
+  owner is stalled inside `epoll_wait`. No trace showed it.
+- All runs used one kernel. Separate machines used IPv4 and no jumbo frames, and no recorded channel reached its 2^22 packets.
