@@ -21,8 +21,12 @@ std::string generate_id_text() {
 }
 
 ledger::Result execute_command(BlockingClient& client, const ledger::Request& request) {
-  const auto result = ledger::decode_result(client.execute_command(get_bytes(request), kTimeoutNs).get_result());
-  if (!result) throw Error("the command has no result");
+  const Completion completion = client.execute_command(get_bytes(request), kTimeoutNs);
+  const auto result = ledger::decode_result(completion.get_result());
+  if (!result) {
+    throw Error(std::string("the command has status=") + get_name(completion.status) +
+                " reason=" + get_name(completion.reason));
+  }
   return *result;
 }
 
@@ -52,7 +56,8 @@ TEST(LedgerClusterTest, RepeatsAreDeclinedBeforeAndAfterTheirIdsAreForgotten) {
 
 TEST(LedgerClusterTest, OverdueHoldsDrainWithoutWaitingForCommands) {
   constexpr std::size_t kHoldCount = 20'000;
-  TestCluster cluster({.overrides = {"max_holds=20000"}});
+  // The log holds the whole test, so that no command depends on how soon a snapshot is saved.
+  TestCluster cluster({.overrides = {"max_holds=20000", "segment_count=32"}});
   cluster.start_cluster();
   cluster.deposit_amount(1, kHoldCount);
   Client client(cluster.get_config_path());
