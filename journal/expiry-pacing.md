@@ -32,3 +32,10 @@ disk, on a busy machine, one run each:
 With five replicas at 300,000 requests/s on a quiet machine, the same drain took 0.099 s. The clocks place it in one of two seconds of
 the run, whose commit p99 was 106 and 121 µs, and p99.9 141 and 266 µs. The seven seconds before had 101 to 108 µs, and 121 to 320 µs.
 That is one run, and its p99.99 varied from 158 to 885 µs without any drain, so it shows nothing about p99.99.
+
+## The no-ops and the limit on uncommitted entries
+
+The cluster test failed with `log_full` in 3 of 80 concurrent runs. The first guess was a slow snapshot of its 8 MiB log, but with
+32 MiB it still failed in 1 of 100. The drain's no-ops had filled the limit on uncommitted entries, which counts a block for each, so the
+next command was refused. They now stop at about a third of that limit, and the unchanged test passed 160 of 160 runs. A
+log of the default size has room for 12 times the drain's largest window, and was not affected.

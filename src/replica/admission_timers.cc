@@ -57,9 +57,13 @@ std::size_t Admission::drain_overdue_timers() {
   }
   const std::size_t count =
       timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  // No-ops leave most of the limit on uncommitted entries to commands, which would otherwise get kLogFull.
+  const auto has_room = [this] {
+    return check_space(0, 0) == Reason::kNone &&
+           !is_uncommitted_tail_too_long(log_.get_last_index() - log_.get_commit_index());
+  };
   std::size_t appended_count = 0;
-  for (; appended_count < count && check_space(0, 0) == Reason::kNone; ++appended_count)
-    raft_.append_entry(EntryType::kNoOp);
+  for (; appended_count < count && has_room(); ++appended_count) raft_.append_entry(EntryType::kNoOp);
   return appended_count;
 }
 

@@ -56,8 +56,7 @@ TEST(LedgerClusterTest, RepeatsAreDeclinedBeforeAndAfterTheirIdsAreForgotten) {
 
 TEST(LedgerClusterTest, OverdueHoldsDrainWithoutWaitingForCommands) {
   constexpr std::size_t kHoldCount = 20'000;
-  // The log holds the whole test, so that no command depends on how soon a snapshot is saved.
-  TestCluster cluster({.overrides = {"max_holds=20000", "segment_count=32"}});
+  TestCluster cluster({.overrides = {"max_holds=20000"}});
   cluster.start_cluster();
   cluster.deposit_amount(1, kHoldCount);
   Client client(cluster.get_config_path());
