@@ -134,3 +134,29 @@ On the quiet machine a poll can itself last 3 µs, so the fixed interval became 
 The count of such hits is binomial, so single runs decide little; [docs/performance.md](../docs/performance.md) has the
 final runs. Not built: letting the peer agents create append requests, and skipping polls for acknowledgements that
 commit nothing. Each would remove about a fifth of the step, by its profile.
+
+## Final runs
+
+Commit 9a657c4, quiet, 30 s each, alternating. flatlog lost at most 0.2 s to the hypervisor in each.
+
+| Run | Client | Wire, commit p99.99 | With TLS | Thread stalls, p99.9 | 0.1.2 | Probe |
+|---|---|---|---|---|---|---|
+| 1 | 107 / 202 / 320 | 291, 234 | 115 / 203 / 278 | 1,044 | 116 / 274 / 1,982 | 61 / 122 / 366 |
+| 2 | 103 / 185 / 262 | 229, 178 | 120 / 220 / 2,703 | 717 | 107 / 212 / 541 | 58 / 107 / 159 |
+| 3 | 101 / 177 / 260 | 238, 188 | 106 / 189 / 420 | 1,376 | 111 / 238 / 1,065 | 61 / 110 / 210 |
+| 4 | 101 / 181 / 283 | 256, 199 | 103 / 197 / 309 | 1,229 | 95 / 196 / 504 | 59 / 104 / 240 |
+| 5 | 95 / 168 / 252 | 232, 175 | 104 / 192 / 311 | 356 | 94 / 192 / 537 | 58 / 97 / 183 |
+
+The median splits into 7 of generator lag, 5 to the leader's socket, 10 to the append, 64 to the commit, 3 to a worker and 13 to the client. Locally the
+same commit had 77 / 134 / 1,057, 85 / 154 / 688 and 81 / 142 / 393, with 0.4 to 8.7 s stolen, beside a probe of 54 / 94 / 158. With UDP blocked, which
+leaves only the takeover, it had 118 / 225 / 1,376, 120 / 231 / 2,441 and 117 / 213 / 1,442.
+
+| Run of 20 s | `disk` | Probe on the disk | 4891e73 on `disk` | 4891e73 on `emulated` | 0.1% loss, and its maximum |
+|---|---|---|---|---|---|
+| 1 | 676 / 4,489 / 14,746 | 594 / 1,715 / 7,606 | 872 / 9,306 / 61,342 | 152 / 11,797 / 58,196 | 120 / 217 / 582; 1,359 |
+| 2 | 582 / 1,794 / 14,156 | 533 / 1,137 / 35,708 | 639 / 1,942 / 29,360 | 124 / 268 / 5,374 | 120 / 231 / 590; 3,170 |
+| 3 | 561 / 1,491 / 21,234 | 548 / 875 / 2,712 | 623 / 4,194 / 21,627 | 120 / 241 / 1,876 | 119 / 236 / 578; 1,400 |
+
+Two things to try next. A stall of 2 ms makes each waiting session retransmit twice, which should more than double the backlog behind it, so a
+minimum timeout of 900 µs may meet the thread-stall target and still meet that for loss. And a generator thread that the kernel preempts holds
+all eight sessions of its group, which is the likely source of the maxima of 25 ms beside a commit maximum of 0.4.

@@ -30,3 +30,21 @@ CPU time that the hypervisor took during the run.
 - **Overload.** Refused sessions move to TCP, where six workers each visit 333 connections in turn. 0.1.2 had eight, and a `busy` p99
   of 1.5 to 5.1 ms, so this row became worse. [overload.md](overload.md) has the options that were tried.
 - **Capacity.** That commit gave pipelined workloads two peer threads instead of four, which was a mistake and is corrected.
+
+## Later runs
+
+At 9a657c4 on the quiet machine, `capacity.toml` at 4,000,000/s committed 1,701,201, 1,694,668 and 2,281,476 per second, so the peer threads were not the
+limit there. That is below the 2.0 to 2.9 million of 0.1.2, which ran on another day with another generator; a regression is not excluded. The rest are from 28dbc1d on a
+development machine with nothing else running:
+
+| Case | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `capacity.toml` at 4,000,000/s: committed per second, and seconds stolen | 2,617,559; 9.1 | 3,506,440; 0.5 | 2,665,018; 8.2 |
+| `capacity.toml` at 1,000,000/s on `disk`: p99, with no miss | 6,947 | 7,045 | 6,095 |
+| The leader's writes take 40 ms: p99.9 in two windows, and outside | 264, 169 and 166 | 258, 778 and 586 | 158, 199 and 179 |
+| A follower pauses for 2 s: p99.9, and outside | 158 and 159 | 166 and 172 | 9,765 and 162 |
+| A client floods: p99.9, and outside | 1,229 and 180 | 1,262 and 190 | 983 and 157 |
+| Its misses and elections | 69,294 and 2 | 0 and 0 | 3,234 and 2 |
+
+0.1.2 had no miss or election in the flood. The suspected cause is the [later snapshots](snapshot-schedule.md): the flood multiplies the log's rate beyond any peak
+before it, the benchmark's small log fills, and the leader hands over.
