@@ -46,5 +46,6 @@ development machine with nothing else running:
 | A client floods: p99.9, and outside | 1,229 and 180 | 1,262 and 190 | 983 and 157 |
 | Its misses and elections | 69,294 and 2 | 0 and 0 | 3,234 and 2 |
 
-0.1.2 had no miss or election in the flood. The suspected cause is the [later snapshots](snapshot-schedule.md): the flood multiplies the log's rate beyond any peak
-before it, the benchmark's small log fills, and the leader hands over.
+0.1.2 had no miss or election in the flood. The misses are `log_full`, and a leader with a full log hands over. The
+[later snapshots](snapshot-schedule.md) were the first suspect, but with the early threshold three of four runs still had 1,059 to 128,404
+misses. The cause is not traced; the snapshotters may not keep up with the flood on the CPUs that five replicas share.
