@@ -13,6 +13,7 @@ using ledger::Operation;
 struct LedgerArguments {
   RequestArguments request;
   ledger::Request fields;
+  const CLI::Option* deposit_id_option = nullptr;
 };
 
 enum class Presence : std::uint8_t { kAbsent, kOptional, kRequired };
@@ -55,6 +56,31 @@ void add_hold_details(Json& report, const ledger::HoldDetails& details) {
   report["deadline_ns"] = Nanoseconds{details.deadline_ns};
 }
 
+std::string format_id(ledger::HoldId id) {
+  fmt::memory_buffer text;
+  append_hold_id(text, id);
+  return fmt::to_string(text);
+}
+
+Completion execute_request(BlockingClient& client, ledger::Request fields, Nanoseconds timeout_ns) {
+  fields.flags = ledger::get_flags(fields.operation, fields.hold_id);
+  return fields.operation >= Operation::kBalance ? client.execute_query(get_bytes(fields), timeout_ns)
+                                                 : client.execute_command(get_bytes(fields), timeout_ns);
+}
+
+// Sets fields.hold_id. The id is printed before the deposit is sent, so that it is known however this process ends.
+Completion execute_deposit_with_new_id(BlockingClient& client, ledger::Request& fields, Nanoseconds timeout_ns) {
+  fields.hold_id = ledger::generate_id();
+  fmt::print(stderr, "To retry this deposit without applying it twice, add --id {}\n", format_id(fields.hold_id));
+  const Completion completion = execute_request(client, fields, timeout_ns);
+  const std::optional<ledger::Result> result = ledger::decode_result(completion.get_result());
+  if (!result || result->code != ledger::ResultCode::kMalformedRequest) return completion;
+  fmt::print(stderr,
+             "The cluster has ledger version 1, which has no deposit ids, so the deposit is sent without one.\n");
+  fields.hold_id = {};
+  return execute_request(client, fields, timeout_ns);
+}
+
 void run_ledger(const LedgerArguments& arguments) {
   const RequestArguments& request = arguments.request;
   const Config config = load_checked_config(request.config_path);
@@ -63,17 +89,17 @@ void run_ledger(const LedgerArguments& arguments) {
   }
   BlockingClient client(request.config_path, {request.certificate_name});
   ledger::Request fields = arguments.fields;
-  fields.flags = ledger::get_flags(fields.operation, fields.hold_id);
-  const Bytes bytes = get_bytes(fields);
-  const Completion completion = fields.operation >= Operation::kBalance
-                                    ? client.execute_query(bytes, request.get_timeout_ns())
-                                    : client.execute_command(bytes, request.get_timeout_ns());
+  const bool is_deposit = fields.operation == Operation::kDeposit;
+  const Completion completion = is_deposit && arguments.deposit_id_option->count() == 0
+                                    ? execute_deposit_with_new_id(client, fields, request.get_timeout_ns())
+                                    : execute_request(client, fields, request.get_timeout_ns());
   const std::optional<ledger::Result> result = ledger::decode_result(completion.get_result());
   Json report = make_completion_json(completion);
   report["result"] = result ? Json(get_name(result->code)) : Json();
   report["available"] = result ? Json(ledger::Amount{result->available}) : Json();
   report["held"] = result ? Json(ledger::Amount{result->held}) : Json();
   if (const auto details = ledger::decode_hold_details(completion.get_result())) add_hold_details(report, *details);
+  if (is_deposit && ledger::HoldId{fields.hold_id} != ledger::HoldId{}) report["id"] = format_id(fields.hold_id);
   report_completion(request, report, completion, client);
   if (!result) throw_error("the reply is not a ledger result; check state_machine in the replicas' configuration");
   if (result->code != ledger::ResultCode::kOk) {
@@ -111,8 +137,8 @@ void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand)
                   "The hold, a 128-bit integer from `flatlog ledger generate-id`")
         ->required();
   } else if (subcommand.id == kOptional) {
-    add_id_option(*command, "--id", fields.hold_id,
-                  "From `flatlog ledger generate-id`; a repeat with the same nonzero id is not applied");
+    arguments->deposit_id_option = add_id_option(
+        *command, "--id", fields.hold_id, "A repeat with the same nonzero id is not applied; the default is a new id");
   }
   if (subcommand.amount != kAbsent) {
     const bool is_required = subcommand.amount == kRequired;
@@ -132,9 +158,7 @@ void add_generate_id_subcommand(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand("generate-id", "Print a new time-ordered id for a hold or deposit");
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
   command->callback([json_flag] {
-    fmt::memory_buffer id;
-    append_hold_id(id, ledger::generate_id());
-    const std::string text = fmt::to_string(id);
+    const std::string text = format_id(ledger::generate_id());
     write_standard_output(json_flag->count() != 0 ? fmt::format("{{\"id\":{}}}\n", text) : text + "\n");
   });
 }

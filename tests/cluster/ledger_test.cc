@@ -54,6 +54,24 @@ TEST(LedgerClusterTest, RepeatsAreDeclinedBeforeAndAfterTheirIdsAreForgotten) {
   EXPECT_EQ(cluster.read_balance(6), 7500);
 }
 
+TEST(LedgerClusterTest, DepositWithoutAnIdPrintsOneThatMakesItsRetrySafe) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  // The caller sees only a failure and the standard error, although the deposit is applied.
+  const CommandResult original = FlatlogProcess({"ledger", "deposit", "--account", "1", "--amount", "5", "--config",
+                                                 cluster.get_config_path(), "--timeout-ms", "60000"},
+                                                {"/bin/sh", "-c", R"(exec "$0" "$@" >/dev/full)"})
+                                     .wait_for_result();
+  ASSERT_THAT(original, FailsWith("--id "));
+  const std::string first_line = original.error.substr(0, original.error.find('\n'));
+  for (const std::string& id :
+       {first_line.substr(first_line.rfind(' ') + 1), cluster.deposit_amount(1, 5).at("id").get<std::string>()}) {
+    EXPECT_THAT(cluster.run_command({"ledger", "deposit", "--account", "1", "--amount", "5", "--id", id}),
+                FailsWith("duplicate_deposit"));
+  }
+  EXPECT_EQ(cluster.read_balance(1), 10);
+}
+
 TEST(LedgerClusterTest, OverdueHoldsDrainWithoutWaitingForCommands) {
   constexpr std::size_t kHoldCount = 20'000;
   TestCluster cluster({.overrides = {"max_holds=20000"}});

@@ -40,3 +40,5 @@ class RefusedError(RequestError):
 
 class OutcomeUnknownError(RequestError):
     """The command may have been applied, or may still be. Submitting it again can apply it twice."""
+
+    deposit_id: int = 0  # From Ledger.deposit. Unless it is 0, a retry with it is applied only once.

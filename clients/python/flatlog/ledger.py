@@ -9,7 +9,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from .client import Client
-from .completion import Completion
+from .completion import Completion, OutcomeUnknownError
 from .protocol import check_range
 
 _MAX_REQUEST_BYTES = 512
@@ -185,10 +185,24 @@ class Ledger:
     def __init__(self, client: Client) -> None:
         self._client = client
 
-    def deposit(self, account_id: int, amount: int, *, deposit_id: int = 0, user_data: bytes = b"") -> Result:
-        """Adds `amount` to the account, which is created if needed. A nonzero `deposit_id` is applied only once."""
+    def deposit(self, account_id: int, amount: int, *, deposit_id: int | None = None,
+                user_data: bytes = b"") -> Result:
+        """Adds `amount` to the account, which is created if needed. A nonzero `deposit_id` is applied only once.
+
+        The default is a new id. Retry with `OutcomeUnknownError.deposit_id`, which is 0 under ledger version 1.
+        """
+        if deposit_id is None:
+            result = self.deposit(account_id, amount, deposit_id=generate_id(), user_data=user_data)
+            if result.code != Code.MALFORMED_REQUEST:
+                return result
+            deposit_id = 0
         check_range("deposit_id", deposit_id, 0, 2**128 - 1)
-        return self._execute_command(Request(Operation.DEPOSIT, account_id, deposit_id, amount, user_data=user_data))
+        request = Request(Operation.DEPOSIT, account_id, deposit_id, amount, user_data=user_data)
+        try:
+            return self._execute_command(request)
+        except OutcomeUnknownError as error:
+            error.deposit_id = deposit_id
+            raise
 
     def hold(self, account_id: int, hold_id: int, amount: int, *, timeout_ms: int = 0,
              user_data: bytes = b"") -> Result:

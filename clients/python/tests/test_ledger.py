@@ -2,8 +2,11 @@
 
 import os
 import time
+from unittest.mock import Mock
 
-from flatlog import Client, Ledger
+import pytest
+
+from flatlog import Client, Completion, Ledger, OutcomeUnknownError, Status
 from flatlog.ledger import (
     Code, Operation, Request, Result, decode_request, encode_request, generate_id, is_time_ordered, was_applied,
 )
@@ -18,6 +21,24 @@ def test_ids_increase_although_the_clock_steps_back(monkeypatch):
     monkeypatch.setattr(time, "time_ns", lambda: 0)
     assert first_id < generate_id() < generate_id()
     assert is_time_ordered(generate_id()) and not is_time_ordered(7) and not is_time_ordered(first_id % 2**64)
+
+
+def test_deposit_with_unknown_outcome_reports_its_generated_id():
+    client = Mock()
+    client.execute_command.side_effect = OutcomeUnknownError(Completion(Status.OUTCOME_UNKNOWN))
+    with pytest.raises(OutcomeUnknownError) as error:
+        Ledger(client).deposit(1, 5)
+    assert is_time_ordered(error.value.deposit_id)
+    assert decode_request(client.execute_command.call_args.args[0]).hold_id == error.value.deposit_id
+
+
+def test_deposit_is_sent_without_its_generated_id_to_version_1():
+    client = Mock()
+    client.execute_command.side_effect = [
+        Completion(Status.OK, result=bytes([code]) + bytes(16)) for code in (Code.MALFORMED_REQUEST, Code.OK)
+    ]
+    assert Ledger(client).deposit(1, 5)
+    assert decode_request(client.execute_command.call_args.args[0]).hold_id == 0
 
 
 def test_forked_child_has_another_source():
