@@ -29,11 +29,8 @@ void LinuxConnection::set_info(const ConnectionInfo& info) {
   if (info.channel == Channel::kPeer) datagram_socket_ = UdpSockets::connect_beside(socket_.get());
   if (info.channel != Channel::kClient) return;
   enable_receive_timestamps(socket_.get());
-  SocketAddress local;
-  SocketAddress remote;
   // If the connection has been reset meanwhile, no datagram channel is opened on it.
-  getsockname(socket_.get(), local.get_pointer(), &local.size_bytes);
-  getpeername(socket_.get(), remote.get_pointer(), &remote.size_bytes);
+  const auto [local, remote] = get_connection_addresses(socket_.get()).value_or(ConnectionAddresses{});
   info_.local = convert_to_endpoint(*local.get_pointer());
   info_.remote = convert_to_endpoint(*remote.get_pointer());
 }

@@ -94,12 +94,9 @@ std::unique_ptr<UdpSockets> UdpSockets::bind_beside(int tcp_socket, std::size_t 
 
 // The kernel prefers a connected socket to the others on its port.
 std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket) try {
-  SocketAddress local;
-  SocketAddress remote;
-  if (getsockname(tcp_socket, local.get_pointer(), &local.size_bytes) != 0 ||
-      getpeername(tcp_socket, remote.get_pointer(), &remote.size_bytes) != 0) {
-    return nullptr;
-  }
+  const std::optional<ConnectionAddresses> addresses = get_connection_addresses(tcp_socket);
+  if (!addresses) return nullptr;
+  const auto& [local, remote] = *addresses;
   auto result = std::make_unique<UdpSockets>(local.storage.ss_family, 1);
   const int socket = result->sockets_.front().get();
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);

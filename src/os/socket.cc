@@ -39,16 +39,23 @@ constexpr std::uint32_t kAllPorts = 0xFFFF'0001;
 
 // Linux can pick the destination port as the source port of a local connection if nothing listens on it.
 bool is_connected_to_itself(int socket) {
-  SocketAddress local;
-  SocketAddress remote;
-  return getsockname(socket, local.get_pointer(), &local.size_bytes) == 0 &&
-         getpeername(socket, remote.get_pointer(), &remote.size_bytes) == 0 &&
-         std::memcmp(local.get_pointer(), remote.get_pointer(), local.size_bytes) == 0;
+  const std::optional<ConnectionAddresses> addresses = get_connection_addresses(socket);
+  return addresses &&
+         std::memcmp(addresses->local.get_pointer(), addresses->remote.get_pointer(), addresses->local.size_bytes) == 0;
 }
 
 TransferResult convert_failure() { return {.is_closed = errno != EAGAIN && errno != EINTR}; }
 
 }  // namespace
+
+std::optional<ConnectionAddresses> get_connection_addresses(int socket) {
+  ConnectionAddresses addresses;
+  if (getsockname(socket, addresses.local.get_pointer(), &addresses.local.size_bytes) != 0 ||
+      getpeername(socket, addresses.remote.get_pointer(), &addresses.remote.size_bytes) != 0) {
+    return std::nullopt;
+  }
+  return addresses;
+}
 
 void set_option(int socket, int level, int name, int value) {
   CHECK(setsockopt(socket, level, name, &value, sizeof(value)) == 0);

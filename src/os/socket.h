@@ -20,6 +20,14 @@ struct SocketAddress {
   [[nodiscard]] const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
+struct ConnectionAddresses {
+  SocketAddress local;
+  SocketAddress remote;
+};
+
+// Returns nothing if `socket` is not connected, as after a reset.
+std::optional<ConnectionAddresses> get_connection_addresses(int socket);
+
 void set_option(int socket, int level, int name, int value);
 
 // Accepts a numeric IPv4 or IPv6 address, or "localhost" for 127.0.0.1. Returns nothing for other names.
