@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "os/mount_table.h"
+
 namespace flatlog {
 
 FileDescriptor open_directory(const std::filesystem::path& path) {
@@ -18,6 +20,7 @@ void sync_directory_entries(const std::filesystem::path& path) {
 
 void create_private_directory(const std::filesystem::path& path) {
   const std::filesystem::path target = (std::filesystem::absolute(path) / "").parent_path();
+  check_volume_is_mounted(target);
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : target) {
     prefix /= component;

@@ -1,0 +1,49 @@
+#include "os/mount_table.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <memory>
+
+#include "base/check.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool contains_path(const fs::path& ancestor, const fs::path& path) {
+  return std::mismatch(ancestor.begin(), ancestor.end(), path.begin(), path.end()).first == ancestor.end();
+}
+
+bool is_unmounted(const fs::path& mount_point) {
+  struct statx status{};
+  return statx(AT_FDCWD, mount_point.c_str(), 0, 0, &status) != 0 ||
+         (status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+}  // namespace
+
+void check_volume_is_mounted(const fs::path& directory, const fs::path& fstab_path) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(setmntent(fstab_path.c_str(), "r"), &endmntent);
+  const fs::path named_path = fs::absolute(directory).lexically_normal();
+  std::error_code error;  // The caller reports an inaccessible directory.
+  const fs::path resolved_path = fs::weakly_canonical(named_path, error);
+  std::array<char, PATH_MAX> line{};
+  for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
+    // Other mount points are not accessed, because an unreachable network filesystem would block.
+    const fs::path mount_point = (fs::path(entry.mnt_dir) / "").parent_path();
+    const bool is_relevant = mount_point.is_absolute() && mount_point.has_relative_path() &&
+                             (contains_path(mount_point, named_path) || contains_path(mount_point, resolved_path));
+    if (!is_relevant || !is_unmounted(mount_point)) continue;
+    throw_error(
+        "directory {} belongs on the volume {}, which is not mounted; mount it, or remove it from {} if it is gone",
+        directory.native(), mount_point.native(), fstab_path.native());
+  }
+}
+
+}  // namespace flatlog
