@@ -130,6 +130,12 @@ groups:
         annotations:
           summary: The archive is over half of the log behind.
           description: At a ratio of 1, entries are lost to it. Check the archiver, its disk and its link.
+      - alert: FlatlogArchiveHasGap
+        expr: max by (job) (flatlog_archive_gap_index) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The archive lacks committed entries.
+          description: Keep the backups that cover them, reconcile the others, and then delete the archive's .gap file.
       - alert: FlatlogDiskAlmostFull
         expr: flatlog_disk_free_bytes{directory="snapshot"} < ignoring (directory) flatlog_snapshot_size_bytes + 2 ^ 30
         for: 1m

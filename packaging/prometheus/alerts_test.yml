@@ -250,6 +250,19 @@ tests:
               description: At a ratio of 1, entries are lost to it. Check the archiver, its disk and its link.
   - interval: 15s
     input_series:
+      - {series: 'flatlog_archive_gap_index{job="flatlog",instance="a"}', values: 0x4 700x40}
+      - {series: 'flatlog_archive_gap_index{job="flatlog",instance="b"}', values: 0x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogArchiveHasGap}
+      - eval_time: 10m
+        alertname: FlatlogArchiveHasGap
+        exp_alerts:
+          - exp_labels: {job: flatlog, severity: critical}
+            exp_annotations:
+              summary: The archive lacks committed entries.
+              description: Keep the backups that cover them, reconcile the others, and then delete the archive's .gap file.
+  - interval: 15s
+    input_series:
       - {series: 'flatlog_disk_free_bytes{job="flatlog",instance="a",directory="snapshot"}', values: 3000000000x44}
       - {series: 'flatlog_snapshot_size_bytes{job="flatlog",instance="a"}', values: 1000000000x12 2000000000x32}
     alert_rule_test:

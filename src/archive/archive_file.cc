@@ -27,6 +27,7 @@ FilePointer open_file(const fs::path& path, const char* mode) {
 
 const char* get_extension(ArchiveFileType type) {
   if (type == ArchiveFileType::kUncommitted) return ".uncommitted";
+  if (type == ArchiveFileType::kGap) return ".gap";
   return type == ArchiveFileType::kEntries ? ".entries" : ".snapshot";
 }
 

@@ -23,6 +23,8 @@ enum class ArchiveFileType : std::uint32_t {
   // Entries that no node knew to be committed when a backup was made. They count only where they continue the last
   // committed entry of all files, because a later leader may have replaced them.
   kUncommitted = 3,
+  // Has no content. The entries after base_id were skipped, which is reported until an operator deletes this file.
+  kGap = 4,
 };
 
 // The cluster that a file came from.

@@ -73,7 +73,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
   log.query_commit_state();  // A wrong configuration fails here; later outages are waited out.
   ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
                        options.file_size_bytes);
-  EntryStream stream = log.open_stream({.last_index = options.last_index});
+  EntryStream stream = log.open_stream({.last_index = options.last_index, .is_subscriber = true});
   stream.seek_after_entry(writer.get_last_id());
   ArchiveReporter reporter = log.create_archive_reporter();
   Index decidable_index = 0;  // A gap at this index is final, since the cluster was up before the last attempt.
@@ -92,7 +92,8 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());
     }
-    reporter.report_index(writer.get_synced_index());
+    // An archive that no node's log continues must count as stopped.
+    if (stream.has_healthy_source()) reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
   } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !stream.is_finished());
   if (stream.is_finished() && !store_missing_snapshot(log, writer)) {
     throw_error("no node has a snapshot at or above index {}, which a restore after the gap needs; run it again",

@@ -20,7 +20,11 @@ Index find_missing_snapshot_index(const std::filesystem::path& directory, std::s
 
 ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const ArchiveOrigin& origin,
                              std::uint64_t file_size_bytes)
-    : directory_(directory), lock_(lock_directory(directory)), origin_(origin), file_size_bytes_(file_size_bytes) {
+    : directory_(directory),
+      lock_(lock_directory(directory)),
+      origin_(origin),
+      file_size_bytes_(file_size_bytes),
+      gap_names_(list_archive_files(directory, ArchiveFileType::kGap)) {
   const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
   if (names.empty()) return;
   ArchiveFile& file = file_.emplace(names.back(), ArchiveFile::Access::kReadWrite);
@@ -35,6 +39,11 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
   file.truncate_content(reader.get_verified_bytes());
   sync_entries();
   missing_snapshot_index_ = find_missing_snapshot_index(directory, names);
+}
+
+Index ArchiveWriter::find_gap_index() {
+  std::erase_if(gap_names_, [](const ArchiveFileName& name) { return !std::filesystem::exists(name.path); });
+  return gap_names_.empty() ? 0 : gap_names_.front().base_index + 1;
 }
 
 void ArchiveWriter::append_entries(Bytes entries) {
@@ -69,6 +78,8 @@ void ArchiveWriter::skip_to_index(Index index) {
   CHECK(index > last_id_.index + 1);
   sync_entries();
   file_.reset();
+  ArchiveFile(directory_, {.type = ArchiveFileType::kGap, .origin = origin_, .base_id = last_id_}).publish_file();
+  gap_names_ = list_archive_files(directory_, ArchiveFileType::kGap);
   last_id_ = {.index = index - 1};
   missing_snapshot_index_ = last_id_.index;
 }

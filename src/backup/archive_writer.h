@@ -20,6 +20,8 @@ class ArchiveWriter {
   [[nodiscard]] Index get_synced_index() const { return synced_index_; }
   // The last index of the newest gap if no snapshot is at or above it, and otherwise 0.
   [[nodiscard]] Index get_missing_snapshot_index() const { return missing_snapshot_index_; }
+  // The first index of the oldest gap whose file exists, or 0.
+  [[nodiscard]] Index find_gap_index();
 
   // Precondition: `entries` are verified, and follow get_last_id().
   void append_entries(Bytes entries);
@@ -27,7 +29,7 @@ class ArchiveWriter {
   void append_snapshot(const SnapshotInfo& info, SnapshotInput& content);
   // Stores a snapshot, and leaves get_last_id() unchanged.
   void store_snapshot(const SnapshotInfo& info, SnapshotInput& content);
-  // Leaves a gap, and continues at `index`.
+  // Durably records a gap, and continues at `index`.
   void skip_to_index(Index index);
   // Stores verified entries that follow get_last_id() and are not known to be committed.
   void store_uncommitted_entries(Bytes entries);
@@ -43,6 +45,7 @@ class ArchiveWriter {
   EntryId last_id_;
   Index synced_index_ = 0;
   Index missing_snapshot_index_ = 0;
+  std::vector<ArchiveFileName> gap_names_;
   std::optional<ArchiveFile> file_;
 };
 

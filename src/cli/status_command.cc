@@ -130,7 +130,15 @@ std::string format_leader(const Json& report) {
   return text;
 }
 
-void print_report(const StatusArguments& arguments, const Config& config, const NodeStatuses& nodes) {
+void apply_member_roles(NodeStatuses& nodes) {
+  const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
+  for (NodeStatus& node : nodes) {
+    node.status.role = get_member_role(node.status, (leader == nodes.end() ? node : *leader).status.membership);
+  }
+}
+
+void print_report(const StatusArguments& arguments, const Config& config, NodeStatuses nodes) {
+  apply_member_roles(nodes);
   const Json report = make_report(config, nodes);
   if (arguments.request.is_json) {
     write_standard_output(report.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");

@@ -110,7 +110,14 @@ Json check_archive(const Json& report, Warnings& warnings) {
     const Json& other = node["archive"];
     archive = {{"index", std::max(archive["index"], other["index"])},
                {"report_age_s", std::min(archive["report_age_s"], other["report_age_s"])},
-               {"lag_ratio", std::min(archive["lag_ratio"], other["lag_ratio"])}};
+               {"lag_ratio", std::min(archive["lag_ratio"], other["lag_ratio"])},
+               {"gap_index", std::max(archive["gap_index"], other["gap_index"])}};
+  }
+  if (!archive["gap_index"].is_null()) {
+    warnings.push_back(
+        fmt::format("the archive has a gap from index {}. Keep the backups that cover it, reconcile the other "
+                    "commands, and then delete the .gap file in the archive's directory",
+                    archive["gap_index"].dump()));
   }
   if (archive["report_age_s"] > kMaxArchiveReportAgeS) {
     warnings.push_back(fmt::format("no archiver has reported for {} s. Start `flatlog archive` before the log wraps",
@@ -304,7 +311,8 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   if (const ArchiveStatus& archive = details.archive; archive.next_index != 0) {
     result["archive"] = {{"index", archive.next_index - 1},
                          {"report_age_s", archive.report_age_ns / kSecond},
-                         {"lag_ratio", compute_archive_lag_ratio(archive)}};
+                         {"lag_ratio", compute_archive_lag_ratio(archive)},
+                         {"gap_index", details.archive_gap_index == 0 ? Json() : Json(details.archive_gap_index)}};
   }
   return result;
 }

@@ -10,7 +10,19 @@
 
 namespace flatlog {
 
-enum class Role : std::uint8_t { kFollower, kPreCandidate, kCandidate, kLeader, kLearner, kObserver };
+// The last two come only from get_member_role. No node sends them, because the tools of version 0.1 do not know them.
+enum class Role : std::uint8_t {
+  kFollower,
+  kPreCandidate,
+  kCandidate,
+  kLeader,
+  kLearner,
+  kObserver,
+  kJoining,
+  kRemoved
+};
+inline constexpr std::array kRoleNames{"follower", "pre_candidate", "candidate", "leader",
+                                       "learner",  "observer",      "joining",   "removed"};
 
 enum class RecoveryState : std::uint8_t {
   kVerified,    // Has forgotten nothing.
@@ -108,6 +120,14 @@ struct ReplicaStatus {
   std::array<PeerStatus, kMaxMembers> peers{};  // In the order of membership.members.
 };
 static_assert(sizeof(ReplyHeader) + sizeof(ReplicaStatus) <= kMaxReplyBytes);
+
+// Returns the node's role under `membership`. Prefer the leader's, because a replica may never receive its removal.
+inline Role get_member_role(const ReplicaStatus& status, const Membership& membership) {
+  if (status.role == Role::kObserver || status.role == Role::kLeader) return status.role;
+  const Member* member = membership.find_member(status.id);
+  if (member == nullptr) return status.id <= membership.highest_used_id ? Role::kRemoved : Role::kJoining;
+  return status.role == Role::kLearner && member->is_voter != 0 ? Role::kFollower : status.role;
+}
 
 // Returns "none" for an observer, which never rejoins a quorum and so has no recovery state.
 const char* get_recovery_state_name(const ReplicaStatus& status) noexcept;

@@ -33,9 +33,7 @@ const char* get_name(Reason reason) noexcept {
                    static_cast<std::size_t>(Reason::kMalformedFrame));
 }
 
-const char* get_name(Role role) noexcept {
-  return find_name(role, std::array{"follower", "pre_candidate", "candidate", "leader", "learner", "observer"});
-}
+const char* get_name(Role role) noexcept { return find_name(role, kRoleNames); }
 
 const char* get_name(RecoveryState state) noexcept {
   return find_name(state, std::array{"verified", "unverified", "damaged"});

@@ -65,6 +65,7 @@ struct StatusDetails {
   Nanoseconds log_time_slowdown_ns = 0;  // What log time has yet to lose by running at half speed.
   std::uint64_t log_written_bytes = 0;   // Both since the process started.
   std::uint64_t snapshot_written_bytes = 0;
+  Index archive_gap_index = 0;  // The first index of a gap that an archiver reports.
 
   [[nodiscard]] bool has_clock_disagreement() const {
     return wall_clock_offset_ns > kMaxWallClockOffsetNs || wall_clock_offset_ns < -kMaxWallClockOffsetNs;

@@ -14,7 +14,9 @@ enum class StreamFrameType : std::uint16_t {
   kSubscribe = 1,         // StreamRequest.
   kDownloadSnapshot = 2,  // StreamRequest. first_index is the lowest acceptable snapshot index.
   kReadUncommitted = 3,   // StreamRequest, whose indexes are ignored. Version 0.1 answers kInvalidRequest.
-  kReportArchive = 4,     // StreamRequest. An archive is synced up to first_index - 1. The answer is one heartbeat.
+  // StreamRequest. An archive is synced up to first_index - 1, and has a gap at last_index unless that is kMaxIndex.
+  // The answer is one heartbeat.
+  kReportArchive = 4,
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
@@ -56,8 +58,8 @@ inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
   return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
          type <= StreamFrameType::kReportArchive && request.first_index >= 1 &&
-         request.first_index <= request.last_index && request.max_payload_bytes >= kMaxEntryBytes &&
-         request.avoids_leader <= 1;
+         (request.first_index <= request.last_index || type == StreamFrameType::kReportArchive) &&
+         request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
 }
 
 }  // namespace flatlog

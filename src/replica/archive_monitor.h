@@ -4,6 +4,7 @@
 
 #include "base/seqlock.h"
 #include "protocol/status_details.h"
+#include "protocol/stream_messages.h"
 #include "replica/replica_view.h"
 
 namespace flatlog {
@@ -19,8 +20,14 @@ class ArchiveMonitor {
   // ---- One Task ----
 
   // An index above `commit_index` is not taken, since it would hide every later report.
-  void record_report(Index next_index, Index commit_index, Nanoseconds now_ns) {
-    report_.status.next_index = std::max(report_.status.next_index, std::min(next_index, commit_index + 1));
+  void record_report(const StreamRequest& request, Index commit_index, Nanoseconds now_ns) {
+    if (request.last_index != kMaxIndex) {
+      report_.gap_index = request.last_index;
+      gap_expiry_ns_ = now_ns + kGapRetentionNs;
+    } else if (now_ns >= gap_expiry_ns_) {
+      report_.gap_index = 0;
+    }
+    report_.status.next_index = std::max(report_.status.next_index, std::min(request.first_index, commit_index + 1));
     report_.time_ns = now_ns;
     next_update_ns_ = now_ns;
     update_lag(now_ns);
@@ -39,23 +46,28 @@ class ArchiveMonitor {
 
   // ---- Any thread ----
 
-  [[nodiscard]] ArchiveStatus get_status(Nanoseconds now_ns) const {
+  void fill_details(StatusDetails& details, Nanoseconds now_ns) const {
     Report report = published_report_.load();
     report.status.report_age_ns = std::max<Nanoseconds>(now_ns - report.time_ns, 0);
-    return report.status;
+    details.archive = report.status;
+    details.archive_gap_index = report.gap_index;
   }
 
  private:
   static constexpr Nanoseconds kUpdateIntervalNs = 100 * kMillisecond;
+  // Above the report interval, so that one archiver's report does not clear the gap of another.
+  static constexpr Nanoseconds kGapRetentionNs = 3 * kSecond;
 
   struct Report {
     ArchiveStatus status;
     Nanoseconds time_ns = 0;
+    Index gap_index = 0;
   };
 
   const Storage& storage_;
   Report report_;
   Nanoseconds next_update_ns_ = 0;
+  Nanoseconds gap_expiry_ns_ = 0;
   Seqlock<Report> published_report_;
 };
 

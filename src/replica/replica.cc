@@ -117,7 +117,7 @@ struct Replica::Parts final : StatusSource {
     result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
                             config.election_timeout_ns};
     result.result_counts = snapshotter.get_result_counter().get_counts(result.log_time_ns, now_ns);
-    result.archive = stream_server.get_archive_status(now_ns);
+    stream_server.fill_details(result, now_ns);
     result.host = process.host.load();
     result.log_written_bytes = storage->get_statistics().written_bytes.get();
     result.snapshot_written_bytes = snapshotter.get_written_bytes();

@@ -151,7 +151,7 @@ class LiveTask final : public ConsumerTask {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
     if (consumer.is_snapshot_download()) return Outcome::kNeedsOtherTask;
     if (consumer.reports_archive()) {
-      shared_.archive.record_report(consumer.get_request().first_index, round.commit_index, round.now_ns);
+      shared_.archive.record_report(consumer.get_request(), round.commit_index, round.now_ns);
       consumer.send_heartbeat_if_due(round);
       consumer.finish_stream();
       return Outcome::kWaiting;
@@ -230,8 +230,8 @@ std::uint64_t StreamServer::get_subscriber_count() const {
   return parts_->shared.subscriber_count + parts_->shared.node_count;
 }
 
-ArchiveStatus StreamServer::get_archive_status(Nanoseconds now_ns) const {
-  return parts_->shared.archive.get_status(now_ns);
+void StreamServer::fill_details(StatusDetails& details, Nanoseconds now_ns) const {
+  parts_->shared.archive.fill_details(details, now_ns);
 }
 
 }  // namespace flatlog

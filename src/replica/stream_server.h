@@ -26,7 +26,7 @@ class StreamServer {
   // Returns the number of consumers being served, other nodes included. Any thread.
   [[nodiscard]] std::uint64_t get_subscriber_count() const;
   // Any thread.
-  [[nodiscard]] ArchiveStatus get_archive_status(Nanoseconds now_ns) const;
+  void fill_details(StatusDetails& details, Nanoseconds now_ns) const;
 
  private:
   struct Parts;

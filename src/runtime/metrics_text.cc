@@ -67,9 +67,8 @@ class MetricsWriter {
 
 void add_consensus_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
   writer.start_family("role", "gauge", "1 for the node's current role.");
-  for (const Role role :
-       {Role::kFollower, Role::kPreCandidate, Role::kCandidate, Role::kLeader, Role::kLearner, Role::kObserver}) {
-    writer.add_sample(format_label("role", get_name(role)), role == status.role);
+  for (const std::string_view role : kRoleNames) {
+    writer.add_sample(format_label("role", role), role == get_name(get_member_role(status, status.membership)));
   }
   writer.start_family("recovery_state", "gauge", "1 for a replica's current recovery state. All 0 on an observer.");
   for (const RecoveryState state : {RecoveryState::kVerified, RecoveryState::kUnverified, RecoveryState::kDamaged}) {
@@ -225,11 +224,14 @@ void add_host_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   }
 }
 
-void add_archive_metrics(MetricsWriter& writer, const ArchiveStatus& archive) {
+void add_archive_metrics(MetricsWriter& writer, const StatusDetails& details) {
+  const ArchiveStatus& archive = details.archive;
   writer.add_gauge("archive_report_age_seconds", convert_to_seconds(archive.report_age_ns),
                    "Time since an archiver's last report, or since startup.");
   if (archive.next_index == 0) return;
   writer.add_gauge("archive_index", archive.next_index - 1, "The last entry that an archiver has synced.");
+  writer.add_gauge("archive_gap_index", details.archive_gap_index,
+                   "The first index of an archive's unacknowledged gap, or 0.");
   writer.add_gauge(
       "archive_lag_ratio", compute_archive_lag_ratio(archive),
       "The share of the log that is newer than the archive, in whole segments. At 1, the archive has a gap.");
@@ -268,7 +270,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const StateMachineType
   add_clock_metrics(writer, metrics.details);
   add_setting_metrics(writer, metrics, type);
   add_host_metrics(writer, metrics);
-  if (status.role != Role::kObserver) add_archive_metrics(writer, metrics.details.archive);
+  if (status.role != Role::kObserver) add_archive_metrics(writer, metrics.details);
   add_hot_path_metrics(writer, status);
   return writer.get_text();
 }

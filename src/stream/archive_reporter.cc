@@ -16,7 +16,7 @@ bool is_report_finished(StreamConnection& connection) {
 
 }  // namespace
 
-void ArchiveReporter::report_index(Index synced_index) {
+void ArchiveReporter::report_index(Index synced_index, Index gap_index) {
   connections_.remove_if(is_report_finished);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (now_ns < next_report_ns_) return;
@@ -27,6 +27,7 @@ void ArchiveReporter::report_index(Index synced_index) {
                               StreamSource{.id = node.id, .address = node.address, .avoids_leader = false},
                               StreamConnectionOptions{.type = StreamFrameType::kReportArchive,
                                                       .first_index = synced_index + 1,
+                                                      .last_index = gap_index == 0 ? kMaxIndex : gap_index,
                                                       .silence_timeout_ns = kReportTimeoutNs});
   }
 }

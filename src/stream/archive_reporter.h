@@ -16,7 +16,8 @@ class ArchiveReporter {
       : config_(config), network_(network), clock_(clock) {}
 
   // Call it several times a second. It never blocks, and ignores the replicas that do not answer.
-  void report_index(Index synced_index);
+  // `gap_index` is the first index of a gap to report, or 0.
+  void report_index(Index synced_index, Index gap_index);
 
  private:
   const Config& config_;

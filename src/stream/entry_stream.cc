@@ -12,6 +12,7 @@ namespace {
 constexpr Nanoseconds kMaxSilenceTimeoutFactor = 32;
 constexpr std::size_t kMaxRetryDoublingCount = 4;
 constexpr std::size_t kMaxReportedDisconnectCount = 9;
+constexpr std::size_t kMinConflictPassCount = 3;  // Corruption in transit does not recur.
 constexpr const char* kRestoreHint =
     ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
 
@@ -221,6 +222,13 @@ void EntryStream::finish_pass() {
   // A leader that is deposed or cannot commit steps down within this time.
   if (outage_.beyond_log_time_ns && now_ns - *outage_.beyond_log_time_ns >= timing_.max_staleness_ns) {
     throw IndexBeyondLog(get_next_index(), commit_index_);
+  }
+  if (options_.is_subscriber && outage_.pass_count >= kMinConflictPassCount &&
+      count_reason(disconnects, DisconnectReason::kCorrupt) > options_.sources.size() / 2) {
+    throw_error(
+        "no node continues the log after index {}, so the cluster was rolled back to old disks or has a corrupt entry; "
+        "reconcile the commands that were read up to that index",
+        previous_.index);
   }
   const bool has_timed_out =
       outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;

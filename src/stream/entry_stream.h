@@ -23,6 +23,7 @@ struct EntryStreamOptions {
   bool expects_entries = false;
   // first_index is a position that an application saved, possibly from an earlier cluster. The stream throws
   // IndexBeyondLog if it is above the end of the log, and continues from a restored index to the new log's start.
+  // It throws Error if most sources have a log that does not continue the last entry.
   bool is_subscriber = false;
   std::function<void(const Disconnect&)> on_disconnect;
 };
@@ -67,6 +68,8 @@ class EntryStream {
   [[nodiscard]] const Clock& get_clock() const { return clock_; }
   // 0 while there is no connection.
   [[nodiscard]] ReplicaId get_source_id() const { return connection_ ? connection_->get_source().id : 0; }
+  // Whether the current source has continued the stream, or is up to date and has no further entry.
+  [[nodiscard]] bool has_healthy_source() const { return is_source_healthy_ && commit_index_ >= previous_.index; }
 
  private:
   // What went wrong since a source last served the stream.

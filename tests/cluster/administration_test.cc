@@ -91,6 +91,24 @@ TEST(AdministrationTest, InitLeavesMemberSlotForReplacement) {
   EXPECT_THAT(run_flatlog({"init", "--directory", directory.get_path(), "--replicas", "8"}), Succeeds());
 }
 
+TEST(AdministrationTest, StatusShowsEachRoleFromJoiningToRemoved) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.configure_new_replica(2);
+  cluster.get_nodes().start_node(2);
+  const auto wait_for_role = [&](const char* role) {
+    wait_until(role, [&] { return cluster.get_node_status(2).at("role") == role; });
+  };
+  wait_for_role("joining");
+  cluster.run_request({"admin", "add-learner", "--replica", "2"});
+  wait_for_role("learner");
+  cluster.wait_for_convergence();
+  cluster.run_request({"admin", "promote", "--replica", "2"});
+  wait_for_role("follower");
+  cluster.run_request({"admin", "remove", "--replica", "2"});
+  wait_for_role("removed");
+}
+
 TEST(AdministrationTest, IdOfARemovedMemberIsNotReused) {
   TestCluster cluster;
   cluster.start_cluster();

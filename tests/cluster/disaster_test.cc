@@ -238,6 +238,55 @@ TEST(DisasterTest, AllowGapSkipsOnlyWhatNoNodeRetains) {
   EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
 }
 
+TEST(DisasterTest, ArchiveGapIsReportedAcrossRestartsUntilItsFileIsDeleted) {
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path();
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const Index early_index = cluster.deposit_amount(1, 1).at("index");
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", std::to_string(early_index)}),
+              Succeeds());
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const std::string last_index = cluster.run_request({"admin", "snapshot"}).at("index").dump();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--allow-gap", "--to", last_index}), Succeeds());
+  cluster.restart_node(1);
+
+  const FlatlogProcess archiver({"archive", "--config", cluster.get_config_path(), "--directory", archive});
+  const auto has_warning = [&] {
+    return cluster.get_status().at("warnings").dump().find(fmt::format("gap from index {}.", early_index + 1)) !=
+           std::string::npos;
+  };
+  wait_until("the warning", has_warning);
+  ASSERT_TRUE(std::filesystem::remove(fmt::format("{}/{:020}.gap", archive, early_index + 1)));
+  wait_until("the end of the warning", std::not_fn(has_warning));
+}
+
+TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path() / "archive";
+  const std::filesystem::path old_copy = directory.get_path() / "old";
+  TestCluster cluster({.replica_count = 1, .overrides = {"election_timeout_ms=200"}});
+  cluster.start_cluster();
+  const std::filesystem::path data_directory = cluster.get_node(1).data_directory;
+  cluster.get_nodes().kill_node(1);
+  std::filesystem::copy(data_directory, old_copy);
+  cluster.get_nodes().start_node(1);
+  run_deposits(cluster, 100);
+  const Index archived_index = cluster.deposit_amount(1, 1).at("index");
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", std::to_string(archived_index)}),
+              Succeeds());
+
+  cluster.reboot_node(1);
+  std::filesystem::remove_all(data_directory);
+  std::filesystem::rename(old_copy, data_directory);
+  cluster.get_nodes().start_node(1);
+  cluster.wait_for_leader();
+  const Arguments arguments = {"archive", "--directory", archive, "--allow-gap"};
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("beyond the end of the log"));
+  while (cluster.deposit_amount(1, 1).at("index") <= archived_index) run_deposits(cluster, 100);
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("was rolled back"));
+}
+
 TEST(DisasterTest, AllowGapWaitsForReplicasThatHaveNotStartedYet) {
   const TemporaryDirectory directory;
   const std::string archive = directory.get_path() / "archive";
