@@ -214,7 +214,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"disk_backend", make_enum_codec(FIELD(disk_backend), {"aio", "io_uring", "blocking", "auto"}),
      R"("io_uring", "aio" or "blocking", all equally durable. "auto" is io_uring if it is allowed, else aio.)"},
     {"write_depth", make_integer_codec(FIELD(write_depth), 0, 16),
-     "Log writes in flight. 0 selects 2 while a write takes under 50 us, and otherwise 1."},
+     "Log writes in flight. 0 selects 3 while a write takes under 50 us, and otherwise 1."},
     {"min_write_interval_us", make_integer_codec(FIELD(min_write_interval_ns), 0, 1'000'000, kMicrosecond),
      "Between submissions while another log write is in flight."},
     {"emulated_write_latency_us", make_integer_codec(FIELD(emulated_write_latency_ns), 0, 1'000'000, kMicrosecond),

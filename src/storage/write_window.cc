@@ -5,9 +5,9 @@
 namespace flatlog {
 namespace {
 
-// With write_depth = 0, a second write starts while writes take less than this. A device that is slower
+// With write_depth = 0, writes overlap while they take less than kFastWriteNs. A device that is slower
 // flushes a cache for each write, and two flushes delay each other. See journal/write-depth.md.
-constexpr std::size_t kAutomaticDepth = 2;
+constexpr std::size_t kAutomaticDepth = 3;
 constexpr Nanoseconds kFastWriteNs = 50 * kMicrosecond;
 constexpr Nanoseconds kLatencyWeightDivisor = 16;  // Of one write in the moving average.
 

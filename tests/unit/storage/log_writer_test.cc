@@ -58,19 +58,19 @@ TEST(LogWriterTest, AutomaticDepthOverlapsWritesOnlyWhileTheyAreFast) {
   options.write_depth = 0;
   StorageHarness harness(options);
   harness.start_verified();
-  // Completes many writes of `latency_ns`, and returns how many of three further ones start at once.
+  // Completes many writes of `latency_ns`, and returns how many of four further ones start at once.
   const auto measure_depth = [&](Nanoseconds latency_ns) {
     for (int count = 0; count < 80; ++count) {
       submit_batch(harness, 0);
       harness.clock.sleep_for(latency_ns);
       harness.poll_writer();
     }
-    for (int count = 0; count < 3; ++count) submit_batch(harness, kMillisecond);
+    for (int count = 0; count < 4; ++count) submit_batch(harness, kMillisecond);
     const std::size_t depth = harness.disk.get_queued_write_count();
     harness.drain_writer();
     return depth;
   };
-  EXPECT_EQ(measure_depth(20 * kMicrosecond), 2);
+  EXPECT_EQ(measure_depth(20 * kMicrosecond), 3);
   EXPECT_EQ(measure_depth(200 * kMicrosecond), 1);
 }
 
