@@ -7,7 +7,7 @@
 namespace flatlog::bench {
 
 GroupScheduler::GroupScheduler(std::size_t thread_count, std::size_t group_count) : threads_(thread_count) {
-  CHECK(group_count <= kMaxGroupCount);
+  CHECK(std::max(thread_count, group_count) <= kMaxGroupCount);
   for (std::size_t group_index = 0; group_index < group_count; ++group_index) {
     ThreadState& owner = threads_[group_index % thread_count];
     owner.deadlines_ns[owner.group_count++] = kHeld;
@@ -31,7 +31,10 @@ std::optional<std::size_t> GroupScheduler::acquire_group(std::size_t thread_inde
   const Nanoseconds own_delay_ns = now_ns - std::min(candidate.deadline_ns, now_ns);
   for (std::size_t count = 1; count < thread_count; ++count) {
     const std::size_t offset = 1 + (threads_[thread_index].rotation_count++ % (thread_count - 1));
+    Nanoseconds& next_scan_ns = threads_[thread_index].next_scan_times_ns[offset];
+    if (now_ns < next_scan_ns) break;
     const Candidate other = find_earliest_group((thread_index + offset) % thread_count);
+    next_scan_ns = std::min(other.deadline_ns, now_ns) + kTakeoverDelayNs;
     if (other.deadline_ns <= now_ns - kTakeoverDelayNs - (2 * own_delay_ns)) candidate = other;
     if (candidate.deadline_ns <= now_ns) break;
   }

@@ -17,8 +17,8 @@ namespace flatlog::bench {
 // that it holds. Lock-free, and only the constructor allocates.
 class GroupScheduler {
  public:
-  // Longer than an idle thread needs to reach one of its own groups.
-  static constexpr Nanoseconds kTakeoverDelayNs = 500;
+  // Longer than a send and a receive. A group that changes threads misses the cache in both of them.
+  static constexpr Nanoseconds kTakeoverDelayNs = 16 * kMicrosecond;
 
   // Thread t owns the groups t, t + thread_count and so on, and holds them until it releases them.
   GroupScheduler(std::size_t thread_count, std::size_t group_count);
@@ -35,6 +35,8 @@ class GroupScheduler {
     std::array<std::atomic<Nanoseconds>, kMaxGroupCount> deadlines_ns{};
     std::size_t group_count = 0;
     alignas(2 * kCacheLineBytes) std::size_t rotation_count = 0;
+    // For each other thread, the earliest time at which one of its groups can be overdue.
+    std::array<Nanoseconds, kMaxGroupCount> next_scan_times_ns{};
   };
 
   struct Candidate {
