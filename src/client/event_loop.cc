@@ -192,6 +192,8 @@ class PollingEventLoop final : public EventLoop {
   // Input comes before timers, so that a reply that waited in the socket is not taken for a timeout.
   void run_step(Nanoseconds deadline_ns) {
     read_connections(std::min(deadline_ns, get_next_deadline()));
+    const bool may_dial =
+        context_.now_ns >= std::min(context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline());
     context_.tracker.advance_time(context_.now_ns);
     if (context_.tracker.take_member_removal()) {
       for (const auto& session : sessions_) session->handle_member_removal();
@@ -199,10 +201,15 @@ class PollingEventLoop final : public EventLoop {
     if (context_.tracker.take_leader_change() && context_.tracker.get_leader()) {
       for (const auto& session : sessions_) session->send_requests();
     }
+    if (may_dial) advance_dials();
+    run_timers();
+  }
+
+  // The dialer acts only at its deadline, or on a change in the tracker, which makes the tracker's deadline due.
+  void advance_dials() {
     for (const std::uint64_t token : context_.dialer.advance_time(context_.now_ns)) {
       sessions_[std::bit_cast<PollerToken>(token).session_number - 1]->send_requests();
     }
-    run_timers();
   }
 
   void read_connections(Nanoseconds deadline_ns) {
