@@ -10,7 +10,8 @@ namespace flatlog {
 // Shows other threads that a spinning thread is still running.
 class alignas(kCacheLineBytes) Heartbeat {
  public:
-  static constexpr Nanoseconds kTimeoutNs = 8 * kMicrosecond;
+  // Longer than a receive and a send, so that a thread that is only busy keeps its agents.
+  static constexpr Nanoseconds kTimeoutNs = 24 * kMicrosecond;
 
   // Its own thread only. Most calls store nothing, so that the readers keep the cache line.
   void record_progress(Nanoseconds now_ns) {
