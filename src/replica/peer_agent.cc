@@ -25,7 +25,7 @@ constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
 
 // Under load a batch has a request for every one or two entries, and their headers would take a quarter of it.
 // If `next`, which follows `previous` in memory, continues it, makes `previous` carry both and returns true.
-bool merge_append_requests(MutableBytes& previous, Bytes next) {
+bool merge_append_requests(MutableBytes& previous, Index previous_last_index, Bytes next) {
   constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
   const auto is_append = [](Bytes frame) {
     return !frame.empty() && PeerMessageType{load_struct<FrameHeader>(frame).type} == PeerMessageType::kAppendRequest;
@@ -33,10 +33,10 @@ bool merge_append_requests(MutableBytes& previous, Bytes next) {
   if (!is_append(previous) || !is_append(next) || previous.size() + next.size() > kMaxMergedBytes) return false;
   const auto first = load_struct<AppendRequest>(previous);
   auto merged = load_struct<AppendRequest>(next);
-  EntryId last_id = first.previous_id;
-  Bytes entries = previous.subspan(sizeof(first));
-  while (const std::optional<Entry> entry = take_entry(entries)) last_id = entry->get_id();
-  if (merged.header.term != first.header.term || merged.stream_id != first.stream_id || merged.previous_id != last_id) {
+  const Index last_index = std::max(first.previous_id.index, previous_last_index);
+  // A leader never replaces an entry, so within one term the index identifies it.
+  if (merged.header.term != first.header.term || merged.stream_id != first.stream_id ||
+      merged.previous_id.index != last_index) {
     return false;
   }
   const Bytes added = next.subspan(sizeof(merged));
@@ -88,7 +88,7 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     work_count += maintain_link(link);
     if (link.target.id == 0) continue;
     for (Stream* stream : {&link.dialed, &link.accepted}) {
-      const std::size_t send_count = send_frames(link, *stream->queue, select_carrier(link, *stream));
+      const std::size_t send_count = send_frames(link, *stream->queue, select_connected_stream(link, *stream));
       work_count += send_count;
       if (now_ns < stream->active_until_ns) stream->datagrams->send_due_ping(now_ns);
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
@@ -209,7 +209,7 @@ void PeerAgent::handle_remote_close(Link& link, Stream& stream) {
 }
 
 // While one replica cannot dial the other, as after a change of address, their one connection carries all frames.
-PeerAgent::Stream& PeerAgent::select_carrier(Link& link, Stream& stream) {
+PeerAgent::Stream& PeerAgent::select_connected_stream(Link& link, Stream& stream) {
   Stream& other = &stream == &link.dialed ? link.accepted : link.dialed;
   return stream.connection == nullptr && other.connection != nullptr ? other : stream;
 }
@@ -219,6 +219,7 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
   if (stream.unsent.empty()) {
     std::size_t size_bytes = 0;
     MutableBytes last_frame = stream.output.first(0);
+    Index last_index = 0;  // Of the last record.
     while (size_bytes + kMaxPeerFrameBytes <= stream.output.size()) {
       const Bytes record = queue.peek_record();
       if (record.empty()) break;
@@ -227,7 +228,8 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
       if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
         const MutableBytes output = stream.output.subspan(size_bytes, kMaxPeerFrameBytes);
         const MutableBytes frame = output.first(encode_record(record, output));
-        if (!merge_append_requests(last_frame, frame)) last_frame = frame;
+        if (!merge_append_requests(last_frame, last_index, frame)) last_frame = frame;
+        last_index = outbound.last_index;
         size_bytes = last_frame.data() + last_frame.size() - stream.output.data();
       }
       queue.pop_record();

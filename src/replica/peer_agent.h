@@ -72,7 +72,7 @@ class PeerAgent final : public Agent {
   void report_event(const Link& link, InboundRecord::Event event);
   void close_stream(Link& link, Stream& stream) const;
   void handle_remote_close(Link& link, Stream& stream);
-  static Stream& select_carrier(Link& link, Stream& stream);
+  static Stream& select_connected_stream(Link& link, Stream& stream);
   std::size_t send_frames(Link& link, RecordQueue& queue, Stream& stream);
   // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.
   std::size_t encode_record(Bytes record, MutableBytes output);
