@@ -8,6 +8,7 @@
 
 #include "base/arena.h"
 #include "base/bytes.h"
+#include "base/optimistic_read.h"
 #include "base/prefetch.h"
 
 namespace flatlog {
@@ -96,19 +97,24 @@ class RecordQueue {
     return head_.load(std::memory_order_acquire) != tail_.load(std::memory_order_acquire);
   }
 
-  // Any thread. As has_records, and starts to load the first of them.
-  [[nodiscard]] bool prefetch_if_any() const {
-    const std::uint64_t head = head_.load(std::memory_order_acquire);
-    const std::uint64_t tail = tail_.load(std::memory_order_acquire);
-    prefetch_first_lines(head, tail);
-    return head != tail;
-  }
-
-  // Any thread. Returns whether one of `queues` has records. The misses of all of them overlap.
-  static bool prefetch_queues(std::span<RecordQueue* const> queues) {
+  // Any thread. Returns whether one of `queues` has records, and loads the first of each into the cache. The misses of
+  // all queues overlap. `visit_record` gets the address of each first record, which may be overwritten meanwhile.
+  template <FixedLayout Header, typename Visitor>
+  static bool preload_queues(std::span<RecordQueue* const> queues, Visitor visit_record) {
     bool has_records = false;
-    for (const RecordQueue* queue : queues) has_records |= queue->prefetch_if_any();
-    return has_records;
+    for (const RecordQueue* queue : queues) {
+      const std::uint64_t head = queue->head_.load(std::memory_order_acquire);
+      const std::uint64_t tail = queue->tail_.load(std::memory_order_acquire);
+      queue->prefetch_first_lines(head, tail);
+      has_records |= head != tail;
+    }
+    if (!has_records) return false;
+    for (const RecordQueue* queue : queues) {
+      const std::size_t offset = queue->get_offset(queue->head_.load(std::memory_order_relaxed)) + kPrefixBytes;
+      if (queue->has_records() && offset + sizeof(Header) <= queue->buffer_.size())
+        visit_record(&queue->buffer_[offset]);
+    }
+    return true;
   }
 
   // Any thread. Returns whether published records that have not been released take half of the capacity.

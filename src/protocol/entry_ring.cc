@@ -2,30 +2,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
-#ifdef __SANITIZE_THREAD__
-extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
-extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
-#endif
+#include "base/optimistic_read.h"
 
 namespace flatlog {
 namespace {
 
 // Entries are evicted in steps of this fraction of the ring, so that most appends skip the search.
 constexpr std::size_t kEvictionStepCount = 256;
-
-// Copies bytes that the owner may be overwriting. The caller discards the copy if it did, so ThreadSanitizer is
-// told to ignore the reads. A suppression would make it search its history for each overwritten address.
-void copy_optimistically(std::byte* output, const std::byte* input, std::size_t size_bytes) {
-#ifdef __SANITIZE_THREAD__
-  AnnotateIgnoreReadsBegin(__FILE__, __LINE__);
-#endif
-  std::memcpy(output, input, size_bytes);
-#ifdef __SANITIZE_THREAD__
-  AnnotateIgnoreReadsEnd(__FILE__, __LINE__);
-#endif
-}
 
 }  // namespace
 
@@ -74,6 +58,7 @@ void EntryRing::prefetch_entries(Index first_index, std::size_t entry_count) con
 }
 
 Index EntryRing::find_last_fitting(Index first_index, Index last_index, std::size_t size_bytes) const {
+  if ((last_index + 1 - first_index) * kMaxEntryBytes <= size_bytes) return last_index;
   const std::uint64_t start_position = get_position(first_index);
   const auto fits = [&](Index index) { return get_position(index + 1) - start_position <= size_bytes; };
   if (fits(last_index)) return last_index;
@@ -114,6 +99,7 @@ void EntryRing::reset_entries(const EntryId& base_id) {
 
 void EntryRing::start_generation() {
   publish_entries();
+  published_id_ = last_id_;  // A reset may have kept the index.
   generation_.fetch_add(1, std::memory_order_release);
   std::atomic_thread_fence(std::memory_order_release);
 }

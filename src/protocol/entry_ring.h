@@ -80,7 +80,9 @@ class EntryRing {
 
   // Makes the appended entries visible to other threads.
   void publish_entries() {
-    if (get_published_index() != last_id_.index) published_index_.store(last_id_.index, std::memory_order_release);
+    if (published_id_.index == last_id_.index) return;
+    published_id_ = last_id_;
+    published_index_.store(last_id_.index, std::memory_order_release);
   }
 
   // Removes the entries above `last_index`, none of which is released.
@@ -115,6 +117,7 @@ class EntryRing {
 
   alignas(kCacheLineBytes) EntryId base_id_;  // The entry before first_index_.
   EntryId last_id_;
+  EntryId published_id_;  // A copy, because the cache lines that other threads read move to their cores.
   Index released_index_ = 0;
   std::uint64_t first_position_ = 0;
   std::uint64_t end_position_ = 0;
@@ -124,6 +127,7 @@ class EntryRing {
 inline EntryId EntryRing::get_entry_id(Index index) const {
   CHECK(index >= base_id_.index && index <= last_id_.index);
   if (index == last_id_.index) return last_id_;
+  if (index == published_id_.index) return published_id_;
   if (index == base_id_.index) return base_id_;
   return get_entry(index).get_id();
 }

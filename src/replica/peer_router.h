@@ -26,7 +26,9 @@ class PeerRouter {
   std::size_t publish_frames(Raft& raft, const Membership& membership);
 
   // Any thread.
-  [[nodiscard]] bool has_frames() const { return RecordQueue::prefetch_queues(inbound_queues_); }
+  [[nodiscard]] bool has_frames() const {
+    return RecordQueue::preload_queues<InboundRecord>(inbound_queues_, load_optimistically<ReplicaId>);
+  }
 
  private:
   void update_targets(const PeerTable& peers, const Membership& membership);

@@ -59,10 +59,18 @@ Nanoseconds get_pause_end_ns(Nanoseconds poll_start_ns, Nanoseconds poll_end_ns)
   return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 3 / 2, kMaxPollPauseNs);
 }
 
-// Leaves the cache line shared with its readers if the value is unchanged.
+// Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first one needs.
+bool preload_requests(const ClientQueues& clients, const SessionTable& sessions) {
+  return RecordQueue::preload_queues<Requester>(clients.requests, [&](const std::byte* requester) {
+    sessions.preload_window_slot(load_optimistically<SessionId>(requester + offsetof(Requester, session_id)),
+                                 load_optimistically<Sequence>(requester + offsetof(Requester, sequence)));
+  });
+}
+
+// Leaves the cache line shared with its readers if the value is unchanged. Loading `variable` would be a cache miss.
 template <typename T>
-bool store_if_changed(std::atomic<T>& variable, T value) {
-  if (variable.load(std::memory_order_relaxed) == value) return false;
+bool publish_if_changed(std::atomic<T>& variable, T& published_value, T value) {
+  if (std::exchange(published_value, value) == value) return false;
   variable.store(value, std::memory_order_release);
   return true;
 }
@@ -165,10 +173,10 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
   if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
-  // No test is skipped, so that the cache misses of the next poll start before it takes the lock.
+  // No test is skipped, so that the cache misses of the next poll happen before it takes the lock.
   const bool has_frames = parts_.peers.has_frames();
-  const bool has_requests = RecordQueue::prefetch_queues(parts_.clients.requests);
-  return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
+  const bool has_requests = preload_requests(parts_.clients, parts_.state.get_sessions());
+  return (writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed)) || has_frames ||
          has_requests || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
 }
 
@@ -212,7 +220,7 @@ void Sequencer::track_leadership() {
 
 std::size_t Sequencer::receive_fetched_entries() {
   FetchChannel& fetch = parts_.fetch;
-  store_if_changed(fetch.is_fetch_needed, raft_.is_fetch_needed());
+  publish_if_changed(fetch.is_fetch_needed, published_.is_fetch_needed, raft_.is_fetch_needed());
   const Bytes record = fetch.entries.peek_record();
   if (record.empty()) return 0;
   const InputStatus status = raft_.handle_committed_entries(load_struct<Term>(record), record.subspan(sizeof(Term)));
@@ -281,8 +289,9 @@ void Sequencer::prefetch_entries() {
 
 void Sequencer::publish_log() {
   parts_.ring.publish_entries();
-  store_if_changed(parts_.published.term, raft_.get_saved_state().term);
-  if (store_if_changed(parts_.published.commit_index, log_.get_commit_index()) && is_observer_) {
+  publish_if_changed(parts_.published.term, published_.term, raft_.get_saved_state().term);
+  if (publish_if_changed(parts_.published.commit_index, published_.commit_index, log_.get_commit_index()) &&
+      is_observer_) {
     parts_.published.commit_signal.notify_waiter();
   }
 }

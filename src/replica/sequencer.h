@@ -88,6 +88,11 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Index applied_index_ = 0;
   Index prefetched_index_ = 0;
   Term leader_term_ = 0;  // 0 unless this replica leads.
+  struct {
+    Term term = 0;
+    Index commit_index = 0;
+    bool is_fetch_needed = false;
+  } published_;
   LeaderNotice notice_;
   std::uint64_t notice_membership_version_ = 0;
   ReplicaStatus status_;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/arena.h"
+#include "base/optimistic_read.h"
 #include "base/prefetch.h"
 #include "flatlog/state_machine.h"
 #include "protocol/entry.h"
@@ -83,6 +84,18 @@ class SessionTable {
   void prefetch_window_slot(SessionId id, Sequence sequence) const {
     const Session* session = find_session(id);
     if (session != nullptr) prefetch_for_write(&get_window_slot(*session, sequence));
+  }
+
+  // Any thread. Loads the session and the window slot of `sequence` into the cache, whether or not `id` exists.
+  void preload_window_slot(SessionId id, Sequence sequence) const {
+    const std::size_t slot_index = get_slot_index(id);
+    if (slot_index >= sessions_.size()) return;
+    prefetch_for_read(&page_tables_[slot_index]);
+    const auto window_size = load_optimistically<std::uint64_t>(&sessions_[slot_index].replicated.window_size);
+    const std::size_t position = sequence & (window_size - 1) & (kMaxWindowSize - 1);
+    const std::size_t page = load_optimistically<std::uint32_t>(&page_tables_[slot_index][position / kPageSlotCount]);
+    const std::size_t index = page * kPageSlotCount + position % kPageSlotCount;
+    if (index < window_slots_.size()) load_optimistically<Index>(&window_slots_[index]);
   }
 
   // All table slots, free ones included.
