@@ -137,6 +137,7 @@ void Sequencer::replay_entry(const Entry& entry) {
 }
 
 std::size_t Sequencer::poll(Nanoseconds now_ns) {
+  const Index previous_last_index = log_.get_last_index();
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
   work_count += parts_.peers.receive_frames(raft_, now_ns);
@@ -152,7 +153,11 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   parts_.fetch.entries.release_records();
 
   std::size_t query_count = 0;
-  if (!is_installing_) {
+  // A follower's thread also runs the log writer, so it lets the write of new entries start first.
+  const bool yields_to_writer = leader_term_ == 0 && log_.get_last_index() > previous_last_index &&
+                                log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
+  const bool applies_entries = !is_installing_ && !yields_to_writer;
+  if (applies_entries) {
     work_count += apply_entries();
     auditor_.check_applied_entries();
     query_count = replies_.complete_queries();
@@ -160,7 +165,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   replies_.publish_replies();
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.
-  if (!is_installing_ && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
+  if (applies_entries && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
   work_count += synchronize_hard_state();
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
