@@ -18,6 +18,8 @@ constexpr int kMaxDialIntervalFactor = 10;
 // intervals, and from then on once per kIdleReadIntervalNs.
 constexpr int kActiveHeartbeatCount = 4;
 constexpr Nanoseconds kIdleReadIntervalNs = 100 * kMicrosecond;
+// While entries commit, no election is near, and these reads would delay the leader's frames.
+constexpr Nanoseconds kLoadedIdleReadIntervalNs = 500 * kMicrosecond;
 // After this many successive frames in datagrams, the connection is read only once per interval, or when a datagram
 // waits for it.
 constexpr std::uint64_t kMinDatagramRunLength = 16;
@@ -123,7 +125,9 @@ std::size_t PeerAgent::read_due_streams() {
         stream->active_until_ns = now_ns_ + kActiveHeartbeatCount * replica_.config.heartbeat_interval_ns;
         ++work_count;
       } else if (now_ns_ >= stream->active_until_ns) {
-        stream->next_read_ns = now_ns_ + kIdleReadIntervalNs;
+        const Index commit_index = replica_.published.commit_index.load(std::memory_order_relaxed);
+        const bool is_committing = std::exchange(stream->read_commit_index, commit_index) != commit_index;
+        stream->next_read_ns = now_ns_ + (is_committing ? kLoadedIdleReadIntervalNs : kIdleReadIntervalNs);
       }
     }
   }
@@ -309,6 +313,8 @@ bool PeerAgent::deliver_datagram_frames(const Link& link, Stream& stream, std::s
     path.pop_frame(frame);
     ++stream.datagram_run_length;
     inbound_.publish_records();
+    // Unless the connection's bytes wait for it, a further packet is read after the next send.
+    if (stream.input_size_bytes == 0) stream.may_have_datagrams = false;
   }
   stream.may_have_datagrams = path.has_packet();
   return true;

@@ -48,6 +48,7 @@ class PeerAgent final : public Agent {
     bool may_have_datagrams = false;      // That were sent before the bytes in `input`.
     Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
     Nanoseconds next_read_ns = 0;         // Without a Poller.
+    Index read_commit_index = 0;          // At the last read of an idle stream.
     Nanoseconds active_until_ns = 0;
     Nanoseconds next_connection_read_ns = 0;
     std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
