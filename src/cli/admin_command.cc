@@ -4,149 +4,15 @@
 #include <cerrno>
 #include <map>
 
-#include "base/check.h"
-#include "cli/built_in_types.h"
+#include "cli/admin_session.h"
 #include "cli/certificate_commands.h"
-#include "cli/cluster_connection.h"
 #include "cli/commands.h"
-#include "cli/common_options.h"
+#include "cli/member_commands.h"
 
 namespace flatlog {
 namespace {
 
 constexpr std::uint32_t kMillion = 1'000'000;
-
-// The state of one subcommand that talks to the cluster.
-class AdminSession {
- public:
-  explicit AdminSession(const RequestArguments& arguments)
-      : arguments_(arguments),
-        config_(load_checked_config(arguments.config_path)),
-        connection_(config_, arguments.certificate_name, Channel::kAdmin) {}
-
-  [[nodiscard]] const Config& get_config() const { return config_; }
-
-  // Throws Error unless the reply is kOk.
-  LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
-    const LeaderReply reply =
-        connection_.get_client().send_to_leader(type, view_bytes(payload), arguments_.get_timeout_ns());
-    if (reply.status != Status::kOk) fail_request(reply.status, reply.reason);
-    return reply;
-  }
-
-  // Returns the nodes that accepted the request. Throws Error if one refuses it, or none answers.
-  std::vector<ReplicaId> send_to_nodes(std::span<const ReplicaId> ids, RequestType type,
-                                       const FixedLayout auto& payload) {
-    const auto replies =
-        connection_.get_client().send_to_nodes(ids, type, view_bytes(payload), arguments_.get_timeout_ns());
-    std::vector<ReplicaId> accepted_ids;
-    for (const NodeReply& reply : replies) {
-      if (reply.reachability != Reachability::kAnswered) continue;
-      if (!reply.is_ok()) fail_request(reply.header.status, reply.header.reason);
-      accepted_ids.push_back(reply.id);
-    }
-    if (accepted_ids.empty()) throw_error("no replica answers ({}); see `flatlog status`", replies.front().error);
-    return accepted_ids;
-  }
-
-  // Throws Error, naming `event`, after the timeout.
-  NodeStatuses wait_until(std::string_view event, const std::function<bool(const NodeStatuses&)>& is_done) {
-    NodeStatuses nodes = connection_.wait_for_statuses(arguments_.get_timeout_ns(), is_done);
-    if (!is_done(nodes)) {
-      throw_error("timeout after {} ms while waiting for {}; see `flatlog status`, or raise --timeout-ms",
-                  arguments_.timeout_ms, event);
-    }
-    return nodes;
-  }
-
-  StatusDetails fetch_details(NodeStatus& node) {
-    connection_.get_client().fetch_details(std::span(&node, 1), arguments_.get_timeout_ns());
-    if (!node.details) throw_error("node {} has stopped answering; see `flatlog status`", node.id);
-    return *node.details;
-  }
-
-  void print_result(const Json& fields, const std::string& text) const {
-    Json report = {{"status", get_name(Status::kOk)}};
-    report.update(fields);
-    if (arguments_.is_json) {
-      print_json(report);
-    } else {
-      fmt::print("{}\n", text);
-    }
-  }
-
- private:
-  [[noreturn]] void fail_request(Status status, Reason reason) const {
-    if (arguments_.is_json) print_json({{"status", get_name(status)}, {"reason", get_name(reason)}});
-    throw Error(explain_refusal(status, reason));
-  }
-
-  RequestArguments arguments_;
-  Config config_;
-  ClusterConnection connection_;
-};
-
-CLI::App* add_admin_subcommand(CLI::App& admin, const std::string& name, const std::string& description,
-                               std::function<void(AdminSession&)> run_subcommand, std::uint32_t timeout_ms = 10'000) {
-  auto arguments =
-      std::make_shared<RequestArguments>(RequestArguments{.timeout_ms = timeout_ms, .certificate_name = "admin"});
-  CLI::App* command = admin.add_subcommand(name, description);
-  add_request_options(*command, *arguments);
-  return command->callback([arguments, run_subcommand = std::move(run_subcommand)] {
-    AdminSession session(*arguments);
-    run_subcommand(session);
-  });
-}
-
-void transfer_leadership(AdminSession& session, ReplicaId target_id) {
-  const ReplicaId previous_id =
-      session.send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id}).leader_id;
-  const ReplicaId leader_id = find_serving_leader(session.wait_until("the new leader", [&](const NodeStatuses& nodes) {
-    const ReplicaId id = find_serving_leader(nodes);
-    return target_id != 0 ? id == target_id : id != 0 && id != previous_id;
-  }));
-  session.print_result({{"leader_id", leader_id}}, fmt::format("Replica {} is the leader.", leader_id));
-}
-
-void change_membership(AdminSession& session, RequestType type, const MemberRequest& request,
-                       std::string_view outcome) {
-  const Index index = session.send_to_leader(type, request).index;
-  session.print_result({{"replica", request.id}, {"index", index}},
-                       fmt::format("Replica {} is {}.", request.id, outcome));
-}
-
-void add_learner(AdminSession& session, ReplicaId id) {
-  const NodeConfig& node = session.get_config().get_node(id);
-  if (node.is_observer || node.is_founding_member) {
-    throw_error(
-        "node {} is an observer or a founding member; a new member needs a [[replica]] table with a new id and "
-        "founding_member = false",
-        id);
-  }
-  change_membership(session, RequestType::kAddLearner, {id, node.address}, "a learner; promote it once it is verified");
-}
-
-void promote_learner(AdminSession& session, ReplicaId id) {
-  change_membership(session, RequestType::kPromoteLearner, {id}, "a voter");
-}
-
-void remove_member(AdminSession& session, ReplicaId id) {
-  change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
-}
-
-void add_member_subcommands(CLI::App& admin) {
-  const auto add_subcommand = [&](const std::string& name, const std::string& description,
-                                  void (*run_subcommand)(AdminSession&, ReplicaId)) {
-    auto id = std::make_shared<ReplicaId>();
-    CLI::App* command =
-        add_admin_subcommand(admin, name, description, [=](AdminSession& session) { run_subcommand(session, *id); });
-    return add_replica_option(*command, *id, "The replica");
-  };
-  add_subcommand("transfer-leadership", "Hand leadership to --replica, or to the best follower", transfer_leadership);
-  add_subcommand("add-learner", "Add a configured replica as a non-voting member", add_learner)->required();
-  add_subcommand("promote", "Make a verified learner a voter", promote_learner)->required();
-  add_subcommand("remove", "Remove a voter or learner", remove_member)->required();
-}
 
 void add_bare_majority_subcommand(CLI::App& admin) {
   auto duration_ms = std::make_shared<std::uint32_t>(60'000);

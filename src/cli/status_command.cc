@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
+#include "cli/status_details_json.h"
 #include "cli/status_health.h"
 #include "config/config_keys.h"
 

@@ -25,6 +25,19 @@ TEST(AdministrationTest, LeadershipMovesToTheRequestedReplica) {
   EXPECT_THAT(cluster.run_command({"admin", "transfer-leadership", "--replica", "9"}), FailsWith("unknown_replica"));
 }
 
+TEST(AdministrationTest, AbandonedTransferIsRepeated) {
+  TestCluster cluster({.overrides = {"fault_injection=true", "disk_stall_timeout_ms=60000"}});
+  const ReplicaId leader_id = cluster.start_cluster();
+  const std::string target_id = std::to_string(cluster.find_follower());
+  // The target stores the deposit only after the first attempt has timed out.
+  const Nanoseconds delay_ns = 3 * cluster.get_nodes().get_config().election_timeout_ns;
+  cluster.run_request(
+      {"admin", "inject-fault", "--replica", target_id, "--disk-delay-us", std::to_string(delay_ns / kMicrosecond)});
+  cluster.deposit_amount(1, 1);
+  cluster.run_request({"admin", "inject-fault", "--replica", target_id});
+  EXPECT_NE(cluster.run_request({"admin", "transfer-leadership", "--replica", target_id}).at("leader_id"), leader_id);
+}
+
 TEST(AdministrationTest, LeaderTransfersOnSigtermAndNoCommandFails) {
   TestCluster cluster;
   const ReplicaId leader_id = cluster.start_cluster();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/status_details_json.h"
 #include "flatlog/ledger.h"
 
 namespace flatlog {

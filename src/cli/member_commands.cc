@@ -1,0 +1,71 @@
+#include "cli/member_commands.h"
+
+#include "cli/admin_session.h"
+
+namespace flatlog {
+namespace {
+
+// Each attempt stops admission for up to one election timeout.
+constexpr int kMaxTransferAttemptCount = 5;
+
+void transfer_leadership(AdminSession& session, ReplicaId target_id) {
+  const ReplicaId previous_id =
+      session.send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id}).leader_id;
+  const auto has_new_leader = [&](const NodeStatuses& nodes) {
+    const ReplicaId id = find_serving_leader(nodes);
+    return target_id != 0 ? id == target_id : id != 0 && id != previous_id;
+  };
+  // A leader that serves again has abandoned the transfer, which one TCP retransmission timeout can cause.
+  const Nanoseconds attempt_ns = 3 * session.get_config().election_timeout_ns;
+  for (int count = 1; count < kMaxTransferAttemptCount && count * attempt_ns < session.get_timeout_ns(); ++count) {
+    const NodeStatuses nodes = session.poll_statuses(attempt_ns, has_new_leader);
+    if (has_new_leader(nodes) || find_serving_leader(nodes) != previous_id) break;
+    session.send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id});
+  }
+  const ReplicaId leader_id = find_serving_leader(session.wait_until("the new leader", has_new_leader));
+  session.print_result({{"leader_id", leader_id}}, fmt::format("Replica {} is the leader.", leader_id));
+}
+
+void change_membership(AdminSession& session, RequestType type, const MemberRequest& request,
+                       std::string_view outcome) {
+  const Index index = session.send_to_leader(type, request).index;
+  session.print_result({{"replica", request.id}, {"index", index}},
+                       fmt::format("Replica {} is {}.", request.id, outcome));
+}
+
+void add_learner(AdminSession& session, ReplicaId id) {
+  const NodeConfig& node = session.get_config().get_node(id);
+  if (node.is_observer || node.is_founding_member) {
+    throw_error(
+        "node {} is an observer or a founding member; a new member needs a [[replica]] table with a new id and "
+        "founding_member = false",
+        id);
+  }
+  change_membership(session, RequestType::kAddLearner, {id, node.address}, "a learner; promote it once it is verified");
+}
+
+void promote_learner(AdminSession& session, ReplicaId id) {
+  change_membership(session, RequestType::kPromoteLearner, {id}, "a voter");
+}
+
+void remove_member(AdminSession& session, ReplicaId id) {
+  change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
+}
+
+}  // namespace
+
+void add_member_subcommands(CLI::App& admin) {
+  const auto add_subcommand = [&](const std::string& name, const std::string& description,
+                                  void (*run_subcommand)(AdminSession&, ReplicaId)) {
+    auto id = std::make_shared<ReplicaId>();
+    CLI::App* command =
+        add_admin_subcommand(admin, name, description, [=](AdminSession& session) { run_subcommand(session, *id); });
+    return add_replica_option(*command, *id, "The replica");
+  };
+  add_subcommand("transfer-leadership", "Hand leadership to --replica, or to the best follower", transfer_leadership);
+  add_subcommand("add-learner", "Add a configured replica as a non-voting member", add_learner)->required();
+  add_subcommand("promote", "Make a verified learner a voter", promote_learner)->required();
+  add_subcommand("remove", "Remove a voter or learner", remove_member)->required();
+}
+
+}  // namespace flatlog
