@@ -26,7 +26,10 @@ void LinuxConnection::release_connection() {
 
 void LinuxConnection::set_info(const ConnectionInfo& info) {
   info_ = info;
-  if (info.channel == Channel::kPeer) datagram_socket_ = UdpSockets::connect_beside(socket_.get());
+  if (info.channel == Channel::kPeer) {
+    shorten_retransmission_timeout(socket_.get());
+    datagram_socket_ = UdpSockets::connect_beside(socket_.get());
+  }
   if (info.channel != Channel::kClient) return;
   enable_receive_timestamps(socket_.get());
   // If the connection has been reset meanwhile, no datagram channel is opened on it.

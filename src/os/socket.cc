@@ -102,6 +102,12 @@ FileDescriptor create_socket(int family) {
 
 void allow_stalled_reader(int socket) { set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0); }
 
+void shorten_retransmission_timeout(int socket) {
+  constexpr int kMinTimeoutOption = 45;  // TCP_RTO_MIN_US.
+  constexpr int kMinTimeoutUs = 12'000;  // Rounds up to the required two timer ticks at every CONFIG_HZ.
+  setsockopt(socket, IPPROTO_TCP, kMinTimeoutOption, &kMinTimeoutUs, sizeof(kMinTimeoutUs));
+}
+
 FileDescriptor bind_socket(const Address& address) {
   FileDescriptor socket;
   const auto bind_host = [&](std::string_view host) {

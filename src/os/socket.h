@@ -48,6 +48,10 @@ FileDescriptor create_socket(int family);
 // resets it, and drops the output that is still buffered.
 void allow_stalled_reader(int socket);
 
+// Lowers TCP's minimum retransmission timeout from 200 ms, which exceeds the election timeout. Needs Linux 6.15, and
+// otherwise has no effect. Only for a connection whose remote side does not delay acknowledgements to await a reply.
+void shorten_retransmission_timeout(int socket);
+
 // Returns 0 if the socket is connected, else the errno of its failed connect.
 int get_connect_error(int socket);
 

@@ -92,7 +92,8 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     for (Stream* stream : {&link.dialed, &link.accepted}) {
       const std::size_t send_count = send_frames(link, *stream->queue, select_connected_stream(link, *stream));
       work_count += send_count;
-      if (now_ns < stream->active_until_ns) stream->datagrams->send_due_ping(now_ns);
+      if (now_ns < stream->active_until_ns || stream->datagrams->has_unsent_copies())
+        stream->datagrams->send_due_ping(now_ns);
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
       // A send takes microseconds, so acknowledgements that arrived meanwhile do not wait for the next one.
       if (send_count > 0 && poller_ == nullptr) work_count += read_due_streams();
@@ -247,6 +248,7 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
   }
   const TransferResult result = stream.connection->write_bytes(stream.unsent);
   stream.unsent = stream.unsent.subspan(result.size_bytes);
+  if (!stream.unsent.empty() && faults_.is_partitioned == 0) stream.datagrams->repeat_copies(now_ns_);
   if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
   if (result.is_closed) handle_remote_close(link, stream);
   return work_count + (result.size_bytes > 0 ? 1 : 0);

@@ -16,6 +16,9 @@ constexpr std::uint64_t kPeriodPacketCount = 256;
 constexpr Nanoseconds kMinSuspensionNs = 200 * kMillisecond;
 constexpr Nanoseconds kMaxSuspensionNs = 16 * kMinSuspensionNs;
 constexpr int kSuspensionFactor = 4;
+// Covers two successive TCP retransmission timeouts, and bounds how long repeated heartbeats delay an election.
+constexpr Nanoseconds kCopyLifetimeNs = 700 * kMillisecond;
+static_assert(ControlFrameCopies::kTypeCount * ControlFrameCopies::kMaxFrameBytes <= kMaxPacketBodyBytes);
 
 }  // namespace
 
@@ -52,8 +55,15 @@ bool PeerDatagramPath::try_send_frames(Bytes frames, Nanoseconds now_ns) {
     send_packets(now_ns);
   } else {
     state_.sent_stream_bytes += frames.size();
+    if (state_.socket != nullptr) record_copies(frames, now_ns);
   }
   return fits;
+}
+
+void PeerDatagramPath::record_copies(Bytes frames, Nanoseconds now_ns) {
+  if (!std::exchange(state_.has_unsent_copies, true)) copies_.clear_frames();
+  while (!frames.empty()) copies_.record_frame(take_packet_frame(frames, sizeof(PeerHeader), kMaxPeerFrameBytes));
+  state_.copy_expiry_ns = now_ns + kCopyLifetimeNs;
 }
 
 MutableBytes PeerDatagramPath::reserve_body(std::size_t size_bytes) {
@@ -102,7 +112,8 @@ void PeerDatagramPath::send_due_ping(Nanoseconds now_ns) {
   if (state_.socket == nullptr || now_ns < state_.next_ping_ns) return;
   packet_count_ = 1;
   body_sizes_[0] = max_body_bytes_;
-  std::ranges::fill(get_packet_body(output_[0]).first(max_body_bytes_), std::byte{0});
+  const MutableBytes body = get_packet_body(output_[0]).first(max_body_bytes_);
+  std::ranges::fill(state_.has_unsent_copies ? copies_.write_frames(body) : body, std::byte{0});
   send_packets(now_ns);
 }
 
@@ -118,6 +129,7 @@ void PeerDatagramPath::send_packets(Nanoseconds now_ns) {
   }
   state_.socket->send_datagrams(0, std::span(datagrams).first(packet_count_));
   state_.next_ping_ns = now_ns + heartbeat_interval_ns_;
+  state_.has_unsent_copies = false;
 }
 
 // ---- Receiving ----

@@ -6,6 +6,7 @@
 #include "io/network.h"
 #include "io/packet.h"
 #include "protocol/peer_messages.h"
+#include "replica/control_frame_copies.h"
 
 namespace flatlog {
 
@@ -23,8 +24,12 @@ class PeerDatagramPath {
 
   // Returns false, having sent nothing, if the caller must write the frames to the connection instead.
   bool try_send_frames(Bytes frames, Nanoseconds now_ns);
-  // Call in each poll while the connection is in use.
+  // Call in each poll while the connection is in use or has_unsent_copies(). A ping carries copies of the control
+  // frames that were left to the connection since the previous packet.
   void send_due_ping(Nanoseconds now_ns);
+  [[nodiscard]] bool has_unsent_copies() const { return state_.has_unsent_copies; }
+  // Call while the connection is full, which holds back newer frames. The next ping repeats the last copies.
+  void repeat_copies(Nanoseconds now_ns) { state_.has_unsent_copies |= now_ns < state_.copy_expiry_ns; }
 
   // Returns the next received frame that was sent before the connection's next unread byte, or an empty span.
   // With `reads_socket`, it looks for a new packet once the last one is finished.
@@ -56,6 +61,8 @@ class PeerDatagramPath {
     std::uint64_t acknowledged_number = 0;
     Nanoseconds usable_until_ns = 0;
     Nanoseconds next_ping_ns = 0;
+    bool has_unsent_copies = false;
+    Nanoseconds copy_expiry_ns = 0;
     Nanoseconds suspension_ns = 0;
     Nanoseconds suspended_until_ns = 0;
     std::uint64_t period_start_number = 0;  // Of the acknowledged packets whose losses are being counted.
@@ -71,6 +78,7 @@ class PeerDatagramPath {
   };
 
   [[nodiscard]] bool is_usable(Nanoseconds now_ns) const;
+  void record_copies(Bytes frames, Nanoseconds now_ns);
   // Each returns false if the frame does not fit in the batch.
   bool pack_frame(Bytes frame);
   bool pack_append_request(Bytes frame);
@@ -89,6 +97,7 @@ class PeerDatagramPath {
   std::array<std::size_t, kMaxPacketsPerBatch> body_sizes_{};
   std::size_t packet_count_ = 0;
   State state_;
+  ControlFrameCopies copies_;
 };
 
 }  // namespace flatlog

@@ -75,6 +75,9 @@ class SimulatedNetwork {
   // Delays everything that `host_id` sends by `delay_ns` more.
   void set_host_delay(HostId host_id, Nanoseconds delay_ns) { host_delays_ns_[host_id] = delay_ns; }
 
+  // Delays the bytes of all peer connections, as a retransmission timeout does. Datagrams still pass.
+  void stall_peer_connections(Nanoseconds duration_ns) { peer_stall_end_ns_ = scheduler_.get_now_ns() + duration_ns; }
+
   // Closes the host's connections at both ends, and discards the bytes in flight.
   void reset_connections(HostId host_id);
   void reset_random_connection();
@@ -111,6 +114,7 @@ class SimulatedNetwork {
 
   Scheduler& scheduler_;
   NetworkConditions conditions_;
+  Nanoseconds peer_stall_end_ns_ = 0;
   FrameFilter frame_filter_;
   FrameFilter datagram_filter_;
   std::map<HostId, std::function<void()>> preemption_hooks_;

@@ -115,7 +115,8 @@ PacketKeys SimulatedSocket::derive_packet_keys(std::uint64_t channel_id) const {
 void SimulatedSocket::enqueue_segment(Bytes bytes) {
   input_.insert(input_.end(), bytes.begin(), bytes.end());
   const Nanoseconds delay_ns = network_.draw_delay_ns() + network_.host_delays_ns_[remote_host_id_];
-  segments_.push_back({network_.scheduler_.get_now_ns() + delay_ns, bytes.size()});
+  const Nanoseconds stall_end_ns = info_.channel == Channel::kPeer ? network_.peer_stall_end_ns_ : 0;
+  segments_.push_back({std::max(network_.scheduler_.get_now_ns(), stall_end_ns) + delay_ns, bytes.size()});
   if (segments_.size() == 1) delivery_timer_.schedule_at(segments_.front().arrival_ns);
 }
 

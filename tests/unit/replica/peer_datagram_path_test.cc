@@ -148,6 +148,27 @@ TEST_F(PeerDatagramPathTest, PacketWaitsForEarlierBytesOfTheConnectionUntilATime
   EXPECT_THAT(take_frames(follower_), ElementsAre(create_frame(2), create_frame(3)));
 }
 
+TEST_F(PeerDatagramPathTest, PingCarriesTheLatestControlFramesOfTheConnection) {
+  const Frame request = create_append_request(2, 100);
+  for (const Frame& frame : {create_frame(1), request, create_frame(2)}) {
+    ASSERT_FALSE(try_send(frame));
+    follower_.path.record_connection_frame(frame);
+  }
+  const auto receive_ping = [&](Nanoseconds delay_ns, bool is_connection_full) {
+    now_ns_ += delay_ns;
+    if (is_connection_full) leader_.path.repeat_copies(now_ns_);
+    leader_.path.send_due_ping(now_ns_);
+    return deliver_to_follower();
+  };
+  Frame heartbeat(sizeof(AppendRequest));
+  store_struct(heartbeat,
+               AppendRequest{{make_frame_header(PeerMessageType::kAppendRequest, heartbeat.size())}, {}, 99});
+  EXPECT_THAT(receive_ping(0, false), ElementsAre(heartbeat, create_frame(2)));
+  EXPECT_THAT(receive_ping(kHeartbeatIntervalNs, false), IsEmpty());
+  EXPECT_THAT(receive_ping(kHeartbeatIntervalNs, true), ElementsAre(heartbeat, create_frame(2)));
+  EXPECT_THAT(receive_ping(kSecond, true), IsEmpty());
+}
+
 TEST_F(PeerDatagramPathTest, RepeatedOvertakenForgedAndReflectedPacketsAreIgnored) {
   exchange_pings();
   ASSERT_TRUE(try_send(create_frame(1)) && try_send(create_frame(2)) && try_send(create_frame(3)));
