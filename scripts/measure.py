@@ -44,16 +44,22 @@ def format_report(report: Report) -> str:
         text += (
             f"\n  {fault['kind']} {fault['target']} {format_latency(fault['client_us'])}"
             f" gap {fault['max_commit_gap_ms']:.1f} recovery {fault['recovery_ms']}"
+            f" p99.9-ratio {fault['client_us']['p999'] / max(report['outside_faults']['client_us']['p999'], 1):.2f}"
         )
     if len(report["phases"]) > 1:
         for phase in report["phases"]:
             text += (
                 f"\n  phase {format_latency(phase['client_us'])} rate {phase['achieved_rate']:.0f}"
                 f" miss {phase['miss_count']} busy {format_latency(phase['busy_us'])}"
+                f" server-busy {phase['server_busy_count']}"
+                f" all-busy {format_latency(phase.get('all_busy_us', phase['busy_us']))}"
             )
             others = phase.get("not_reconnecting", phase)
             if others["request_count"] < phase["request_count"]:
                 text += f" not-reconnecting {format_latency(others['client_us'])}"
+            for second in report["seconds"]:
+                if phase["start_s"] > 0 and second["start_s"] == phase["start_s"] + 1:
+                    text += f" after-1-s p99 {second['client_us']['p99']:.0f} miss {second['miss_count']}"
     return text
 
 
@@ -76,6 +82,8 @@ def run_case(case: str, options: argparse.Namespace) -> subprocess.CompletedProc
     text = (WORKLOAD_DIRECTORY / f"{workload_name}.toml").read_text(encoding="utf-8")
     if options.duration_s is not None:
         text = re.sub(r"(?m)^duration_s = .*", f"duration_s = {options.duration_s}", text)
+    if options.rate is not None:
+        text = re.sub(r"(?m)^rate = .*", f"rate = {options.rate}", text)
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         workload_path = Path(directory) / "workload.toml"
         workload_path.write_text(text, encoding="utf-8")
@@ -91,6 +99,7 @@ def main() -> int:
     parser.add_argument("cases", nargs="+", metavar="CASE")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--duration-s", type=int, help="replaces the duration of every phase")
+    parser.add_argument("--rate", type=int, help="replaces the rate of every phase")
     parser.add_argument("--executable", default="build/release/flatlog")
     parser.add_argument("--directory", default="/var/tmp", help="a directory on the disk to measure")
     parser.add_argument("--report-directory", type=Path, help="keeps each run's JSON report")

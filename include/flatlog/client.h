@@ -59,7 +59,7 @@ struct RequestOptions {
 
 struct SubmitResult {
   // kOk: exactly one Completion follows. Otherwise none does, and nothing was sent: kBusy with
-  // kWindowFull or kQueueFull (the pool), or kInvalidRequest with kCommandTooLarge.
+  // kWindowFull or kQueueFull (the pool, or an overloaded leader), or kInvalidRequest with kCommandTooLarge.
   Status status = Status::kOk;
   Reason reason = Reason::kNone;
   Sequence sequence = 0;

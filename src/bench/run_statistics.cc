@@ -64,6 +64,7 @@ void RequestStatistics::record_sample(const Sample& sample) {
   ++miss_counts[{sample.status, sample.reason}];
   if (sample.status != Status::kBusy) return;
   ++busy_count;
+  all_busy.record_duration(sample.finish_time_ns - sample.send_time_ns);
   if (sample.read_time_ns != 0) busy.record_duration(sample.finish_time_ns - sample.send_time_ns);
 }
 
@@ -72,6 +73,7 @@ void RequestStatistics::merge_statistics(const RequestStatistics& other) {
   wire.merge_histogram(other.wire);
   commit.merge_histogram(other.commit);
   busy.merge_histogram(other.busy);
+  all_busy.merge_histogram(other.all_busy);
   generator_lag.merge_histogram(other.generator_lag);
   declined_count += other.declined_count;
   retransmitted_count += other.retransmitted_count;
@@ -96,6 +98,7 @@ Json RequestStatistics::format_report() const {
           {"wire_us", wire.format_percentiles()},
           {"commit_us", commit.format_percentiles()},
           {"busy_us", busy.format_percentiles()},
+          {"all_busy_us", all_busy.format_percentiles()},
           {"generator_lag_us", generator_lag.format_percentiles()}};
 }
 

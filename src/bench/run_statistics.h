@@ -25,6 +25,7 @@ struct RequestStatistics {
   Histogram wire;
   Histogram commit;
   Histogram busy;
+  Histogram all_busy;  // Includes the refusals of the client library.
   Histogram generator_lag;
   std::uint64_t declined_count = 0;
   std::uint64_t retransmitted_count = 0;

@@ -41,6 +41,11 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
   RequestWindow& window = get_window(is_query);
   if (payload.size() > kMaxCommandBytes) return {Status::kInvalidRequest, Reason::kCommandTooLarge};
   if (window.is_full()) return {Status::kBusy, Reason::kWindowFull};
+  // In an overload, the session sends nothing until its datagrams are answered and it can change to the connection.
+  if (overload_limit_.is_active(context_.now_ns) &&
+      (overload_limit_.is_reached() || datagrams_.is_awaiting_replies())) {
+    return {Status::kBusy, Reason::kQueueFull};
+  }
   Request* request = context_.pool.allocate_request(payload);
   if (request == nullptr) return {Status::kBusy, Reason::kQueueFull};
 
@@ -50,6 +55,7 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
   request->completion = {
       .token = options.token, .status = Status::kNotLeader, .is_query = is_query, .sequence = sequence};
   requests_.push_back(*request);
+  overload_limit_.add_request();
   if (first_unsent_ == nullptr) first_unsent_ = request;
   context_.request_timers.schedule_no_later_than(*request, compute_deadline(context_.now_ns, options.timeout_ns));
   return {.sequence = sequence};
@@ -392,6 +398,7 @@ void ClientSession::finish_request(Request& request) {
     completion.status = Status::kOutcomeUnknown;
     completion.reason = Reason::kNone;
   }
+  overload_limit_.finish_request(completion.status, completion.reason, context_.now_ns);
   if (first_unsent_ == &request) first_unsent_ = requests_.get_next(request);
   get_window(completion.is_query).remove_request(completion.sequence);
   context_.request_timers.cancel_timer(request);

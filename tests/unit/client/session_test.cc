@@ -116,6 +116,24 @@ TEST_F(ClientSessionTest, BusyIsFinalAndItsNumberIsNotReused) {
   EXPECT_THAT(log_.commands, ElementsAre("accepted"));
 }
 
+TEST_F(ClientSessionTest, RefusalByAnOverloadedLeaderLimitsTheUnfinishedRequestsUntilTheyFinish) {
+  open_ready_session();
+  script_command(1, {});
+  script_command(1, {Status::kBusy, Reason::kQueueFull});
+  submit_command("unanswered", {.timeout_ns = 10 * kMillisecond});
+  submit_command("refused by the leader");
+  EXPECT_EQ(wait_for_completion().status, Status::kBusy);
+
+  const SubmitResult refused = loop_->submit_command(session_, view_text("refused by the library"));
+  EXPECT_EQ(refused.status, Status::kBusy);
+  EXPECT_EQ(refused.reason, Reason::kQueueFull);
+  EXPECT_EQ(wait_for_completion().status, Status::kOutcomeUnknown);
+  EXPECT_THAT(get_commands(1), SizeIs(2));
+
+  EXPECT_EQ(submit_command("a"), 3);
+  EXPECT_EQ(submit_command("b"), 4);
+}
+
 TEST_F(ClientSessionTest, BusyAfterAnUnknownOutcomeIsRetried) {
   open_ready_session();
   script_command(1, {.status = Status::kOutcomeUnknown, .is_applied = true});
