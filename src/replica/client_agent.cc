@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "protocol/datagram_messages.h"
+#include "replica/snapshot_schedule.h"
 
 namespace flatlog {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 // Reads and sends alternate in small groups, so that neither waits long for the other.
 constexpr std::size_t kMaxReadsPerPoll = 8;
 constexpr std::size_t kMaxSendsPerPoll = 8;
-// In an overload each read also sends its connection's replies, so other sends would only delay the refusals.
+// In an overload a refusal is sent right after its read. Other sends would delay the reads, and gain from batching.
 constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
 // Beyond max_connections, for admin connections and for those that are told why they get no service.
@@ -93,7 +94,10 @@ ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, 
 }
 
 std::size_t ClientAgent::poll(Nanoseconds now_ns) {
-  flow_control_.advance_time(now_ns);
+  if (flow_control_.advance_time(now_ns)) {
+    flow_control_.record_replica_load(shared_.count_datagram_requests(),
+                                      is_log_space_low(replica_.storage.get_statistics()));
+  }
   std::size_t work_count = collect_replies();
   work_count += refresh_notice();
   work_count += send_replies(now_ns);
@@ -194,25 +198,30 @@ std::size_t ClientAgent::refresh_notice() {
 std::size_t ClientAgent::read_requests() {
   std::array<std::uint64_t, kMaxReadsPerPoll> tokens;
   const std::size_t ready_count = poller_->wait_readable(tokens, 0);
+  std::size_t postponed_count = 0;
   for (const std::uint64_t token : std::span(tokens).first(ready_count)) {
     Slot* slot = find_slot(token);
     if (slot == nullptr || slot->is_paused) continue;
+    if (!flow_control_.is_read_due(slot->load)) {
+      ++postponed_count;
+      continue;
+    }
+    const std::size_t unsent_bytes = slot->output.size_bytes;
     read_connection(*slot);
     channel_.requests.publish_records();
     // Refusals do not wait behind the replies of all other connections.
-    if (flow_control_.is_overloaded() && slot->output.size_bytes > 0) send_output(*slot);
+    if (flow_control_.is_overloaded() && slot->output.size_bytes > unsent_bytes) send_output(*slot);
   }
   has_read_backlog_ = ready_count == tokens.size();
-  return ready_count;
+  return ready_count - postponed_count;
 }
 
 void ClientAgent::read_connection(Slot& slot) {
   const MutableBytes partial_frame = partial_frames_[get_index(slot)];
   copy_bytes(input_buffer_, partial_frame.first(slot.partial_size_bytes));
   const MutableBytes free_space = input_buffer_.subspan(slot.partial_size_bytes);
-  const std::size_t allowed_bytes = std::min(free_space.size(), flow_control_.get_allowance_bytes(slot.load));
-  const TransferResult result =
-      slot.connection->read_bytes(free_space.first(std::min(free_space.size(), allowed_bytes + kMaxRequestBytes)));
+  const std::size_t allowed_bytes = std::min(free_space.size(), flow_control_.get_read_size_bytes(slot.load));
+  const TransferResult result = slot.connection->read_bytes(free_space.first(allowed_bytes));
   if (result.is_closed) return close_connection(slot);
   read_time_ns_ = result.arrival_time_ns != 0 ? result.arrival_time_ns : replica_.clock.get_monotonic_ns();
   Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
@@ -224,6 +233,7 @@ void ClientAgent::read_connection(Slot& slot) {
     } else if (next.status == FrameStatus::kIncomplete) {
       copy_bytes(partial_frame, input);
       slot.partial_size_bytes = input.size();
+      flow_control_.record_read(slot.load, result.size_bytes);
       slot.is_paused = flow_control_.must_pause(slot.load);
       if (slot.is_paused) poller_->remove_connection(*slot.connection);
       return;

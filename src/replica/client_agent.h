@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -27,6 +28,7 @@ class ClientAgent final : public Agent {
     const StatusSource& status;
     std::atomic<std::size_t>& admitted_count;  // The client connections that count toward Config::max_connections.
     DatagramChannelTable* datagram_channels = nullptr;  // Has get_slot_count slots for each agent. Null without UDP.
+    std::function<std::uint64_t()> count_datagram_requests = [] { return 0; };
   };
 
   static std::size_t get_slot_count(std::size_t max_connections);

@@ -20,7 +20,8 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
       queues_{.datagram_replies = datagram_replies_,
               .repeat_count = repeat_count_,
               .channel_slot_count = channels_.get_slot_count()} {
-  const ClientAgent::SharedParts shared{status, admitted_connection_count_, sockets_ == nullptr ? nullptr : &channels_};
+  const ClientAgent::SharedParts shared{status, admitted_connection_count_, sockets_ == nullptr ? nullptr : &channels_,
+                                        [this] { return count_requests().datagram_count; }};
   const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
   for (std::uint32_t index = 0; index < worker_count; ++index) {
     client_agents_.push_back(std::make_unique<ClientAgent>(

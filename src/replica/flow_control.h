@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "config/config.h"
+#include "protocol/client_messages.h"
 
 namespace flatlog {
 
@@ -14,10 +15,14 @@ struct ConnectionLoad {
   std::uint32_t request_count = 0;
   std::uint32_t size_bytes = 0;
   std::uint64_t period_number = 0;  // In which it last sent a request.
+  Nanoseconds next_read_ns = 0;
+  Nanoseconds pacing_end_ns = 0;  // Until then, a read takes at most one quantum.
 };
 
 // Divides a client agent's capacity among its connections.
 // - A connection that dominates the agent is paused at its limit, so that it cannot crowd out the others.
+// - While many clients are active, it is also read in small quanta at a limited rate, so that no command waits behind
+//   a large batch. While log space is low, the rate is much lower, and the rest of the log is left to the others.
 // - No other connection is paused. A general overload therefore fills the replica's queues, not the sockets.
 // - Once the backlog is large or a queue is full, every connection is read at once, and what exceeds its fair share is
 //   refused.
@@ -25,15 +30,25 @@ class FlowControl {
  public:
   FlowControl(const Config& config, std::size_t max_request_count)
       : max_in_flight_bytes_(config.max_in_flight_bytes),
+        quantum_bytes_(std::max(config.max_in_flight_bytes / kQuantumDivisor, kMaxRequestBytes)),
         overload_duration_ns_(config.election_timeout_ns),
         max_request_count_(max_request_count) {}
 
-  void advance_time(Nanoseconds now_ns) {
+  // Returns whether a new period has started, for which the caller should call record_replica_load.
+  bool advance_time(Nanoseconds now_ns) {
     now_ns_ = now_ns;
-    if (now_ns < period_end_ns_) return;
+    if (now_ns < period_end_ns_) return false;
     period_end_ns_ = now_ns + kPeriodNs;
     ++period_number_;
     previous_active_count_ = std::exchange(active_count_, 0);
+    return true;
+  }
+
+  // `datagram_request_count` is the replica's total. Each request of the last period counts as one active client.
+  void record_replica_load(std::uint64_t datagram_request_count, bool is_log_space_low) {
+    datagram_client_count_ = datagram_request_count - datagram_request_count_;
+    datagram_request_count_ = datagram_request_count;
+    is_log_space_low_ = is_log_space_low;
   }
 
   [[nodiscard]] bool is_full() const { return request_count_ >= max_request_count_; }
@@ -46,6 +61,23 @@ class FlowControl {
     // A connection at or above its limit is read only because it is not dominant.
     const std::size_t limit_bytes = get_limit_bytes();
     return load.size_bytes < limit_bytes ? limit_bytes - load.size_bytes : is_dominant(load) ? 0 : limit_bytes;
+  }
+  [[nodiscard]] bool is_read_due(const ConnectionLoad& load) const {
+    return now_ns_ >= load.next_read_ns || is_overloaded();
+  }
+  // Returns the maximum size of a connection's next read, which can complete any request.
+  [[nodiscard]] std::size_t get_read_size_bytes(const ConnectionLoad& load) const {
+    if (is_overloaded()) return SIZE_MAX;
+    const std::size_t size_bytes = get_allowance_bytes(load) + kMaxRequestBytes;
+    return now_ns_ < load.pacing_end_ns ? std::min(size_bytes, quantum_bytes_) : size_bytes;
+  }
+  // Call after adding the requests that were read. A dominant connection has a token bucket of one quantum.
+  void record_read(ConnectionLoad& load, std::size_t size_bytes) const {
+    if (is_overloaded() || !is_dominant(load) || count_used_shares() < (is_log_space_low_ ? 2 : kShareCount)) return;
+    const Nanoseconds interval_ns = is_log_space_low_ ? kLowSpaceReadIntervalNs : kReadIntervalNs;
+    const auto cost_ns = interval_ns * static_cast<Nanoseconds>(size_bytes) / static_cast<Nanoseconds>(quantum_bytes_);
+    load.next_read_ns = std::max(load.next_read_ns, now_ns_ - interval_ns) + cost_ns;
+    if (load.next_read_ns > now_ns_) load.pacing_end_ns = load.next_read_ns + kPacingDurationNs;
   }
   [[nodiscard]] bool must_pause(const ConnectionLoad& load) const { return get_allowance_bytes(load) == 0; }
   [[nodiscard]] bool may_resume(const ConnectionLoad& load) const {
@@ -86,6 +118,11 @@ class FlowControl {
   static constexpr std::size_t kShareCount = 12;
   // A connection is dominant if it has more than this fraction of the agent's unanswered requests.
   static constexpr std::size_t kDominanceDivisor = 8;
+  // A paced connection is read once per interval, for this fraction of max_in_flight_bytes. See journal/overload.md.
+  static constexpr std::size_t kQuantumDivisor = 8;
+  static constexpr Nanoseconds kReadIntervalNs = 100 * kMicrosecond;
+  static constexpr Nanoseconds kLowSpaceReadIntervalNs = 2 * kMillisecond;
+  static constexpr Nanoseconds kPacingDurationNs = 2 * kMillisecond;
   // Fractions of max_request_count: where an overload starts, what the connections then divide, and a backlog.
   static constexpr std::size_t kOverloadStartDivisor = 4;
   static constexpr std::size_t kOverloadShareDivisor = 8;
@@ -94,14 +131,16 @@ class FlowControl {
   [[nodiscard]] std::size_t get_active_count() const {
     return std::max({active_count_, previous_active_count_, std::size_t{1}});
   }
-  [[nodiscard]] std::size_t get_limit_bytes() const {
-    return max_in_flight_bytes_ * kShareCount / std::min(get_active_count(), kShareCount);
+  [[nodiscard]] std::size_t count_used_shares() const {
+    return std::min(get_active_count() + datagram_client_count_, kShareCount);
   }
+  [[nodiscard]] std::size_t get_limit_bytes() const { return max_in_flight_bytes_ * kShareCount / count_used_shares(); }
   [[nodiscard]] bool is_dominant(const ConnectionLoad& load) const {
     return load.request_count * kDominanceDivisor > request_count_;
   }
 
   std::size_t max_in_flight_bytes_;
+  std::size_t quantum_bytes_;
   Nanoseconds overload_duration_ns_;
   std::size_t max_request_count_;
   std::size_t request_count_ = 0;
@@ -111,6 +150,9 @@ class FlowControl {
   std::uint64_t period_number_ = 1;
   std::size_t active_count_ = 0;
   std::size_t previous_active_count_ = 0;
+  std::uint64_t datagram_request_count_ = 0;
+  std::size_t datagram_client_count_ = 0;
+  bool is_log_space_low_ = false;
 };
 
 }  // namespace flatlog

@@ -26,6 +26,11 @@ std::uint64_t compute_log_budget_bytes(const StorageStatistics& statistics) {
 
 }  // namespace
 
+bool is_log_space_low(const StorageStatistics& statistics) {
+  const std::uint64_t capacity_bytes = statistics.capacity_bytes;
+  return statistics.free_bytes < get_log_reserve_bytes(capacity_bytes) + (capacity_bytes / kMinHeadroomDivisor / 3);
+}
+
 void SnapshotSchedule::record_log_progress(Nanoseconds now_ns, std::uint64_t written_bytes, bool is_catching_up) {
   if (sample_time_ns_ != 0 && !is_catching_up) {
     // An unfinished interval gives a lower bound, because a burst can fill a small log before it ends.
@@ -83,9 +88,7 @@ void SnapshotPacer::wait_before_write(std::size_t size_bytes) {
 
 // A log that is full, or nearly, grows no further, and must not make the save look early.
 bool SnapshotPacer::is_ahead_of_log() const {
-  const std::uint64_t capacity_bytes = statistics_.capacity_bytes;
-  if (statistics_.free_bytes < get_log_reserve_bytes(capacity_bytes) + (capacity_bytes / kMinHeadroomDivisor / 3))
-    return false;
+  if (is_log_space_low(statistics_)) return false;
   const auto log_bytes = static_cast<double>(statistics_.written_bytes.get() - start_written_bytes_);
   const auto saved_bytes = static_cast<double>(saved_bytes_);
   const double expected_bytes = kSizeGrowthFactor * std::max(static_cast<double>(expected_bytes_), saved_bytes);

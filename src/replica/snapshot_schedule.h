@@ -10,6 +10,9 @@ namespace flatlog {
 // The log space that commands may not use, so that consensus can still append.
 constexpr std::uint64_t get_log_reserve_bytes(std::uint64_t capacity_bytes) { return capacity_bytes / 8; }
 
+// Returns whether the free space is so near the reserve that a snapshot on schedule would have been finished.
+bool is_log_space_low(const StorageStatistics& statistics);
+
 // Starts a snapshot as late as leaves enough log space to finish it at the highest log rate so far.
 class SnapshotSchedule {
  public:

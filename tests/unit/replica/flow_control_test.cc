@@ -11,6 +11,7 @@ class FlowControlTest : public ::testing::Test {
  protected:
   static constexpr std::size_t kMaxRequestCount = 64'000;
   static constexpr std::size_t kRequestBytes = 512;
+  static constexpr std::size_t kSocketBytes = 32 * kKibibyte;
 
   // Offers `request_count` requests as a client agent would, and returns how many were accepted.
   std::size_t offer_requests(ConnectionLoad& load, std::size_t request_count) {
@@ -31,6 +32,26 @@ class FlowControlTest : public ::testing::Test {
 
   void answer_requests(ConnectionLoad& load) {
     while (load.request_count > 0) flow_control_.remove_request(&load);
+  }
+
+  // Reads a connection whose socket is never empty for 100 ms, with immediate replies. Returns the bytes per second.
+  double measure_flood_rate(std::uint64_t datagrams_per_period, bool is_log_space_low) {
+    constexpr Nanoseconds kDurationNs = 100 * kMillisecond;
+    ConnectionLoad& load = loads_[0];
+    std::size_t total_bytes = 0;
+    std::uint64_t datagram_count = 0;
+    for (Nanoseconds now_ns = kSecond; now_ns < kSecond + kDurationNs; now_ns += 10 * kMicrosecond) {
+      if (flow_control_.advance_time(now_ns)) {
+        flow_control_.record_replica_load(datagram_count += datagrams_per_period, is_log_space_low);
+      }
+      if (!flow_control_.is_read_due(load)) continue;
+      const std::size_t size_bytes = std::min(flow_control_.get_read_size_bytes(load), kSocketBytes);
+      offer_requests(load, size_bytes / kRequestBytes);
+      flow_control_.record_read(load, size_bytes);
+      answer_requests(load);
+      total_bytes += size_bytes;
+    }
+    return static_cast<double>(total_bytes) * kSecond / kDurationNs;
   }
 
   Config config_;
@@ -55,6 +76,23 @@ TEST_F(FlowControlTest, OnlyActiveConnectionGetsAllShares) {
   flow_control_.advance_time(2 * kSecond);
   EXPECT_EQ(offer_requests(loads_[0], 10'000), 12 * config_.max_in_flight_bytes / kRequestBytes);
 }
+
+TEST_F(FlowControlTest, DatagramClientsTakeSharesFromTheOnlyConnection) {
+  flow_control_.record_replica_load(3000, false);
+  EXPECT_EQ(offer_requests(loads_[0], 10'000), config_.max_in_flight_bytes / kRequestBytes);
+}
+
+TEST_F(FlowControlTest, FloodIsReadInQuantaWhileManyClientsAreActive) {
+  EXPECT_NEAR(measure_flood_rate(3000, false), 82e6, 1e6);
+  EXPECT_EQ(flow_control_.get_read_size_bytes(loads_[0]), 8 * kKibibyte);
+  EXPECT_TRUE(flow_control_.is_read_due(loads_[1]));
+}
+
+TEST_F(FlowControlTest, FloodLeavesLowLogSpaceToAnyOtherClient) {
+  EXPECT_NEAR(measure_flood_rate(1, true), 4.2e6, 2e5);
+}
+
+TEST_F(FlowControlTest, OnlyClientIsNotPaced) { EXPECT_DOUBLE_EQ(measure_flood_rate(0, true), kSocketBytes * 1e5); }
 
 TEST_F(FlowControlTest, StallOfAllConnectionsPausesAndRefusesNone) {
   offer_on_all_connections(700);
