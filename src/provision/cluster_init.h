@@ -7,11 +7,9 @@
 #include <vector>
 
 #include "config/config.h"
-#include "os/file_descriptor.h"
+#include "provision/port_range.h"
 
 namespace flatlog {
-
-inline constexpr std::size_t kClusterPortCount = 100;
 
 struct ClusterInitOptions {
   std::filesystem::path directory;  // Created if missing.
@@ -31,17 +29,5 @@ struct ClusterInitOptions {
 // Writes the commented cluster.toml, and the CA and certificates if TLS is used, and returns the file's
 // path. Throws Error, before writing anything, if the file exists or an option is invalid.
 std::filesystem::path init_cluster(const ClusterInitOptions& options);
-
-// Returns the lower bound of net.ipv4.ip_local_port_range, or 0 if it is unreadable.
-int read_first_ephemeral_port();
-
-struct PortRange {
-  std::uint16_t base_port = 0;
-  FileDescriptor claim;  // While it is open, claim_port_range returns other ranges in every process.
-};
-
-// Returns kClusterPortCount ports that are free on loopback now. They are below
-// `first_ephemeral_port` if that is at least 10100, so no outgoing connection takes a stopped node's port.
-PortRange claim_port_range(int first_ephemeral_port = read_first_ephemeral_port());
 
 }  // namespace flatlog
