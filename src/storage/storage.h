@@ -85,7 +85,8 @@ struct StorageStatistics {
   // Reads that found the newest snapshot, or an entry above it, corrupt. A newer snapshot repairs both.
   std::atomic<std::uint64_t> corrupt_read_count = 0;
   Counter rollover_count;
-  Counter written_bytes;  // Padding included.
+  // These change with every write, and admission reads the fields above for every group of requests.
+  alignas(kCacheLineBytes) Counter written_bytes;  // Padding included.
   LatencyCounters write_latency;
 };
 
