@@ -46,14 +46,13 @@ Bytes EntryRing::get_entries(Index first_index) const {
   return buffer_.subspan(offset, std::min(contiguous_bytes, end_position_ - position));
 }
 
-void EntryRing::prefetch_entries(Index first_index, std::size_t entry_count) const {
-  const Index end_index = std::min(first_index + entry_count, last_id_.index + 1);
-  for (Index index = first_index; index < end_index; ++index) {
-    const std::size_t offset = get_offset(get_position(index));
-    // Loads, because the processor drops most prefetch instructions of so dense a loop.
-    const volatile std::byte* bytes = &buffer_[offset];
-    [[maybe_unused]] const std::array loaded = {bytes[0], bytes[sizeof(EntryHeader)],
-                                                bytes[sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1]};
+// Loads, because the processor drops most prefetch instructions of so dense a loop.
+void EntryRing::preload_entries(Index first_index, std::size_t entry_count) const {
+  for (Index index = first_index; index < first_index + entry_count; ++index) {
+    const std::byte* bytes = &buffer_[get_offset(get_position(index))];
+    for (const std::size_t offset :
+         {std::size_t{0}, sizeof(EntryHeader), sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1})
+      load_optimistically<std::uint8_t>(bytes + offset);
   }
 }
 

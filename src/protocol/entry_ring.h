@@ -33,6 +33,9 @@ class EntryRing {
   // Copies as many whole, published entries of [first_index, last_index] as fit in `output`.
   [[nodiscard]] Copy copy_entries(Index first_index, Index last_index, MutableBytes output) const;
 
+  // Loads the header and the start of the payload of `entry_count` entries into the cache. They need not exist.
+  void preload_entries(Index first_index, std::size_t entry_count) const;
+
   // ---- Owner ----
 
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
@@ -51,10 +54,7 @@ class EntryRing {
   // span can end within an entry, but not within the first. Precondition: as for get_entry.
   [[nodiscard]] Bytes get_entries(Index first_index) const;
 
-  // Prefetches the header and the start of the payload of up to `entry_count` entries from `first_index`.
-  void prefetch_entries(Index first_index, std::size_t entry_count) const;
-
-  // The same for the entry at `index`, if there is one, without waiting for it.
+  // As preload_entries for the entry at `index`, if there is one, without waiting for it.
   void prefetch_entry(Index index) const {
     if (index > last_id_.index) return;
     const std::byte* start = &buffer_[get_offset(get_position(index))];

@@ -10,6 +10,8 @@ constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
 constexpr Index kMaxPrefetchLead = 128;
 // The dependent misses of one entry cost as much as those of several.
 constexpr Index kMinPrefetchCount = 4;
+// More than an acknowledgement commits at 300,000 commands/s.
+constexpr std::size_t kPreloadedEntryCount = 8;
 // A poll applies this fraction of the committed entries, so that the first replies of a large commit, and a
 // follower's next frames, do not wait for all of it.
 constexpr Index kApplyDivisor = 8;
@@ -17,8 +19,8 @@ constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
 // A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
-// pause of 1.5 times its duration, but at most by about the time of one send. See journal/data-path.md.
-constexpr Nanoseconds kMaxPollPauseNs = 5 * kMicrosecond;
+// pause of 2.5 times its duration, up to this. See journal/data-path.md.
+constexpr Nanoseconds kMaxPollPauseNs = 8 * kMicrosecond;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 
@@ -56,7 +58,7 @@ SnapshotBase get_snapshot_base(const ReplicatedState& state) {
 }
 
 Nanoseconds get_pause_end_ns(Nanoseconds poll_start_ns, Nanoseconds poll_end_ns) {
-  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 3 / 2, kMaxPollPauseNs);
+  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 5 / 2, kMaxPollPauseNs);
 }
 
 // Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first one needs.
@@ -173,6 +175,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   earliest_poll_ns_.store(is_idle ? get_pause_end_ns(now_ns, parts_.replica.clock.get_monotonic_ns()) : 0,
                           std::memory_order_relaxed);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
+  polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
   return work_count + query_count;
 }
 
@@ -181,7 +184,9 @@ bool Sequencer::has_work(Nanoseconds now_ns) const {
   // No test is skipped, so that the cache misses of the next poll happen before it takes the lock.
   const bool has_frames = parts_.peers.has_frames();
   const bool has_requests = preload_requests(parts_.clients, parts_.state.get_sessions());
-  return (writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed)) || has_frames ||
+  if (has_frames)
+    parts_.ring.preload_entries(polled_applied_index_.load(std::memory_order_relaxed) + 1, kPreloadedEntryCount);
+  return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
          has_requests || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
 }
 
@@ -287,7 +292,8 @@ void Sequencer::prefetch_entries() {
   prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
   if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxPrefetchLead) return;
   // Other cores have copied these entries, which can remove them from this core's cache.
-  parts_.ring.prefetch_entries(prefetched_index_ + 1, ReplicatedState::kPrefetchGroupSize);
+  parts_.ring.preload_entries(prefetched_index_ + 1, std::min<std::size_t>(ReplicatedState::kPrefetchGroupSize,
+                                                                           last_index - prefetched_index_));
   Bytes entries = parts_.ring.get_entries(prefetched_index_ + 1);
   prefetched_index_ += parts_.state.prefetch_entries(entries);
 }

@@ -108,6 +108,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   alignas(kCacheLineBytes) std::atomic<Nanoseconds> latest_poll_ns_ = 0;
   std::atomic<Nanoseconds> earliest_poll_ns_ = 0;
   std::atomic<Index> polled_durable_index_ = 0;
+  std::atomic<Index> polled_applied_index_ = 0;
 };
 
 }  // namespace flatlog
