@@ -157,6 +157,4 @@ leaves only the takeover, it had 118 / 225 / 1,376, 120 / 231 / 2,441 and 117 / 
 | 2 | 582 / 1,794 / 14,156 | 533 / 1,137 / 35,708 | 639 / 1,942 / 29,360 | 124 / 268 / 5,374 | 120 / 231 / 590; 3,170 |
 | 3 | 561 / 1,491 / 21,234 | 548 / 875 / 2,712 | 623 / 4,194 / 21,627 | 120 / 241 / 1,876 | 119 / 236 / 578; 1,400 |
 
-Two things to try next. A stall of 2 ms makes each waiting session retransmit twice, which should more than double the backlog behind it, so a
-minimum timeout of 900 µs may meet the thread-stall target and still meet that for loss. And a generator thread that the kernel preempts holds
-all eight sessions of its group, which is the likely source of the maxima of 25 ms beside a commit maximum of 0.4.
+[median-and-serial-step.md](median-and-serial-step.md) continues from these runs.

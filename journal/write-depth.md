@@ -41,6 +41,8 @@ median, or 30 when paced. So the default, `write_depth = 0`, allows a second wri
 write latency is under 50 µs. A later comparison on emulated storage had a commit p50 of 74, 72 and 71 µs with one write,
 and 67, 69 and 59 with two. The cost is more padding: the logs rolled over 13% more often.
 
+With peers on datagrams, batches arrive every 9 µs, and a third write [gained 2.4 µs](median-and-serial-step.md), so the default now allows three.
+
 io_uring stays the default back end ([disk-backend.md](disk-backend.md)). AIO equals it at the median. On tmpfs the
 blocking writer is 4 µs ahead of both at the commit p50, which is within the noise.
 

@@ -19,7 +19,7 @@ constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
 // A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
-// pause of 2.5 times its duration, up to this. See journal/data-path.md.
+// pause of 2.5 times its duration, up to this. See journal/median-and-serial-step.md.
 constexpr Nanoseconds kMaxPollPauseNs = 8 * kMicrosecond;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
