@@ -65,17 +65,20 @@ trades the median for the share:
 | 2.5 times, at most 8 µs: chosen | 32% | 105,000 | +2.1 |
 | 3 times, at most 10 µs | 27 to 30% | 83,000 to 95,000 | +3.4 to +4.2 |
 
-The tail is the product's purpose, so the pause became longer.
+The tail is the product's purpose, so the pause became longer. A poll then has several requests from one queue, so the preload was extended from the first record
+to the first KiB. With that, and without zeroing the group's array, `admit_group` took 1.3% of the thread's time instead of 3.7%.
 
 ## What a stall inside a poll costs
 
 With only the sequencer's thread stopped, for 2 ms every 40 ms, each stall inside a poll put 920 to 1,030 requests over 400 µs. That is 3 ms of arrivals:
 a request that is due 0.25 ms after the stall's end still waits 455 µs for a worker, because the workers have 600 replies to send. A p99.9 of 400 allows 6,600 such
-requests in `thread-stalls.toml`, so six or seven stalls. About 17 hit that thread, and a third of them fall inside a poll. A run therefore
-meets the target or not by chance.
+requests in `thread-stalls.toml`, so six or seven stalls. About 17 hit that thread, so the share must be under a third, and a single run can still
+miss the target by chance.
 
 - A minimum retransmission timeout of 900 µs instead of 400 saved 7 to 9% of those requests, and not the half that was guessed. It
   would double the tail under packet loss, so it was rejected.
+- In a noisy run with 1,105 such requests per stall, ignoring every repeat of an answered command left 1,024, and never retransmitting 969. Groups of 32 instead of 64 left 1,084, no help
+  with a backlogged socket 1,121, and at most 8 replies per send 1,267. None was kept.
 - Sending the newest replies first would save a third by this trace, but would make the oldest wait about twice as long, and starve them in an overload. It was not built.
 
 ## Two followers down

@@ -97,8 +97,8 @@ class RecordQueue {
     return head_.load(std::memory_order_acquire) != tail_.load(std::memory_order_acquire);
   }
 
-  // Any thread. Returns whether one of `queues` has records, and loads the first of each into the cache. The misses of
-  // all queues overlap. `visit_record` gets the address of each first record, which may be overwritten meanwhile.
+  // Any thread. Returns whether one of `queues` has records, and loads the first few of each into the cache. The misses
+  // of all queues overlap. `visit_record` gets the address of each, where a Header may be overwritten meanwhile.
   template <FixedLayout Header, typename Visitor>
   static bool preload_queues(std::span<RecordQueue* const> queues, Visitor visit_record) {
     bool has_records = false;
@@ -109,11 +109,7 @@ class RecordQueue {
       has_records |= head != tail;
     }
     if (!has_records) return false;
-    for (const RecordQueue* queue : queues) {
-      const std::size_t offset = queue->get_offset(queue->head_.load(std::memory_order_relaxed)) + kPrefixBytes;
-      if (queue->has_records() && offset + sizeof(Header) <= queue->buffer_.size())
-        visit_record(&queue->buffer_[offset]);
-    }
+    for (const RecordQueue* queue : queues) queue->preload_records(sizeof(Header), visit_record);
     return true;
   }
 
@@ -139,6 +135,20 @@ class RecordQueue {
     const std::uint64_t end_position = std::min(tail, head + 2 * kKibibyte);
     for (std::uint64_t position = head; position < end_position; position += kCacheLineBytes) {
       prefetch_for_read(&buffer_[get_offset(position)]);
+    }
+  }
+
+  template <typename Visitor>
+  void preload_records(std::size_t min_size_bytes, Visitor visit_record) const {
+    std::uint64_t position = head_.load(std::memory_order_acquire);
+    const std::uint64_t end_position = std::min(tail_.load(std::memory_order_acquire), position + kKibibyte);
+    while (position < end_position) {
+      const Bytes rest = Bytes(buffer_).subspan(get_offset(position) + kPrefixBytes);
+      const auto size_bytes = load_optimistically<std::uint64_t>(get_prefix(position).data());
+      if (size_bytes < min_size_bytes || size_bytes > rest.size()) return;
+      visit_record(rest.data());
+      load_optimistically<std::uint8_t>(&rest[size_bytes - 1]);
+      position += get_stride(size_bytes);
     }
   }
 

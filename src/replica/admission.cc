@@ -1,12 +1,8 @@
 #include "replica/admission.h"
 
 #include "replica/snapshot_schedule.h"
+
 namespace flatlog {
-namespace {
-
-constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
-
-}  // namespace
 
 Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const ClientQueues& queues, Raft& raft,
                      const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena)
@@ -81,18 +77,17 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
 
 std::size_t Admission::admit_group(RecordQueue& queue) {
   if (queue.peek_record().empty()) return 0;
-  std::array<Bytes, kGroupSize> group;
   std::size_t count = 0;
-  for (; count < kGroupSize && !(group[count] = queue.peek_record()).empty(); ++count) {
+  for (; count < kGroupSize && !(group_[count] = queue.peek_record()).empty(); ++count) {
     queue.pop_record();
-    const Requester& requester = RecordQueue::get_header<RequestRecord>(group[count]).requester;
+    const Requester& requester = RecordQueue::get_header<RequestRecord>(group_[count]).requester;
     if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
     if (requester.is_datagram()) orderer_.prefetch_channel(requester);
   }
   has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
   admits_commands_ = is_serving();
   std::size_t admitted_bytes = 0;
-  for (const Bytes bytes : std::span(group).first(count)) {
+  for (const Bytes bytes : std::span(group_).first(count)) {
     // The next group's cache misses overlap with this one's work.
     queue.prefetch_records(admitted_bytes += bytes.size());
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);

@@ -37,6 +37,8 @@ class Admission {
   void update_settings();
 
  private:
+  static constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
+
   std::size_t admit_group(RecordQueue& queue);
   void admit_datagram_request(Bytes record);
   void admit_record(const RequestRecord& record, Bytes payload);
@@ -77,6 +79,7 @@ class Admission {
   const StorageStatistics& storage_statistics_;
   RequestOrderer orderer_;
   SessionEvictor evictor_;
+  std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;
   Nanoseconds not_serving_time_ns_ = 0;  // The last running time at which run_timers found this replica not serving.
   Index durable_index_ = 0;

@@ -61,7 +61,7 @@ Nanoseconds get_pause_end_ns(Nanoseconds poll_start_ns, Nanoseconds poll_end_ns)
   return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 5 / 2, kMaxPollPauseNs);
 }
 
-// Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first one needs.
+// Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first few needs.
 bool preload_requests(const ClientQueues& clients, const SessionTable& sessions) {
   return RecordQueue::preload_queues<Requester>(clients.requests, [&](const std::byte* requester) {
     sessions.preload_window_slot(load_optimistically<SessionId>(requester + offsetof(Requester, session_id)),

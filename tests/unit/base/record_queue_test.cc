@@ -36,6 +36,28 @@ TEST_F(RecordQueueTest, SpaceIsReusableOnlyAfterRelease) {
   EXPECT_TRUE(queue_.push_record(std::uint64_t{16}));
 }
 
+TEST_F(RecordQueueTest, PreloadVisitsUnreleasedRecordsUpToTheWrap) {
+  const auto preload_values = [&] {
+    std::vector<std::uint64_t> values;
+    const bool has_records = RecordQueue::preload_queues<std::uint64_t>(
+        std::array{&queue_},
+        [&](const std::byte* record) { values.push_back(load_optimistically<std::uint64_t>(record)); });
+    EXPECT_EQ(has_records, queue_.has_records());
+    return values;
+  };
+  const Record payload(60);
+  for (const std::uint64_t value : {1, 2, 3}) ASSERT_TRUE(queue_.push_record(value, payload));
+  EXPECT_TRUE(preload_values().empty());
+  queue_.publish_records();
+  EXPECT_EQ(preload_values(), (std::vector<std::uint64_t>{1, 2, 3}));
+  ASSERT_FALSE(queue_.peek_record().empty());
+  queue_.pop_record();
+  queue_.release_records();
+  ASSERT_TRUE(queue_.push_record(std::uint64_t{4}, payload));
+  queue_.publish_records();
+  EXPECT_EQ(preload_values(), (std::vector<std::uint64_t>{2, 3}));
+}
+
 TEST(RecordQueuePropertyTest, DeliversRecordsInOrderAndAcceptsAnySizeWhenEmpty) {
   expect_property([] {
     Arena arena(kMebibyte);
