@@ -162,6 +162,8 @@ const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
 
 bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
 
+bool Replica::is_loaded_follower() const { return parts_->sequencer->is_loaded_follower(); }
+
 ReplicaStatus Replica::get_status() const { return parts_->get_status(); }
 
 StatusDetails Replica::get_details() const { return parts_->get_details(); }

@@ -90,6 +90,8 @@ class Replica {
 
   // True from winning an election until stepping down.
   [[nodiscard]] bool is_leader() const;
+  // Returns whether the leader sends so many entries that the sequencer needs a whole thread.
+  [[nodiscard]] bool is_loaded_follower() const;
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] StatusDetails get_details() const;
   [[nodiscard]] ReplicaMetrics get_metrics() const;

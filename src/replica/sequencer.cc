@@ -309,6 +309,9 @@ void Sequencer::publish_log() {
 
 void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
+  const bool is_rate_high = rate_detector_.record_progress(now_ns, log_.get_last_index());
+  const bool is_loaded = is_rate_high && !raft_.is_leader() && !raft_.is_fetch_needed();
+  if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
   publish_status(now_ns);

@@ -7,6 +7,7 @@
 #include "raft/raft.h"
 #include "replica/admission.h"
 #include "replica/clock_keeper.h"
+#include "replica/high_rate_detector.h"
 #include "replica/peer_router.h"
 #include "replica/replica.h"
 #include "replica/reply_router.h"
@@ -43,6 +44,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   // ---- Any thread ----
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
   [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_loaded_follower() const { return is_loaded_follower_.load(std::memory_order_relaxed); }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
   void request_shutdown() { is_shutdown_requested_ = true; }
   [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
@@ -79,6 +81,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Admission admission_;
   ResultAuditor auditor_;
   ClockKeeper clock_keeper_;
+  HighRateDetector rate_detector_;
 
   DiskState disk_;
   HardState hard_state_;  // Saved, or being saved.
@@ -102,6 +105,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Nanoseconds exit_time_ns_ = 0;
 
   alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
+  std::atomic<bool> is_loaded_follower_ = false;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;
   // What has_work needs. Other threads read it only while this one's thread is stalled.

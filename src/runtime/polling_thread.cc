@@ -19,8 +19,13 @@ constexpr std::size_t kStackBytes = 256 * kKibibyte;
   for (std::size_t offset = 0; offset < stack.size(); offset += kKibibyte) stack[offset] = std::byte{0};
 }
 
-bool applies_to_role(Activation activation, bool is_leader) {
-  return activation == Activation::kAlways || is_leader == (activation == Activation::kWhileLeader);
+Activation get_state(const Replica& replica) {
+  if (replica.is_leader()) return Activation::kWhileLeader;
+  return replica.is_loaded_follower() ? Activation::kWhileLoadedFollower : Activation::kWhileUnloadedFollower;
+}
+
+bool includes_state(Activation activation, Activation state) {
+  return (static_cast<unsigned>(activation) & static_cast<unsigned>(state)) != 0;
 }
 
 }  // namespace
@@ -37,7 +42,7 @@ PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessSta
 }
 
 bool PollingThread::is_active() const {
-  return !is_stop_requested_.load(std::memory_order_relaxed) && applies_to_role(plan_.activation, replica_.is_leader());
+  return !is_stop_requested_.load(std::memory_order_relaxed) && includes_state(plan_.activation, get_state(replica_));
 }
 
 void PollingThread::run_loop() {
@@ -92,8 +97,8 @@ Nanoseconds PollingThread::read_clock() {
 }
 
 // Each poll reads the clock under the lock, so that an agent's time never decreases when it changes threads.
-std::size_t PollingThread::run_duty(const Duty& duty, bool is_leader) {
-  if (!applies_to_role(duty.activation, is_leader)) return 0;
+std::size_t PollingThread::run_duty(const Duty& duty, Activation state) {
+  if (!includes_state(duty.activation, state)) return 0;
   SharedAgent& shared = *duty.agent;
   if (duty.owner != nullptr) {
     if (!shared.try_take_over(*duty.owner, now_ns_)) return 0;
@@ -114,11 +119,11 @@ std::size_t PollingThread::run_duty(const Duty& duty, bool is_leader) {
 
 std::size_t PollingThread::poll_agents() {
   read_clock();
-  const bool is_leader = replica_.is_leader();
+  const Activation state = get_state(replica_);
   std::size_t work_count = 0;
-  for (const Duty& duty : plan_.duties) work_count += run_duty(duty, is_leader);
+  for (const Duty& duty : plan_.duties) work_count += run_duty(duty, state);
   if (!plan_.rotating_duties.empty()) {
-    work_count += run_duty(plan_.rotating_duties[rotation_count_++ % plan_.rotating_duties.size()], is_leader);
+    work_count += run_duty(plan_.rotating_duties[rotation_count_++ % plan_.rotating_duties.size()], state);
   }
   if (work_count > 0) {
     for (PollingThread* consumer : work_consumers_) consumer->wake_up();

@@ -16,7 +16,16 @@
 
 namespace flatlog {
 
-enum class Activation : std::uint8_t { kAlways, kWhileLeader, kWhileNotLeader };
+// A bit mask of the replica's three states.
+enum class Activation : std::uint8_t {
+  kWhileLeader = 1,
+  kWhileUnloadedFollower = 2,
+  kWhileLoadedFollower = 4,  // Replica::is_loaded_follower.
+  kUnlessLoadedFollower = kWhileLeader | kWhileUnloadedFollower,
+  kUnlessUnloadedFollower = kWhileLeader | kWhileLoadedFollower,
+  kWhileNotLeader = kWhileUnloadedFollower | kWhileLoadedFollower,
+  kAlways = kWhileLeader | kWhileNotLeader,
+};
 
 // An agent in the loop of one thread.
 struct Duty {
@@ -75,7 +84,7 @@ class PollingThread {
   [[nodiscard]] bool is_active() const;
   void run_active_period();
   std::size_t poll_agents();
-  std::size_t run_duty(const Duty& duty, bool is_leader);
+  std::size_t run_duty(const Duty& duty, Activation state);
   Nanoseconds read_clock();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
   void handle_role_change();

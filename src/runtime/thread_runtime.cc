@@ -83,22 +83,26 @@ PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
 // A follower spins on its own two CPUs, and a background thread redirects its clients. One thread does the peer I/O.
 // The other runs the sequencer between its writes, so that an entry is written, and then acknowledged, without waiting
 // for a send or a receive. A leader runs the sequencer alone on the first thread, and adds one spinning thread per peer
-// agent, and the workers.
+// agent, and the workers. A loaded follower also gives the first thread to the sequencer, and does all I/O on the
+// other.
 void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   const ReplicaAgents& agents = replica_.get_agents();
   const std::vector<Duty> peers = create_duties(agents.peer_agents);
   SharedAgent* sequencer = create_duties({agents.sequencer}).front().agent;
-  PollingThread& main =
-      add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .duties = peers, .checks_for_work = true});
+  PollingThread& main = add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .checks_for_work = true});
   PollingThread& writer = add_poller({.name = "disk-log",
                                       .cpus = {cpu_map.own_cpus[1]},
                                       .duties = create_duties({agents.log_writer}),
                                       .may_block = true});
-  main.add_duty({sequencer, Activation::kWhileLeader});
-  main.add_duty({sequencer, Activation::kWhileNotLeader, &writer.get_heartbeat()});
-  writer.add_duty({sequencer, Activation::kWhileNotLeader});
+  for (const Duty& peer : peers) {
+    main.add_duty({peer.agent, Activation::kUnlessLoadedFollower});
+    writer.add_duty({peer.agent, Activation::kWhileLoadedFollower});
+  }
+  main.add_duty({sequencer, Activation::kUnlessUnloadedFollower});
+  main.add_duty({sequencer, Activation::kWhileUnloadedFollower, &writer.get_heartbeat()});
+  writer.add_duty({sequencer, Activation::kWhileUnloadedFollower});
   for (std::size_t index = 0; index < peers.size(); ++index) {
-    writer.add_rotating_duty({peers[index].agent, Activation::kWhileNotLeader, &main.get_heartbeat()});
+    writer.add_rotating_duty({peers[index].agent, Activation::kWhileUnloadedFollower, &main.get_heartbeat()});
     main.wake_after_role_change(add_poller({.name = fmt::format("hot-peer-{}", index),
                                             .cpus = {cpu_map.leader_cpus[index]},
                                             .duties = {peers[index]},
