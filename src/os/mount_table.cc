@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <memory>
 
@@ -20,26 +21,34 @@ bool contains_path(const fs::path& ancestor, const fs::path& path) {
   return std::mismatch(ancestor.begin(), ancestor.end(), path.begin(), path.end()).first == ancestor.end();
 }
 
+// Returns the innermost mount point other than the root that contains `path`, or an empty path. It accesses none of
+// them, because an unreachable network filesystem would block.
+fs::path find_listed_mount_point(const fs::path& path, const fs::path& fstab_path) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(setmntent(fstab_path.c_str(), "r"), &endmntent);
+  std::array<char, PATH_MAX> line{};
+  fs::path innermost;
+  for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
+    const fs::path mount_point = (fs::path(entry.mnt_dir) / "").parent_path();
+    if (mount_point.has_relative_path() && contains_path(mount_point, path) && contains_path(innermost, mount_point))
+      innermost = mount_point;
+  }
+  return innermost;
+}
+
 bool is_unmounted(const fs::path& mount_point) {
   struct statx status{};
-  return statx(AT_FDCWD, mount_point.c_str(), 0, 0, &status) != 0 ||
-         (status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  if (statx(AT_FDCWD, mount_point.c_str(), 0, 0, &status) != 0) return errno == ENOENT;
+  return (status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 }  // namespace
 
 void check_volume_is_mounted(const fs::path& directory, const fs::path& fstab_path) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(setmntent(fstab_path.c_str(), "r"), &endmntent);
   const fs::path named_path = fs::absolute(directory).lexically_normal();
   std::error_code error;  // The caller reports an inaccessible directory.
-  const fs::path resolved_path = fs::weakly_canonical(named_path, error);
-  std::array<char, PATH_MAX> line{};
-  for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
-    // Other mount points are not accessed, because an unreachable network filesystem would block.
-    const fs::path mount_point = (fs::path(entry.mnt_dir) / "").parent_path();
-    const bool is_relevant = mount_point.is_absolute() && mount_point.has_relative_path() &&
-                             (contains_path(mount_point, named_path) || contains_path(mount_point, resolved_path));
-    if (!is_relevant || !is_unmounted(mount_point)) continue;
+  for (const fs::path& path : {named_path, fs::weakly_canonical(named_path, error)}) {
+    const fs::path mount_point = find_listed_mount_point(path, fstab_path);
+    if (mount_point.empty() || !is_unmounted(mount_point)) continue;
     throw_error(
         "directory {} belongs on the volume {}, which is not mounted; mount it, or remove it from {} if it is gone",
         directory.native(), mount_point.native(), fstab_path.native());
