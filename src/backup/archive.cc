@@ -12,6 +12,16 @@ namespace {
 
 constexpr Nanoseconds kSyncIntervalNs = 100 * kMillisecond;
 
+// A rejected certificate or cluster id fails at once. An archiver that follows the log may start before the cluster.
+void check_cluster_access(RemoteLog& log, const ArchiveOptions& options) {
+  try {
+    log.query_commit_state();
+  } catch (const ClusterUnreachable& error) {
+    if (options.last_index != kMaxIndex) throw;
+    log_message(LogLevel::kWarning, "{}", error.what());
+  }
+}
+
 // After a restart of the hosts, a node that retains more than the others may still be starting. Without a leader no
 // entry is recycled, so waiting for it loses nothing.
 bool is_gap_decidable(RemoteLog& log) {
@@ -70,7 +80,7 @@ bool append_interval(EntryStream& stream, ArchiveWriter& writer) {
 Index run_archive(const std::filesystem::path& config_path, const std::filesystem::path& directory,
                   const ArchiveOptions& options) {
   RemoteLog log(load_config(config_path));
-  log.query_commit_state();  // A wrong configuration fails here; later outages are waited out.
+  check_cluster_access(log, options);
   ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
                        options.file_size_bytes);
   EntryStream stream = log.open_stream({.last_index = options.last_index, .is_subscriber = true});

@@ -26,6 +26,7 @@ LogEnd RemoteLog::query_node(const NodeConfig& node) {
 
 RemoteLog::CommitState RemoteLog::query_commit_state() {
   CommitState state;
+  bool is_rejected = false;
   std::string causes;
   for (const NodeConfig& node : config_.nodes) {
     if (node.is_observer) continue;
@@ -35,10 +36,13 @@ RemoteLog::CommitState RemoteLog::query_commit_state() {
                state.has_leader || log_end.is_up_to_date};
     } catch (const StreamFailure& failure) {
       causes += fmt::format("\n  {}", failure.what());
+      is_rejected |= failure.get_reason() == DisconnectReason::kRejected;
     }
   }
-  if (state.replica_count == 0) throw ClusterUnavailable("no replica answers; check that the cluster runs" + causes);
-  return state;
+  if (state.replica_count > 0) return state;
+  const std::string message = "no replica answers; check that the cluster runs" + causes;
+  if (is_rejected) throw ClusterUnavailable(message);
+  throw ClusterUnreachable(message);
 }
 
 std::vector<LogEnd> RemoteLog::read_log_ends() {

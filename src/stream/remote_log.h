@@ -11,6 +11,12 @@
 
 namespace flatlog {
 
+// No replica answers, and none has rejected the certificate or the cluster id.
+class ClusterUnreachable : public ClusterUnavailable {
+ public:
+  using ClusterUnavailable::ClusterUnavailable;
+};
+
 // What a process outside the cluster needs to open an EntryStream. It outlives its streams.
 class RemoteLog {
  public:
@@ -30,7 +36,7 @@ class RemoteLog {
     bool has_leader = false;
   };
 
-  // Throws ClusterUnavailable if no replica answers.
+  // Throws ClusterUnavailable or ClusterUnreachable if no replica answers.
   CommitState query_commit_state();
   Index query_commit_index() { return query_commit_state().commit_index; }
 

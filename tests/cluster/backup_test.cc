@@ -96,5 +96,19 @@ TEST(BackupTest, KilledArchiveResumesAndRestoresToAnEarlierIndex) {
   expect_restored_checksum(restored, {"--from", archive}, checksums);
 }
 
+TEST(BackupTest, ArchiverWaitsForAStoppedClusterAndFailsIfItIsRejected) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 1});
+  const FlatlogProcess archiver(
+      {"archive", "--config", cluster.get_config_path(), "--directory", directory.get_path() / "first"});
+  archiver.wait_for_output("Archived to index 0.");
+  cluster.start_cluster();
+  const Json index = cluster.deposit_amount(1, 1).at("index");
+  wait_until("the archiver's report", [&] { return cluster.get_status()["archive"]["index"] >= index; });
+
+  cluster.set_key("cluster_id", "1");
+  EXPECT_THAT(cluster.run_command({"archive", "--directory", directory.get_path() / "second"}), FailsWith("rejected"));
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test
