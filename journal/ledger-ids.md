@@ -83,3 +83,9 @@ were concurrent, on separate cores; the others alternated.
 The large configuration takes 3,134 MB instead of 3,785 MB, and its snapshot 589 MB instead of 642 MB, although a record now has its
 account and amounts: a source is stored as a 2-byte slot, and a deadline relative to its id's time. Saving takes 0.52 s instead of 0.36
 to 0.47 s. The second row's snapshot grew from 6.7 to 7.5 MB.
+
+## Deposits without an id
+
+The command line and Python's `Ledger.deposit` sent id 0 by default, so `outcome_unknown` had no safe retry. Requiring an id
+would break released scripts. Both now generate one, and the command line prints it before sending, because the process may
+be killed while it waits. Ledger version 1 declines such a deposit without recording it, so it is then sent without an id.

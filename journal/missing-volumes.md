@@ -58,3 +58,14 @@ now routes the kernel requests of `disk_test` through a recorder. Each of 14 rem
 final sync in each of the three back ends, the file sync, three directory syncs, and the syncs of archives, the
 configuration and certificates. Of eight removals in `src/storage`, the crash tests missed four. Three now have tests.
 The fourth, the sync of the metadata file at startup, is followed by a synced write to that file before anything depends on it.
+
+## A volume that returns after a rebuild
+
+If each replica in turn starts without its volume and is rebuilt below the mount point, a reboot of all hosts mounts the
+old volumes, and the cluster resumes from the old log. Nothing that a replica can read then differs from an ordinary
+reboot, so the first step must be refused. A volume that returns at boot is normally in `/etc/fstab`, and no directory is
+now opened for writing below a listed mount point that is not mounted. Volumes that something else mounts still depend on
+`RequiresMountsFor`.
+
+The archiver holds the lost entries, but it waited silently while the log was shorter than its archive, and kept reporting
+itself as current. It now fails, as does a C++ subscriber, if most nodes' logs do not continue its last entry.

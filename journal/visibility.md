@@ -31,3 +31,10 @@ first, so a cluster sized with a large reserve showed it as 100% full in normal 
 **`--peak-rate` has no default.** Ten minutes of 300,000 commands/s are 96 GiB of log and 22 GiB of memory with 50
 million accounts. Even 10,000 commands/s need 19 GiB of log on a fast disk, where nearly every command is a padded
 write. No default suits both a trial and production, so `init --hosts` prints what the sizes hold.
+
+## Archive gaps
+
+With `--allow-gap`, `status` was healthy again two seconds after entries had been skipped. Removing the flag from the
+systemd unit would lose more entries with every second until an operator acts, and retaining the log for the archiver would
+let its outage stop payments. So the archiver continues, but first syncs a `.gap` file, and reports the gap until that is
+deleted. The state is in the archive because it must survive restarts of the archiver and of every replica.
