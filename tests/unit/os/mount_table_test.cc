@@ -33,7 +33,7 @@ TEST(MountTableTest, RefusesOnlyDirectoriesOfAnUnmountedVolume) {
 TEST(MountTableTest, ChecksOnlyTheInnermostListedVolume) {
   const TestDirectory directory;
   const std::filesystem::path fstab_path = directory.get_path() / "fstab";
-  if (!std::filesystem::exists("/sys/fs/cgroup/cgroup.procs")) GTEST_SKIP() << "needs a mount at /sys/fs/cgroup";
+  if (std::filesystem::is_empty("/sys/fs/cgroup")) GTEST_SKIP() << "needs a mount at /sys/fs/cgroup";
   std::ofstream(fstab_path) << "/dev/a /sys/fs ext4 nofail 0 2\n";
   EXPECT_THROW(check_volume_is_mounted("/sys/fs/cgroup/replica-1", fstab_path), Error);
   std::ofstream(fstab_path, std::ios::app) << "cgroup2 /sys/fs/cgroup cgroup2 defaults\nsysfs /sys sysfs defaults\n";
