@@ -87,6 +87,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
   stream.seek_after_entry(writer.get_last_id());
   ArchiveReporter reporter = log.create_archive_reporter();
   Index decidable_index = 0;  // A gap at this index is final, since the cluster was up before the last attempt.
+  bool has_matched_log = false;
   do {
     try {
       try {
@@ -102,8 +103,9 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());
     }
-    // An archive that no node's log continues must count as stopped.
-    if (stream.has_healthy_source()) reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
+    // An archive that no node's log continues must count as stopped, but one that waits for a leader must not.
+    has_matched_log |= stream.has_healthy_source();
+    if (has_matched_log) reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
   } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !stream.is_finished());
   if (stream.is_finished() && !store_missing_snapshot(log, writer)) {
     throw_error("no node has a snapshot at or above index {}, which a restore after the gap needs; run it again",

@@ -261,6 +261,22 @@ TEST(DisasterTest, ArchiveGapIsReportedAcrossRestartsUntilItsFileIsDeleted) {
   wait_until("the end of the warning", std::not_fn(has_warning));
 }
 
+TEST(DisasterTest, ArchiverKeepsReportingWithoutALeader) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 2});
+  cluster.start_cluster();
+  const FlatlogProcess archiver(
+      {"archive", "--config", cluster.get_config_path(), "--directory", directory.get_path()});
+  const auto has_report = [&] { return !cluster.get_status().at("archive").is_null(); };
+  wait_until("the first report", has_report);
+
+  cluster.get_nodes().kill_node(2);
+  cluster.get_nodes().kill_node(1);
+  cluster.get_nodes().start_node(1);
+  wait_until("replica 1 to answer", [&] { return testing::Value(cluster.run_command({"status"}), Succeeds()); });
+  wait_until("a report to the restarted replica", has_report);
+}
+
 TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   const TemporaryDirectory directory;
   const std::string archive = directory.get_path() / "archive";
