@@ -50,6 +50,7 @@ class RunOptions:
     is_overloaded: bool = False
     settings: dict[str, object] = field(default_factory=dict)
     fault_names: list[str] = field(default_factory=list)  # Empty: all kinds.
+    has_product_clients: bool = False
 
 
 def build_command(program: str, *arguments: str) -> list[str]:
@@ -83,7 +84,9 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     if options.previous_executable:
         nemesis_options.append(f"--previous-executable={options.previous_executable}")
     nemesis_command = build_command("nemesis.py", *arguments, *nemesis_options)
-    recorder_options = (f"--output={history_path}", f"--rate={options.rate_per_s}")
+    recorder_options = [f"--output={history_path}", f"--rate={options.rate_per_s}"]
+    if options.has_product_clients:
+        recorder_options.append(f"--executable={options.executable}")
     recorder_command = build_command("recorder.py", *arguments, *recorder_options)
     with (
         port_reservation,
@@ -119,11 +122,12 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=5000, help="the callers' commands per second, at most")
     parser.add_argument("--previous-executable", type=Path, help="each run starts with a rolling upgrade from this one")
     parser.add_argument("--overload", action="store_true", help="dedicated threads and a query flood; needs 24 CPUs")
+    parser.add_argument("--product-clients", action="store_true", help="also check the C library and the archiver")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of cluster.toml")
     arguments = parser.parse_args()
     options = RunOptions(
         arguments.executable, arguments.fault_count, arguments.rate, arguments.previous_executable, arguments.overload,
-        dict(assignment.split("=", 1) for assignment in arguments.set), arguments.fault,
+        dict(assignment.split("=", 1) for assignment in arguments.set), arguments.fault, arguments.product_clients,
     )
 
     def check_seed(seed: int) -> bool:

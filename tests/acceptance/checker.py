@@ -19,7 +19,9 @@ import xxhash
 
 from history import Attempt, History, load_history
 from ledger_model import REQUEST, Code, LedgerModel, Operation
-from wire import ENTRY_HEADER, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries
+from wire import (
+    ENTRY_HEADER, MAX_WINDOW_SIZE, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries,
+)
 
 Violations = Iterator[tuple[str, str]]  # The name of a rule, and a description.
 
@@ -29,6 +31,7 @@ REFUSALS = set(Status) - {Status.OK, Status.OUTCOME_UNKNOWN}
 # The difference between log time and a wall clock at which a replica warns, and the largest rate correction.
 MAX_LOG_TIME_DRIFT_NS = 5_000_000_000
 MAX_LOG_TIME_SLEW = 0.0005
+ARCHIVE_HEADER = struct.Struct("<112xQ16x")  # synced_size_bytes.
 
 
 def describe_attempt(attempt: Attempt) -> str:
@@ -53,6 +56,10 @@ def is_refused(attempt: Attempt) -> bool:
     return any(reply.status in refusals for _, reply in iterate_replies(attempt))
 
 
+def is_refused_by_library(call: Attempt) -> bool:
+    return call.reply_time_ns == call.send_time_ns
+
+
 class Checker:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -66,9 +73,13 @@ class Checker:
             if attempt.request_type in (RequestType.COMMAND, RequestType.QUERY):
                 self.acknowledged += [each for each in iterate_replies(attempt) if each[1].status == Status.OK]
         self.max_log_time_drift_ns = 0
+        self.library_session_ids: set[int] = set()
 
     def find_violations(self) -> Violations:
         yield from self.merge_streams()
+        yield from self.merge_library_calls()
+        yield from self.check_library_refusals()
+        yield from self.check_archive()
         yield from self.check_log_chain()
         yield from self.check_final_state()
         yield from self.check_sessions()
@@ -105,6 +116,54 @@ class Checker:
         if len(self.log) < len(self.encoded_entries):
             yield "log_gap", f"no node delivered index={len(self.log) + 1}"
 
+    def merge_library_calls(self) -> Violations:
+        """Finds each command's entry by its random user data, so that the other rules cover the library's calls."""
+        entries_by_payload = defaultdict(list)
+        for entry, _ in self.get_commands():
+            entries_by_payload[entry.payload].append(entry)
+        for call in self.history.library_calls:
+            entries = entries_by_payload[call.payload]
+            if len(entries) > 1:
+                yield "applied_twice", f"{describe_attempt(call)} has indexes {[each.log_index for each in entries]}"
+            for entry in entries:
+                call = replace(call, session_id=entry.session_id, sequence=entry.sequence)
+                self.attempts_by_command[entry.session_id, entry.sequence].append(call)
+                self.library_session_ids.add(entry.session_id)
+            if call.reply and call.reply.status == Status.OK:
+                self.acknowledged.append((call, call.reply))
+
+    def check_library_refusals(self) -> Violations:
+        """The library's own limits end when all of the session's requests are finished."""
+        last_completion_time_ns = 0
+        for call in self.history.library_calls:
+            if not is_refused_by_library(call):
+                last_completion_time_ns = max(last_completion_time_ns, call.reply_time_ns)
+            elif call.send_time_ns > last_completion_time_ns:
+                yield "refused_while_idle", f"{describe_attempt(call)} was refused with no unfinished request"
+
+    def check_archive(self) -> Violations:
+        """The archive equals the log, except for ranges whose first index names a .gap file."""
+        for description in self.history.archiver_failures:
+            yield "archiver_failure", description
+        if self.history.archive_files is None:
+            return
+        files = sorted((int(Path(name).stem), name, data) for name, data in self.history.archive_files.items())
+        reported_indexes = {index for index, name, _ in files if name.endswith(".gap")}
+        gaps, next_index = [], 1
+        for _, name, content in files:
+            for data in split_entries(content[ARCHIVE_HEADER.size :][: ARCHIVE_HEADER.unpack_from(content)[0]]):
+                index = decode_entry(data).log_index
+                if index < next_index or data != self.encoded_entries.get(index):
+                    yield "archive_divergence", f"{name} repeats index={index}, or differs from the log there"
+                if index > next_index:
+                    gaps.append(range(next_index, index))
+                next_index = index + 1
+        # Two adjacent gaps leave two files for one range.
+        if not {gap.start for gap in gaps} <= reported_indexes <= set(itertools.chain(*gaps)):
+            yield "wrong_archive_gap", f"the archive lacks {gaps}, and has .gap files for {sorted(reported_indexes)}"
+        if next_index <= self.history.final_index:
+            yield "archiver_failure", f"the archive ends before index={next_index}"
+
     def check_log_chain(self) -> Violations:
         for previous, entry in itertools.pairwise([decode_entry(bytes(ENTRY_HEADER.size)), *self.log]):
             header = self.encoded_entries[entry.log_index][8 : ENTRY_HEADER.size]
@@ -129,7 +188,7 @@ class Checker:
             yield "no_recovery", f"node_id={node_id} did not serve final_index={self.history.final_index}"
 
     def check_sessions(self) -> Violations:
-        window_sizes: dict[int, int] = {}
+        window_sizes = dict.fromkeys(self.library_session_ids, MAX_WINDOW_SIZE)
         for attempt in self.history.attempts:
             if attempt.request_type == RequestType.REGISTER_SESSION and attempt.reply and attempt.reply.payload:
                 session_id, window_size = struct.unpack_from("<QQ", attempt.reply.payload)
@@ -241,7 +300,7 @@ class Checker:
                 last_indexes[attempt.connection_id] = reply.log_index
 
     def check_replies(self) -> Violations:
-        for attempt in self.history.attempts:
+        for attempt in self.history.attempts + self.history.library_calls:
             if attempt.reply is None and not attempt.is_disconnected:
                 yield "unanswered_request", describe_attempt(attempt)
             for _, reply in iterate_replies(attempt):
@@ -270,17 +329,24 @@ class Checker:
         replies = Counter((attempt.reply.status, attempt.reply.reason) for attempt in attempts if attempt.reply)
         refused_attempts = [each for each in attempts if each.reply and each.reply.status in REFUSALS]
         delays_ns = sorted(attempt.reply_time_ns - attempt.send_time_ns for attempt in refused_attempts)
-        command_indexes = {reply.log_index for _, reply in self.acknowledged if reply.session_id}
+        command_indexes = {reply.log_index for attempt, reply in self.acknowledged if attempt.session_id}
+        library_outcomes = Counter(
+            "REFUSED_AT_SUBMIT" if is_refused_by_library(call) else Status(call.reply.status).name
+            for call in self.history.library_calls
+            if call.reply
+        )
         return {
             "attempts": len(attempts),
             "acknowledged_commands": len(command_indexes),
-            "acknowledged_reads": sum(not reply.session_id for _, reply in self.acknowledged),
+            "acknowledged_reads": sum(not attempt.session_id for attempt, _ in self.acknowledged),
             "datagram_attempts": sum(attempt.request_number > 0 for attempt in attempts),
             "ignored_replies": sum(len(attempt.ignored_replies) for attempt in attempts),
             "max_log_time_drift_ms": self.max_log_time_drift_ns // 1_000_000,
             "entries": len(self.log),
             "terms": len({entry.term for entry in self.log}),
             "replies_by_status_and_reason": {f"{key[0]}/{key[1]}": count for key, count in sorted(replies.items())},
+            "library_outcomes": library_outcomes,
+            "archive_gaps": sum(name.endswith(".gap") for name in self.history.archive_files or ()),
             "median_refusal_ms": round(delays_ns[len(delays_ns) // 2] / 1e6, 2) if delays_ns else None,
         }
 

@@ -44,6 +44,11 @@ class History:
     invalid_packets: list[str] = field(default_factory=list)
     subscriptions: list[Subscription] = field(default_factory=list)
     statuses: list[NodeStatus] = field(default_factory=list)
+    # Submits to the product's library, whose session and sequence are unknown. If the submit itself refused the
+    # request, reply_time_ns equals send_time_ns.
+    library_calls: list[Attempt] = field(default_factory=list)
+    archive_files: dict[str, bytes] | None = None  # By name. None if no archiver ran.
+    archiver_failures: list[str] = field(default_factory=list)
     # After the last fault: the index of one more command, and new subscriptions to every voter and observer.
     final_index: int = 0
     final_node_ids: list[int] = field(default_factory=list)

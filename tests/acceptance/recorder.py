@@ -18,14 +18,14 @@ from pathlib import Path
 
 from history import History, Subscription, save_history
 from ledger_model import Operation, encode_operation
+from product_clients import Archiver, LibraryClient
 from recording_client import ACCOUNT_COUNT, RETRY_TIMEOUT_S, Gateway, Workload
 from wire import (
-    CONNECTION_ERRORS, STREAM_HEADER, Channel, ClusterFile, Reply, RequestType, Status, StreamFrameType,
-    encode_subscription, read_frame, split_entries,
+    CONNECTION_ERRORS, MAX_WINDOW_SIZE, STREAM_HEADER, Channel, ClusterFile, Reply, RequestType, Status,
+    StreamFrameType, encode_subscription, read_frame, split_entries,
 )
 
 WINDOW_SIZE = 64
-MAX_WINDOW_SIZE = 16384
 CALLERS_PER_SESSION = 16
 FINAL_TIMEOUT_S = 90.0
 # The gateways' transports, in rotation. None is the connection alone, and the others are rates of datagram faults.
@@ -83,6 +83,12 @@ class Recorder:
         self.workload = Workload(seed)
         self.random = self.workload.random
         self.gateways: list[Gateway] = []
+        self.library_client: LibraryClient | None = None
+        self.archiver: Archiver | None = None
+
+    def add_product_clients(self, executable: Path, archive_directory: Path) -> None:
+        self.library_client = LibraryClient(executable.with_name("libflatlog.so"), self.history, self.workload)
+        self.archiver = Archiver(executable, self.cluster.path, archive_directory, self.history)
 
     def create_gateway(self, datagram_fault_rate: float | None = None) -> Gateway:
         self.gateways.append(Gateway(self.cluster, self.history, datagram_fault_rate))
@@ -183,6 +189,8 @@ class Recorder:
             await asyncio.sleep(0.05)
 
     async def record_final_state(self) -> None:
+        if self.library_client:
+            await self.library_client.close_session()
         gateway = self.create_gateway()
         status = None
         while not (status and status.is_serving):
@@ -204,7 +212,9 @@ class Recorder:
             if reply and reply.status == Status.OK:
                 self.history.final_index = reply.log_index
                 if all(await asyncio.gather(*map(self.read_retained_log, self.history.final_node_ids))):
-                    return
+                    break
+        if self.archiver:
+            await self.archiver.record_files()
 
     async def record_history(self, session_count: int, rate_per_s: float) -> None:
         stop_event = asyncio.Event()
@@ -217,6 +227,9 @@ class Recorder:
             clients = [self.run_sessions(self.create_gateway(each), rate_per_s / session_count) for each in fault_rates]
             for run_client in (self.query_all_replicas, self.run_bursts):
                 clients += [run_client(self.create_gateway(fault_rate)) for fault_rate in (None, 0.02)]
+            if self.library_client and self.archiver:
+                clients.append(self.library_client.send_bursts(self.cluster.path))
+                clients.append(self.archiver.run_with_restarts(self.workload))
             load = [group.create_task(client) for client in clients]
             await stop_event.wait()
             for task in load:
@@ -234,11 +247,14 @@ def main() -> None:
     parser.add_argument("--sessions", type=int, default=32, help=f"each has {CALLERS_PER_SESSION} concurrent callers")
     parser.add_argument("--rate", type=float, default=5000, help="the callers' commands per second, at most")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--executable", type=Path, help="also record its archiver, and the libflatlog.so beside it")
     arguments = parser.parse_args()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns about each write to a killed node.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     gc.set_threshold(100_000, 50, 1_000_000)  # A full collection of the history would pause the load.
     recorder = Recorder(ClusterFile(arguments.config), arguments.seed)
+    if arguments.executable:
+        recorder.add_product_clients(arguments.executable, arguments.output.with_name("archive"))
     asyncio.run(recorder.record_history(arguments.sessions, arguments.rate))
     save_history(recorder.history, arguments.output)
 

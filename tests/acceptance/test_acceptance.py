@@ -10,7 +10,7 @@ import pytest
 import xxhash
 
 from campaign import RunOptions, record_run
-from checker import Checker
+from checker import ARCHIVE_HEADER, Checker
 from history import Attempt, History, Subscription, load_history
 from ledger_model import Operation, encode_operation
 from wire import ENTRY_HEADER, Entry, EntryType, RequestType, Status
@@ -252,5 +252,75 @@ def test_checker_rejects_mutated_history(
     history_path: Path, plant_violation: Callable[[HistoryMutator], None], expected_rule: str
 ) -> None:
     mutator = HistoryMutator(load_history(history_path))
+    plant_violation(mutator)
+    assert expected_rule in find_rules(mutator.history)
+
+
+@pytest.fixture(scope="module")
+def product_history_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    fault_names = ["kill_minority", "slow_disk", "roll_back_and_reboot"]
+    options = RunOptions(EXECUTABLE, 3, RATE_PER_S, fault_names=fault_names, has_product_clients=True)
+    return record_run(options, tmp_path_factory.mktemp("product_history"), seed=1)
+
+
+class ProductHistoryMutator(HistoryMutator):
+    """Plants violations in the records of the product's library and archiver."""
+
+    def __init__(self, history: History) -> None:
+        super().__init__(history)
+        self.entry, (copy,) = next(each for each in self._find_commands() if each[1][0].connection_id < 0)
+        self.command = next(call for call in history.library_calls if call.payload == copy.payload)
+
+    def _replace_archive(self, frames: list[bytes], gap_indexes: tuple[int, ...] = ()) -> None:
+        content = b"".join(frames)
+        self.history.archive_files = {"1.entries": ARCHIVE_HEADER.pack(len(content)) + content}
+        self.history.archive_files |= {f"{index}.gap": ARCHIVE_HEADER.pack(0) for index in gap_indexes}
+
+    def resend_under_new_number(self) -> None:
+        repeat = self.entry._replace(sequence=2**32, term=self.log[-1].term, timestamp_ns=self.log[-1].timestamp_ns)
+        self._replace_log([*self.log, repeat])
+
+    def refuse_while_idle(self) -> None:
+        self.history.library_calls.append(replace(self.command, payload=b"", send_time_ns=2**63, reply_time_ns=2**63))
+        self._change_reply(self.history.library_calls[-1], status=Status.BUSY, reason=5)
+
+    def stop_archiver(self) -> None:
+        self.history.archiver_failures.append("exit status 1")
+
+    def truncate_archive(self) -> None:
+        self._replace_archive(self._encode_log(self.log)[:10])
+
+    def fork_archive(self) -> None:
+        self._replace_archive(self._encode_log(self._change_entry(sequence=0)))
+
+    def omit_gap_file(self) -> None:
+        self._replace_archive(self._encode_log(self.log)[10:], gap_indexes=(1,))
+        assert find_rules(self.history) == set()
+        self._replace_archive(self._encode_log(self.log)[10:])
+
+    def add_gap_file(self) -> None:
+        self._replace_archive(self._encode_log(self.log), gap_indexes=(10,))
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "expected_rule"),
+    [
+        (ProductHistoryMutator.refuse_applied_command, "refused_but_applied"),
+        (ProductHistoryMutator.replace_acknowledged_entry, "lost_command"),
+        (ProductHistoryMutator.change_result, "wrong_result"),
+        (ProductHistoryMutator.drop_reply, "unanswered_request"),
+        (ProductHistoryMutator.resend_under_new_number, "applied_twice"),
+        (ProductHistoryMutator.refuse_while_idle, "refused_while_idle"),
+        (ProductHistoryMutator.stop_archiver, "archiver_failure"),
+        (ProductHistoryMutator.truncate_archive, "archiver_failure"),
+        (ProductHistoryMutator.fork_archive, "archive_divergence"),
+        (ProductHistoryMutator.omit_gap_file, "wrong_archive_gap"),
+        (ProductHistoryMutator.add_gap_file, "wrong_archive_gap"),
+    ],
+)
+def test_checker_rejects_mutated_product_history(
+    product_history_path: Path, plant_violation: Callable[[ProductHistoryMutator], None], expected_rule: str
+) -> None:
+    mutator = ProductHistoryMutator(load_history(product_history_path))
     plant_violation(mutator)
     assert expected_rule in find_rules(mutator.history)

@@ -16,6 +16,7 @@ STREAM_REQUEST = struct.Struct("<IH2xQQIB3x")
 STREAM_HEADER = struct.Struct("<IH2xQQq")
 ENTRY_HEADER = struct.Struct("<QQQqQQIIHHB3x")
 CONNECT_TIMEOUT_S = 5.0
+MAX_WINDOW_SIZE = 16384
 
 Channel = IntEnum("Channel", "CLIENT STREAM", start=2)
 RequestType = IntEnum(
