@@ -263,18 +263,21 @@ TEST(DisasterTest, ArchiveGapIsReportedAcrossRestartsUntilItsFileIsDeleted) {
 
 TEST(DisasterTest, ArchiverKeepsReportingWithoutALeader) {
   const TemporaryDirectory directory;
-  TestCluster cluster({.replica_count = 2});
+  TestCluster cluster({.replica_count = 2, .overrides = {"election_timeout_ms=200", "recovery_timeout_ms=2000"}});
   cluster.start_cluster();
   const FlatlogProcess archiver(
       {"archive", "--config", cluster.get_config_path(), "--directory", directory.get_path()});
-  const auto has_report = [&] { return !cluster.get_status().at("archive").is_null(); };
-  wait_until("the first report", has_report);
+  wait_until("the first report", [&] { return !cluster.get_status().at("archive").is_null(); });
 
   cluster.get_nodes().kill_node(2);
-  cluster.get_nodes().kill_node(1);
-  cluster.get_nodes().start_node(1);
-  wait_until("replica 1 to answer", [&] { return testing::Value(cluster.run_command({"status"}), Succeeds()); });
-  wait_until("a report to the restarted replica", has_report);
+  // This takes recovery_timeout_ms, after which the stream has found replica 1 stale.
+  wait_until("the loss of the majority",
+             [&] { return cluster.get_status()["replicas"][0]["wait_reason"] == "no_majority"; });
+  int previous_age_s = 0;
+  wait_until("another report", [&] {
+    const int age_s = cluster.get_status()["archive"]["report_age_s"];
+    return age_s < std::exchange(previous_age_s, age_s);
+  });
 }
 
 TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
