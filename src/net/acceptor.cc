@@ -47,6 +47,7 @@ void Acceptor::handle_event() {
   FileDescriptor socket(
       accept4(state_.listen_socket.get(), address.get_pointer(), &address.size_bytes, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.is_open()) {
+    stagger_keepalive(socket.get());
     start_handshake(std::move(socket), address);
   } else if (errno != EAGAIN && errno != ECONNABORTED) {
     state_.log.log_warning(fmt::format(

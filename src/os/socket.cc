@@ -18,7 +18,8 @@
 namespace flatlog {
 namespace {
 
-constexpr int kKeepaliveIdleS = 10;
+constexpr int kMinKeepaliveIdleS = 8;
+constexpr int kKeepaliveIdleValueCount = 8;  // Above 16 s, the timer granularity is 2 s at CONFIG_HZ=250.
 constexpr int kKeepaliveIntervalS = 5;
 constexpr int kUserTimeoutMs = 30'000;
 
@@ -92,12 +93,16 @@ FileDescriptor create_socket(int family) {
   set_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(result.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(result.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleS);
+  stagger_keepalive(result.get());
   set_option(result.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
   set_option(result.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
   setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   setsockopt(result.get(), IPPROTO_IP, kLocalPortRangeOption, &kAllPorts, sizeof(kAllPorts));
   return result;
+}
+
+void stagger_keepalive(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kMinKeepaliveIdleS + (socket % kKeepaliveIdleValueCount));
 }
 
 void allow_stalled_reader(int socket) { set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0); }

@@ -48,6 +48,11 @@ FileDescriptor create_socket(int family);
 // resets it, and drops the output that is still buffered.
 void allow_stalled_reader(int socket);
 
+// Sets TCP_KEEPIDLE to 8 to 15 s, by descriptor number. The kernel rounds such timers to about 250 ms, so sockets that
+// were opened together with one value would send thousands of probes in one softirq. An accepted socket inherits the
+// listener's value, and needs this call. See journal/connection-setup.md.
+void stagger_keepalive(int socket);
+
 // Lowers TCP's minimum retransmission timeout from 200 ms, which exceeds the election timeout. Needs Linux 6.15, and
 // otherwise has no effect. Only for a connection whose remote side does not delay acknowledgements to await a reply.
 void shorten_retransmission_timeout(int socket);
