@@ -38,6 +38,10 @@ def format_report(report: Report) -> str:
         f" rate {report['achieved_rate']:.0f} miss {report['miss_count']} elect {report['election_count']}"
         f" steal {report.get('host_steal_ms')} hot {hot_counts}{'' if report['verified'] else ' NOT VERIFIED'}"
     )
+    text += f"\n  session-open-ms {report['session_open_ms']:.0f}"
+    for key in ("during_snapshot", "first_after_reconnect"):
+        if report[key]["request_count"] > 0:
+            text += f" {key.replace('_', '-')} {format_latency(report[key]['client_us'])}"
     if report["faults"]:
         text += f"\n  outside faults {format_latency(report['outside_faults']['client_us'])}"
     for fault in report["faults"]:

@@ -1,5 +1,6 @@
 #include "bench/bench_cluster.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <csignal>
@@ -10,10 +11,12 @@
 #include "bench/progress.h"
 #include "disk/linux_disk.h"
 #include "flatlog/ledger.h"
+#include "os/file_descriptor.h"
 #include "os/host_resources.h"
 #include "os/linux_clock.h"
 #include "os/thread_stall.h"
 #include "provision/cluster_init.h"
+#include "storage/snapshot_slots.h"
 
 namespace flatlog::bench {
 namespace {
@@ -35,8 +38,7 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
   }
   const HostBudget budget{read_available_memory_bytes(), std::filesystem::space(directory).available};
   std::vector<std::string> overrides = size_cluster(workload, options.shape, budget);
-  std::ranges::move(plan_cpus(workload, options.shape.replica_count, detect_host_cpus()),
-                    std::back_inserter(overrides));
+  std::ranges::move(plan_cpus(workload, options.shape, detect_host_cpus()), std::back_inserter(overrides));
   overrides.push_back("marker_directory=" + marker_directory.string());
   overrides.insert(overrides.end(), options.overrides.begin(), options.overrides.end());
   return init_cluster({.directory = directory,
@@ -94,6 +96,22 @@ BenchCluster::~BenchCluster() {
     std::error_code error;
     std::filesystem::copy(path, options_.log_directory, std::filesystem::copy_options::overwrite_existing, error);
     if (error) std::fprintf(stderr, "cannot copy %s: %s\n", path.c_str(), error.message().c_str());
+  }
+}
+
+void BenchCluster::preallocate_snapshot_files() const {
+  if (disk_directory_) return;
+  for (const NodeConfig& node : cluster_.get_config().nodes) {
+    const std::array paths = {node.data_directory / get_snapshot_name(0), node.data_directory / get_snapshot_name(1)};
+    if (!std::filesystem::exists(paths[0])) continue;  // The node has a separate snapshot directory.
+    const std::uintmax_t size_bytes = std::max(file_size(paths[0]), file_size(paths[1]));
+    for (const std::filesystem::path& path : paths) {
+      const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+      // The state grows during the run.
+      if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes + (size_bytes / 4))) != 0) {
+        throw_system_error("cannot preallocate {}", path.native());
+      }
+    }
   }
 }
 

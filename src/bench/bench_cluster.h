@@ -32,6 +32,10 @@ class BenchCluster {
 
   [[nodiscard]] const std::filesystem::path& get_config_path() const { return config_path_; }
 
+  // On the emulated profile, allocates the pages of both snapshot files of each node, like those of the log. A disk
+  // write allocates no memory, but a first tmpfs write can fault in the hypervisor. Precondition: each has a snapshot.
+  void preallocate_snapshot_files() const;
+
   void signal_node(ReplicaId id, int signal_number);
   // Stalls one spinning thread of the node, if it is running. `random_word` selects the thread.
   void stall_node_thread(ReplicaId id, Nanoseconds duration_ns, std::uint64_t random_word);

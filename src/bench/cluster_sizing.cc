@@ -115,13 +115,15 @@ double compute_peak_early_release_rate(const Workload& workload) {
 
 }  // namespace
 
-std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host) {
+std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape& shape, const HostCpus& host) {
   if (workload.subscriber_count > kMaxBackgroundSubscriberCount) return {"thread_mode=compact"};
-  std::optional<HostCpuPlan> plan = plan_shared_host(host, replica_count);
+  std::optional<HostCpuPlan> plan = plan_shared_host(host, shape.replica_count);
   if (!plan) return {};
   ThreadConfig& threads = plan->threads;
   const std::size_t consumer_load = workload.observer_count + (workload.subscriber_count / 4);
-  const std::size_t load_factor = 1 + consumer_load + (count_state_rows(workload) / kRowsPerLoadFactor);
+  // The snapshotters of a large state fit on the default background CPUs, unless the disk's interrupt takes one.
+  const std::size_t state_load = shape.profile == Profile::kDisk ? count_state_rows(workload) / kRowsPerLoadFactor : 0;
+  const std::size_t load_factor = 1 + consumer_load + state_load;
   const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * static_cast<double>(load_factor);
   const auto move_cpus = [&](CpuList& cpus, std::size_t min_count) {
     for (; cpus.size() > min_count && static_cast<double>(threads.background_cpus.size()) < needed_count;

@@ -30,6 +30,6 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
 // Returns overrides of the CPU map, if the workload needs other than `init`'s. Few pipelined connections
 // need few socket threads, and a high rate needs more CPUs for the snapshotters and the verifier.
 // Each subscriber is a thread, so many of them need the CPUs that dedicated threads would spin on.
-std::vector<std::string> plan_cpus(const Workload& workload, std::size_t replica_count, const HostCpus& host);
+std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape& shape, const HostCpus& host);
 
 }  // namespace flatlog::bench

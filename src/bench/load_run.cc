@@ -99,7 +99,10 @@ void LoadRun::prepare_cluster() {
   }
   // Funding is faster than any phase, and leaves the snapshotters and the model a backlog that is no part of the
   // workload.
-  if (access_.own_cluster != nullptr) access_.save_snapshots();
+  if (access_.own_cluster != nullptr) {
+    access_.save_snapshots();
+    access_.own_cluster->preallocate_snapshot_files();
+  }
   access_.wait_for_cluster([this] { return !pipeline_.has_competing_backlog(); }, kLogReadTimeoutNs);
   subscribers_.emplace(access_.config, *access_.subscriber_network, workload_.subscriber_count,
                        access_.wait_for_leader().commit_index + 1);

@@ -217,10 +217,22 @@ TEST(ClusterSizingTest, HighPipelinedRateKeepsMoreGeneratorCpus) {
   HostCpus host{.allowed = CpuList(32)};
   std::iota(host.allowed.begin(), host.allowed.end(), 0);
   Workload workload = load_example("capacity");
-  const auto count_generator_cpus = [&] { return std::ranges::count(plan_cpus(workload, 5, host).at(1), ',') + 1; };
+  const auto count_generator_cpus = [&] {
+    return std::ranges::count(plan_cpus(workload, {.replica_count = 5}, host).at(1), ',') + 1;
+  };
   EXPECT_EQ(count_generator_cpus(), 8);
   workload.phases.front().rate = 2'000'000;
   EXPECT_EQ(count_generator_cpus(), 7);
+}
+
+TEST(ClusterSizingTest, LargeStateTakesLeaderCpusOnlyOnDisk) {
+  HostCpus host{.allowed = CpuList(32)};
+  std::iota(host.allowed.begin(), host.allowed.end(), 0);
+  ClusterShape shape{.replica_count = 5};
+  shape.profile = Profile::kEmulated;
+  EXPECT_EQ(plan_cpus(load_example("production"), shape, host), plan_cpus(load_example("peak"), shape, host));
+  shape.profile = Profile::kDisk;
+  EXPECT_NE(plan_cpus(load_example("production"), shape, host), plan_cpus(load_example("peak"), shape, host));
 }
 
 TEST(ClusterSizingTest, RingAndEmulatedLogShrinkToFitMemory) {
