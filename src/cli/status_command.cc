@@ -131,11 +131,13 @@ std::string format_leader(const Json& report) {
   return text;
 }
 
+// Without a leader, the node with the highest commit index decides, because an empty replica knows no membership.
 void apply_member_roles(NodeStatuses& nodes) {
-  const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
-  for (NodeStatus& node : nodes) {
-    node.status.role = get_member_role(node.status, (leader == nodes.end() ? node : *leader).status.membership);
-  }
+  const ReplicaId leader_id = find_serving_leader(nodes);
+  const auto reference = std::ranges::max_element(nodes, {}, [&](const NodeStatus& node) {
+    return std::tuple(node.id == leader_id, node.status.commit_index, node.status.membership.highest_used_id);
+  });
+  for (NodeStatus& node : nodes) node.status.role = get_member_role(node.status, reference->status.membership);
 }
 
 void print_report(const StatusArguments& arguments, const Config& config, NodeStatuses nodes) {

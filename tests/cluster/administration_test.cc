@@ -122,6 +122,19 @@ TEST(AdministrationTest, StatusShowsEachRoleFromJoiningToRemoved) {
   wait_for_role("removed");
 }
 
+TEST(AdministrationTest, StatusWithoutALeaderShowsAnEmptyVoterAsAMember) {
+  TestCluster cluster({.replica_count = 2});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 1);
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(1);
+  std::filesystem::remove_all(cluster.get_node(1).data_directory);
+  cluster.get_nodes().start_node(1);
+  wait_until("the loss of the leader", [&] { return cluster.get_status().at("leader_id").is_null(); });
+  wait_until("replica 1 to answer", [&] { return cluster.get_node_status(1).at("reachable") == true; });
+  EXPECT_EQ(cluster.get_node_status(1).at("role"), "follower");
+}
+
 TEST(AdministrationTest, IdOfARemovedMemberIsNotReused) {
   TestCluster cluster;
   cluster.start_cluster();
