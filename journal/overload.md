@@ -202,3 +202,56 @@ Not kept:
 the sections above: each of eight saturated agents visits 250 connections in turn, with two system calls for each, and the saturated
 generator reads replies as seldom. The stages of a refusal were not timed again. The earlier 1.5 to 5.1 ms came with a generator lag of 7 to 15 ms at
 the median, which made larger batches and is not part of `busy_us`. That lag is now 1.2 ms.
+
+## A flood among datagram clients
+
+`fault-client-flood.toml` had `log_full` refusals and leadership transfers, and a p99.9 of 6 times that outside the fault.
+
+Flow control divides 12 shares among the active *connections*. The other clients now use datagrams, so the flood looked like the only client and
+got 768 KiB in flight instead of 64. Each log grew by 1,150 MB/s instead of 380. The five snapshotters got 10 to 32% of a CPU each, on CPUs that they share
+with the flooding thread and the verifier. The refusals came just after the flood, which fits a growing lag of the snapshotters; the lag itself was not measured.
+
+Three changes, measured only together:
+
+- Datagram requests count as active clients.
+- Among 12 or more clients, a dominant connection has a token bucket of 8 KiB per 100 µs. An in-flight limit alone allows limit / round trip, so one that is small
+  enough for a fast disk would starve a busy gateway on a slow one.
+- While a snapshot is late and another client is active, that rate is a twentieth. Only a unit test is known to reach this case.
+
+| Variant, on `emulated` | p99.9 in the flood, and outside, µs | Misses | Elections |
+|---|---|---|---|
+| Before, development machine | 1,180 and 202 | 898 | 1 |
+| 8 KiB per 50 µs, the same machine, 4.4 s stolen | 1,688 and 586 | 0 | 0 |
+| 8 KiB per 100 µs (d4b10d2), quiet machine | 278 and 253; 252 and 229; 231 and 218 | 0 | 0 |
+
+The flood still raises the median by 12 to 15%. The `stop_reading` fault of those three runs had ratios of 1.05, 2.32 and 0.95; the outlier was not traced.
+
+Limits: a bulk connection gets 82 MB/s while others are active. A client with many connections gets that rate for each, and no limit if more than eight share an
+agent equally. Only the leader's own free space lowers the rate. A paced connection stays in the poller, because removing it costs two system calls per quantum, so a
+compact thread does not sleep during a flood.
+
+## Refusing in the client library
+
+A refusal by a saturated agent waits for one round over its connections. So after one refusal, a session keeps only as many unfinished requests as it then
+has, and `submit_command` refuses the rest. Nothing was sent, so the refusal is true. Each reply admits one more request, which keeps the leader's queue full.
+A retry-after time was not built: it would stop a session although the leader has room for its share. After a stall, the limit is the whole backlog, and so
+refuses nothing once that has drained.
+
+`busy_us` has only the server's refusals, and `all_busy_us` has every refusal. One run per row on the development machine, with 3 to 5 s of overload. Times are p99 in ms.
+
+| Variant | Goodput | Server's refusals per second, after the first | Their time in the first second | Later | All refusals |
+|---|---|---|---|---|---|
+| The session's limit | 993,000 | 40,000 | 63 | 4.3 to 5.1 | Not recorded |
+| Also: a send follows a read only for a refusal, and the library refuses while a session waits to leave datagrams (together; kept) | 993,000 | 15,000 | 91 | 2.0 to 2.5 | 0.77 |
+| Also: the limit rises by 1, 2, 4 and so on before it ends; not committed | 994,000 | 10,000 | 62 | 3.4 | 1.6 |
+
+Three runs of c6f64b8 on the quiet machine, where `busy` p99 had been 12.1 to 14.4 ms:
+
+| Goodput | All refusals | The server's share | Its p99 | After the first second | Client p99 before, and 1 s afterwards |
+|---|---|---|---|---|---|
+| 970,633 | 2.44 | 3.5% | 58 | 3.5 to 4.3 | 6.1 and 5.8 |
+| 967,177 | 2.38 | 3.2% | 45 | 3.0 to 4.2 | 5.8 and 6.1 |
+| 970,628 | 2.49 | 3.3% | 100 | 3.3 to 4.7 | 6.1 and 5.8 |
+
+**The 2 ms are still missed.** The slowest refusals are all in the first second. They are probably requests that waited in the library for the congestion window, and then
+for the session's datagrams to be answered; that was not timed. Refusing those in the library is the next option.
