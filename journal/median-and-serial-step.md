@@ -72,8 +72,9 @@ to the first KiB. With that, and without zeroing the group's array, `admit_group
 
 With only the sequencer's thread stopped, for 2 ms every 40 ms, each stall inside a poll put 920 to 1,030 requests over 400 µs. That is 3 ms of arrivals:
 a request that is due 0.25 ms after the stall's end still waits 455 µs for a worker, because the workers have 600 replies to send. A p99.9 of 400 allows 6,600 such
-requests in `thread-stalls.toml`, so six or seven stalls. About 17 hit that thread, so the share must be under a third, and a single run can still
-miss the target by chance.
+requests in `thread-stalls.toml`, so six or seven stalls. Twenty hit that thread, so the share must be under a third, and a single run can still
+miss the target by chance. Three runs had 387, 606 and 367. The last was traced, and had a share of 28%: the 180 stalls of other threads made 23 requests late in all, 16 of the
+sequencer's none, and the other four 3,370. The machine's own stalls added 2,850.
 
 - A minimum retransmission timeout of 900 µs instead of 400 saved 7 to 9% of those requests, and not the half that was guessed. It
   would double the tail under packet loss, so it was rejected.
