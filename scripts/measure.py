@@ -50,6 +50,8 @@ def format_report(report: Report) -> str:
             f" gap {fault['max_commit_gap_ms']:.1f} recovery {fault['recovery_ms']}"
             f" p99.9-ratio {fault['client_us']['p999'] / max(report['outside_faults']['client_us']['p999'], 1):.2f}"
         )
+        if "session_open_ms" in fault:
+            text += f" session-open-ms {fault['session_open_ms']:.0f}"
     if len(report["phases"]) > 1:
         for phase in report["phases"]:
             text += (

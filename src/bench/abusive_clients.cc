@@ -2,9 +2,11 @@
 
 #include <array>
 
+#include "base/check.h"
 #include "bench/polled_connection.h"
 #include "bench/progress.h"
 #include "flatlog/ledger.h"
+#include "os/linux_clock.h"
 #include "protocol/client_messages.h"
 
 namespace flatlog::bench {
@@ -20,6 +22,20 @@ void flood_leader(Client& client, const StopCondition& is_finished) {
     loop->poll(kMillisecond);
   }
   loop->close_all_sessions(kSecond);
+}
+
+Nanoseconds run_session_storm(Client& client, std::size_t session_count) {
+  constexpr Nanoseconds kTimeoutNs = 30 * kSecond;
+  const std::unique_ptr<EventLoop> loop = client.create_event_loop({.uses_standby_connections = false});
+  const Nanoseconds start_ns = read_monotonic_ns();
+  for (std::size_t index = 0; index < session_count; ++index) loop->open_session({.window_size = 1});
+  if (!loop->wait_until_ready(kTimeoutNs)) {
+    throw_error("session_storm cannot open {} sessions in {} s: {}", session_count, kTimeoutNs / kSecond,
+                loop->describe_replicas());
+  }
+  const Nanoseconds duration_ns = read_monotonic_ns() - start_ns;
+  loop->close_all_sessions(kSecond);
+  return duration_ns;
 }
 
 void send_without_reading(Network& network, const NodeConfig& node, const StopCondition& is_finished) {

@@ -14,6 +14,10 @@ using StopCondition = std::function<bool()>;
 // Keeps the largest window of one session full of the largest commands.
 void flood_leader(Client& client, const StopCondition& is_finished);
 
+// Opens `session_count` sessions at once, without standby connections, and then closes them. Returns the time until all
+// were open.
+Nanoseconds run_session_storm(Client& client, std::size_t session_count);
+
 // Sends queries to `node` as fast as its socket accepts them and reads no reply. Reconnects if it is disconnected.
 void send_without_reading(Network& network, const NodeConfig& node, const StopCondition& is_finished);
 

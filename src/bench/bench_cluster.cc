@@ -102,8 +102,8 @@ BenchCluster::~BenchCluster() {
 void BenchCluster::preallocate_snapshot_files() const {
   if (disk_directory_) return;
   for (const NodeConfig& node : cluster_.get_config().nodes) {
-    const std::array paths = {node.data_directory / get_snapshot_name(0), node.data_directory / get_snapshot_name(1)};
-    if (!std::filesystem::exists(paths[0])) continue;  // The node has a separate snapshot directory.
+    const std::array paths = {node.snapshot_directory / get_snapshot_name(0),
+                              node.snapshot_directory / get_snapshot_name(1)};
     const std::uintmax_t size_bytes = std::max(file_size(paths[0]), file_size(paths[1]));
     for (const std::filesystem::path& path : paths) {
       const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));

@@ -40,7 +40,7 @@ void keep_freed_memory() {
 }
 
 std::size_t count_required_descriptors(const Workload& workload) {
-  return workload.connection_count + (workload.subscriber_count * kDescriptorsPerSubscriber) + kSpareDescriptorCount;
+  return workload.count_sessions() + (workload.subscriber_count * kDescriptorsPerSubscriber) + kSpareDescriptorCount;
 }
 
 struct DescriptorPlan {

@@ -156,7 +156,7 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
       std::clamp(std::bit_ceil(log_bytes / kMinSegmentCount), kMinSegmentBytes, kMaxSegmentBytes);
   const std::size_t node_count = shape.replica_count + workload.observer_count;
   // A reconnecting session has two connections until the server notices that the old one is closed.
-  const std::uint64_t connection_count = workload.connection_count + kSpareConnectionCount;
+  const std::uint64_t connection_count = workload.count_sessions() + kSpareConnectionCount;
   // Each gateway group has one more. With very many sessions, a replica has no descriptors to spare for many groups.
   const std::uint64_t extra_count = workload.connection_count > kManySessionCount ? 128 : 2 * kMaxGroupCount;
   std::vector<std::string> overrides{

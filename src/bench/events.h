@@ -27,6 +27,7 @@ struct FaultRecord {
   Interval interval;             // From the injection until the target has caught up.
   Nanoseconds heal_time_ns = 0;  // Of the resume, restart or heal.
   bool has_recovered = false;
+  Nanoseconds session_open_duration_ns = 0;  // Of a session_storm.
 };
 
 struct ClusterEvents {

@@ -85,6 +85,10 @@ void FaultRunner::run_fault(const Fault& fault, Nanoseconds start_ns, const std:
   };
   const FaultRecord record = update_record([](const FaultRecord& current) { return current; });
   const Nanoseconds heal_time_ns = std::min(record.interval.start_ns + fault.duration_ns, end_ns_);
+  if (fault.kind == FaultKind::kSessionStorm) {
+    const Nanoseconds duration_ns = run_session_storm(environment_.client, kStormSessionCount);
+    update_record([&](FaultRecord& current) { current.session_open_duration_ns = duration_ns; });
+  }
   inject_fault(fault, record.replica_id, [&] { return stop.stop_requested() || read_monotonic_ns() >= heal_time_ns; });
   sleep_until(heal_time_ns, stop);
   if (stop.stop_requested()) return;

@@ -207,6 +207,9 @@ Json RunStatistics::format_faults(const ClusterEvents& events, const CounterHist
                 {"target", get_name(record.fault.target)},
                 {"replica_id", record.replica_id},
                 {"recovery_ms", nullptr}};
+    if (record.fault.kind == FaultKind::kSessionStorm) {
+      report["session_open_ms"] = convert_to_milliseconds(record.session_open_duration_ns);
+    }
     if (record.has_recovered) {
       report["recovery_ms"] = convert_to_milliseconds(record.interval.end_ns - record.heal_time_ns);
     }

@@ -17,8 +17,8 @@ namespace flatlog::bench {
 namespace {
 
 constexpr std::array kArrivalNames{"poisson", "uniform", "burst"};
-constexpr std::array kFaultKindNames{"pause",    "kill",    "wipe",  "partition",    "slow_disk",   "network_delay",
-                                     "transfer", "restart", "flood", "stop_reading", "thread_stall"};
+constexpr std::array kFaultKindNames{"pause",    "kill",    "wipe",  "partition",    "slow_disk",    "network_delay",
+                                     "transfer", "restart", "flood", "stop_reading", "thread_stall", "session_storm"};
 constexpr std::array kFaultTargetNames{"leader", "follower", "observer"};
 constexpr double kMaxDurationSeconds = 86400;
 constexpr double kMaxWeight = 1e12;
@@ -181,8 +181,8 @@ Fault parse_fault(const toml::node& node, const Workload& workload) {
     throw_at(reader.get_node("delay_us").source(),
              R"(delay_us needs kind = "slow_disk", "network_delay" or "thread_stall", not "{}")", get_name(fault.kind));
   }
-  const bool needs_leader =
-      fault.kind == FaultKind::kTransfer || fault.kind == FaultKind::kFlood || fault.kind == FaultKind::kStopReading;
+  const bool needs_leader = fault.kind == FaultKind::kTransfer || fault.kind == FaultKind::kFlood ||
+                            fault.kind == FaultKind::kStopReading || fault.kind == FaultKind::kSessionStorm;
   if (needs_leader && fault.target != FaultTarget::kLeader) {
     throw_at(reader.get_node("target").source(), R"(kind = "{}" needs target = "leader")", get_name(fault.kind));
   }
@@ -235,6 +235,10 @@ Nanoseconds Workload::get_duration_ns() const {
   Nanoseconds duration_ns = 0;
   for (const Phase& phase : phases) duration_ns += phase.duration_ns;
   return duration_ns;
+}
+
+std::size_t Workload::count_sessions() const {
+  return connection_count + (kStormSessionCount * std::ranges::count(faults, FaultKind::kSessionStorm, &Fault::kind));
 }
 
 double Workload::get_peak_rate() const { return std::ranges::max_element(phases, {}, &Phase::rate)->rate; }

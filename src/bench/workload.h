@@ -14,6 +14,7 @@ namespace flatlog::bench {
 
 inline constexpr std::size_t kMinCommandBytes = 64;
 inline constexpr std::size_t kMaxLedgerCommandBytes = 512;
+inline constexpr std::size_t kStormSessionCount = 2000;
 
 enum class Arrival : std::uint8_t { kPoisson, kUniform, kBurst };
 
@@ -53,6 +54,7 @@ enum class FaultKind : std::uint8_t {
   kFlood,
   kStopReading,
   kThreadStall,
+  kSessionStorm,
 };
 
 enum class FaultTarget : std::uint8_t { kLeader, kFollower, kObserver };
@@ -83,6 +85,8 @@ struct Workload {
   // Of the phases, without warmup.
   [[nodiscard]] Nanoseconds get_duration_ns() const;
   [[nodiscard]] double get_peak_rate() const;
+  // Returns connection_count plus the sessions of all session_storm faults.
+  [[nodiscard]] std::size_t count_sessions() const;
   // Returns the holds per second of the phase that creates the most.
   [[nodiscard]] double get_peak_hold_rate() const;
   // Returns a duration such that the holds that are open at once, without the initial ones, are at most those created
