@@ -126,3 +126,44 @@ shortage of CPU time.
 - Wrong guess: that sockets in TIME_WAIT use up the source ports. `__inet_hash_connect` had 2.5% of the network threads' samples,
   and the reset did not help. Its run also had a commit stall of 27 ms, so it does not show that the reset is harmful.
 - Single runs vary widely here, so the gain of the short slice is likely, not proven.
+
+## Keepalive probes in bursts
+
+On the datagram path, the first request after a reconnection had a p99 of 48 ms and a maximum of 76. A `perf` trace showed
+the background CPUs a third idle in that phase. The network threads waited about 10 ms behind snapshotters, and 10 to 17 ms behind
+`ksoftirqd`, which was processing TCP segments. Requests no longer use the connections, so keepalive probes are the likely
+source: 19,000 connections open within 1.5 s, and the kernel rounds their 10 s timers to about 250 ms. The trace had no call stacks to confirm that.
+
+First request after a reconnection, on `emulated` and a development machine, with only the storm's phase, for 5 s. Each row is one run.
+
+| Option | p99 | p99.9 | Maximum, ms | Decision |
+|---|---|---|---|---|
+| Unchanged | 29 | 56 | 64 | |
+| Network threads at nice -20 | 2.0 | 34 | 42 | Needs a privilege, and lets handshakes starve the snapshotter |
+| Snapshotter at `SCHED_IDLE` | 0.8 | 3.5 | 51 | Any busy process could starve it until the log is full |
+| `sched_yield` before each snapshot chunk | 21 | 33 | 39 | No clear gain |
+| Network threads with the default time slice | 5.6 | 23 | 50 | Not repeated |
+| `TCP_KEEPIDLE` from 8 to 15 s, by descriptor | 0.8 | 3.8 | 6.3 | **Chosen** |
+| The same, on a later commit | 0.3 | 6.4 | 16 | |
+| The same again | 5.1 | 38 | 53 | |
+| Also: the yield, and a 100 µs slice for the snapshotter | 0.8 | 5.0 | 10 | No gain |
+| Instead: three network threads with `EPOLLEXCLUSIVE` | 128 | 154 | 175 | Worse |
+| Both | 3.4 | 19 | 31 | No gain |
+
+So 10 ms holds at p99, but not for every session, and the runs vary too much to give the size of the gain. Two more runs
+may have overlapped a build. On `disk`, p99 was 114 ms. With TLS it was 9.9 s, with 150,995 misses: at 1.1 ms each, 5,000
+connections a second need 5.5 CPUs, and both ends share three.
+
+## 2,000 TLS sessions beside the peak
+
+`session_open_ms` is measured before the load, so it cannot show an effect on other sessions. `fault-session-storm.toml` opens and closes 2,000
+more from one event loop during the peak. The handshake was not changed. Three runs of 7 s on `emulated` with TLS, on a development machine:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Opening before the load, ms | 847 | 990 | 928 |
+| Opening under the load, ms | 1,417 | 1,513 | 1,319 |
+| Other sessions' p99 during the storm and outside it, µs | 133, 134 | 139, 135 | 126, 126 |
+| Ratio of their p99.9 | 1.01 | 1.23 | 1.12 |
+
+Under load, both ends of each handshake share three CPUs with five snapshotters and the verifier.

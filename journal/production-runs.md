@@ -49,3 +49,26 @@ development machine with nothing else running:
 0.1.2 had no miss or election in the flood. The misses are `log_full`, and a leader with a full log hands over. The
 [later snapshots](snapshot-schedule.md) were the first suspect, but with the early threshold three of four runs still had 1,059 to 128,404
 misses. The cause is not traced; the snapshotters may not keep up with the flood on the CPUs that five replicas share.
+
+## A trace of the production workload
+
+`perf` recorded 13 s of the load on a development machine, the last 9 with snapshots in progress. The run was stopped before its report.
+
+| Suspect | Finding |
+|---|---|
+| TLB shootdowns | None was recorded. |
+| Background threads on hot CPUs | The frequent preemptions above 200 µs were by `perf` itself. |
+| Snapshots stop the hot CPUs | They missed 39 to 53 timer samples a second before the snapshots, and 40 to 56 during them. |
+| First touch of the snapshot files' tmpfs pages | 23% of the snapshotters' time. |
+| Cache misses of the large state | Prefetching and applying ledger commands take 8% of the sequencer's thread, which spends nearly half of its time in the idle loop. Nothing was changed. |
+| Key expansion for each datagram | The GHASH precomputation takes 1.0% of the workers' time, so no key cache was built. |
+| The CPU map | The benchmark gave the leader 5 workers and 3 peer threads instead of the peak's 6 and 4, while 1.6 to 3.4 background CPUs were idle. |
+
+On `emulated`, the benchmark now keeps the peak's CPU map, and allocates both snapshot files before the load, as it does the log.
+Both change the benchmark and not the server, and they were not timed separately or against their parent commit.
+
+One later run of 20 s, with TLS, 20 million accounts and 8 million holds, had 79 / 138 / 174 / 1,450, and 80 / 140 / 177 / 1,016 during
+snapshots. With the peak's state and TLS, that executable had a p50 of 74 to 79 and a p99 of 126 to 136. The longest stalls,
+of 8 to 33 ms about once a second, were outside the server's stages, and one run with the small state had them too. They resemble the
+[guest agent's preemptions](host-jitter.md) of a generator thread, but were not traced. The wait for the sequencer was 336 at p99.99, which alone
+exceeds the target. The earlier tail during snapshots did not recur, so its cause is not proven.
