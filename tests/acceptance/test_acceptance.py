@@ -173,8 +173,10 @@ class HistoryMutator:
 
     def delay_old_read(self) -> None:
         """The result is right for its index, but the query was sent after later commands were answered."""
-        old_query = next(each for each, _ in self.checker.acknowledged if not each.session_id)
-        old_query.send_time_ns = old_query.reply_time_ns = self.query.reply_time_ns
+        acknowledged = self.checker.acknowledged
+        queries = [(each, reply) for each, reply in acknowledged if not each.session_id]
+        old_query, _ = min(queries, key=lambda query: query[1].log_index)
+        old_query.send_time_ns = old_query.reply_time_ns = max(each.reply_time_ns for each, _ in acknowledged) + 1
 
     def delay_command(self) -> None:
         self.command.send_time_ns = self.command.reply_time_ns = self.history.attempts[-1].send_time_ns + 10**12
