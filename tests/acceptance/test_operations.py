@@ -4,8 +4,9 @@ import asyncio
 import json
 import re
 import shutil
+import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -45,7 +46,22 @@ async def send_large_commands(cluster: LocalCluster) -> None:
 
 def start_command(cluster: LocalCluster, *arguments: str) -> subprocess.Popen[str]:
     command = [str(EXECUTABLE), *arguments, f"--config={cluster.file.path}"]
-    return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def copy_all_disks(cluster: LocalCluster) -> Callable[[], None]:
+    """Returns a function that reboots all voters with the copies."""
+    nemesis = Nemesis(cluster, seed=1)
+    restore_functions = [nemesis.copy_disk(node_id) for node_id in cluster.voter_ids]
+
+    def roll_back_disks() -> None:
+        cluster.stop_nodes(cluster.voter_ids)
+        for restore_copy in restore_functions:
+            restore_copy()
+        nemesis.remove_markers(cluster.voter_ids)
+        cluster.start_stopped_nodes()
+
+    return roll_back_disks
 
 
 def test_deposit_whose_output_is_lost_is_applied_once_with_its_printed_id(cluster: LocalCluster) -> None:
@@ -85,16 +101,11 @@ def test_archive_gap_is_reported_through_restarts_until_its_file_is_deleted(clus
 
 @pytest.mark.parametrize("new_deposit_count", [0, 20], ids=["shorter_log", "longer_log"])
 def test_archive_fails_after_a_rollback_of_all_disks(cluster: LocalCluster, new_deposit_count: int) -> None:
-    nemesis, directory = Nemesis(cluster, seed=1), cluster.file.path.with_name("archive")
-    restore_functions = [nemesis.copy_disk(node_id) for node_id in cluster.voter_ids]
+    roll_back_disks, directory = copy_all_disks(cluster), cluster.file.path.with_name("archive")
     last_index = commit_deposits(cluster, 10)
     cluster.run_command("archive", f"--directory={directory}", f"--to={last_index}").check_returncode()
     contents = {path: path.read_bytes() for path in directory.iterdir()}
-    cluster.stop_nodes(cluster.voter_ids)
-    for restore_copy in restore_functions:
-        restore_copy()
-    nemesis.remove_markers(cluster.voter_ids)
-    cluster.start_stopped_nodes()
+    roll_back_disks()
     commit_deposits(cluster, 1 + new_deposit_count)
     with start_command(cluster, "archive", f"--directory={directory}", "--allow-gap") as archiver:
         try:
@@ -103,6 +114,23 @@ def test_archive_fails_after_a_rollback_of_all_disks(cluster: LocalCluster, new_
             archiver.kill()
     assert archiver.returncode > 0 and re.search("rollback|rolled back|beyond the end of the log", message), message
     assert {path: path.read_bytes() for path in directory.iterdir()} == contents
+
+
+def test_running_subscriber_fails_after_a_rollback_of_all_disks(cluster: LocalCluster) -> None:
+    roll_back_disks = copy_all_disks(cluster)
+    last_index = commit_deposits(cluster, 10)
+    with start_command(cluster, "tail", f"--from={last_index}") as subscriber:
+        try:
+            assert subscriber.stdout and json.loads(subscriber.stdout.readline())["index"] == last_index
+            subscriber.send_signal(signal.SIGSTOP)
+            roll_back_disks()
+            commit_deposits(cluster, 20)
+            subscriber.send_signal(signal.SIGCONT)
+            output, message = subscriber.communicate(timeout=LIVENESS_TIMEOUT_S)
+        finally:
+            subscriber.kill()
+    assert subscriber.returncode > 0 and re.search("rollback|rolled back", message), message
+    assert output == ""
 
 
 @pytest.mark.parametrize("command", ["format", "serve", "archive", "backup"])
