@@ -20,9 +20,72 @@ are listed in docs/guarantees.md.
 - **Durability** uses the `iomap_dio_complete` tracepoint. strace cannot see completions that are read from a ring.
 - **Allocations** are counted by hardware breakpoints on glibc's allocator, independently of the product's counter.
 
+## Current results: 64783f3
+
+A model that wrote none of the product repeated the check. No record had a violation. Half of the runs in each row use
+TLS. All rows but the first include the C library and the archiver. The sections after this one are earlier checks.
+
+| Campaign | Runs | Acknowledged commands | Reads |
+|---|---|---|---|
+| One host, compact threads, 46 faults of all 23 kinds | 8 | 798,337 | 100,983 |
+| The same with `--product-clients` | 8 | 924,640 | 117,530 |
+| `--overload`, 23 faults | 2 | 150,484 | 18,833 |
+| The same on tmpfs with writes of 20 µs, and `max_in_flight_kib = 16` | 2 | 129,860 | 15,931 |
+| Dedicated threads, 12 faults, an MTU of 1,500, and nftables dropping 5% of all packets | 2 | 590,037 | 77,447 |
+| Rolling upgrade from 0.1.2: compact and then 8 faults, `--overload` and then 5 | 8 + 2 | 598,544 | 66,934 |
+| Five machines, a log of 96 MiB, 1% and 5% loss: power loss of the leader, of two and twice of all; three partitions, two of them one-way; a paused leader, a wiped disk and an old one | 2 | 1,059,633 | 154,383 |
+| Five machines, default sizes, 2% loss: five power losses of all, eight partitions, ten kills or pauses of the leader | 2 | 1,037,742 | 152,612 |
+
+The machines had 8 cores, dedicated threads, an MTU of 1,500, 2% duplication, 2% to 5% reordering, and round trips of at
+least 2 ms. Their plaintext clusters had `write_depth = 3`.
+
+| Other check | Result |
+|---|---|
+| The C library, on one host | None of 163,219 refused requests is in the log; the submit itself refused 34,045 of them. Each of 552,092 results equals the model's. |
+| The archiver, killed at random | Its files equal the log, and each of 50 gaps has its file. No fault within the bound made it exit. |
+| Sync before reply: io_uring with dedicated threads and `write_depth` 0 and 3, AIO with 3, blocking, and `--split-writes` | Each of 14,931 first replies followed at least 3 syncs, by at least 17 µs. |
+| Hot threads: four traces of 8 s at the peak, with and without TLS and a slow follower, and one that alternates 300,000 and 1,300,000 commands/s | 0 allocations and page faults, and 0 blocking switches except on `disk-log`, which had up to 41. |
+| The followers' layout above 1,000,000 entries/s: `flatlog bench` on `emulated` at those two rates, with two kills, two pauses, a partition and a transfer | Verified with and without TLS, 17.8 million commands each. All misses were `queue_full`. Each run counted 9 blocking switches, probably the pauses. |
+| `fault-leader-kill`, and `fault-client-flood` with TLS, on `disk` | Verified, with no miss. |
+| Five machines, 5% loss, 2,000 commands/s for 30 s, with and without TLS | No election and no miss. The previous check had two elections at that loss. |
+| Five machines, 10,000 commands/s, a power loss of all | Both benchmarks verified. |
+| A flooding connection beside 128 TCP clients, compact and dedicated | Read at 81.4 and 81.9 MB/s; alone, at 814 and 2,131. |
+| Default deposit ids | 20 Python deposits with an unknown outcome, each retried with its error's id, were credited once. |
+| `test_operations.py`: the command line's deposit id, archive gaps, a rollback of all disks, unmounted volumes | All 9 cases pass. |
+
+### Additions
+
+The recorder's own client cannot test what the library reports. The C library now runs in the recorder's process, and the
+checker finds each command's entry by its random user data, so the existing rules apply. Its timeouts of 3 and 100 ms end
+during outages, where a refusal must differ from an unknown outcome. A first version polled only after a whole burst, and
+met the library's overload limit once in a run; it now polls within the burst. The first gap rule rejected two adjacent
+gaps, which correctly leave two files for one range.
+
+45 mutated records each trigger their rule. At 4dd8e92, before these features, the 8 cases of `test_operations.py` that
+were tried all fail, and a flood beside 32 clients of a compact leader is read at 313 MB/s.
+
+Of the existing tests that changed after 4dd8e92, none is weaker. `LogWriterTest` expects the new depth of 3 and still
+offers one write more, a replication scenario runs 40 seeds that include the old 8, a sizing test follows a signature,
+and `delay_old_read` still plants only a stale read.
+
+### Faults found
+
+None lost a command or gave a wrong answer. Only the first changed the code.
+
+15. **`archive` exited if no replica answered at its start**, although it should wait through outages (2109a63).
+16. **The documents overstated the limit on a flood.** Beside 32 TCP clients, a dedicated leader read one at 1,414 to
+    2,255 MB/s, because each client agent counts only its own connections. They now say so, and `trace_pacing.py` has 128.
+17. **`transfer-leadership` can stop retrying early.** At 1% loss, 2 of 10 timed out after 10 s. In one, a third replica
+    won the election. The other made only two attempts; the loop also ends if a poll shows no serving leader, which is the
+    likely cause.
+18. **A lagging follower blamed its wall clock.** At 5% loss it warned for 3 s that its clock was 8 s ahead of log time.
+    An anchor is as late as the notice that carried it, which probably waited behind entries. Log time did not drift.
+19. **Catch-up is slow under heavy loss.** At 5% loss and about 2,500 commands/s, a rebuilt follower stayed 20,000 to
+    40,000 entries behind. When two others lost power, commits stopped for about 8 s, until it had caught up.
+
 ## Can it fail?
 
-27 mutated records each trigger their rule. Real servers were also built with the simulator's deliberate bugs:
+At the first check, 27 mutated records each triggered their rule. Real servers were also built with the simulator's deliberate bugs:
 
 | Bug | Result |
 |---|---|
@@ -32,7 +95,7 @@ are listed in docs/guarantees.md.
 | `durable_before_sync` | `trace_durability.py`: 2,154 of 3,000 replies preceded the third sync |
 | `read_without_quorum` | **Passed** a run of 10 faults. A partitioned leader steps down before its successor serves, and a paused one soon learns the new term. The fault `isolate_paused_leader` combines both, and gives `stale_read`. |
 
-## Faults found
+## Faults found by the first check
 
 1. **A hot thread allocated with TLS**, in 5 of 5 TLS runs. A thread's first OpenSSL call registers it in a global
    list, which is reallocated on the heap at some sizes. Hot threads now register before they poll.
@@ -43,7 +106,7 @@ are listed in docs/guarantees.md.
    `--base-port 0` assumed 32768, so outgoing connections took the ports. It now reads the range. One of the next 32
    runs then found its ports in use at the start, probably by the concurrent run. The campaign now reserves its range.
 
-## Results
+## Results of the first check
 
 One host, 12 faults per run, half of the runs with TLS. No run had a violation. All busy reasons but
 `change_in_progress` occurred.
@@ -350,9 +413,11 @@ through tunnels on their own cores, so the latencies compare only with each othe
 - The machines' power loss keeps O_DIRECT writes and tears no block, so it tests the buffered files and the recovery
   protocol. The trace shows that writes are synchronous, and only the simulator drops or tears them.
 - A reply is timed at its arrival in Python, so the trace would miss one that is sent some tens of microseconds early.
-- The campaign sets no limit on the delay of a refusal. It uses dedicated threads only with `--overload`.
+- The campaign sets no limit on the delay of a refusal. By default it uses dedicated threads only with `--overload`.
+- Not measured: the 500 ms of the library's overload limit, and the lower read rate while log space is low. The Java and
+  Go clients were not recorded. An unmounted volume was a line in a private `/etc/fstab`, not a device.
 - No run sent the 128 GiB after which a TLS connection updates its keys.
-- The recorder sends at most 5,000 commands/s. At the peak, only the product's own verifier checks the replies.
+- The recorder sends only a few thousand commands/s. At the peak, only the product's own verifier checks the replies.
 - The ledger model has no capacities or retention. Backup, restore and TLS roles rely on their own tests.
 - A worker that takes over a client agent can still sleep in `epoll_ctl`, if it adds or removes a connection while the
   owner is stalled inside `epoll_wait`. No trace showed it.
