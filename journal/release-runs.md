@@ -19,6 +19,17 @@ In runs 3 to 5, the slowest 0.01% had a mean generator lag of 162, 259 and 122. 
 and the new delay within one local run of 30 s showed no such lag with either: 140 of 9 million requests were over 100 µs late. A pause of the whole machine would look the
 same, because it makes all due requests late and only the few in flight slow, but that was not traced.
 
+The code before [this tuning](median-and-serial-step.md) had a wire p99.99 of 238 in an earlier series, so the two were then compared directly. The older one had
+350 and the newer one 254, so the difference between the series is the host's. The published figures stay those of the first table, which has the probe beside it.
+
+| Run | 4dd8e92 | Wire, commit p99.99 | 64783f3 | Wire, commit p99.99 |
+|---|---|---|---|---|
+| 1 | 113 / 215 / 1,532 | 1,466, 1,262 | 97 / 189 / 287 | 254, 188 |
+| 2 | 109 / 203 / 397 | 369, 295 | 101 / 199 / 618 | 549, 377 |
+| 3 | 104 / 199 / 377 | 350, 291 | 91 / 180 / 272 | 244, 177 |
+| 4 | 98 / 200 / 317 | 281, 214 | 94 / 187 / 268 | 236, 179 |
+| 5 | 110 / 201 / 342 | 311, 246 | 93 / 185 / 465 | 426, 256 |
+
 ## Disk, faults and capacity, on the quiet machine
 
 | Case | Run 1 | Run 2 | Run 3 |
