@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "client/overload_limit.h"
+
 namespace flatlog {
 namespace {
 
@@ -16,7 +18,6 @@ constexpr std::size_t kMaxWindowBytes = 24 * kMaxPacketBodyBytes;  // Within the
 constexpr Nanoseconds kMaxBackoffNs = 32 * kMillisecond;
 constexpr Nanoseconds kMaxPingIntervalNs = 30 * kSecond;
 constexpr int kSilenceTimeoutCount = 8;
-constexpr Nanoseconds kOverloadDurationNs = 500 * kMillisecond;
 
 }  // namespace
 
@@ -127,8 +128,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
 }
 
 void DatagramChannel::detect_overload(const ReplyHeader& reply) {
-  if (reply.status == Status::kBusy && (reply.reason == Reason::kQueueFull || reply.reason == Reason::kRingFull))
-    overload_end_ns_ = context_.now_ns + kOverloadDurationNs;
+  if (is_overload_refusal(reply.status, reply.reason)) overload_end_ns_ = context_.now_ns + OverloadLimit::kDurationNs;
 }
 
 void DatagramChannel::finish_attempt(Attempt& attempt) {

@@ -7,6 +7,10 @@
 
 namespace flatlog {
 
+constexpr bool is_overload_refusal(Status status, Reason reason) {
+  return status == Status::kBusy && (reason == Reason::kQueueFull || reason == Reason::kRingFull);
+}
+
 // Limits a session's unfinished requests to what an overloaded leader last accepted, so that the library refuses the
 // excess without a round trip. See journal/overload.md.
 class OverloadLimit {
@@ -23,7 +27,7 @@ class OverloadLimit {
   void finish_request(Status status, Reason reason, Nanoseconds now_ns) {
     if (--unfinished_count_ == 0) {
       end_time_ns_ = 0;
-    } else if (status == Status::kBusy && (reason == Reason::kQueueFull || reason == Reason::kRingFull)) {
+    } else if (is_overload_refusal(status, reason)) {
       max_unfinished_count_ = unfinished_count_;
       end_time_ns_ = now_ns + kDurationNs;
     }
