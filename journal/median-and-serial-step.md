@@ -102,3 +102,8 @@ during snapshots and outside them. The tail is the shared device's, and it chang
 
 The slowest requests of a quiet run come 0.51 s or 1 s apart, and last 1 to 44 ms. Those are the periods of the machine's own monitoring threads, which preempt a pinned thread. The benchmark spins
 on 29 of 32 CPUs and the probe on 24, which probably explains why the probe meets them less often. A replica on its own host spins on at most 14, so nothing was added for it.
+
+## A mutation that escaped
+
+After the follower and peer agent changes, none of the eight seeds of `UncommittedEntriesDoNotFillTheLogOfAFastFollower` detected the mutation
+`unbounded_uncommitted_tail`. The unmutated scenario passed. It now runs seeds 1 to 40, which detect the mutation and pass without it.
