@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "flatlog/subscriber.h"
+#include "protocol/admin_messages.h"
 #include "protocol/entry.h"
 #include "protocol/frame.h"
 
@@ -34,7 +35,8 @@ struct StreamRequest {
   Index last_index = kMaxIndex;         // Inclusive.
   std::uint32_t max_payload_bytes = 0;  // Of each frame from the node; at least kMaxEntryBytes.
   std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
-  std::array<std::uint8_t, 3> reserved{};
+  std::array<std::uint8_t, 2> reserved{};
+  std::uint8_t includes_node_state = 0;  // 1: a kLogEnd frame ends with a LogEndState. Version 0.2 ignores it.
 };
 static_assert(sizeof(StreamRequest) == 32);
 
@@ -46,6 +48,16 @@ struct StreamHeader {
   Nanoseconds staleness_ns = 0;
 };
 static_assert(sizeof(StreamHeader) == 32);
+
+// What decides whether the end of a node's log is also the end of the cluster's.
+struct LogEndState {
+  Index restored_index = 0;  // Of the snapshot with which `restore` created the node's directory, or 0.
+  ReplicaId leader_id = 0;
+  RecoveryState recovery_state = RecoveryState::kUnverified;  // An observer is unverified or damaged.
+  std::array<std::uint8_t, 3> reserved{};
+  Membership membership;  // The newest in the node's log.
+};
+static_assert(sizeof(LogEndState) == 1248);
 
 struct StreamError {
   Index first_available_index = 0;  // With kNotRetained; otherwise 0.

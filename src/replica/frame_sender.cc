@@ -5,6 +5,22 @@
 #include "base/logging.h"
 
 namespace flatlog {
+namespace {
+
+LogEndState sample_log_end_state(const ReplicaView& replica) {
+  RecoveryState recovery_state = replica.published.recovery_state.load(std::memory_order_acquire);
+  // For consensus, an observer is damaged even if its directory is intact.
+  if (replica.config.get_node(replica.id).is_observer) {
+    recovery_state = replica.storage.is_read_only() ? RecoveryState::kDamaged : RecoveryState::kUnverified;
+  }
+  const LeaderNotice notice = replica.published.leader_notice.load();
+  return {.restored_index = replica.published.restored_index,
+          .leader_id = notice.leader_id,
+          .recovery_state = recovery_state,
+          .membership = notice.membership};
+}
+
+}  // namespace
 
 FrameSender::FrameSender(const ReplicaView& replica)
     : replica_(replica), buffer_(sizeof(StreamHeader) + std::max(replica.config.transfer_size_bytes, kMaxEntryBytes)) {}
@@ -51,10 +67,13 @@ void FrameSender::send_uncommitted_entries(const StreamRound& round, Consumer& c
   ConsumerCursor& cursor = consumer.get_cursor();
   const MutableBytes payload = get_payload_buffer(consumer);
   if (cursor.last_uncommitted_index == 0) {
+    // The state is sampled first, so that the log is at least as complete as the state says.
+    store_struct(payload.subspan(sizeof(Index)), sample_log_end_state(replica_));
+    const std::size_t state_size_bytes = consumer.get_request().includes_node_state != 0 ? sizeof(LogEndState) : 0;
     cursor.next_index = round.commit_index + 1;
     cursor.last_uncommitted_index = std::max(replica_.ring.get_published_index(), round.commit_index);
     store_struct(payload, cursor.last_uncommitted_index);
-    send_buffer(round, consumer, StreamFrameType::kLogEnd, sizeof(Index));
+    send_buffer(round, consumer, StreamFrameType::kLogEnd, sizeof(Index) + state_size_bytes);
   } else if (const auto copy = replica_.ring.copy_entries(cursor.next_index, cursor.last_uncommitted_index, payload);
              copy.size_bytes > 0) {
     send_entries(round, consumer, copy);

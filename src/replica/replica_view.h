@@ -22,6 +22,10 @@ struct PublishedState {
   std::atomic<Term> term = 0;
   alignas(kCacheLineBytes) Seqlock<LeaderNotice> leader_notice;
   InjectedFaults faults;
+  // Refreshed with the status.
+  std::atomic<RecoveryState> recovery_state = RecoveryState::kUnverified;
+  // Of the snapshot with which `restore` created the directory, or 0.
+  std::atomic<Index> restored_index = 0;
 
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.
   mutable WakeSignal commit_signal;

@@ -100,6 +100,7 @@ void Sequencer::recover() {
   log_start_index_ = hard_state_.log_start_index;
   disk_.is_read_only = parts_.replica.storage.is_read_only();
   log_.set_founding_membership(recovered.founding_membership);
+  parts_.published.restored_index = recovered.restored_id.index;
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));

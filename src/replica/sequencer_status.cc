@@ -27,6 +27,7 @@ std::size_t Sequencer::publish_notice() {
 
 void Sequencer::publish_status(Nanoseconds now_ns) {
   raft_.fill_status(status_);
+  parts_.published.recovery_state.store(status_.recovery_state, std::memory_order_release);
   // Readiness checks and rolling restarts wait for the verified state.
   if (raft_.get_peers().get_local().has_diverged()) status_.recovery_state = RecoveryState::kUnverified;
   status_.is_serving = admission_.is_serving() ? 1 : 0;

@@ -17,7 +17,7 @@ Bytes find_continuation(Bytes entries, const EntryId& previous) {
 
 LogEnd read_log_end(StreamConnection& connection) {
   const StreamFrame frame = connection.wait_for_frame(StreamFrameType::kLogEnd);
-  if (frame.payload.size() != sizeof(Index)) connection.throw_failure(DisconnectReason::kCorrupt, "invalid log end");
+  if (frame.payload.size() < sizeof(Index)) connection.throw_failure(DisconnectReason::kCorrupt, "invalid log end");
   const auto last_index = load_struct<Index>(frame.payload);
   LogEnd log_end{connection.get_source().id, frame.header.commit_index, frame.header.staleness_ns == 0};
   for (EntryId previous{.index = log_end.commit_index}; previous.index < last_index; log_end.last_id = previous) {
