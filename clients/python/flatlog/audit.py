@@ -3,6 +3,7 @@
 Computing them takes the ledger itself, so this module runs the `flatlog` executable and decodes its output.
 """
 
+import contextlib
 import json
 import math
 import os
@@ -23,8 +24,6 @@ Path = str | os.PathLike[str]
 
 _READ_SIZE_BYTES = 1 << 16
 _MAX_TIMEOUT_MS = 2**32 - 1
-_NOT_RETAINED_STATUS = 3
-_BEYOND_LOG_STATUS = 4
 
 
 class Account(NamedTuple):
@@ -96,17 +95,25 @@ def _decode_event(line: dict[str, Any]) -> AuditEvent:
 
 
 class _JsonLineProcess:
-    """A `flatlog` command that prints one JSON object per line."""
+    """A `flatlog` command that prints one JSON object per line.
+
+    A signal handler can raise at any call or loop. So output is never only in a local variable: each step computes its
+    result first, and then consumes its input in the assignment that stores the result.
+    """
 
     def __init__(self, executable: Path, arguments: Sequence[str]) -> None:
         self.is_finished = False
-        self._partial_line = b""
+        # The received lines that the caller has not consumed.
+        self.lines: list[dict[str, Any]] = []
+        # A partial line, and then the result of a read that has not been parsed.
+        self._chunks = [b""]
         self._error_file = tempfile.TemporaryFile()
         self._output, output_end = os.pipe()
         try:
             # Its own process group keeps a terminal's Ctrl-C, which the caller may handle, from ending it.
             self._process = subprocess.Popen([executable, *arguments, "--json"], stdin=subprocess.DEVNULL,
-                                             stdout=output_end, stderr=self._error_file, process_group=0)
+                                             stdout=output_end, stderr=self._error_file, process_group=0,
+                                             env=os.environ | {"FLATLOG_REPORT_COMPLETION": "1"})
         except OSError as error:
             self._close_files()
             raise ConfigError(f"cannot run executable={executable!r}: {error.strerror}; install flatlog, or pass the "
@@ -116,17 +123,20 @@ class _JsonLineProcess:
         self._poller = select.poll()
         self._poller.register(self._output, select.POLLIN)
 
-    def read_lines(self, timeout_s: float, index: int) -> list[dict[str, Any]]:
-        """Returns the lines that one read completes. Raises the command's failure, which concerns `index`."""
-        if not self._poller.poll(None if timeout_s == math.inf else max(timeout_s, 0) * 1000):
-            return []
-        data = os.read(self._output, _READ_SIZE_BYTES)
-        if not data:
+    def read_lines(self, timeout_s: float, index: int) -> None:
+        """Appends to `lines` those that one read completes. Raises the command's failure, which concerns `index`."""
+        if len(self._chunks) == 1:
+            is_readable = self._poller.poll(None if timeout_s == math.inf else max(timeout_s, 0) * 1000)
+            reads = map(os.read, [self._output], [_READ_SIZE_BYTES])
+            if not is_readable or self.is_finished:
+                return
+            self._chunks.extend(reads)  # Reads and stores within one call.
+        if not self._chunks[1]:
             self._check_exit_status(index)
             self.is_finished = True
-        complete_lines, _, self._partial_line = (self._partial_line + data).rpartition(b"\n")
-        lines: list[dict[str, Any]] = json.loads(b"[" + complete_lines.replace(b"\n", b",") + b"]")
-        return lines
+        complete_lines, _, partial_line = b"".join(self._chunks).rpartition(b"\n")
+        lines = json.loads(b"[" + complete_lines.replace(b"\n", b",") + b"]")
+        self.lines, self._chunks = self.lines + lines, [partial_line]
 
     def close(self) -> None:
         self.is_finished = True
@@ -140,16 +150,23 @@ class _JsonLineProcess:
         os.close(self._output)
 
     def _check_exit_status(self, index: int) -> None:
-        exit_status = self._process.wait()
+        # The status is lost if the application ignores SIGCHLD or reaps every child. Popen.wait() then returns 0.
+        with contextlib.suppress(ChildProcessError):
+            if self._process.returncode is None:
+                self._process.returncode = os.waitstatus_to_exitcode(os.waitpid(self._process.pid, 0)[1])
+        exit_status = self._process.returncode
         if exit_status == 0:
             return
         self._error_file.seek(0)
         message = self._error_file.read().decode(errors="replace").strip()
-        if exit_status == _NOT_RETAINED_STATUS:
-            raise NotRetainedError(index, json.loads(message.splitlines()[-1])["first_available_index"])
-        if exit_status == _BEYOND_LOG_STATUS:
-            raise BeyondLogError(index, json.loads(message.splitlines()[-1])["commit_index"])
-        raise FlatlogError(message or f"flatlog ended with exit_status={exit_status}")
+        for report in (json.loads(line) for line in message.split("\n") if line.startswith('{"')):
+            if report.get("complete"):
+                return
+            if report.get("error") == "index_not_retained":
+                raise NotRetainedError(index, report["first_available_index"])
+            if report.get("error") == "index_beyond_log":
+                raise BeyondLogError(index, report["commit_index"])
+        raise FlatlogError(message or f"flatlog did not complete its output, exit_status={exit_status}")
 
 
 def _format_paths(option: str, paths: Sequence[Path]) -> list[str]:
@@ -179,13 +196,12 @@ class AuditSubscription:
                                          [*arguments, "--results", f"--from={first_index}", f"--to={last_index}"])
         self._ends_by_itself = config_path is None or last_index < MAX_INDEX
         self._next_index = first_index
-        self._partial_entry: list[AuditEvent] = []
         self._events: deque[AuditEvent] = deque()
 
     @property
     def is_finished(self) -> bool:
         """Whether every event up to `last_index` has been returned, or the subscription is closed."""
-        return self._process.is_finished and not self._events
+        return self._process.is_finished and self._ends_by_itself and not self._events
 
     @property
     def next_index(self) -> int:
@@ -195,13 +211,14 @@ class AuditSubscription:
     def read_events(self, timeout_s: float = math.inf) -> list[AuditEvent]:
         """Returns all events of the next entries, or an empty list after `timeout_s` or once `is_finished`."""
         self._fill_queue(time.monotonic() + timeout_s)
-        events = list(self._events)
-        self._events.clear()
+        # A signal handler runs only at a call or a loop, so none can raise between the removal and the return.
+        events, self._events = list(self._events), deque()
         return events
 
     def close(self) -> None:
         self._next_index = self.next_index
         self._events.clear()
+        self._ends_by_itself = True
         self._process.close()
 
     def __iter__(self) -> Self:
@@ -211,7 +228,9 @@ class AuditSubscription:
         self._fill_queue(math.inf)
         if not self._events:
             raise StopIteration
-        return self._events.popleft()
+        event = self._events[0]
+        del self._events[0]  # A signal handler could raise after a call of popleft().
+        return event
 
     def __enter__(self) -> Self:
         return self
@@ -221,16 +240,23 @@ class AuditSubscription:
 
     def _fill_queue(self, deadline_s: float) -> None:
         while not self._events and not self._process.is_finished:
-            for line in self._process.read_lines(deadline_s - time.monotonic(), self._next_index):
-                self._partial_entry.append(_decode_event(line))
-                if line.get("last_of_index", True):
-                    self._events.extend(self._partial_entry)
-                    self._partial_entry.clear()
-                    self._next_index = line["index"] + 1
-            if self._process.is_finished and not self._ends_by_itself:
-                raise FlatlogError(f"a signal stopped flatlog; subscribe again with first_index={self._next_index}")
+            self._queue_whole_entries()  # Those of an interrupted call.
+            if not self._events:
+                self._process.read_lines(deadline_s - time.monotonic(), self._next_index)
+                self._queue_whole_entries()
             if time.monotonic() >= deadline_s:
-                return
+                break
+        if self._process.is_finished and not self._ends_by_itself:
+            raise FlatlogError(f"a signal stopped flatlog; subscribe again with first_index={self._next_index}")
+
+    def _queue_whole_entries(self) -> None:
+        lines = self._process.lines
+        line_count = len(lines)
+        while line_count and not lines[line_count - 1].get("last_of_index", True):
+            line_count -= 1
+        events = deque(map(_decode_event, lines[:line_count]))
+        if events and not self._process.is_finished:
+            self._events, self._next_index, self._process.lines = events, events[-1].log_index + 1, lines[line_count:]
 
 
 def list_ledger(config_path: Path | None, index: int | None = None, *, archives: Sequence[Path] = (),
@@ -245,10 +271,13 @@ def list_ledger(config_path: Path | None, index: int | None = None, *, archives:
     process = _JsonLineProcess(executable, arguments)
     try:
         while not process.is_finished:
-            for line in process.read_lines(math.inf, index or 0):
+            process.read_lines(math.inf, index or 0)
+            for line in process.lines:
                 if line["type"] == "total":
                     yield ListingTotal(line["index"], *(line[field] for field in ListingTotal._fields[1:]))
-                else:
-                    yield _decode_account(line) if line["type"] == "account" else _decode_hold(line)
+                    return
+                yield _decode_account(line) if line["type"] == "account" else _decode_hold(line)
+            process.lines.clear()
+        raise FlatlogError("the listing ended without its total")
     finally:
         process.close()

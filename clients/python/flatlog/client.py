@@ -1,17 +1,17 @@
 """Commands and queries."""
 
-import contextlib
 import dataclasses
-import os
 import threading
 import time
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
+from queue import SimpleQueue
 from typing import Self
 
 from .completion import Completion
 from .config import ConfigSource, resolve_config
 from .connection import Connector
+from .fork_detector import ForkDetector
 from .keep_alive import start_keep_alive
 from .leader_link import LeaderLink
 from .pipeline import Pipeline, Session
@@ -44,14 +44,15 @@ class Client:
         check_range("window_size", window_size, 1, MAX_WINDOW_SIZE)
         self._timeout_s = _check_timeout(timeout_s)
         self._connector = Connector(resolve_config(config), Channel.CLIENT, identity)
-        self._link = LeaderLink(self._connector)
+        self._link = LeaderLink(self._connector, {node.id: node for node in self._connector.config.replicas})
         self._sessionless = Session(0, window_size)
         self._session = Session(0, window_size, is_expired=True)
-        self._keep_alive_stop_event = threading.Event()
+        # Unlike a threading.Event, it has no lock that a signal handler's exception could leave held.
+        self._keep_alive_stop_queue: SimpleQueue[None] = SimpleQueue()
         # Reentrant, because a signal handler runs on a thread that may be inside a call.
         self._lock = threading.RLock()
         self._is_in_call = False
-        self._process_id = os.getpid()
+        self._fork_detector = ForkDetector()
         self._is_closed = False
 
     def execute_command(self, command: bytes, *, timeout_s: float | None = None) -> Completion:
@@ -67,25 +68,29 @@ class Client:
 
         The call ends early if no command finishes for `timeout_s`. An invalid argument raises before any send.
         """
-        payloads, timeout_s = self._prepare_call(commands, timeout_s)
-        completions: list[Completion] = []
-        with self._guard_call():
+        payloads, call_timeout_s = self._prepare_call(commands, timeout_s)
+
+        def execute_in_sessions() -> list[Completion]:
+            completions: list[Completion] = []
             while len(completions) < len(payloads):
-                completions += self._execute_in_session(payloads[len(completions) :], timeout_s)
-        return completions
+                completions += self._execute_in_session(payloads[len(completions) :], call_timeout_s)
+            return completions
+
+        return self._guard_call(execute_in_sessions)
 
     def execute_queries(self, queries: Iterable[bytes], *, timeout_s: float | None = None) -> list[Completion]:
         """Pipelines `queries`, as `execute_commands` does commands."""
-        payloads, timeout_s = self._prepare_call(queries, timeout_s)
-        with self._guard_call():
-            return Pipeline(self._link, self._sessionless, RequestType.QUERY, payloads, timeout_s).run()
+        payloads, call_timeout_s = self._prepare_call(queries, timeout_s)
+        return self._guard_call(
+            lambda: Pipeline(self._link, self._sessionless, RequestType.QUERY, payloads, call_timeout_s).run()
+        )
 
     def close(self) -> None:
         """Closes the session. If no leader answers within a second, the session expires later instead.
 
         In a signal handler that interrupts a call, it returns at once, and the session closes when that call ends.
         """
-        if os.getpid() != self._process_id:
+        if self._fork_detector.has_forked():
             return
         with self._lock:
             was_closed, self._is_closed = self._is_closed, True
@@ -98,9 +103,11 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    @contextlib.contextmanager
-    def _guard_call(self) -> Iterator[None]:
-        """Serializes calls, and completes a close() that interrupted one."""
+    def _guard_call(self, call: Callable[[], list[Completion]]) -> list[Completion]:
+        """Serializes calls, and completes a close() that interrupted one.
+
+        It is no context manager, because a signal handler could raise in its __enter__ or __exit__ with the lock held.
+        """
         with self._lock:
             if self._is_in_call:
                 raise RuntimeError("a signal handler that interrupts a call may only close the client")
@@ -108,14 +115,14 @@ class Client:
                 self._is_in_call = True
                 if self._is_closed:
                     raise ValueError("the client is closed")
-                yield
+                return call()
             finally:
                 self._is_in_call = False
                 if self._is_closed:
                     self._close_session()
 
     def _close_session(self) -> None:
-        self._keep_alive_stop_event.set()
+        self._keep_alive_stop_queue.put(None)
         if not self._session.is_expired:
             session = dataclasses.replace(self._session)
             self._session.is_expired = True
@@ -123,9 +130,10 @@ class Client:
         self._link.disconnect()
 
     def _prepare_call(self, requests: Iterable[bytes], timeout_s: float | None) -> tuple[list[bytes], float]:
-        if os.getpid() != self._process_id:
+        if self._fork_detector.has_forked():
             # Two processes would use the same sequence numbers, and one's commands would be taken for retries.
-            raise ValueError(f"the client belongs to process {self._process_id}; create a new one after fork()")
+            process_id = self._fork_detector.process_id
+            raise ValueError(f"the client belongs to process {process_id}; create a new one after fork()")
         payloads = list(requests)
         for payload in payloads:
             if not isinstance(payload, bytes):
@@ -149,10 +157,14 @@ class Client:
         [completion] = Pipeline(self._link, self._sessionless, RequestType.REGISTER_SESSION, [request], timeout_s).run()
         if completion.status is Status.OK:
             session_id, _, session_timeout_ns = SESSION_GRANT.unpack(completion.result)
-            self._session = Session(session_id, window_size)
-            self._keep_alive_stop_event = start_keep_alive(self._connector, self._session, session_timeout_ns / 1e9)
+            session = Session(session_id, window_size)
+            self._keep_alive_stop_queue.put(None)
+            self._keep_alive_stop_queue = SimpleQueue()
             # The session of a client that is dropped without close() must expire.
-            weakref.finalize(self, self._keep_alive_stop_event.set)
+            weakref.finalize(self, self._keep_alive_stop_queue.put, None)
+            link = LeaderLink(self._connector, self._link.replicas)
+            start_keep_alive(link, session, session_timeout_ns / 1e9, self._keep_alive_stop_queue)
+            self._session = session  # Last, so that an interrupt leaves no session in use without its thread.
         return completion
 
 

@@ -1,24 +1,30 @@
 """Connections to nodes: TCP, TLS and the Hello handshake."""
 
 import contextlib
+import os
 import select
 import socket
 import ssl
 import time
-from pathlib import Path
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 from .config import Config, Node
-from .errors import ConfigError, HandshakeError, ProtocolError
+from .errors import ConfigError, HandshakeError, ProtocolError, TransportError, TransportTimeoutError
 from .protocol import HELLO, Channel, decode_hello, encode_hello
+from .tls_context import TlsContextLoader
 
 # After one of these the connection is unusable, and another node may work.
-CONNECTION_ERRORS = (OSError, ProtocolError, HandshakeError)
+CONNECTION_ERRORS = (TransportError, ProtocolError, HandshakeError)
 
 _WOULD_BLOCK_ERRORS = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_TLS_DISCONNECT_ERRORS = (ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError)
 # At least one TLS record, so that a read leaves no decrypted bytes that poll() cannot see.
 _RECEIVE_BUFFER_BYTES = 1 << 16
-_MIN_SOCKET_TIMEOUT_S = 0.001
+
+_Result = TypeVar("_Result")
+# A family and a socket address, which for IPv6 includes the scope id.
+_Address = tuple[int, tuple[Any, ...]]
 
 
 class Connection:
@@ -53,18 +59,18 @@ class Connection:
 
     def _read_input(self) -> bool:
         try:
-            size_bytes = self._socket.recv_into(self._receive_buffer)
+            size_bytes = _call_socket(self._socket.recv_into, self._receive_buffer)
         except _WOULD_BLOCK_ERRORS:
             return False
         if size_bytes == 0:
-            raise ConnectionResetError("the node closed the connection")
+            raise TransportError("the node closed the connection")
         self.input += self._receive_buffer[:size_bytes]
         return True
 
     def _flush_output(self) -> None:
         try:
             while self._output:
-                del self._output[: self._socket.send(self._output)]
+                del self._output[: _call_socket(self._socket.send, self._output)]
         except _WOULD_BLOCK_ERRORS:
             pass
 
@@ -77,82 +83,103 @@ class Connector:
             config.check_transport(node)
         self.config = config
         self._channel = channel
-        self._identity = identity
-        self._working_hosts: dict[Node, str] = {}
-        self._tls_context = _load_tls_context(config.tls_directory, identity) if config.tls_directory else None
+        self._working_addresses: dict[Node, _Address] = {}
+        self._tls_loader = TlsContextLoader(config.tls_directory, identity) if config.tls_directory else None
 
     def connect(self, node: Node, deadline_s: float) -> Connection:
         """Returns a connection after its handshake. Raises one of CONNECTION_ERRORS.
 
         Each address of the node gets an equal share of the remaining time. The one that last worked comes first.
         """
-        hosts = [str(address[0]) for *_, address in socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)]
-        hosts.sort(key=lambda host: host != self._working_hosts.get(node))
+        records = _call_socket(socket.getaddrinfo, node.host, node.port, socket.AF_UNSPEC, socket.SOCK_STREAM)
+        addresses: list[_Address] = [(record[0], record[4]) for record in records]
+        addresses.sort(key=lambda address: address != self._working_addresses.get(node))
         errors: list[Exception] = []
-        for host_index, host in enumerate(hosts):
+        for address_index, address in enumerate(addresses):
             now_s = time.monotonic()
+            timeout_s = (deadline_s - now_s) / (len(addresses) - address_index)
             try:
-                connection = self._connect_host(node, host, now_s + (deadline_s - now_s) / (len(hosts) - host_index))
+                connection = self._connect_host(node, address, now_s + timeout_s)
             except CONNECTION_ERRORS as error:
                 errors.append(error)
             else:
-                self._working_hosts[node] = host
+                self._working_addresses[node] = address
                 return connection
         # A rejection names the cause, and a timeout makes the caller allow more time.
-        raise max(errors, key=lambda error: (isinstance(error, HandshakeError), isinstance(error, TimeoutError)))
+        raise max(errors, key=lambda error: (isinstance(error, HandshakeError),
+                                             isinstance(error, TransportTimeoutError)))
 
-    def _connect_host(self, node: Node, host: str, deadline_s: float) -> Connection:
+    def _connect_host(self, node: Node, address: _Address, deadline_s: float) -> Connection:
         try:
+            self.config.check_transport(node)
             with contextlib.ExitStack() as cleanup:
-                connection = Connection(self._open_socket(node, host, deadline_s))
-                cleanup.callback(connection.close)
+                connection = Connection(self._open_socket(node, address, deadline_s, cleanup))
                 self._exchange_hellos(connection, node, deadline_s)
                 cleanup.pop_all()
             return connection
-        except (ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError):
+        except TransportError as error:
+            if isinstance(error.__cause__, ssl.SSLError) and not isinstance(error.__cause__, _TLS_DISCONNECT_ERRORS):
+                raise HandshakeError(str(error)) from error
             raise
-        except (ssl.SSLError, ConfigError) as error:
+        except ConfigError as error:
             raise HandshakeError(str(error)) from error
 
-    def _open_socket(self, node: Node, host: str, deadline_s: float) -> socket.socket:
-        self.config.check_transport(node)
-        timeout_s = max(deadline_s - time.monotonic(), _MIN_SOCKET_TIMEOUT_S)
-        stream = socket.create_connection((host, node.port), timeout_s)
+    def _open_socket(self, node: Node, address: _Address, deadline_s: float,
+                     cleanup: contextlib.ExitStack) -> socket.socket:
+        """Uses no socket timeout, whose TimeoutError could not be told from a signal handler's."""
+        family, socket_address = address
+        stream: socket.socket = _call_socket(socket.socket, family)
+        cleanup.callback(stream.close)
+        stream.setblocking(False)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if self._tls_context is None or self.config.tls_directory is None:
+        with contextlib.suppress(BlockingIOError):
+            _call_socket(stream.connect, socket_address)
+        _wait_for_event(stream, select.POLLOUT, deadline_s)
+        if error_number := stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise TransportError(os.strerror(error_number))
+        if self._tls_loader is None:
             return stream
-        # Picks up renewed files. While they are being replaced, the previous ones stay in use.
-        with contextlib.suppress(ConfigError):
-            self._tls_context = _load_tls_context(self.config.tls_directory, self._identity)
-        stream.settimeout(max(deadline_s - time.monotonic(), _MIN_SOCKET_TIMEOUT_S))
-        tls_stream = self._tls_context.wrap_socket(stream)
-        try:
-            _check_subject(tls_stream.getpeercert(), self.config.cluster_id, node.id)
-        except HandshakeError:
-            tls_stream.close()
-            raise
+        context = self._tls_loader.refresh_context()
+        tls_stream = _call_socket(lambda: context.wrap_socket(stream, do_handshake_on_connect=False))
+        cleanup.callback(tls_stream.close)
+        _complete_tls_handshake(tls_stream, deadline_s)
+        _check_subject(tls_stream.getpeercert(), self.config.cluster_id, node.id)
         return tls_stream
 
     def _exchange_hellos(self, connection: Connection, node: Node, deadline_s: float) -> None:
         connection.send(encode_hello(self._channel, self.config.cluster_id, node.id))
         while not decode_hello(connection.input, self.config.cluster_id, node.id):
             if not connection.receive(deadline_s):
-                raise TimeoutError("the handshake timed out")
+                raise TransportTimeoutError("the handshake timed out")
         connection.input = connection.input[HELLO.size :]
 
 
-def _load_tls_context(directory: Path, identity: str) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False  # _check_subject identifies the node.
+def _call_socket(function: Callable[..., _Result], *arguments: object) -> _Result:
+    """Calls a socket function, and raises its failure as TransportError."""
     try:
-        context.load_verify_locations(directory / "ca.pem")
-        context.load_cert_chain(directory / f"{identity}.pem", directory / f"{identity}.key", password="")
+        return function(*arguments)
     except OSError as error:
-        raise ConfigError(
-            f"cannot load ca.pem, {identity}.pem and {identity}.key from tls_directory={directory}: {error}"
-        ) from error
-    return context
+        # An error without errno comes from a signal handler.
+        if error.errno is None or isinstance(error, _WOULD_BLOCK_ERRORS):
+            raise
+        raise TransportError(str(error)) from error
+
+
+def _wait_for_event(stream: socket.socket, event: int, deadline_s: float) -> None:
+    poller = select.poll()
+    poller.register(stream, event)
+    if not poller.poll(max(deadline_s - time.monotonic(), 0) * 1000):
+        raise TransportTimeoutError("the connection attempt timed out")
+
+
+def _complete_tls_handshake(stream: ssl.SSLSocket, deadline_s: float) -> None:
+    while True:
+        try:
+            return _call_socket(stream.do_handshake)
+        except ssl.SSLWantReadError:
+            _wait_for_event(stream, select.POLLIN, deadline_s)
+        except ssl.SSLWantWriteError:
+            _wait_for_event(stream, select.POLLOUT, deadline_s)
 
 
 def _check_subject(certificate: Any, cluster_id: int, node_id: int) -> None:

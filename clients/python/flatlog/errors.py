@@ -9,6 +9,14 @@ class ConfigError(FlatlogError):
     """`cluster.toml` or a TLS file is missing or invalid."""
 
 
+class TransportError(FlatlogError):
+    """A connection failed. It is no OSError, so that its handlers cannot catch a signal handler's TimeoutError."""
+
+
+class TransportTimeoutError(TransportError):
+    """A node did not answer by a deadline."""
+
+
 class ProtocolError(FlatlogError):
     """A node sent bytes that violate the protocol."""
 

@@ -9,7 +9,7 @@ from .completion import Completion
 from .connection import CONNECTION_ERRORS, Connection
 from .errors import HandshakeError, ProtocolError
 from .leader_link import RETRY_PAUSE_S, LeaderLink
-from .protocol import Reason, Reply, RequestType, Status, decode_replies, encode_request
+from .protocol import Reason, Reply, RequestType, Status, encode_request
 
 # Requests for each write. The cluster commits one batch while the client encodes the next.
 _SEND_BATCH_SIZE = 64
@@ -64,7 +64,10 @@ class Pipeline:
         except HandshakeError as error:
             self._abandon_requests(_create_rejection(str(error)))
         except BaseException:
-            self._link.disconnect()  # Replies to an interrupted call must not reach the next one.
+            # The next call must not get this one's replies or unsent bytes, even if a second signal interrupts close().
+            connection, self._link.connection = self._link.connection, None
+            if connection is not None:
+                connection.close()
             raise
         return cast(list[Completion], self._completions)
 
@@ -86,7 +89,7 @@ class Pipeline:
             self._link.report_failure(error)
         else:
             if self._redirect_id is not None:
-                self._link.follow_redirect(self._redirect_id, self._deadline_s)
+                self._link.follow_redirect(self._redirect_id)
             elif self._to_retry:
                 time.sleep(RETRY_PAUSE_S)
         self._redirect_id = None
@@ -110,9 +113,7 @@ class Pipeline:
             ]))
 
     def _receive_replies(self, connection: Connection) -> None:
-        if not connection.receive(min(self._deadline_s, time.monotonic() + self._link.get_silence_timeout_s())):
-            raise TimeoutError("no reply")
-        replies, connection.input = decode_replies(connection.input)
+        replies = self._link.receive_replies(connection, self._deadline_s)
         retry_count = len(self._to_retry)
         self._handle_replies(replies)
         if len(replies) > len(self._to_retry) - retry_count:

@@ -22,6 +22,7 @@ SESSION_GRANT = struct.Struct("<QQq")
 _MAGIC = b"FLOG"
 _VERSION = 1
 _LEADER_NOTICE = struct.Struct("<16xI4x1224s")
+_LEADERSHIP = struct.Struct("<8xII")
 _MEMBER = struct.Struct("<I4x126sH")
 
 # type, session_id, sequence, index, leader_id, status, reason, payload. A plain tuple is the cheapest to create.
@@ -135,3 +136,9 @@ def decode_members(leader_notice: bytes) -> list[Node]:
         Node(member_id, host.rstrip(b"\0").decode(errors="replace"), port)
         for member_id, host, port in _MEMBER.iter_unpack(members[: member_count * _MEMBER.size])
     ]
+
+
+def decode_leadership(leader_notice: bytes) -> tuple[int, bool]:
+    """Returns `leader_id` and `is_serving` of a notice that decode_members has accepted."""
+    leader_id, is_serving = _LEADERSHIP.unpack_from(leader_notice)
+    return leader_id, is_serving != 0

@@ -5,7 +5,9 @@ import time
 from collections import deque
 
 from .config import Config, Node
-from .errors import BeyondLogError, ChecksumError, HandshakeError, NotRetainedError
+from .errors import (
+    BeyondLogError, ChecksumError, HandshakeError, NotRetainedError, TransportError, TransportTimeoutError,
+)
 from .stream_protocol import ErrorReason
 
 _MIN_PAUSE_S = 0.012
@@ -13,7 +15,7 @@ _MAX_PAUSE_S = 0.2
 _MAX_SILENCE_TIMEOUT_S = 10.0
 
 
-class StreamEndedError(ConnectionError):
+class StreamEndedError(TransportError):
     """A node sent an error frame."""
 
     def __init__(self, reason: ErrorReason, first_available_index: int) -> None:
@@ -22,7 +24,7 @@ class StreamEndedError(ConnectionError):
         self.first_available_index = first_available_index
 
 
-class NodeBehindError(ConnectionError):
+class NodeBehindError(TransportError):
     """A node that has a leader has not committed the entry before the next one."""
 
     def __init__(self, commit_index: int) -> None:
@@ -69,6 +71,12 @@ class SourceSelector:
             self._failures[self._node] = error
         return f"{self._node}: {error}"
 
+    def restart_pass(self) -> None:
+        """Discards a pass that an exception interrupted. The selected node comes first if it delivered, else last."""
+        candidates = deque((node, True) for node in self._nodes)
+        candidates.rotate(-self._nodes.index(self._node) - (not self._has_delivered))
+        self._candidates, self._failures, self._has_delivered = candidates, {}, False
+
     def _finish_pass(self, next_index: int) -> None:
         errors = list(self._failures.values())
         self._failures.clear()
@@ -81,7 +89,7 @@ class SourceSelector:
         for error_type in (HandshakeError, ChecksumError):
             if errors and all(isinstance(error, error_type) for error in errors):
                 raise error_type(f"every node failed; {self._node}: {errors[-1]}")
-        if any(isinstance(error, TimeoutError) for error in errors):
+        if any(isinstance(error, TransportTimeoutError) for error in errors):
             self.silence_timeout_s = min(2 * self.silence_timeout_s, _MAX_SILENCE_TIMEOUT_S)
         time.sleep(self._pause_s)
         self._pause_s = min(2 * self._pause_s, _MAX_PAUSE_S)

@@ -7,7 +7,7 @@ from typing import Self
 
 from .config import ConfigSource, resolve_config
 from .connection import CONNECTION_ERRORS, Connection, Connector
-from .errors import NotRetainedError, ProtocolError
+from .errors import NotRetainedError, ProtocolError, TransportError, TransportTimeoutError
 from .protocol import Channel, check_range
 from .source_selector import NodeBehindError, SourceSelector, StreamEndedError
 from .stream_protocol import (
@@ -50,6 +50,7 @@ class Subscription:
         self._previous_checksum = 0 if first_index == 1 else previous_checksum
         self._commands: deque[Command] = deque()
         self._is_reading = False
+        self._was_interrupted = False
 
     @property
     def is_finished(self) -> bool:
@@ -62,8 +63,8 @@ class Subscription:
         While nodes fail, the call can exceed `timeout_s` by one connection attempt.
         """
         self._fill_queue(time.monotonic() + timeout_s)
-        commands = list(self._commands)
-        self._commands.clear()
+        # A signal handler runs only at a call or a loop, so none can raise between the removal and the return.
+        commands, self._commands = list(self._commands), deque()
         return commands
 
     def close(self) -> None:
@@ -79,10 +80,11 @@ class Subscription:
     def __next__(self) -> Command:
         if not self._commands:
             self._fill_queue(math.inf)
-        try:
-            return self._commands.popleft()
-        except IndexError:
-            raise StopIteration from None
+        if not self._commands:
+            raise StopIteration
+        command = self._commands[0]
+        del self._commands[0]  # A signal handler could raise after a call of popleft().
+        return command
 
     def __enter__(self) -> Self:
         return self
@@ -93,7 +95,12 @@ class Subscription:
     def _fill_queue(self, deadline_s: float) -> None:
         try:
             self._is_reading = True
+            if self._was_interrupted:  # Received bytes, or the failure of a node, may have been dropped.
+                self._disconnect()
+                self._selector.restart_pass()
+            self._was_interrupted = True
             self._wait_for_commands(deadline_s)
+            self._was_interrupted = False
         finally:
             self._is_reading = False
             if self._last_index == 0:
@@ -136,7 +143,7 @@ class Subscription:
         elif connection.receive(min(deadline_s, self._silence_deadline_s)):
             self._silence_deadline_s = time.monotonic() + self._selector.silence_timeout_s
         elif time.monotonic() >= self._silence_deadline_s:
-            raise TimeoutError(f"no input for {self._selector.silence_timeout_s:g} s")
+            raise TransportTimeoutError(f"no input for {self._selector.silence_timeout_s:g} s")
         else:
             return False
         return True
@@ -144,10 +151,9 @@ class Subscription:
     def _handle_frame(self, frame: Frame) -> None:
         self._commit_index = max(self._commit_index, frame.commit_index)
         if frame.type == FrameType.ENTRIES:
-            commands, self._next_index, self._previous_checksum = decode_entries(
-                frame.payload, self._next_index, self._previous_checksum
-            )
-            self._commands.extend(commands)
+            commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
+            # One assignment, which a signal handler cannot interrupt. The queue is empty.
+            self._commands, self._next_index, self._previous_checksum = deque(commands), next_index, checksum
             if self._next_index > self._last_index:
                 self._disconnect()
         elif frame.type == FrameType.ERROR:
@@ -155,7 +161,7 @@ class Subscription:
         elif frame.type != FrameType.HEARTBEAT:
             raise ProtocolError(f"unexpected frame type={frame.type}")
         elif frame.staleness_ns / 1e9 > self._selector.max_staleness_s:
-            raise ConnectionError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
+            raise TransportError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
         elif self._commit_index < self._next_index - 1:
             raise NodeBehindError(frame.commit_index)
         self._selector.report_success()

@@ -35,7 +35,15 @@ def build_reply(request, status=0, payload=b"", leader_id=0):
     return header + payload
 
 
+def build_notice(request, is_serving=True, leader_id=0, members=()):
+    notice = struct.pack("<8xIII4x", leader_id, is_serving, len(members))
+    notice += b"".join(struct.pack("<II126sH", node.id, 1, node.host.encode(), node.port) for node in members)
+    return build_reply(request, payload=notice.ljust(1248, b"\0"))
+
+
 class _Handler(socketserver.StreamRequestHandler):
+    disable_nagle_algorithm = True
+
     def handle(self):
         with contextlib.suppress(ConnectionError):
             hello = self.rfile.read(24)
@@ -48,6 +56,7 @@ class _Handler(socketserver.StreamRequestHandler):
 def serve_node(answer_frame, node_id=1):
     """Yields a Node that sends `answer_frame(frame)` for each frame, and disconnects on ConnectionError."""
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), _Handler) as server:
+        server.daemon_threads = True  # The traceback of an exception can keep a client's socket open.
         server.answer_frame = answer_frame
         threading.Thread(target=server.serve_forever, args=(0.005,)).start()
         try:

@@ -6,7 +6,7 @@ import socket
 import struct
 
 import pytest
-from scripted_node import build_reply, make_config, parse_request, serve_node
+from scripted_node import build_notice, build_reply, make_config, parse_request, serve_node
 
 from flatlog import Client, OutcomeUnknownError, RefusedError, Status
 from flatlog.protocol import RequestType
@@ -28,6 +28,8 @@ class ScriptedLeader:
         request = parse_request(frame)
         if request.type == RequestType.REGISTER_SESSION:
             return build_reply(request, payload=struct.pack("<QQq", next(self._session_ids), 64, 10**12))
+        if request.type == RequestType.WATCH_LEADER:
+            return build_notice(request)
         if request.type == RequestType.CLOSE_SESSION:
             return build_reply(request)
         self.attempts.append(request)
@@ -118,8 +120,7 @@ def test_leader_missing_from_the_config_is_found_in_the_membership():
             request = parse_request(frame)
             if request.type != RequestType.WATCH_LEADER:
                 return build_reply(request, NOT_LEADER, leader_id=4)
-            notice = struct.pack("<16xIIII126sH", 1, 4, 4, 1, leader.host.encode(), leader.port)
-            return build_reply(request, payload=notice.ljust(1248, b"\0"))
+            return build_notice(request, is_serving=False, leader_id=4, members=[leader])
 
         with serve_node(redirect) as follower, Client(make_config(follower)) as client:
             assert client.execute_command(b"a").result == b"a"

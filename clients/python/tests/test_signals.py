@@ -40,10 +40,11 @@ def open_interrupted_client(handle_signal):
 def test_close_in_handler_lets_the_call_finish_and_then_closes_the_session():
     with open_interrupted_client(Client.close) as (client, request_types):
         assert client.execute_command(b"a").result == b"a"
-        assert request_types == [RequestType.REGISTER_SESSION, RequestType.COMMAND, RequestType.CLOSE_SESSION]
+        assert request_types == [RequestType.WATCH_LEADER, RequestType.REGISTER_SESSION, RequestType.COMMAND,
+                                 RequestType.CLOSE_SESSION]
         with pytest.raises(ValueError, match="closed"):
             client.execute_command(b"b")
-    assert len(request_types) == 3
+    assert len(request_types) == 4
 
 
 def test_close_and_exit_in_handler_closes_the_session():

@@ -1,0 +1,85 @@
+"""Addresses, certificates and leader notices."""
+
+import dataclasses
+import shutil
+import socket
+from datetime import datetime
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from local_cluster import TIMEOUT_S
+from scripted_node import Request, build_notice, make_config, parse_request, serve_node
+from test_retries import OK, ScriptedLeader
+
+from flatlog import Client, Node, Status, load_config
+from flatlog.protocol import RequestType
+
+
+def test_timeout_without_a_leader_is_a_refusal():
+    leader, is_serving = ScriptedLeader(OK), True
+
+    def answer_frame(frame):
+        """Stops serving with its first command, and leaves any later one unanswered."""
+        nonlocal is_serving
+        request = parse_request(frame)
+        if request.type == RequestType.WATCH_LEADER:
+            return build_notice(request, is_serving)
+        if request.type != RequestType.COMMAND:
+            return leader(frame)
+        was_serving, is_serving = is_serving, False
+        notice = build_notice(Request(RequestType.WATCH_LEADER, 0, 0, 0, b""), is_serving=False)
+        return notice + leader(frame) if was_serving else b""
+
+    with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+        client.execute_command(b"a")
+        assert client.execute_commands([b"b"], timeout_s=0.2)[0].status is Status.NOT_LEADER
+
+
+def test_member_that_the_leader_announced_is_tried_after_the_leader_fails():
+    first_leader = ScriptedLeader(OK)
+    with serve_node(ScriptedLeader(OK), 4) as added_node:
+        def answer_frame(frame):
+            if first_leader.attempts:
+                raise ConnectionError
+            reply = first_leader(frame)
+            notice = build_notice(Request(RequestType.WATCH_LEADER, 0, 0, 0, b""), members=[added_node])
+            return notice + reply if first_leader.attempts else reply
+
+        with serve_node(answer_frame) as node, Client(make_config(node)) as client:
+            assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
+
+
+def test_link_local_address_keeps_its_scope_id(monkeypatch):
+    addresses = set()
+
+    def refuse_connection(_, address):
+        addresses.add(address)
+        raise ConnectionRefusedError(111, "Connection refused")
+
+    monkeypatch.setattr(socket.socket, "connect", refuse_connection)
+    with Client(dataclasses.replace(make_config(Node(1, "fe80::1%1", 7)), insecure=True)) as client:
+        while not addresses:
+            client.execute_queries([b"a"], timeout_s=0.05)
+    assert addresses == {("fe80::1", 7, 0, 1)}
+
+
+def expire_certificate(path, ca_key_path):
+    certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    builder = x509.CertificateBuilder(certificate.issuer, certificate.subject, certificate.public_key(), 1,
+                                      datetime(2020, 1, 1), datetime(2021, 1, 1), list(certificate.extensions))
+    ca_key = serialization.load_pem_private_key(ca_key_path.read_bytes(), None)
+    path.write_bytes(builder.sign(ca_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+
+
+def test_only_a_valid_certificate_replaces_the_current_one(start_cluster, caplog):
+    cluster = start_cluster(tls="true")
+    directory = load_config(cluster.config_path).tls_directory
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client, \
+            Client(cluster.config_path, timeout_s=TIMEOUT_S, identity="subscriber") as renewed_client:
+        for suffix in ("pem", "key"):
+            shutil.copy(directory / f"client.{suffix}", directory / f"subscriber.{suffix}")
+        assert renewed_client.execute_queries([b"a"])[0].status is Status.OK
+
+        expire_certificate(directory / "client.pem", next(cluster.config_path.parent.rglob("ca.key")))
+        assert client.execute_queries([b"a"])[0].status is Status.OK
+    assert "keeping the previous TLS certificates" in caplog.text and "expired" in caplog.text
