@@ -1,6 +1,10 @@
 #include "os/linux_clock.h"
 
 #include <chrono>
+#include <fstream>
+#include <string>
+
+#include "base/units.h"
 
 namespace flatlog {
 
@@ -10,6 +14,16 @@ Nanoseconds read_monotonic_ns() {
 
 Nanoseconds LinuxClock::get_wall_ns() const {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// A kernel without time namespaces lacks the file.
+Nanoseconds LinuxClock::read_namespace_offset_ns() const {
+  std::ifstream file("/proc/self/timens_offsets");
+  std::string clock_name;
+  for (Nanoseconds offset_s = 0, offset_ns = 0; file >> clock_name >> offset_s >> offset_ns;) {
+    if (clock_name == "monotonic") return (offset_s * kSecond) + offset_ns;
+  }
+  return 0;
 }
 
 void LinuxClock::sleep_for(Nanoseconds duration_ns) {

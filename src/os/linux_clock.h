@@ -15,6 +15,7 @@ class LinuxClock final : public Clock {
  public:
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return read_monotonic_ns(); }
   [[nodiscard]] Nanoseconds get_wall_ns() const override;
+  [[nodiscard]] Nanoseconds read_namespace_offset_ns() const override;
   void sleep_for(Nanoseconds duration_ns) override;
   void sleep_until_notified(WakeSignal& signal, Nanoseconds timeout_ns) override;
 

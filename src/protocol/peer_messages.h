@@ -98,13 +98,16 @@ struct AppendResponse {
 struct ClockNotice {
   PeerHeader header;
   ClockAnchor anchor;
+  // An upper bound of log time minus the recipient's monotonic clock, from its last report. Absent before 0.3.
+  Nanoseconds max_offset_ns = 0;
 };
 
 struct MemberReport {
   std::uint64_t max_state_machine_version = 0;
   ResultProbe probe;
   Nanoseconds wall_time_ns = 0;
-  Term clock_term = 0;  // Of its ClockAnchor.
+  Term clock_term = 0;           // Of its ClockAnchor.
+  Nanoseconds monotonic_ns = 0;  // Absent before 0.3.
 };
 
 // A follower's local settings, from which the leader derives the cluster's.

@@ -17,7 +17,7 @@ bool Ballot::send_due_requests(std::uint64_t is_transfer) {
       vote = {.is_granted = true,
               .is_granted_verified = context_.is_verified(),
               .is_granted_as_recorded = true,
-              .wall_offset_ns = context_.host.get_wall_ns() - context_.monotonic_ns};
+              .wall_offset_ns = context_.host.get_wall_ns() - context_.host.get_monotonic_ns()};
     } else if (!vote.is_granted || request_type_ == PeerMessageType::kPreVoteRequest) {
       // A later grant of a pre-vote may confirm the leader's exit.
       context_.record_request(*peer);
@@ -37,14 +37,20 @@ bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
       response.proposed_term != proposed_term_ || response.candidate_incarnation_id != context_.state.incarnation_id) {
     return false;
   }
+  const Nanoseconds monotonic_ns = context_.host.get_monotonic_ns();
+  const Nanoseconds max_delay_ns = monotonic_ns - start_monotonic_ns_;
+  // Without an anchor of its own, this replica cannot tell how much of its pause the response has waited.
+  const Nanoseconds pause_ns = max_delay_ns - (context_.now_ns - start_ns_);
+  if (context_.log_clock.get_anchor().term == 0 && pause_ns > context_.options.election_timeout_ns) return false;
   Vote& vote = votes_[context_.peers.get_slot_index(peer)];
   vote.is_refused = response.is_granted == 0 && !vote.is_granted;
   if (response.is_granted == 0) return true;
   vote.is_granted = true;
   vote.is_granted_verified |= peer.is_verified();
   vote.is_granted_as_recorded |= response.header.incarnation_id == recovery_.get_recorded_incarnation_id(peer);
-  vote.wall_offset_ns = clamp_time_ns(response.wall_time_ns) - context_.monotonic_ns;
-  vote.clock_anchor = import_anchor(response.clock_anchor, context_.monotonic_ns);
+  vote.wall_offset_ns = clamp_time_ns(response.wall_time_ns) - monotonic_ns;
+  vote.clock_anchor = import_anchor(response.clock_anchor, monotonic_ns);
+  vote.max_delay_ns = max_delay_ns;
   return true;
 }
 

@@ -12,15 +12,29 @@ constexpr Nanoseconds kUnknown = std::numeric_limits<Nanoseconds>::min();
 // The leader's own wall clock, whose reading has no network delay, counts if it is this close to the majority's.
 constexpr Nanoseconds kOwnClockToleranceNs = 250 * kMillisecond;
 
+// Returns the most recent anchor. The others show how much of its possible delay it has had.
+ClockAnchor combine_anchors(const RaftContext& context, const Ballot& ballot) {
+  const ClockAnchor& own_anchor = context.log_clock.get_anchor();
+  const ClockAnchor* latest = &own_anchor;
+  Nanoseconds max_offset_ns = own_anchor.offset_ns;
+  for (const Peer* peer : context.peers.get_voters()) {
+    const Vote& vote = ballot.get_vote(*peer);
+    latest = &select_later_anchor(*latest, vote.clock_anchor);
+    if (latest == &vote.clock_anchor) max_offset_ns = latest->offset_ns + vote.max_delay_ns;
+  }
+  ClockAnchor anchor = correct_delay(*latest, max_offset_ns, own_anchor);
+  for (const Peer* peer : context.peers.get_voters())
+    anchor = correct_delay(anchor, max_offset_ns, ballot.get_vote(*peer).clock_anchor);
+  return anchor;
+}
+
 }  // namespace
 
 ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports, const Ballot& ballot)
     : context_(context), reports_(reports) {
   LogClock& clock = context.log_clock;
   const ReplicatedLog& log = context.log;
-  ClockAnchor anchor = clock.get_anchor();
-  for (const Peer* peer : context.peers.get_voters())
-    anchor = select_later_anchor(anchor, ballot.get_vote(*peer).clock_anchor);
+  const ClockAnchor anchor = combine_anchors(context, ballot);
   clock.set_anchor(anchor);
   const Nanoseconds wall_offset_ns = context.peers.get_quorum_value([&](const Peer& peer) {
     const Vote& vote = ballot.get_vote(peer);
@@ -39,7 +53,7 @@ ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports,
 }
 
 std::optional<Nanoseconds> ClockSteering::find_error_ns() const {
-  const Nanoseconds own_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.monotonic_ns;
+  const Nanoseconds own_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.host.get_monotonic_ns();
   const Nanoseconds log_offset_ns = context_.log_clock.get_anchor().offset_ns;
   // Returns the largest error, multiplied by `sign`, that a majority of wall clocks support.
   const auto find_majority_error_ns = [&](Nanoseconds sign) {
@@ -65,13 +79,16 @@ void ClockSteering::run_timer() {
 
 // A member gets a notice at every call until it reports one of this term, and then one per election timeout.
 void ClockSteering::send_notices() {
-  const ClockNotice notice{context_.make_header(PeerMessageType::kClockNotice, sizeof(ClockNotice)),
-                           context_.log_clock.export_anchor(context_.monotonic_ns)};
+  ClockNotice notice{context_.make_header(PeerMessageType::kClockNotice, sizeof(ClockNotice)),
+                     context_.log_clock.export_anchor(context_.monotonic_ns)};
   for (const Peer* peer : context_.peers.get_others()) {
     Nanoseconds& next_notice_ns = next_notices_ns_[context_.peers.get_slot_index(*peer)];
-    const bool is_due =
-        reports_.get_report(*peer).member.clock_term != context_.state.term || context_.now_ns >= next_notice_ns;
+    const MemberReports::Report& report = reports_.get_report(*peer);
+    const bool is_due = report.member.clock_term != context_.state.term || context_.now_ns >= next_notice_ns;
     if (peer->header.feature_level == 0 || !is_due) continue;
+    notice.max_offset_ns = report.arrival_ns == 0
+                               ? std::numeric_limits<Nanoseconds>::max()
+                               : context_.log_clock.get_anchor().offset_ns + report.monotonic_offset_ns;
     context_.host.send_frame(*peer, view_bytes(notice));
     next_notice_ns = context_.now_ns + context_.options.election_timeout_ns;
   }

@@ -129,9 +129,21 @@ void Follower::send_report(const Peer& leader) {
   const SettingsReport report{context_.make_header(PeerMessageType::kSettingsReport, sizeof(SettingsReport)),
                               options.local_settings,
                               {options.max_state_machine_version, context_.result_probe, context_.host.get_wall_ns(),
-                               context_.log_clock.get_anchor().term}};
+                               context_.log_clock.get_anchor().term, context_.monotonic_ns}};
   context_.host.send_frame(leader, view_bytes(report));
   next_report_ns_ = context_.now_ns + options.election_timeout_ns;
+}
+
+void Follower::handle_clock_notice(const ClockNotice& notice) {
+  ClockAnchor anchor = import_anchor(notice.anchor, context_.host.get_monotonic_ns());
+  const Nanoseconds max_offset_ns = std::max(notice.max_offset_ns, anchor.offset_ns);
+  if (max_offset_ns <= anchor.offset_ns + context_.options.election_timeout_ns) {
+    return adopt_clock_anchor(correct_delay(anchor, max_offset_ns, context_.log_clock.get_anchor()));
+  }
+  // The notice may have waited for any time. The next report gives the next one a new bound.
+  request_report();
+  anchor.term = 0;  // It ranks below every anchor with a known delay.
+  if (context_.log_clock.get_anchor().source == ClockSource::kNone) adopt_clock_anchor(anchor);
 }
 
 void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {

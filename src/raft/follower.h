@@ -19,7 +19,7 @@ class Follower {
 
   // Precondition: `leader` leads the current term. Throws Error if its log conflicts with a committed entry.
   void handle_append_request(const Peer& leader, const AppendRequest& request, Bytes entries);
-  void adopt_clock_anchor(const ClockAnchor& anchor);
+  void handle_clock_notice(const ClockNotice& notice);
 
   // For these two, the current term is at least `source_term`, and durable.
   InputStatus accept_committed_entries(Term source_term, Bytes entries);
@@ -29,6 +29,7 @@ class Follower {
  private:
   AppendStatus accept_entries(const AppendRequest& request, Bytes entries);
   AppendStatus accept_entry(const Entry& entry);
+  void adopt_clock_anchor(const ClockAnchor& anchor);
   void restart_writer(Index index);
   [[nodiscard]] bool is_writer_idle() const { return context_.disk.durable_index == context_.log.get_last_index(); }
   void send_response(const Peer& leader, AppendStatus status);

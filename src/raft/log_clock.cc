@@ -1,6 +1,7 @@
 #include "raft/log_clock.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <tuple>
 
 namespace flatlog {
@@ -18,7 +19,15 @@ Nanoseconds clamp_time_ns(Nanoseconds time_ns) { return std::clamp<Nanoseconds>(
 ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns) {
   if (anchor.source > ClockSource::kLeader) return {};
   anchor.offset_ns = clamp_time_ns(anchor.offset_ns) - monotonic_ns;
+  anchor.origin_time_ns = clamp_time_ns(anchor.origin_time_ns);
   anchor.slowdown_ns = clamp_time_ns(anchor.slowdown_ns);
+  return anchor;
+}
+
+ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier) {
+  if (anchor.source != ClockSource::kLeader || earlier.source != ClockSource::kLeader) return anchor;
+  const Nanoseconds drift_ns = std::abs(anchor.origin_time_ns - earlier.origin_time_ns) / kDriftDivisor;
+  anchor.offset_ns = std::max(anchor.offset_ns, std::min(earlier.offset_ns - drift_ns, max_offset_ns));
   return anchor;
 }
 

@@ -14,6 +14,9 @@ inline constexpr Nanoseconds kMaxOutageStepNs = 600 * kSecond;
 Nanoseconds clamp_time_ns(Nanoseconds time_ns);
 // Converts an anchor that was just received to the local monotonic clock.
 ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns);
+// An imported anchor is behind by its delay. Returns `anchor` with the offset that `earlier` implies, less the possible
+// drift between them, as far as that lies between its own offset and `max_offset_ns`.
+ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier);
 // Returns the anchor that reflects more of the leaders' decisions. Of two copies of one anchor, it returns the one
 // that was delayed less.
 const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second);

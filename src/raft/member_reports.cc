@@ -11,8 +11,10 @@ constexpr int kReportLifetimeFactor = 3;
 }  // namespace
 
 void MemberReports::record_report(const Peer& peer, const SettingsReport& report) {
+  const Nanoseconds monotonic_ns = context_.host.get_monotonic_ns();
   reports_[context_.peers.get_slot_index(peer)] = {report.settings, report.member, context_.now_ns,
-                                                   clamp_time_ns(report.member.wall_time_ns) - context_.monotonic_ns};
+                                                   clamp_time_ns(report.member.wall_time_ns) - monotonic_ns,
+                                                   monotonic_ns - clamp_time_ns(report.member.monotonic_ns)};
 }
 
 bool MemberReports::has_current_report(const Peer& peer) const {

@@ -13,7 +13,8 @@ class MemberReports {
     ClusterSettings settings;  // state_machine_id is 0 until the member reports.
     MemberReport member;
     Nanoseconds arrival_ns = 0;
-    Nanoseconds wall_offset_ns = 0;  // member.wall_time_ns minus the local monotonic clock at that time.
+    Nanoseconds wall_offset_ns = 0;       // member.wall_time_ns minus the local monotonic clock at that time.
+    Nanoseconds monotonic_offset_ns = 0;  // That clock minus member.monotonic_ns.
   };
 
   explicit MemberReports(const RaftContext& context) : context_(context) {}

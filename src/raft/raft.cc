@@ -25,7 +25,7 @@ std::size_t get_fixed_size(PeerMessageType type) {
     case PeerMessageType::kSettingsReport:
       return offsetof(SettingsReport, member);
     case PeerMessageType::kClockNotice:
-      return sizeof(ClockNotice);
+      return offsetof(ClockNotice, max_offset_ns);
   }
   return kMaxPeerFrameBytes + 1;
 }
@@ -186,8 +186,7 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
       if (leader != nullptr) leader->get_reports().record_report(peer, load_extended_struct<SettingsReport>(frame));
       break;
     case PeerMessageType::kClockNotice:
-      if (follower == nullptr) break;
-      follower->adopt_clock_anchor(import_anchor(load_struct<ClockNotice>(frame).anchor, context_.monotonic_ns));
+      if (follower != nullptr) follower->handle_clock_notice(load_extended_struct<ClockNotice>(frame));
       break;
     case PeerMessageType::kTimeoutNow:
       if (follower != nullptr && follower->get_leader_id() == peer.id && can_campaign()) {

@@ -53,6 +53,8 @@ class RaftHost {
   // The log was truncated or reset to `index` while all of it was durable.
   virtual void restart_writer(Index index) = 0;
   [[nodiscard]] virtual Nanoseconds get_wall_ns() const = 0;
+  // Unlike the time of the cycle, it is never earlier than the arrival of the frame that is being handled.
+  [[nodiscard]] virtual Nanoseconds get_monotonic_ns() const = 0;
   // For Raft::restore_clock_anchor in the next process of the same boot.
   virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
 };

@@ -7,19 +7,26 @@
 namespace flatlog {
 namespace {
 
-// A notice that waited for a paused process is outdated, so a change is logged only after this many election timeouts.
+// The anchor of a process that was stopped is outdated, so a change is logged only after this many election timeouts.
 constexpr int kLogDelayFactor = 3;
 
 }  // namespace
 
 ClockAnchor ClockKeeper::recover_anchor() {
   std::optional<ClockAnchor> anchor = record_.load_state();
+  const Nanoseconds namespace_offset_ns = replica_.clock.read_namespace_offset_ns();
+  const std::optional<Nanoseconds> previous_offset_ns = namespace_offset_record_.load_state();
+  if (anchor && previous_offset_ns) anchor->offset_ns += *previous_offset_ns - namespace_offset_ns;
   if (!anchor) {
     // Only flatlog 0.1 leaves a marker without an anchor.
     anchor = {.source = Marker(page_).load_state() ? ClockSource::kWallClocks : ClockSource::kNone};
   } else if (anchor->source == ClockSource::kLeader &&
              replica_.clock.get_monotonic_ns() + anchor->offset_ns < anchor->origin_time_ns) {
-    anchor = ClockAnchor{};  // The process has another monotonic clock, as in a new time namespace.
+    anchor = ClockAnchor{};  // It belongs to another monotonic clock.
+  }
+  if (previous_offset_ns != namespace_offset_ns) {
+    save_anchor({});  // So that a kill leaves no anchor beside the wrong offset.
+    namespace_offset_record_.store_state(namespace_offset_ns);
   }
   save_anchor(*anchor);
   return *anchor;

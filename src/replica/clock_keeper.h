@@ -12,7 +12,8 @@ namespace flatlog {
 // marker page, which ends with the boot, as the monotonic clock does.
 class ClockKeeper {
  public:
-  ClockKeeper(const ReplicaView& replica, MarkerPage& page) : replica_(replica), page_(page), record_(page) {}
+  ClockKeeper(const ReplicaView& replica, MarkerPage& page)
+      : replica_(replica), page_(page), record_(page), namespace_offset_record_(page) {}
 
   // Call before the storage recovers, which writes to the page.
   ClockAnchor recover_anchor();
@@ -24,6 +25,8 @@ class ClockKeeper {
   const ReplicaView replica_;
   MarkerPage& page_;
   MarkerRecord<ClockAnchor, MarkerPage::kSizeBytes / 2> record_;
+  // Of the process that stored the anchor.
+  MarkerRecord<Nanoseconds, (MarkerPage::kSizeBytes / 2) + 256> namespace_offset_record_;
   bool is_disagreeing_ = false;
   Nanoseconds last_steady_ns_ = 0;  // The running time at which is_disagreeing_ was last accurate.
 };

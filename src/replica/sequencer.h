@@ -54,6 +54,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
   void restart_writer(Index index) override;
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
+  [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
   void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
   void load_snapshot(SnapshotReader& reader) override;
   void replay_entry(const Entry& entry) override;

@@ -33,6 +33,7 @@ class FuzzedReplica final : public RaftHost {
   }
   void restart_writer(Index index) override { disk_.durable_index = index; }
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return now_ns_; }
+  [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return now_ns_; }
 
   void run_step(Bytes& input) {
     const auto choice = take_value<std::uint8_t>(input);

@@ -10,8 +10,12 @@ class SimulatedClock final : public Clock {
  public:
   explicit SimulatedClock(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return scheduler_.get_now_ns() + monotonic_offset_ns_; }
+  [[nodiscard]] Nanoseconds get_monotonic_ns() const override {
+    return scheduler_.get_now_ns() + monotonic_offset_ns_ + namespace_offset_ns_;
+  }
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return scheduler_.get_now_ns() + wall_offset_ns_; }
+
+  [[nodiscard]] Nanoseconds read_namespace_offset_ns() const override { return namespace_offset_ns_; }
 
   void sleep_for(Nanoseconds duration_ns) override {
     const Nanoseconds slack_ns =
@@ -23,6 +27,7 @@ class SimulatedClock final : public Clock {
 
   // Hosts, and boots of one host, have unrelated monotonic clocks. Call while no process uses the clock.
   void set_monotonic_offset(Nanoseconds offset_ns) { monotonic_offset_ns_ = offset_ns; }
+  void set_namespace_offset(Nanoseconds offset_ns) { namespace_offset_ns_ = offset_ns; }
 
   // Each sleep lasts up to this much longer than requested.
   void set_max_timer_slack(Nanoseconds slack_ns) { max_timer_slack_ns_ = slack_ns; }
@@ -30,6 +35,7 @@ class SimulatedClock final : public Clock {
  private:
   Scheduler& scheduler_;
   Nanoseconds monotonic_offset_ns_ = 0;
+  Nanoseconds namespace_offset_ns_ = 0;
   Nanoseconds wall_offset_ns_ = 1'800'000'000 * kSecond;
   Nanoseconds max_timer_slack_ns_ = 0;
 };

@@ -85,6 +85,28 @@ TEST_F(LogTimeScenario, RestartOfAllProcessesIgnoresTheWallClocks) {
   EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
 }
 
+TEST_F(LogTimeScenario, RestartInAnotherTimeNamespaceDoesNotMoveLogTime) {
+  for (const Nanoseconds offset_ns : {240 * kHour, kHour, Nanoseconds{0}}) {
+    crash_nodes(all_ids_);
+    jump_wall_clocks(all_ids_, kYear);
+    for (const ReplicaId id : all_ids_) get_node(id).get_clock().set_namespace_offset(offset_ns);
+    start_nodes(all_ids_);
+    EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  }
+}
+
+TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
+  advance_time(kSecond);
+  const std::vector<PeerFrame> notices = get_dropped_frames();
+  ASSERT_FALSE(notices.empty());
+  advance_time(8 * kSecond);
+  deliver_frames(notices);
+  EXPECT_EQ(list_disagreeing_nodes(), ReplicaIds());
+  crash_nodes({1});
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
 TEST_F(LogTimeScenario, OneHostThatDidNotRebootKeepsLogTime) {
   power_off_nodes({1, 2, 3, 4});
   crash_nodes({5});

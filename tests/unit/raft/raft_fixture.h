@@ -64,6 +64,7 @@ class RaftTest : public testing::Test, private RaftHost {
   void run_cycle();
   // Runs a cycle each millisecond, and `step`, if any, before it.
   void advance_time(Nanoseconds duration_ns, const std::function<void()>& step = nullptr);
+  [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return monotonic_ns_; }
   void pause_replica(Nanoseconds duration_ns) { monotonic_ns_ += duration_ns; }
   void wait_for_pre_vote();
   void suspend_saves(bool is_suspended) { are_saves_suspended_ = is_suspended; }
