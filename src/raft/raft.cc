@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "raft/read_only_follower.h"
+#include "raft/sender_authority.h"
 
 namespace flatlog {
 namespace {
@@ -126,6 +127,9 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
     return InputStatus::kRejected;
   }
   synchronize_with_log();
+  if (!is_sender_authorized(context_, sender_id, frame, has_live_leader() ? get_leader_id() : 0)) {
+    return InputStatus::kRejected;
+  }
   // No message is handled, and so none is answered, until the term and the vote are durable.
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
   Peer& peer = context_.peers.get_or_add_peer(sender_id);

@@ -54,7 +54,8 @@ std::size_t PeerRouter::publish_frames(Raft& raft, const Membership& membership)
   PeerTable& peers = raft.get_peers();
   ConnectionPointer connection = listener_->accept_connection();
   const ReplicaId remote_id = connection == nullptr ? 0 : connection->get_info().remote_id;
-  const Peer* accepted_peer = remote_id == 0 || remote_id == replica_.id ? nullptr : &peers.get_or_add_peer(remote_id);
+  const Peer* accepted_peer =
+      remote_id != 0 && is_other_replica(remote_id, membership) ? &peers.get_or_add_peer(remote_id) : nullptr;
   if (peers.get_version() != peer_table_version_) update_targets(peers, membership);
   if (accepted_peer != nullptr) {
     connection.reset(channels_[peers.get_slot_index(*accepted_peer)]->accepted.exchange(connection.release()));
@@ -66,6 +67,13 @@ std::size_t PeerRouter::publish_frames(Raft& raft, const Membership& membership)
     channel->responses.publish_records();
   }
   return std::exchange(queued_count_, 0);
+}
+
+// An observer's certificate from before 0.3 has the same role as a replica's, so only cluster.toml identifies it.
+bool PeerRouter::is_other_replica(ReplicaId id, const Membership& membership) const {
+  const auto is_observer = [id](const NodeConfig& node) { return node.id == id && node.is_observer; };
+  return id != replica_.id &&
+         (membership.find_member(id) != nullptr || std::ranges::none_of(replica_.config.nodes, is_observer));
 }
 
 void PeerRouter::update_targets(const PeerTable& peers, const Membership& membership) {

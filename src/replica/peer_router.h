@@ -31,6 +31,7 @@ class PeerRouter {
   }
 
  private:
+  [[nodiscard]] bool is_other_replica(ReplicaId id, const Membership& membership) const;
   void update_targets(const PeerTable& peers, const Membership& membership);
 
   ReplicaView replica_;
