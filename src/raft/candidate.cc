@@ -41,7 +41,8 @@ bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
   const Nanoseconds max_delay_ns = monotonic_ns - start_monotonic_ns_;
   // Without an anchor of its own, this replica cannot tell how much of its pause the response has waited.
   const Nanoseconds pause_ns = max_delay_ns - (context_.now_ns - start_ns_);
-  if (context_.log_clock.get_anchor().term == 0 && pause_ns > context_.options.election_timeout_ns) return false;
+  const bool has_anchor = context_.log_clock.is_known() && context_.log_clock.get_anchor().term != 0;
+  if (!has_anchor && pause_ns > context_.options.election_timeout_ns) return false;
   Vote& vote = votes_[context_.peers.get_slot_index(peer)];
   vote.is_refused = response.is_granted == 0 && !vote.is_granted;
   if (response.is_granted == 0) return true;
