@@ -10,6 +10,21 @@
 
 namespace flatlog {
 
+// The upper half of an incarnation id is its location id, which stays the same while one directory runs on one host.
+inline constexpr std::uint64_t kLocationIdMask = ~std::uint64_t{UINT32_MAX};
+// Set in the first incarnation id that has a location id.
+inline constexpr std::uint64_t kNewLocationBit = 2;
+
+constexpr bool is_same_location(std::uint64_t incarnation_id, std::uint64_t other_id) {
+  return ((incarnation_id ^ other_id) & kLocationIdMask) == 0;
+}
+
+// Returns a nonzero id with the location id of `previous_id`, or with a new one if `previous_id` is 0.
+constexpr std::uint64_t make_incarnation_id(std::uint64_t random_bits, std::uint64_t previous_id) {
+  if (previous_id == 0) return random_bits | kNewLocationBit;
+  return (previous_id & kLocationIdMask) | (random_bits & ~(kLocationIdMask | kNewLocationBit)) | 1U;
+}
+
 // Supersedes every other incarnation of `replica_id`.
 struct IncarnationRecord {
   std::uint64_t replica_id = 0;

@@ -11,6 +11,7 @@
 #include "os/address_space_holder.h"
 #include "os/code_pages.h"
 #include "os/cpu_set.h"
+#include "os/linux_host_identity.h"
 #include "os/stop_signals.h"
 #include "os/thread_stall.h"
 #include "runtime/cpu_claim.h"
@@ -87,7 +88,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const AgentCounts counts = get_agent_counts(config, cpu_map);
   Replica replica(config, id, type,
                   {.arena = arena,
-                   .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock},
+                   .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock,
+                               read_host_identity(node.data_directory, config.marker_directory)},
                    .network = *network,
                    .published = *published,
                    .process = statistics,

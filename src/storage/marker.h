@@ -49,5 +49,7 @@ class MarkerRecord {
 };
 
 using Marker = MarkerRecord<MarkerState, 0>;
+// Has a state if the replica was formatted or restored on this host since it booted.
+using FormatMarker = MarkerRecord<std::uint64_t, MarkerPage::kSizeBytes / 4>;
 
 }  // namespace flatlog

@@ -4,7 +4,9 @@
 #include <string>
 
 #include "base/logging.h"
+#include "protocol/incarnation_table.h"
 #include "storage/directory.h"
+#include "storage/host_record.h"
 #include "storage/log_scan.h"
 #include "storage/segment_log_reader.h"
 #include "storage/segment_log_writer.h"
@@ -52,7 +54,10 @@ class DirectoryStorage final : public Storage {
     state_ = damage.empty() && !options_.is_observer ? RecoveryState::kUnverified : RecoveryState::kDamaged;
     if (keeps_incarnation) state_ = marker->recovery_state;
     record_ = make_start_record(scan);
-    if (!keeps_incarnation) record_.incarnation_id = derive_random_id(options_, record_.write_generation);
+    if (!keeps_incarnation) {
+      const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record_.incarnation_id : 0;
+      record_.incarnation_id = make_incarnation_id(derive_random_id(options_, record_.write_generation), previous_id);
+    }
 
     directory_->segments.check_free_space();
     directory_->segments.retain_segments(scan.first_sequence, scan.end_sequence);
@@ -65,7 +70,8 @@ class DirectoryStorage final : public Storage {
     return {{record_.term, record_.voted_for, record_.log_start_index, state_},
             record_.incarnation_id,
             metadata.get_identity().founding_membership,
-            read_restored_id(devices_.log_disk, metadata.get_identity())};
+            read_restored_id(devices_.log_disk, metadata.get_identity()),
+            FormatMarker(devices_.marker).load_state().has_value()};
   }
 
   [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }
@@ -159,6 +165,11 @@ class DirectoryStorage final : public Storage {
     return record;
   }
 
+  [[nodiscard]] bool is_on_last_host() const {
+    const auto last_host = read_host_record(devices_.log_disk, directory_->metadata.get_identity().salt);
+    return last_host && last_host->is_same_host(devices_.host);
+  }
+
   void start_writing() {
     MetadataFile& metadata = directory_->metadata;
     snapshots_.create_files();
@@ -169,6 +180,8 @@ class DirectoryStorage final : public Storage {
       metadata.create_file(devices_.log_disk);
     }
     metadata.save_record(record_);
+    // In this order, a crash cannot leave the previous host's location id with this host's record.
+    save_host_record(devices_.log_disk, metadata.get_identity().salt, devices_.host);
     writer_.start_writing(metadata, state_);
   }
 

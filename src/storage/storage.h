@@ -14,6 +14,7 @@
 #include "flatlog/state_machine.h"
 #include "io/clock.h"
 #include "io/disk.h"
+#include "io/host_identity.h"
 #include "protocol/admin_messages.h"
 #include "protocol/entry_ring.h"
 
@@ -171,6 +172,7 @@ struct RecoveredState {
   std::uint64_t incarnation_id = 0;
   Membership founding_membership;  // Empty unless this directory was created by format_storage.
   EntryId restored_id;             // InitialSnapshot::last_id if format_storage had one, else zeros.
+  bool has_format_marker = false;
 };
 
 struct SegmentCounts {
@@ -211,6 +213,7 @@ struct StorageDevices {
   Disk& snapshot_disk;  // May be the same object as log_disk.
   MarkerPage& marker;
   Clock& clock;
+  HostIdentity host;
 };
 
 // Reserves memory only; does no I/O.
