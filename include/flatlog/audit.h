@@ -65,8 +65,8 @@ struct ListingPosition {
 };
 
 // Visits every account, and then every open hold, as they were after the entry at `index`. kMaxIndex selects the
-// cluster's commit index or, without config_path, the last entry of the archives. Throws IndexNotRetained,
-// ClusterUnavailable, and Error if `index` is not committed.
+// cluster's commit index, which covers every acknowledged command, or, without config_path, the last entry of the
+// archives. Throws IndexNotRetained, ClusterUnavailable, and Error if `index` is not committed.
 ListingPosition list_ledger(AuditSource source, Index index,
                             const std::function<void(const ledger::AccountRecord&)>& visit_account,
                             const std::function<void(const ledger::HoldRecord&)>& visit_hold);

@@ -12,7 +12,7 @@
 namespace flatlog {
 
 struct BackupOptions {
-  // Accepts the loss of the commands that only these replicas hold.
+  // Accepts the loss of the commands that only these replicas hold. What can be read from them is still used.
   std::vector<ReplicaId> lost_replica_ids;
 };
 
@@ -24,8 +24,8 @@ struct BackupResult {
 };
 
 // Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command
-// that was acknowledged before the call. Without a leader, each replica must send its log or be in lost_replica_ids.
-// The directory appears only when it is complete and synced.
+// that was acknowledged before the call. Unless a majority of the voters answers and has a leader, each replica must
+// send an undamaged log or be in lost_replica_ids. The directory appears only when it is complete and synced.
 BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory,
                            const BackupOptions& options = {});
 

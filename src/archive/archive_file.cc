@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
 #include <system_error>
+#include <utility>
 
 #include "os/private_directory.h"
 
@@ -91,7 +93,7 @@ ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
 ArchiveFile::ArchiveFile(const fs::path& directory, const ArchiveHeader& header)
     : path_(directory / kTemporaryName), file_(open_file(path_, "w+e")), header_(header) {
   fs::permissions(path_, fs::perms::owner_read | fs::perms::owner_write);
-  check_result(std::fseek(file_.get(), sizeof(ArchiveHeader), SEEK_SET) == 0, "seek in");
+  seek_to_position(0);
 }
 
 std::size_t ArchiveFile::read_bytes(MutableBytes bytes) {
@@ -109,8 +111,12 @@ void ArchiveFile::append_bytes(Bytes bytes) {
 void ArchiveFile::truncate_content(std::uint64_t size_bytes) {
   const auto file_size_bytes = static_cast<off_t>(sizeof(ArchiveHeader) + size_bytes);
   check_result(ftruncate(fileno(file_.get()), file_size_bytes) == 0, "truncate");
-  check_result(std::fseek(file_.get(), file_size_bytes, SEEK_SET) == 0, "seek in");
-  position_ = size_bytes;
+  seek_to_position(size_bytes);
+}
+
+void ArchiveFile::seek_to_position(std::uint64_t position) {
+  check_result(std::fseek(file_.get(), static_cast<off_t>(sizeof(ArchiveHeader) + position), SEEK_SET) == 0, "seek in");
+  position_ = position;
 }
 
 void ArchiveFile::sync_content() {
@@ -127,6 +133,27 @@ void ArchiveFile::publish_file() {
   fs::rename(path_, final_path);
   path_ = final_path;
   sync_directory_entries(path_.parent_path());
+}
+
+void ArchiveFile::save_backup_last_index(Index last_index) {
+  header_.content_checksum = last_index;
+  CHECK_EQ(header_.get_backup_last_index(), last_index);
+  write_header();
+  check_result(fdatasync(fileno(file_.get())) == 0, "sync");
+}
+
+void ArchiveFile::check_path() const {
+  struct stat opened{};
+  struct stat named{};
+  check_result(fstat(fileno(file_.get()), &opened) == 0, "stat");
+  if (stat(path_.c_str(), &named) == 0 && named.st_dev == opened.st_dev && named.st_ino == opened.st_ino &&
+      std::cmp_greater_equal(opened.st_size, sizeof(ArchiveHeader) + header_.synced_size_bytes)) {
+    return;
+  }
+  throw_error(
+      "{} was deleted, moved, replaced or truncated while entries were appended to it; run the command again, which "
+      "continues where the files end",
+      path_.string());
 }
 
 void ArchiveFile::write_header() {

@@ -44,9 +44,15 @@ struct ArchiveHeader {
   // Of the content that was synced before this header was written. Damage within it is corruption;
   // beyond it, an interrupted write.
   std::uint64_t synced_size_bytes = 0;
-  // Of a snapshot's content, or after a gap of the first entry's header. Other entries have their own.
+  // Of a snapshot's content, or after a gap of the first entry's header. Other entries have their own, and their
+  // files hold get_backup_last_index() here.
   std::uint64_t content_checksum = 0;
   std::uint64_t header_checksum = 0;  // Of the preceding bytes.
+
+  // Returns the last index of the backup that the file belongs to. 0 in an archive, and before release 0.3.
+  [[nodiscard]] Index get_backup_last_index() const {
+    return type == ArchiveFileType::kEntries && version == kArchiveVersion ? content_checksum : 0;
+  }
 };
 static_assert(sizeof(ArchiveHeader) == 136);
 
@@ -81,10 +87,16 @@ class ArchiveFile {
   void append_bytes(Bytes bytes);
   // Removes the content from `size_bytes` on, and appends there.
   void truncate_content(std::uint64_t size_bytes);
+  // Continues at `position` of the content.
+  void seek_to_position(std::uint64_t position);
   // Makes the content durable, and then records its size in the header.
   void sync_content();
   // Syncs the file, and gives it its final name.
   void publish_file();
+  // Durably sets ArchiveHeader::get_backup_last_index.
+  void save_backup_last_index(Index last_index);
+  // Throws unless the path still names the open file, with its synced content. Writes to a deleted file succeed.
+  void check_path() const;
 
  private:
   void write_header();

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "protocol/entry_chain.h"
+#include "protocol/tail_rank.h"
 #include "session/checksum_output.h"
 
 namespace flatlog {
@@ -66,13 +67,16 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories)
     const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
     if (entry_files_.empty()) origin_ = ArchiveFile(names[0], ArchiveFile::Access::kRead).get_header().origin;
-    std::ignore = open_file(names[0]);
+    const Index backup_last_index = open_file(names[0]).get_header().get_backup_last_index();
     for (std::size_t index = 0; index < names.size(); ++index) {
       entry_files_.push_back({names[index], index + 1 < names.size() ? names[index + 1].base_index : kMaxIndex});
     }
     std::ranges::copy(list_archive_files(directory, ArchiveFileType::kSnapshot), std::back_inserter(snapshot_files_));
-    std::ranges::copy(list_archive_files(directory, ArchiveFileType::kUncommitted),
-                      std::back_inserter(uncommitted_files_));
+    const std::vector<ArchiveFileName> uncommitted = list_archive_files(directory, ArchiveFileType::kUncommitted);
+    std::ranges::copy(uncommitted, std::back_inserter(uncommitted_files_));
+    // Another directory's committed entries may replace the uncommitted ones, so their file only has to exist.
+    required_end_ =
+        std::max(required_end_, {uncommitted.empty() ? backup_last_index : uncommitted.back().base_index, directory});
   }
   std::ranges::stable_sort(entry_files_, {}, [](const EntryFile& file) { return file.name.base_index; });
   std::ranges::stable_sort(snapshot_files_, {}, &ArchiveFileName::base_index);
@@ -97,17 +101,39 @@ EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(S
   return file.get_header().base_id;
 }
 
+void ArchiveReader::verify_snapshots(Index first_index, Index last_index) const {
+  for (const ArchiveFileName& name : snapshot_files_) {
+    if (name.base_index + 1 >= first_index && name.base_index <= last_index) verify_snapshot(open_file(name));
+  }
+  const ArchiveFileName& first = entry_files_.front().name;
+  const Index snapshot_index = snapshot_files_.empty() ? 0 : snapshot_files_.back().base_index;
+  if (snapshot_index >= first.base_index || open_file(first).get_header().get_backup_last_index() == 0) return;
+  throw_error("the backup {} is incomplete: it lacks the snapshot or the entries before {}; copy all its files",
+              first.path.parent_path().string(), first.path.filename().string());
+}
+
+void ArchiveReader::check_backups_are_complete(Index last_index) const {
+  const auto& [required_index, directory] = required_end_;
+  if (last_index >= required_index) return;
+  throw_error("the backup {} is incomplete: entries {} to {} are missing; copy all its files, or stop at index {}",
+              directory.string(), last_index + 1, required_index, last_index);
+}
+
 const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& committed_id) const {
   const ArchiveFileName* best_name = nullptr;
-  EntryId best_id = committed_id;
+  TailRank best_rank;
   for (const ArchiveFileName& name : uncommitted_files_) {
     ArchiveFile file = open_file(name);
     EntryFileReader reader(file);
     bool has_committed_id = reader.get_last_id() == committed_id;
-    while (reader.read_entry()) has_committed_id |= reader.get_last_id() == committed_id;
-    if (!has_committed_id || !is_more_up_to_date(reader.get_last_id(), best_id)) continue;
+    TailRank rank;
+    while (const std::optional<Entry> entry = reader.read_entry()) {
+      if (has_committed_id) rank.add_entry(entry->header);
+      has_committed_id |= reader.get_last_id() == committed_id;
+    }
+    if (rank <= best_rank) continue;
     best_name = &name;
-    best_id = reader.get_last_id();
+    best_rank = rank;
   }
   return best_name;
 }
@@ -142,6 +168,7 @@ std::optional<Entry> ArchiveCursor::read_entry() {
       return entry;
     }
   }
+  archive_.check_backups_are_complete(highest_id_.index);
   return std::nullopt;
 }
 

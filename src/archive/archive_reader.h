@@ -24,6 +24,10 @@ class EntryFileReader {
   bool match_last_id(const EntryId& id);
 
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
+  // Returns `entry`, the last one read, in wire format.
+  [[nodiscard]] Bytes get_entry_bytes(const Entry& entry) const {
+    return Bytes(buffer_).first(get_entry_size(entry.payload.size()));
+  }
   [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
 
  private:
@@ -55,9 +59,12 @@ class ArchiveReader {
   // last entry, or zeros if there is none.
   EntryId load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const;
 
+  // Verifies the snapshots from `first_index` - 1 to `last_index`. If the files start with a backup, it must have one.
+  void verify_snapshots(Index first_index, Index last_index) const;
+
   // Calls `visit_entry` for the entries from `first_index` to `last_index`, or to the end if that is
   // kMaxIndex. They must follow `previous`, if given. Returns the last index visited, or first_index - 1.
-  // The entries end with those of the most up-to-date .uncommitted file that continues the committed ones.
+  // The entries end with those of the .uncommitted file with the highest TailRank that continues the committed ones.
   Index read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
                      const std::function<void(const Entry&)>& visit_entry) const;
 
@@ -73,7 +80,12 @@ class ArchiveReader {
   // Returns null if no file continues `committed_id`.
   [[nodiscard]] const ArchiveFileName* select_uncommitted_file(const EntryId& committed_id) const;
 
+  // Throws if a backup has entries above `last_index`, at which the files end.
+  void check_backups_are_complete(Index last_index) const;
+
   ArchiveOrigin origin_;
+  // The highest index that a backup's .entries files must reach, and that backup.
+  std::pair<Index, std::filesystem::path> required_end_;
   std::vector<EntryFile> entry_files_;  // By base index.
   std::vector<ArchiveFileName> snapshot_files_;
   std::vector<ArchiveFileName> uncommitted_files_;

@@ -84,8 +84,7 @@ ListingPosition list_ledger(AuditSource source, Index index,
                             const std::function<void(const ledger::AccountRecord&)>& visit_account,
                             const std::function<void(const ledger::HoldRecord&)>& visit_hold) {
   LogReplay replay(std::move(source), get_ledger_type());
-  if (const std::optional<Index> commit_index = replay.query_commit_index()) {
-    if (*commit_index == 0) throw ClusterUnavailable("no replica knows a committed entry yet; check `flatlog status`");
+  if (const std::optional<Index> commit_index = replay.query_commit_index(std::max<Index>(index, 1))) {
     if (index == kMaxIndex) index = *commit_index;
     if (index > *commit_index) throw_error("index={} is above the commit index, {}", index, *commit_index);
   }

@@ -56,8 +56,9 @@ void LogReplay::set_range(Index start_index, Index last_index) {
                                     source_.node_id));
 }
 
-std::optional<Index> LogReplay::query_commit_index() {
-  return log_ ? std::optional(log_->query_commit_index()) : std::nullopt;
+std::optional<Index> LogReplay::query_commit_index(Index sufficient_index) {
+  if (!log_) return std::nullopt;
+  return log_->query_commit_index(source_.unavailable_timeout_ns, sufficient_index);
 }
 
 void LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied) {

@@ -25,8 +25,8 @@ class LogReplay {
   // and ClusterUnavailable.
   void apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied);
 
-  // Returns nullopt without a cluster.
-  std::optional<Index> query_commit_index();
+  // See RemoteLog::query_commit_index. Returns nullopt without a cluster.
+  std::optional<Index> query_commit_index(Index sufficient_index);
 
   [[nodiscard]] bool is_finished() const { return is_archive_exhausted_ || get_applied_index() >= last_index_; }
   [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }

@@ -1,6 +1,7 @@
 #include "backup/archive_writer.h"
 
 #include "archive/archive_reader.h"
+#include "os/private_directory.h"
 #include "protocol/entry_chain.h"
 
 namespace flatlog {
@@ -33,10 +34,19 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
                 file.get_header().origin.cluster_id, origin.cluster_id);
   }
   EntryFileReader reader(file);
-  while (reader.read_entry()) {
+  const std::uint64_t synced_size_bytes = file.get_header().synced_size_bytes;
+  std::vector<std::byte> unsynced_entries;
+  while (const std::optional<Entry> entry = reader.read_entry()) {
+    if (reader.get_verified_bytes() <= synced_size_bytes) continue;
+    std::ranges::copy(reader.get_entry_bytes(*entry), std::back_inserter(unsynced_entries));
   }
   last_id_ = reader.get_last_id();
   file.truncate_content(reader.get_verified_bytes());
+  // After a failed sync, Linux keeps the pages readable and marks them as clean, so a later sync would skip them.
+  file.seek_to_position(synced_size_bytes);
+  if (!unsynced_entries.empty()) file.append_bytes(unsynced_entries);
+  file.sync_content();
+  sync_directory_entries(directory);
   sync_entries();
   missing_snapshot_index_ = find_missing_snapshot_index(directory, names);
 }
@@ -49,6 +59,8 @@ Index ArchiveWriter::find_gap_index() {
 void ArchiveWriter::append_entries(Bytes entries) {
   if (entries.empty()) return;
   if (!file_ || file_->get_position() >= file_size_bytes_) start_file(entries);
+  // A write would extend a truncated file with zeros.
+  if (file_->get_position() == file_->get_header().synced_size_bytes) file_->check_path();
   file_->append_bytes(entries);
   while (const std::optional<Entry> entry = take_entry(entries)) last_id_ = entry->get_id();
 }
@@ -94,7 +106,16 @@ void ArchiveWriter::store_uncommitted_entries(Bytes entries) {
 
 void ArchiveWriter::sync_entries() {
   if (file_ && file_->get_position() != file_->get_header().synced_size_bytes) file_->sync_content();
+  if (file_) file_->check_path();
   if (!is_index_only(last_id_)) synced_index_ = last_id_.index;
+}
+
+void ArchiveWriter::record_backup_end(Index last_index) {
+  sync_entries();
+  file_.reset();
+  for (const ArchiveFileName& name : list_archive_files(directory_, ArchiveFileType::kEntries)) {
+    ArchiveFile(name, ArchiveFile::Access::kReadWrite).save_backup_last_index(last_index);
+  }
 }
 
 // `entries` are the first that the file will get, if they follow a gap.

@@ -33,7 +33,10 @@ class ArchiveWriter {
   void skip_to_index(Index index);
   // Stores verified entries that follow get_last_id() and are not known to be committed.
   void store_uncommitted_entries(Bytes entries);
+  // Also fails if the newest file is no longer in the directory.
   void sync_entries();
+  // Records in each .entries file that the directory is a backup up to `last_index`. It is the last call.
+  void record_backup_end(Index last_index);
 
  private:
   void start_file(Bytes entries);

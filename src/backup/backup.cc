@@ -29,23 +29,14 @@ bool copy_entries(EntryStream& stream, ArchiveWriter& writer, Index min_last_ind
   return true;
 }
 
-bool has_entries(const LogEnd& log_end) { return log_end.commit_index > 0 || !log_end.entries.empty(); }
-
-// The configuration need not match the voters, so without a leader any replica may belong to an unread majority.
-void check_replicas_were_read(const Config& config, const std::vector<LogEnd>& log_ends, const BackupOptions& options) {
-  if (std::ranges::any_of(log_ends, &LogEnd::is_up_to_date)) return;
-  if (std::ranges::none_of(log_ends, has_entries)) throw_error("no replica has an entry yet; check `flatlog status`");
-  std::vector<ReplicaId> unread_ids;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.is_observer || std::ranges::count(options.lost_replica_ids, node.id) > 0) continue;
-    const auto log_end = std::ranges::find(log_ends, node.id, &LogEnd::node_id);
-    if (log_end == log_ends.end() || !has_entries(*log_end)) unread_ids.push_back(node.id);
-  }
-  if (unread_ids.empty()) return;
+void check_logs_are_complete(const Config& config, const LogEndSet& logs, const BackupOptions& options) {
+  if (logs.log_ends.empty()) logs.throw_no_answer();
+  for (const ReplicaId id : options.lost_replica_ids) std::ignore = config.get_node(id);
+  const std::string missing_logs = logs.describe_missing_logs(config, options.lost_replica_ids);
+  if (missing_logs.empty()) return;
   throw_error(
-      "there is no leader, and replicas {} may hold acknowledged commands, but are unreachable or have no readable "
-      "log; start them with all volumes mounted, or accept the loss by listing them in --lost-replicas",
-      fmt::join(unread_ids, ","));
+      "no majority with a leader answers, and {}{}", missing_logs,
+      logs.has_refusal ? "" : "\nTo accept the loss of what cannot be read from them, list them in --lost-replicas");
 }
 
 BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::vector<LogEnd>& log_ends,
@@ -78,6 +69,7 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::
   result.last_index = result.commit_index = writer.get_last_id().index;
   while (take_entry(entries)) ++result.last_index;
   if (result.last_index == 0) throw_error("no replica has an entry yet; check `flatlog status`");
+  writer.record_backup_end(result.last_index);
   return result;
 }
 
@@ -87,9 +79,8 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
   const fs::path path = normalize_backup_path(directory);
   if (fs::exists(path)) throw_error("{} exists; a backup needs a new directory", path.string());
   RemoteLog log(load_config(config_path));
-  for (const ReplicaId id : options.lost_replica_ids) std::ignore = log.get_config().get_node(id);
-  const std::vector<LogEnd> log_ends = log.read_log_ends();
-  check_replicas_were_read(log.get_config(), log_ends, options);
+  const LogEndSet logs = log.read_log_ends();
+  check_logs_are_complete(log.get_config(), logs, options);
   Index min_snapshot_index = 1;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {
@@ -98,7 +89,7 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
         throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
       }
       const ScopedDirectory temporary(temporary_path);
-      BackupResult result = write_backup(log, temporary.get_path(), log_ends, min_snapshot_index);
+      BackupResult result = write_backup(log, temporary.get_path(), logs.log_ends, min_snapshot_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());
       return result;

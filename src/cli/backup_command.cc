@@ -96,6 +96,19 @@ void run_archive_command(ArchiveArguments arguments) {
   print_index(run_archive(arguments.config_path, arguments.directory, arguments.options));
 }
 
+void print_commands(const ArchiveReader& reader, Index first_index, Index last_index) {
+  CommandPrinter printer(reader.get_state_machine_name());
+  try {
+    reader.read_entries(first_index, last_index, std::nullopt, [&](const Entry& entry) {
+      if (entry.header.type == EntryType::kCommand) printer.print_command(make_committed_command(entry));
+    });
+  } catch (const Error&) {
+    printer.flush_output();
+    throw;
+  }
+  printer.flush_output();
+}
+
 void run_read_archive(const ReadArchiveArguments& arguments) {
   exit_on_stop_signal(StopOutcome::kIncomplete);
   const ArchiveReader reader(arguments.directories);
@@ -106,18 +119,11 @@ void run_read_archive(const ReadArchiveArguments& arguments) {
   }
   if (arguments.has_results) {
     print_audit_events(AuditReader({.archive_directories = arguments.directories}, first_index, arguments.last_index));
-    return;
+  } else {
+    print_commands(reader, first_index, arguments.last_index);
   }
-  CommandPrinter printer(reader.get_state_machine_name());
-  try {
-    reader.read_entries(first_index, arguments.last_index, std::nullopt, [&](const Entry& entry) {
-      if (entry.header.type == EntryType::kCommand) printer.print_command(make_committed_command(entry));
-    });
-  } catch (const Error&) {
-    printer.flush_output();
-    throw;
-  }
-  printer.flush_output();
+  // Last, so that the commands of a damaged backup can still be extracted.
+  reader.verify_snapshots(arguments.first_index, arguments.last_index);
 }
 
 void run_restore(const RestoreArguments& arguments) {

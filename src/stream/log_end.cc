@@ -1,6 +1,7 @@
 #include "stream/log_end.h"
 
 #include "protocol/entry_chain.h"
+#include "protocol/tail_rank.h"
 
 namespace flatlog {
 namespace {
@@ -19,7 +20,10 @@ LogEnd read_log_end(StreamConnection& connection) {
   const StreamFrame frame = connection.wait_for_frame(StreamFrameType::kLogEnd);
   if (frame.payload.size() < sizeof(Index)) connection.throw_failure(DisconnectReason::kCorrupt, "invalid log end");
   const auto last_index = load_struct<Index>(frame.payload);
-  LogEnd log_end{connection.get_source().id, frame.header.commit_index, frame.header.staleness_ns == 0};
+  LogEnd log_end{connection.get_source().id, frame.header.commit_index, frame.header.staleness_ns, frame.header.term};
+  if (const Bytes state = frame.payload.subspan(sizeof(Index)); state.size() >= sizeof(LogEndState)) {
+    log_end.state = load_struct<LogEndState>(state);
+  }
   for (EntryId previous{.index = log_end.commit_index}; previous.index < last_index; log_end.last_id = previous) {
     Bytes entries = connection.wait_for_frame(StreamFrameType::kEntries).payload;
     log_end.entries.insert(log_end.entries.end(), entries.begin(), entries.end());
@@ -37,12 +41,16 @@ LogEnd read_log_end(StreamConnection& connection) {
 
 Bytes select_uncommitted_entries(const std::vector<LogEnd>& log_ends, const EntryId& committed_id) {
   Bytes best_entries;
-  EntryId best_id;
+  TailRank best_rank;
   for (const LogEnd& log_end : log_ends) {
     const Bytes entries = find_continuation(log_end.entries, committed_id);
-    if (entries.empty() || !is_more_up_to_date(log_end.last_id, best_id)) continue;
+    TailRank rank;
+    for (Bytes remaining = entries; const std::optional<Entry> entry = take_entry(remaining);) {
+      rank.add_entry(entry->header);
+    }
+    if (rank <= best_rank) continue;
     best_entries = entries;
-    best_id = log_end.last_id;
+    best_rank = rank;
   }
   return best_entries;
 }

@@ -1,8 +1,14 @@
 #include "stream/remote_log.h"
 
 #include <algorithm>
+#include <set>
 
 namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kMaxQueryIntervalNs = 25 * kMillisecond;
+
+}  // namespace
 
 StreamConnection RemoteLog::connect_to_node(const NodeConfig& node, StreamFrameType type) {
   return {*network_,
@@ -19,7 +25,7 @@ LogEnd RemoteLog::query_node(const NodeConfig& node) {
   StreamConnection connection = connect_to_node(node, StreamFrameType::kSubscribe);
   for (;;) {
     if (const std::optional<StreamFrame> frame = connection.read_frame(kNoDeadline)) {
-      return {node.id, frame->header.commit_index, frame->header.staleness_ns == 0};
+      return {node.id, frame->header.commit_index, frame->header.staleness_ns};
     }
   }
 }
@@ -33,7 +39,7 @@ RemoteLog::CommitState RemoteLog::query_commit_state() {
     try {
       const LogEnd log_end = query_node(node);
       state = {std::max(state.commit_index, log_end.commit_index), state.replica_count + 1,
-               state.has_leader || log_end.is_up_to_date};
+               state.has_leader || log_end.has_leader()};
     } catch (const StreamFailure& failure) {
       causes += fmt::format("\n  {}", failure.what());
       is_rejected |= failure.get_reason() == DisconnectReason::kRejected;
@@ -45,43 +51,76 @@ RemoteLog::CommitState RemoteLog::query_commit_state() {
   throw ClusterUnreachable(message);
 }
 
-std::vector<LogEnd> RemoteLog::read_log_ends() {
-  std::vector<LogEnd> log_ends;
-  std::string causes;
-  bool has_refusal = false;
-  const auto read_node = [&](const NodeConfig& node) {
-    try {
-      try {
-        StreamConnection connection = connect_to_node(node, StreamFrameType::kReadUncommitted);
-        log_ends.push_back(read_log_end(connection));
-      } catch (const StreamFailure& failure) {
-        if (failure.get_reason() != DisconnectReason::kInvalidRequest) throw;
-        log_ends.push_back(query_node(node));
-        if (node.is_observer) return;  // It holds only committed entries.
-        causes += fmt::format("\n  node {} runs version 0.1; restart it with this version", node.id);
-        has_refusal = true;
-      }
-    } catch (const StreamFailure& failure) {
-      causes += fmt::format("\n  {}", failure.what());
-      const DisconnectReason reason = failure.get_reason();
-      has_refusal |= reason != DisconnectReason::kUnreachable && reason != DisconnectReason::kTimeout &&
-                     reason != DisconnectReason::kRejected;
+Index RemoteLog::query_commit_index(Nanoseconds timeout_ns, Index sufficient_index) {
+  const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const LogEndSet result = read_log_ends(sufficient_index);
+    const std::string missing_logs = result.describe_missing_logs(config_, {});
+    if (missing_logs.empty()) {
+      sufficient_index = std::min(sufficient_index, std::max<Index>(result.get_max_acknowledged_index(), 1));
     }
+    if (result.get_commit_index() >= sufficient_index) return result.get_commit_index();
+    const bool has_timed_out = !is_first_attempt && clock_.get_monotonic_ns() - start_time_ns >= timeout_ns;
+    if (result.log_ends.empty() && (has_timed_out || result.has_rejection)) result.throw_no_answer();
+    if (has_timed_out) {
+      throw ClusterUnavailable(
+          missing_logs.empty()
+              ? fmt::format("no leader commits entry {}, which may be acknowledged; check `flatlog status`",
+                            sufficient_index)
+              : "the commit index is unknown, because no majority with a leader answers, and " + missing_logs);
+    }
+    clock_.sleep_for(std::min(StreamTiming(config_).heartbeat_interval_ns, kMaxQueryIntervalNs));
+  }
+}
+
+void RemoteLog::add_members(const Membership& membership) {
+  for (const Member& member : membership.get_members()) {
+    if (std::ranges::count(config_.nodes, member.id, &NodeConfig::id) > 0) continue;
+    config_.nodes.push_back({.id = member.id, .address = member.address});
+  }
+}
+
+void RemoteLog::read_node(const NodeConfig& node, LogEndSet& result) {
+  try {
+    try {
+      StreamConnection connection = connect_to_node(node, StreamFrameType::kReadUncommitted);
+      result.log_ends.push_back(read_log_end(connection));
+    } catch (const StreamFailure& failure) {
+      if (failure.get_reason() != DisconnectReason::kInvalidRequest) throw;
+      result.log_ends.emplace_back(query_node(node)).is_version_0_1 = true;
+      if (node.is_observer) return;  // It holds only committed entries.
+      result.causes += fmt::format("\n  node {} runs version 0.1; restart it with this version", node.id);
+      result.has_refusal = true;
+    }
+  } catch (const StreamFailure& failure) {
+    result.causes += fmt::format("\n  {}", failure.what());
+    const DisconnectReason reason = failure.get_reason();
+    result.has_rejection |= reason == DisconnectReason::kRejected;
+    result.has_refusal |= reason != DisconnectReason::kUnreachable && reason != DisconnectReason::kTimeout &&
+                          reason != DisconnectReason::kRejected;
+  }
+}
+
+LogEndSet RemoteLog::read_log_ends(Index sufficient_index) {
+  LogEndSet result;
+  std::set<ReplicaId> asked_ids;
+  const auto find_next_node = [&](bool is_observer) {
+    return std::ranges::find_if(config_.nodes, [&](const NodeConfig& node) {
+      return node.is_observer == is_observer && !asked_ids.contains(node.id);
+    });
   };
-  for (const NodeConfig& node : config_.nodes) {
-    if (!node.is_observer) read_node(node);
+  while (result.get_commit_index() < sufficient_index) {
+    auto node = find_next_node(/*is_observer=*/false);
+    // A majority holds every committed entry. Otherwise an observer may have some from a replica that is now lost.
+    if (node == config_.nodes.end() && !result.has_majority(config_)) node = find_next_node(/*is_observer=*/true);
+    if (node == config_.nodes.end()) break;
+    asked_ids.insert(node->id);
+    read_node(*node, result);
+    // A node that is behind may name members that were removed long ago, so all known replicas are asked first.
+    if (find_next_node(/*is_observer=*/false) != config_.nodes.end()) continue;
+    for (const Membership& membership : result.list_memberships()) add_members(membership);
   }
-  // A majority holds every committed entry. Otherwise an observer may have some from a replica that is now lost.
-  const std::size_t up_to_date_count = std::ranges::count(log_ends, true, &LogEnd::is_up_to_date);
-  for (const NodeConfig& node : config_.nodes) {
-    if (node.is_observer && 2 * up_to_date_count <= config_.count_replicas()) read_node(node);
-  }
-  if (log_ends.empty()) throw ClusterUnavailable("no replica answers; check that the cluster runs" + causes);
-  if (has_refusal && up_to_date_count == 0) {
-    throw ClusterUnavailable("there is no leader, and a node that may hold acknowledged commands does not send them" +
-                             causes);
-  }
-  return log_ends;
+  return result;
 }
 
 }  // namespace flatlog

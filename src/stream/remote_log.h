@@ -7,7 +7,7 @@
 #include "os/linux_clock.h"
 #include "stream/archive_reporter.h"
 #include "stream/entry_stream.h"
-#include "stream/log_end.h"
+#include "stream/log_end_set.h"
 
 namespace flatlog {
 
@@ -38,12 +38,19 @@ class RemoteLog {
 
   // Throws ClusterUnavailable or ClusterUnreachable if no replica answers.
   CommitState query_commit_state();
-  Index query_commit_index() { return query_commit_state().commit_index; }
 
-  // Returns the ends of the reachable nodes' logs. Every command that was acknowledged before the call, and that one
-  // of these nodes holds, is in one of them or at or below a commit_index. Throws ClusterUnavailable if no node
-  // answers, or if there is no leader and a reachable node does not send its uncommitted entries.
-  std::vector<LogEnd> read_log_ends();
+  // Returns a committed index that is at least `sufficient_index`, or else covers every command that was acknowledged
+  // before the call. Throws ClusterUnavailable if the nodes do not prove one within `timeout_ns`.
+  Index query_commit_index(Nanoseconds timeout_ns = EntryStreamOptions().unavailable_timeout_ns,
+                           Index sufficient_index = kMaxIndex);
+
+  // Returns the ends of the logs of the configured nodes and of the members that they name. Every command that was
+  // acknowledged before the call, and that one of these nodes holds, is in one of them or at or below a commit_index.
+  // It stops at a node that has committed `sufficient_index`.
+  LogEndSet read_log_ends(Index sufficient_index = kMaxIndex);
+
+  // Adds the members that get_config() lacks to its nodes.
+  void add_members(const Membership& membership);
 
   ArchiveReporter create_archive_reporter() { return {config_, *network_, clock_}; }
 
@@ -52,6 +59,7 @@ class RemoteLog {
  private:
   StreamConnection connect_to_node(const NodeConfig& node, StreamFrameType type);
   LogEnd query_node(const NodeConfig& node);
+  void read_node(const NodeConfig& node, LogEndSet& result);
 
   Config config_;
   LinuxClock clock_;

@@ -225,7 +225,9 @@ TEST(AuditTest, UncommittedEntriesOfABackupAreNotListed) {
   ASSERT_EQ(client.execute_command(get_bytes(deposit), kTimeoutNs).status, Status::kOk);
   cluster.get_nodes().kill_node(3 - leader_id);
   client.execute_command(get_bytes(deposit), 500 * kMillisecond);
-  const Json result = run_for_lines(cluster, {"backup", "--directory", backup}).back();
+  const Json result =
+      run_for_lines(cluster, {"backup", "--directory", backup, "--lost-replicas", std::to_string(3 - leader_id)})
+          .back();
 
   const Json total = parse_json_lines(run_flatlog({"ledger", "list", "--archive", backup}).output).back();
   EXPECT_EQ(total.at("index"), result.at("commit_index"));

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <csignal>
 
 #include "cluster/deposit_load.h"
@@ -108,6 +110,22 @@ TEST(BackupTest, ArchiverWaitsForAStoppedClusterAndFailsIfItIsRejected) {
 
   cluster.set_key("cluster_id", "1");
   EXPECT_THAT(cluster.run_command({"archive", "--directory", directory.get_path() / "second"}), FailsWith("rejected"));
+}
+
+TEST(BackupTest, VerificationCoversTheSnapshot) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.run_request({"admin", "snapshot"});
+  const Index index = run_successfully(cluster, {"backup", "--directory", backup}).at("snapshot_index");
+  const Arguments arguments = {"read-archive", "--directory", backup};
+  EXPECT_THAT(run_flatlog(arguments), Succeeds());
+  const std::string path = fmt::format("{}/{:020}.snapshot", backup, index);
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_THAT(run_flatlog(arguments), FailsWith(".snapshot is corrupt"));
+  std::filesystem::remove(path);
+  EXPECT_THAT(run_flatlog(arguments), FailsWith("lacks the snapshot"));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cluster/deposit_load.h"
+#include "cluster/survivors.h"
 #include "cluster/test_cluster.h"
 #include "flatlog/subscriber.h"
 
@@ -11,17 +12,6 @@ namespace flatlog::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-
-// After a restart, a replica knows only the commit index that its last entries carry.
-void restart_only(TestCluster& cluster, const std::vector<ReplicaId>& survivor_ids) {
-  LocalCluster& nodes = cluster.get_nodes();
-  for (const NodeConfig& node : nodes.get_config().nodes) nodes.signal_node(node.id, SIGSTOP);
-  for (const NodeConfig& node : nodes.get_config().nodes) nodes.kill_node(node.id);
-  for (const ReplicaId id : survivor_ids) {
-    nodes.start_node(id);
-    wait_until("a survivor to start", [&] { return cluster.get_node_status(id).at("reachable") == true; });
-  }
-}
 
 std::string format_other_ids(TestCluster& cluster, const std::vector<ReplicaId>& excluded_ids) {
   std::vector<ReplicaId> ids;

@@ -195,5 +195,81 @@ TEST_F(ArchiveTest, SnapshotStartsNewRangeAndIsVerifiedBeforeUse) {
   EXPECT_THAT([&] { reader.load_snapshot(50, [](SnapshotInput&) { FAIL(); }); }, throws_error("is corrupt"));
 }
 
+// Returns how many bytes this thread has passed to write calls.
+std::uint64_t count_written_bytes() {
+  std::ifstream file("/proc/thread-self/io");
+  std::uint64_t value = 0;
+  for (std::string name; file >> name >> value && name != "wchar:";) {
+  }
+  return value;
+}
+
+// After a failed sync, those entries are readable from the page cache, and only a new write makes them durable.
+TEST_F(ArchiveTest, UnsyncedEntriesAreWrittenAgainBeforeTheyCountAsSynced) {
+  write_archive(directory, 3);
+  {
+    ArchiveWriter writer = open_writer(directory);
+    append_entries(writer, 9);
+  }
+  const std::uint64_t initial_bytes = count_written_bytes();
+  EXPECT_EQ(open_writer(directory).get_synced_index(), 9);
+  EXPECT_GE(count_written_bytes() - initial_bytes, (6 * kEntryBytes) + sizeof(ArchiveHeader));
+  EXPECT_EQ(read_archive({directory}), 9);
+}
+
+TEST_F(ArchiveTest, WriterFailsOnceItsFileIsDeletedReplacedOrTruncated) {
+  const std::vector<std::function<void()>> faults = {
+      [&] { fs::remove_all(directory); },
+      [&] { fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + kEntryBytes); },
+      [&] {
+        fs::copy(get_file_path(1), root / "copy");
+        fs::rename(root / "copy", get_file_path(1));
+      }};
+  for (const std::function<void()>& inject_fault : faults) {
+    for (const Index last_index : {3, 5}) {
+      fs::remove_all(directory);
+      write_archive(directory, 3);
+      ArchiveWriter writer = open_writer(directory);
+      inject_fault();
+      const auto continue_archive = [&] {
+        append_entries(writer, last_index);
+        writer.sync_entries();
+      };
+      EXPECT_THAT(continue_archive, throws_error("was deleted, moved, replaced or truncated"));
+      EXPECT_EQ(writer.get_synced_index(), 3);
+    }
+  }
+}
+
+TEST_F(ArchiveTest, BackupWithoutItsLastFileIsIncomplete) {
+  const EntryId committed_id = write_archive(directory, 25);
+  {
+    ArchiveWriter writer = open_writer(directory);
+    writer.store_uncommitted_entries(
+        encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), committed_id));
+    writer.record_backup_end(26);
+  }
+  EXPECT_EQ(read_archive({directory}), 26);
+  fs::rename(get_file_path(21), root / "moved");
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 21 to 25 are missing"));
+  fs::rename(root / "moved", get_file_path(21));
+  fs::remove(list_archive_files(directory, ArchiveFileType::kUncommitted).at(0).path);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 26 to 26 are missing"));
+  EXPECT_EQ(read_archive({directory}, 1, 25), 25);
+  write_archive(other_directory, 30);
+  EXPECT_EQ(read_archive({directory, other_directory}), 30);
+}
+
+TEST_F(ArchiveTest, UncommittedCommandOutranksLongerTailOfNoOps) {
+  const EntryId committed_id = write_archive(directory, 5);
+  write_archive(other_directory, 5);
+  open_writer(directory).store_uncommitted_entries(
+      encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), committed_id));
+  ByteVector no_ops = encode_entry({.type = EntryType::kNoOp}, {}, committed_id);
+  append_bytes(no_ops, encode_entry({.type = EntryType::kNoOp}, {}, {6, 1, load_struct<EntryHeader>(no_ops).checksum}));
+  open_writer(other_directory).store_uncommitted_entries(no_ops);
+  EXPECT_EQ(read_archive({directory, other_directory}), 6);
+}
+
 }  // namespace
 }  // namespace flatlog

@@ -10,11 +10,13 @@ namespace {
 class LogEndTest : public ::testing::Test, public StreamCluster {
  protected:
   // Returns the entries' bytes.
-  ByteVector append_uncommitted_entries(ReplicaId id, std::size_t entry_count, Term term) {
+  ByteVector append_uncommitted_entries(ReplicaId id, std::size_t entry_count, Term term,
+                                        EntryType type = EntryType::kCommand) {
     ByteVector entries;
     for (std::size_t number = 0; number < entry_count; ++number) {
       const EntryId previous = nodes[id]->ring.get_last_id();
-      ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(300), previous);
+      ByteVector entry =
+          encode_entry({.sequence = 1, .type = type}, ByteVector(type == EntryType::kCommand ? 300 : 0), previous);
       auto header = load_struct<EntryHeader>(entry);
       header.term = term;
       header.checksum = compute_entry_checksum(header, previous.checksum);
@@ -54,6 +56,13 @@ TEST_F(LogEndTest, LogThatConflictsWithCommittedEntryIsIgnored) {
   commit_entries(5);
   const ByteVector entries = append_uncommitted_entries(2, 1, 1);
   EXPECT_EQ(select_entries(), entries);
+}
+
+TEST_F(LogEndTest, CommandsWinOverNoOpOfHigherTerm) {
+  commit_entries(10);
+  const ByteVector commands = append_uncommitted_entries(1, 20, 1);
+  append_uncommitted_entries(2, 1, 2, EntryType::kNoOp);
+  EXPECT_EQ(select_entries(), commands);
 }
 
 }  // namespace

@@ -1,0 +1,93 @@
+// `backup`, `recover` and `ledger list` when the nodes that they read may lack acknowledged commands.
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "cluster/deposit_load.h"
+#include "cluster/survivors.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Flips one bit of the command `text` in the log of node `id`.
+void corrupt_command(const TestCluster& cluster, ReplicaId id, const std::string& text) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(cluster.get_node(id).data_directory)) {
+    if (!entry.path().filename().string().starts_with("segment-")) continue;
+    const std::size_t offset = read_file(entry.path()).find(text);
+    if (offset == std::string::npos) continue;
+    std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+    file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(text.front() ^ 1));
+    return;
+  }
+  FAIL() << "node " << id << " lacks the command " << text;
+}
+
+TEST(IncompleteLogTest, DamagedSurvivorNeedsConsent) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.overrides = {"segment_size_mib=16"}});
+  cluster.start_cluster();
+  cluster.run_request({"submit", "--text", "first-corrupt-command"});
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(3);
+  cluster.deposit_amount(1, 100);
+  restart_only(cluster, {});
+  corrupt_command(cluster, 2, "first-corrupt-command");
+  restart_only(cluster, {2, 3});
+
+  for (Arguments arguments : {Arguments{"backup"}, Arguments{"recover", "--survivors", "2,3", "--base-port", "0"}}) {
+    const fs::path output_directory = directory.get_path() / arguments.front();
+    arguments.insert(arguments.end(), {"--directory", output_directory, "--lost-replicas", "1"});
+    EXPECT_THAT(cluster.run_command(arguments), FailsWith("node 2 is damaged"));
+    EXPECT_FALSE(fs::exists(output_directory));
+    arguments.back() = "1,2";
+    EXPECT_THAT(cluster.run_command(arguments), Succeeds());
+  }
+}
+
+TEST(IncompleteLogTest, MembersThatTheConfigurationLacksAreRead) {
+  const TemporaryDirectory directory;
+  const std::string old_config = directory.get_path() / "cluster.toml";
+  TestCluster cluster;
+  cluster.start_cluster();
+  fs::copy(cluster.get_config_path(), old_config);
+  cluster.configure_new_replica(4);
+  cluster.run_request({"admin", "add-learner", "--replica", "4"});
+  cluster.get_nodes().start_node(4);
+  cluster.wait_for_convergence();
+  const auto wait_for_write = [&](ReplicaId id, Index index) {
+    wait_until("the write", [&] { return cluster.get_node_status(id).at("durable_index") >= index; });
+  };
+  wait_for_write(3, cluster.deposit_amount(1, 1).at("index"));
+  cluster.get_nodes().kill_node(3);
+  const Index index = cluster.deposit_amount(1, 100).at("index");
+  wait_for_write(4, index);
+
+  const Arguments arguments = {"backup", "--config", old_config, "--directory", directory.get_path() / "backup",
+                               "--lost-replicas", "1,2", "--json"};
+  restart_only(cluster, {3});
+  EXPECT_THAT(run_flatlog(arguments), FailsWith("node 4 does not answer"));
+  restart_only(cluster, {3, 4});
+  const CommandResult result = run_flatlog(arguments);
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GE(result.parse_json().at("last_index"), index);
+}
+
+TEST(IncompleteLogTest, LaggingReplicaListsOnlyAnExplicitIndex) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  const Index index = cluster.deposit_amount(1, 100).at("index");
+  wait_until("the next write", [&] { return cluster.get_node_status(3).at("durable_index") > index; });
+  cluster.get_nodes().kill_node(3);
+  cluster.deposit_amount(1, 900);
+  restart_only(cluster, {3});
+
+  EXPECT_THAT(cluster.run_command({"ledger", "list"}), FailsWith("the commit index is unknown"));
+  const CommandResult result = cluster.run_command({"ledger", "list", "--index", fmt::to_string(index)});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(parse_json_lines(result.output).back().at("available"), 100);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
