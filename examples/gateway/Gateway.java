@@ -58,7 +58,10 @@ public final class Gateway {
     if (arguments.length != 3) {
       throw new IllegalArgumentException("usage: Gateway CLUSTER_TOML PAYMENTS JOURNAL");
     }
-    List<Payment> payments = readPayments(Path.of(arguments[1]));
+    String text = Files.readString(Path.of(arguments[1])).replace("\uFEFF", ""); // A byte order mark.
+    // The writer of a line without a newline may not have written all digits yet.
+    int completeLength = text.lastIndexOf('\n') + 1;
+    List<Payment> payments = readPayments(text.substring(0, completeLength));
     Path journalPath = Path.of(arguments[2]).toAbsolutePath();
     try (FileChannel journal = FileChannel.open(
             journalPath, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -71,12 +74,14 @@ public final class Gateway {
       new Gateway(payments, journal, loop).chargePayments();
     }
     printOutcomes(payments);
+    if (!text.substring(completeLength).isBlank()) {
+      throw new IOException("the last line has no newline, so it was not charged; complete it and run again");
+    }
   }
 
-  private static List<Payment> readPayments(Path path) throws IOException {
+  private static List<Payment> readPayments(String text) throws IOException {
     Pattern pattern = Pattern.compile("\\s*(\\d{1,18})\\s+(\\d{1,18})\\s*");
     List<Payment> payments = new ArrayList<>();
-    String text = Files.readString(path).replace("\uFEFF", ""); // A byte order mark.
     for (String line : text.lines().toList()) {
       Matcher fields = pattern.matcher(line);
       if (fields.matches()) {

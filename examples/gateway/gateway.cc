@@ -74,7 +74,12 @@ class Journal {
   int descriptor_;
 };
 
-std::vector<Payment> read_payments(const std::string& path) {
+struct PaymentFile {
+  std::vector<Payment> payments;
+  bool has_partial_line = false;  // Its writer may not have written all digits yet.
+};
+
+PaymentFile read_payments(const std::string& path) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot open " + path);
   const std::regex pattern(R"(\s*(\d{1,18})\s+(\d{1,18})\s*)");
@@ -82,11 +87,13 @@ std::vector<Payment> read_payments(const std::string& path) {
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);  // A byte order mark.
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    if (file.eof()) return {.payments = std::move(payments), .has_partial_line = true};
     std::smatch fields;
     if (!std::regex_match(line, fields, pattern)) throw std::runtime_error("expected ACCOUNT AMOUNT, found " + line);
     payments.push_back({.account_id = std::stoull(fields[1]), .amount = std::stoull(fields[2])});
   }
-  return payments;
+  if (file.bad()) throw std::runtime_error("cannot read " + path);
+  return {.payments = std::move(payments)};
 }
 
 // Refuses the journal of another file, whose outcomes would be reported for these payments.
@@ -197,12 +204,15 @@ void print_outcome(const Payment& payment) {
 int main(int argument_count, char** arguments) {
   try {
     if (argument_count != 4) throw std::runtime_error("usage: gateway CLUSTER_TOML PAYMENTS JOURNAL");
-    std::vector<Payment> payments = read_payments(arguments[2]);
+    auto [payments, has_partial_line] = read_payments(arguments[2]);
     const Journal journal(arguments[3]);
     load_records(journal, payments);
     Gateway(arguments[1], payments, journal).charge_payments();
     for (const Payment& payment : payments) print_outcome(payment);
     if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");
+    if (has_partial_line) {
+      throw std::runtime_error("the last line has no newline, so it was not charged; complete it and run again");
+    }
     return 0;
   } catch (const std::exception& error) {
     std::cerr << "gateway: " << error.what() << '\n';

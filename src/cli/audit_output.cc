@@ -1,5 +1,7 @@
 #include "cli/audit_output.h"
 
+#include <cstdlib>
+
 #include "cli/command_json.h"
 
 namespace flatlog {
@@ -36,6 +38,7 @@ void print_audit_events(AuditReader reader) {
     printer.print_events(reader.read_events(kSecond));
     printer.flush_output();
   }
+  if (secure_getenv("FLATLOG_REPORT_COMPLETION") != nullptr) fmt::print(stderr, "{{\"complete\":true}}\n");
 }
 
 void report_index_errors(std::string_view index_option, bool is_json, const std::function<void()>& read_log) {

@@ -13,7 +13,8 @@ CLI::Option* add_results_flag(CLI::App& command, bool& has_results);
 // Adds the repeatable --archive.
 CLI::Option* add_archive_option(CLI::App& command, AuditSource& source);
 
-// Prints each command with its result, and each expiry, until the reader is finished.
+// Prints each command with its result, and each expiry, until the reader is finished. If the environment has
+// FLATLOG_REPORT_COMPLETION, it then says so on standard error, for a parent that cannot get the exit status.
 void print_audit_events(AuditReader reader);
 
 // Runs `read_log`, and reports IndexNotRetained and IndexBeyondLog with their own exit statuses. `index_option`

@@ -42,7 +42,10 @@ const char* explain_decline(const ledger::Request& request, ledger::ResultCode c
   if (ledger::was_applied(request.operation, code)) return "an earlier command with this id was applied";
   if (code == ledger::ResultCode::kIdTooOld) return "the outcome of an earlier command with this id is unknown";
   if (code == ledger::ResultCode::kMalformedRequest && request.flags != 0) {
-    return "deposit ids and time-ordered ids need ledger version 2, so upgrade every member first";
+    return request.operation == Operation::kDeposit
+               ? "deposit ids need ledger version 2, so upgrade every member first, or pass --id 0 for a deposit that "
+                 "is not safe to retry"
+               : "time-ordered ids need ledger version 2, so upgrade every member first";
   }
   return "docs/ledger.md explains each decline";
 }
@@ -62,25 +65,6 @@ std::string format_id(ledger::HoldId id) {
   return fmt::to_string(text);
 }
 
-Completion execute_request(BlockingClient& client, ledger::Request fields, Nanoseconds timeout_ns) {
-  fields.flags = ledger::get_flags(fields.operation, fields.hold_id);
-  return fields.operation >= Operation::kBalance ? client.execute_query(get_bytes(fields), timeout_ns)
-                                                 : client.execute_command(get_bytes(fields), timeout_ns);
-}
-
-// Sets fields.hold_id. The id is printed before the deposit is sent, so that it is known however this process ends.
-Completion execute_deposit_with_new_id(BlockingClient& client, ledger::Request& fields, Nanoseconds timeout_ns) {
-  fields.hold_id = ledger::generate_id();
-  fmt::print(stderr, "To retry this deposit without applying it twice, add --id {}\n", format_id(fields.hold_id));
-  const Completion completion = execute_request(client, fields, timeout_ns);
-  const std::optional<ledger::Result> result = ledger::decode_result(completion.get_result());
-  if (!result || result->code != ledger::ResultCode::kMalformedRequest) return completion;
-  fmt::print(stderr,
-             "The cluster has ledger version 1, which has no deposit ids, so the deposit is sent without one.\n");
-  fields.hold_id = {};
-  return execute_request(client, fields, timeout_ns);
-}
-
 void run_ledger(const LedgerArguments& arguments) {
   const RequestArguments& request = arguments.request;
   const Config config = load_checked_config(request.config_path);
@@ -90,9 +74,15 @@ void run_ledger(const LedgerArguments& arguments) {
   BlockingClient client(request.config_path, {request.certificate_name});
   ledger::Request fields = arguments.fields;
   const bool is_deposit = fields.operation == Operation::kDeposit;
-  const Completion completion = is_deposit && arguments.deposit_id_option->count() == 0
-                                    ? execute_deposit_with_new_id(client, fields, request.get_timeout_ns())
-                                    : execute_request(client, fields, request.get_timeout_ns());
+  if (is_deposit && arguments.deposit_id_option->count() == 0) {
+    fields.hold_id = ledger::generate_id();
+    // Before the deposit is sent, so that the id is known however this process ends.
+    fmt::print(stderr, "To retry this deposit without applying it twice, add --id {}\n", format_id(fields.hold_id));
+  }
+  fields.flags = ledger::get_flags(fields.operation, fields.hold_id);
+  const Completion completion = fields.operation >= Operation::kBalance
+                                    ? client.execute_query(get_bytes(fields), request.get_timeout_ns())
+                                    : client.execute_command(get_bytes(fields), request.get_timeout_ns());
   const std::optional<ledger::Result> result = ledger::decode_result(completion.get_result());
   Json report = make_completion_json(completion);
   report["result"] = result ? Json(get_name(result->code)) : Json();

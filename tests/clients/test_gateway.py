@@ -91,3 +91,17 @@ def test_each_payment_is_charged_once(gateway_command, start_cluster, tmp_path):
     journal_path.unlink()
     subprocess.run(command, stdout=subprocess.DEVNULL, timeout=TIMEOUT_S, check=True)
     assert read_balances(cluster) == compute_balances(2 * payments)
+
+
+def test_line_without_a_newline_is_not_charged(gateway_command, start_cluster, tmp_path):
+    cluster = start_cluster()
+    command = [*gateway_command, cluster.config_path, tmp_path / "payments", tmp_path / "journal"]
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        Ledger(client).deposit(2, 10_000)
+        (tmp_path / "payments").write_text("2 100\n2 30")
+        process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert (process.returncode, process.stdout) == (1, "2 100 charged ok\n")
+        assert "the last line has no newline" in process.stderr
+        (tmp_path / "payments").write_text("2 100\n2 3000\n")
+        subprocess.run(command, timeout=TIMEOUT_S, check=True)
+        assert Ledger(client).get_balance(2).available == 6900

@@ -1,6 +1,5 @@
 """Requests and results of the ledger state machine, as specified in docs/ledger.md."""
 
-import os
 import secrets
 import struct
 import threading
@@ -10,6 +9,7 @@ from typing import NamedTuple
 
 from .client import Client
 from .completion import Completion, OutcomeUnknownError
+from .fork_detector import ForkDetector
 from .protocol import check_range
 
 _MAX_REQUEST_BYTES = 512
@@ -102,18 +102,15 @@ class Result(NamedTuple):
 
 class _IdGenerator:
     def __init__(self) -> None:
-        self.draw_source()
-        # A child that kept its parent's source could generate the same ids.
-        os.register_at_fork(after_in_child=self.draw_source)
-
-    def draw_source(self) -> None:
-        self._lock = threading.Lock()
+        self.fork_detector = ForkDetector()
+        self._lock = threading.RLock()
         self._low_half = _TIME_ORDERED_MARKER << _SOURCE_BITS | secrets.randbits(_SOURCE_BITS)
         self._last_time_ns = 0
 
     def generate_id(self) -> int:
-        with self._lock:
-            time_ns = self._last_time_ns = max(time.time_ns(), self._last_time_ns + 1)
+        now_ns = time.time_ns()
+        with self._lock:  # The block has no call, at which a signal handler could generate an id.
+            time_ns = self._last_time_ns = now_ns if now_ns > self._last_time_ns else self._last_time_ns + 1
         return time_ns << 64 | self._low_half
 
 
@@ -128,6 +125,10 @@ _REPEAT_CODES = {
 
 def generate_id() -> int:
     """Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry."""
+    global _ID_GENERATOR
+    # A child that kept its parent's source could generate the same ids. Threads that race here get different sources.
+    if _ID_GENERATOR.fork_detector.has_forked():
+        _ID_GENERATOR = _IdGenerator()
     return _ID_GENERATOR.generate_id()
 
 
@@ -189,13 +190,10 @@ class Ledger:
                 user_data: bytes = b"") -> Result:
         """Adds `amount` to the account, which is created if needed. A nonzero `deposit_id` is applied only once.
 
-        The default is a new id. Retry with `OutcomeUnknownError.deposit_id`, which is 0 under ledger version 1.
+        The default is a new id. Retry with `OutcomeUnknownError.deposit_id`. Ledger version 1 declines every id but 0.
         """
         if deposit_id is None:
-            result = self.deposit(account_id, amount, deposit_id=generate_id(), user_data=user_data)
-            if result.code != Code.MALFORMED_REQUEST:
-                return result
-            deposit_id = 0
+            deposit_id = generate_id()
         check_range("deposit_id", deposit_id, 0, 2**128 - 1)
         request = Request(Operation.DEPOSIT, account_id, deposit_id, amount, user_data=user_data)
         try:

@@ -1,4 +1,5 @@
 import json
+import signal
 import sys
 
 import pytest
@@ -84,3 +85,21 @@ def test_failures_name_their_cause(tmp_path):
         AuditSubscription("cluster.toml", executable=tmp_path / "missing")
     with pytest.raises(FlatlogError, match="missing.toml"):
         read_all_events(tmp_path / "missing.toml")
+
+
+def test_outcome_is_known_without_an_exit_status(start_cluster, tmp_path):
+    cluster = start_cluster()
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        index = Ledger(client).deposit(1, 100).log_index
+    previous_handler = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        assert len(read_all_events(cluster.config_path, 1, index)) == 1
+        assert len(list(list_ledger(cluster.config_path, index, executable=EXECUTABLE))) == 2
+        with pytest.raises(BeyondLogError):
+            read_all_events(cluster.config_path, 10**6, 10**6)
+        with pytest.raises(FlatlogError, match="missing.toml"):
+            list(list_ledger(tmp_path / "missing.toml", executable=EXECUTABLE))
+        with pytest.raises(FlatlogError, match="did not complete"):
+            list(AuditSubscription(cluster.config_path, 1, index, executable="false"))
+    finally:
+        signal.signal(signal.SIGCHLD, previous_handler)

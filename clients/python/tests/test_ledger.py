@@ -1,5 +1,6 @@
 """Ledger ids and results. Only the last test needs a cluster."""
 
+import ctypes
 import os
 import time
 from unittest.mock import Mock
@@ -32,18 +33,20 @@ def test_deposit_with_unknown_outcome_reports_its_generated_id():
     assert decode_request(client.execute_command.call_args.args[0]).hold_id == error.value.deposit_id
 
 
-def test_deposit_is_sent_without_its_generated_id_to_version_1():
+def test_declined_deposit_is_not_sent_again_without_its_id():
     client = Mock()
-    client.execute_command.side_effect = [
-        Completion(Status.OK, result=bytes([code]) + bytes(16)) for code in (Code.MALFORMED_REQUEST, Code.OK)
-    ]
-    assert Ledger(client).deposit(1, 5)
-    assert decode_request(client.execute_command.call_args.args[0]).hold_id == 0
+    client.execute_command.return_value = Completion(Status.OK, result=bytes([Code.MALFORMED_REQUEST]) + bytes(16))
+    assert Ledger(client).deposit(1, 5).code is Code.MALFORMED_REQUEST
+    assert client.execute_command.call_count == 1
 
 
-def test_forked_child_has_another_source():
+@pytest.mark.parametrize("keeps_process_id", [False, True])
+@pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fork, ctypes.PyDLL(None)._Fork])
+def test_forked_child_has_another_source(fork, keeps_process_id, monkeypatch):
+    if keeps_process_id:  # As in a new PID namespace.
+        monkeypatch.setattr(os, "getpid", lambda: 1)
     parent_id = generate_id()
-    if (child_pid := os.fork()) == 0:
+    if (child_pid := fork()) == 0:
         os._exit(generate_id() % 2**64 == parent_id % 2**64)
     assert os.waitpid(child_pid, 0)[1] == 0
 

@@ -388,5 +388,14 @@ TEST(GenerateIdTest, ForkedChildHasAnotherSource) {
   EXPECT_EQ(generate_id().low, parent_low);
 }
 
+TEST(GenerateIdTest, ChildThatRanNoForkHandlerHasAnotherSource) {
+  const std::uint64_t parent_low = generate_id().low;
+  const pid_t child = _Fork();
+  if (child == 0) _exit(generate_id().low == parent_low ? 1 : 0);
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+}
+
 }  // namespace
 }  // namespace flatlog::ledger
