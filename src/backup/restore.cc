@@ -4,6 +4,7 @@
 #include "flatlog/backup.h"
 #include "provision/format_record.h"
 #include "provision/format_replica.h"
+#include "provision/restore_intent.h"
 #include "stream/local_state.h"
 #include "stream/restored_index.h"
 
@@ -30,6 +31,8 @@ std::vector<ReplicaId> select_replicas(const Config& config, const RestoreOption
   return {options.replica_id};
 }
 
+bool has_data_directory(const NodeConfig& node) { return fs::exists(node.data_directory); }
+
 void check_directories_are_empty(const NodeConfig& node) {
   for (const fs::path& directory : {node.data_directory, node.snapshot_directory}) {
     if (!fs::exists(directory)) continue;
@@ -54,6 +57,8 @@ void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedSta
 RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
                               const StateMachineType& type) {
   const Config config = load_config(config_path);
+  // Also a restore whose sources are unreadable must not leave what starts as an empty cluster.
+  if (std::ranges::none_of(config.nodes, has_data_directory)) save_restore_intent(config_path);
   const ArchiveReader reader(options.source_directories);
   if (reader.get_cluster_id() == config.cluster_id) {
     throw_error(
@@ -63,6 +68,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   }
   const std::vector<ReplicaId> ids = select_replicas(config, options);
   for (const ReplicaId id : ids) check_directories_are_empty(config.get_node(id));
+  save_restore_intent(config_path);
 
   LocalState local(config, type);
   ReplicatedState& state = local.state;
@@ -75,6 +81,9 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   // First, so that `flatlog cluster` does not turn an interrupted restore into an empty cluster.
   for (const ReplicaId id : ids) save_format_record(config_path, config.cluster_id, id);
   for (const ReplicaId id : ids) format_replica(config, id, snapshot);
+  std::error_code error;  // The directory may be read-only.
+  if (ids.size() == config.get_founding_membership().member_count)
+    fs::remove(get_restore_intent_path(config_path), error);
   return result;
 }
 

@@ -9,6 +9,7 @@
 #include "disk/linux_disk.h"
 #include "provision/format_record.h"
 #include "provision/format_replica.h"
+#include "provision/restore_intent.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -47,6 +48,7 @@ void run_format(const FormatArguments& arguments) {
   if (node.is_observer || !node.is_founding_member) {
     throw_error("node {} is not a founding member and needs no format; run `flatlog serve`", node.id);
   }
+  check_no_restore_intent(arguments.config_path);
   // format_replica refuses a directory that is already formatted.
   if (!is_formatted(node)) check_cluster_is_new(config, node.id);
 

@@ -4,12 +4,15 @@
 #include <set>
 
 #include "archive/archive_reader.h"
+#include "backup/incomplete_backup.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/init_options.h"
 #include "config/config_keys.h"
 #include "flatlog/backup.h"
+#include "os/mount_table.h"
+#include "provision/restore_intent.h"
 
 namespace flatlog {
 namespace {
@@ -118,22 +121,38 @@ void create_cluster(const RecoverArguments& arguments, const Config& old_config)
   print_result(arguments, config_path, options);
 }
 
+[[noreturn]] void throw_directory_exists(const fs::path& directory) {
+  throw_error("{} exists; the new cluster needs a new --directory. If an interrupted recover left it, delete it",
+              directory.string());
+}
+
+// Succeeds in only one of several processes, which may then delete the directory. Returns its canonical path.
+fs::path create_new_directory(const fs::path& directory) {
+  const fs::path path = normalize_backup_path(fs::weakly_canonical(directory));
+  check_volume_is_mounted(path);
+  fs::create_directories(path.parent_path());
+  if (!fs::create_directory(path)) throw_directory_exists(directory);
+  sync_directory_entries(path.parent_path());
+  return path;
+}
+
 void run_recover(const RecoverArguments& arguments) {
   const Config old_config = load_checked_config(arguments.config_path);
-  for (const ReplicaId id : arguments.survivor_ids) std::ignore = old_config.get_node(id);
   const fs::path& directory = arguments.init_options.directory;
-  if (fs::exists(fs::symlink_status(directory))) {
-    throw_error("{} exists; the new cluster needs a new --directory", directory.string());
-  }
+  if (fs::exists(fs::symlink_status(directory))) throw_directory_exists(directory);
   const NodeStatuses nodes =
       ClusterConnection(old_config, "client", Channel::kClient).get_client().get_statuses(kStatusTimeoutNs);
+  for (const ReplicaId id : arguments.survivor_ids) {
+    if (std::ranges::count(nodes, id, &NodeStatus::id) == 0) std::ignore = old_config.get_node(id);
+  }
   check_majority_is_lost(nodes);
   check_survivors_have_entries(nodes, arguments.survivor_ids);
+  const fs::path created_path = create_new_directory(directory);
   try {
+    save_restore_intent(created_path / kConfigFileName);
     create_cluster(arguments, old_config);
   } catch (const std::exception&) {
-    // A configuration without data could be started as an empty cluster.
-    fs::remove_all(directory);
+    fs::remove_all(created_path);
     throw;
   }
 }

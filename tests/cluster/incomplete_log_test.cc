@@ -1,6 +1,7 @@
 // `backup`, `recover` and `ledger list` when the nodes that they read may lack acknowledged commands.
 #include <fmt/format.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "cluster/deposit_load.h"
@@ -64,8 +65,9 @@ TEST(IncompleteLogTest, MembersThatTheConfigurationLacksAreRead) {
   const Index index = cluster.deposit_amount(1, 100).at("index");
   wait_for_write(4, index);
 
-  const Arguments arguments = {"backup", "--config", old_config, "--directory", directory.get_path() / "backup",
-                               "--lost-replicas", "1,2", "--json"};
+  const Arguments arguments = {
+      "backup",          "--config", old_config, "--directory", directory.get_path() / "backup",
+      "--lost-replicas", "1,2",      "--json"};
   restart_only(cluster, {3});
   EXPECT_THAT(run_flatlog(arguments), FailsWith("node 4 does not answer"));
   restart_only(cluster, {3, 4});
@@ -87,6 +89,40 @@ TEST(IncompleteLogTest, LaggingReplicaListsOnlyAnExplicitIndex) {
   const CommandResult result = cluster.run_command({"ledger", "list", "--index", fmt::to_string(index)});
   ASSERT_THAT(result, Succeeds());
   EXPECT_EQ(parse_json_lines(result.output).back().at("available"), 100);
+}
+
+TEST(IncompleteLogTest, FailedRecoverKeepsADirectoryThatItDidNotCreate) {
+  const TemporaryDirectory directory;
+  TestCluster cluster;
+  cluster.start_cluster();
+  restart_only(cluster, {3});
+  Arguments arguments = {
+      "recover",     "--survivors", "3",           "--lost-replicas",           "1,2", "--replicas", "1",
+      "--base-port", "0",           "--directory", directory.get_path() / "new"};
+  ASSERT_THAT(cluster.run_command(arguments), Succeeds());
+  arguments.back() = directory.get_path() / "missing/../new";
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("exists"));
+  EXPECT_TRUE(fs::exists(directory.get_path() / "new/backup"));
+}
+
+TEST(IncompleteLogTest, UnfinishedRecoverOrRestoreCannotBeFormatted) {
+  const TemporaryDirectory directory;
+  const fs::path new_directory = directory.get_path() / "new";
+  TestCluster cluster;
+  cluster.start_cluster();
+  restart_only(cluster, {3});
+  const LoopbackSocket silent_node;
+  ASSERT_TRUE(silent_node.listen_on_port(cluster.get_node(1).address.port));
+  FlatlogProcess process({"recover", "--config", cluster.get_config_path(), "--survivors", "3", "--lost-replicas",
+                          "1,2", "--replicas", "1", "--base-port", "0", "--directory", new_directory});
+  wait_until("the configuration", [&] { return fs::exists(new_directory / "cluster.toml"); });
+  process.send_signal(SIGKILL);
+  process.wait_for_result();
+  EXPECT_THAT(run_flatlog({"cluster", "--directory", new_directory}), FailsWith("has not finished"));
+
+  const TestCluster restored({.replica_count = 1});
+  EXPECT_THAT(restored.run_command({"restore", "--from", new_directory / "backup"}), FailsWith("cannot list"));
+  EXPECT_THAT(restored.run_command({"format", "--replica", "1"}), FailsWith("has not finished"));
 }
 
 }  // namespace
