@@ -115,8 +115,9 @@ void ArchiveReader::verify_snapshots(Index first_index, Index last_index) const 
 void ArchiveReader::check_backups_are_complete(Index last_index) const {
   const auto& [required_index, directory] = required_end_;
   if (last_index >= required_index) return;
-  throw_error("the backup {} is incomplete: entries {} to {} are missing; copy all its files, or stop at index {}",
-              directory.string(), last_index + 1, required_index, last_index);
+  throw ArchiveGap(
+      fmt::format("the backup {} is incomplete: entries {} to {} are missing; copy all its files, or stop at index {}",
+                  directory.string(), last_index + 1, required_index, last_index));
 }
 
 const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& committed_id) const {
@@ -177,10 +178,10 @@ bool ArchiveCursor::open_next_file() {
     const auto& [name, max_last_index] = archive_.entry_files_[next_file_position_];
     if (max_last_index < next_index_) continue;
     if (name.base_index >= next_index_) {
-      throw_error(
-          "entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
-          "indexes on one side of the gap",
-          next_index_, name.base_index, name.path.string());
+      throw ArchiveGap(
+          fmt::format("entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
+                      "indexes on one side of the gap",
+                      next_index_, name.base_index, name.path.string()));
     }
     reader_.emplace(file_.emplace(archive_.open_file(name)));
     ++next_file_position_;

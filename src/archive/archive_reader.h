@@ -11,6 +11,12 @@
 
 namespace flatlog {
 
+// The files lack the next entry, although they have or record later ones.
+class ArchiveGap : public Error {
+ public:
+  using Error::Error;
+};
+
 // Reads the entries of one file, and verifies their chain.
 class EntryFileReader {
  public:
@@ -53,6 +59,12 @@ class ArchiveReader {
     const auto snapshot =
         std::ranges::lower_bound(snapshot_files_, get_first_index() - 1, {}, &ArchiveFileName::base_index);
     return get_first_index() == 1 || snapshot == snapshot_files_.end() ? get_first_index() : snapshot->base_index + 1;
+  }
+
+  // Returns the index of the oldest snapshot above `index`, or kMaxIndex.
+  [[nodiscard]] Index find_snapshot_above(Index index) const {
+    const auto snapshot = std::ranges::upper_bound(snapshot_files_, index, {}, &ArchiveFileName::base_index);
+    return snapshot == snapshot_files_.end() ? kMaxIndex : snapshot->base_index;
   }
 
   // Verifies the newest snapshot at or below `max_index`, and passes it to `load_content`. Returns its

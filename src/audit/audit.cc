@@ -13,7 +13,8 @@ class AuditReader::Implementation {
   Implementation(AuditSource source, Index first_index, Index last_index)
       : type_(ledger::make_observed_type([this](const ledger::Expiry& expiry) { expiries_.push_back(expiry); })),
         replay_(std::move(source), type_),
-        first_index_(first_index) {
+        first_index_(first_index),
+        next_index_(first_index) {
     replay_.set_range(first_index - 1, last_index);
   }
 
@@ -22,15 +23,18 @@ class AuditReader::Implementation {
     results_.release();
     const Nanoseconds start_time_ns = read_monotonic_ns();
     Nanoseconds remaining_ns = std::max<Nanoseconds>(timeout_ns, 0);
+    bool has_backlog = false;  // Entries without events must not delay a caller that polls rarely.
     do {
-      replay_.apply_entries(remaining_ns, [this](const Entry& entry) { record_events(entry); });
+      has_backlog = replay_.apply_entries(remaining_ns, [this](const Entry& entry) { record_events(entry); }) &&
+                    replay_.get_applied_index() >= first_index_;
       remaining_ns = timeout_ns - (read_monotonic_ns() - start_time_ns);
-    } while (events_.empty() && !is_finished() && remaining_ns > 0);
+    } while (events_.empty() && !is_finished() && (remaining_ns > 0 || has_backlog));
+    next_index_ = std::max(first_index_, replay_.get_applied_index() + 1);
     return events_;
   }
 
   [[nodiscard]] bool is_finished() const { return replay_.is_finished(); }
-  [[nodiscard]] Index get_next_index() const { return std::max(first_index_, replay_.get_applied_index() + 1); }
+  [[nodiscard]] Index get_next_index() const { return next_index_; }
 
  private:
   void record_events(const Entry& entry) {
@@ -57,6 +61,7 @@ class AuditReader::Implementation {
   StateMachineType type_;
   LogReplay replay_;
   Index first_index_;
+  Index next_index_;  // Advances only when read_events returns.
   std::vector<AuditEvent> events_;
   std::pmr::monotonic_buffer_resource results_;
 };

@@ -50,10 +50,12 @@ void LogReplay::set_range(Index start_index, Index last_index) {
   start_index_ = start_index;
   last_index_ = last_index;
   if (!log_) return;
-  stream_.emplace(log_->open_stream({.last_index = last_index,
-                                     .unavailable_timeout_ns = source_.unavailable_timeout_ns,
-                                     .on_disconnect = source_.on_disconnect},
-                                    source_.node_id));
+  stream_.emplace(open_stream({.last_index = last_index, .on_disconnect = source_.on_disconnect}));
+}
+
+EntryStream LogReplay::open_stream(EntryStreamOptions options) {
+  options.unavailable_timeout_ns = source_.unavailable_timeout_ns;
+  return log_->open_stream(std::move(options), source_.node_id);
 }
 
 std::optional<Index> LogReplay::query_commit_index(Index sufficient_index) {
@@ -61,12 +63,17 @@ std::optional<Index> LogReplay::query_commit_index(Index sufficient_index) {
   return log_->query_commit_index(source_.unavailable_timeout_ns, sufficient_index);
 }
 
-void LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied) {
+bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied) {
   if (is_state_incomplete_) throw_error("an earlier error left the copy of the state incomplete; create a new reader");
-  if (!is_started_) load_snapshot();
+  if (!is_started_ && start_index_ > 0) {
+    if (log_ && !check_start_index(timeout_ns)) return false;
+    start_check_.reset();
+    load_snapshot();
+  }
   is_started_ = true;
-  if (is_finished()) return;
+  if (is_finished()) return false;
   Bytes entries = read_entries(timeout_ns);
+  if (entries.empty()) return false;
   is_state_incomplete_ = true;
   for (Bytes upcoming = entries; !entries.empty();) {
     if (upcoming.size() == entries.size()) get_state().prefetch_entries(upcoming);
@@ -76,30 +83,31 @@ void LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
     on_applied(*entry);
   }
   is_state_incomplete_ = false;
+  return true;
 }
 
-void LogReplay::check_start_index() {
-  EntryStream stream = log_->open_stream({.first_index = start_index_ + 1,
-                                          .unavailable_timeout_ns = source_.unavailable_timeout_ns,
-                                          .is_subscriber = true},
-                                         source_.node_id);
+bool LogReplay::check_start_index(Nanoseconds timeout_ns) {
+  if (!start_check_) start_check_.emplace(open_stream({.first_index = start_index_ + 1, .is_subscriber = true}));
+  const Nanoseconds start_time_ns = read_monotonic_ns();
   try {
-    while (stream.get_commit_index() < start_index_) stream.read_entries(kMillisecond);
+    do {
+      start_check_->read_entries(std::min(timeout_ns, kMillisecond));
+      if (start_check_->get_commit_index() >= start_index_) return true;
+    } while (read_monotonic_ns() - start_time_ns < timeout_ns);
   } catch (const IndexNotRetained&) {
-    return;  // The archives may have the entry.
+    return true;  // The archives may have the entry.
   }
+  return false;
 }
 
 void LogReplay::load_snapshot() {
-  if (start_index_ == 0) return;
-  if (log_) check_start_index();
   const auto load_content = [&](SnapshotInput& content) { state_.load_snapshot(content); };
   const auto load_download = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& content) {
     load_content(content);
   };
   const bool is_loaded =
-      log_ && log_->open_stream({.first_index = min_snapshot_index_, .last_index = start_index_}, source_.node_id)
-                  .download_snapshot(load_download);
+      log_ &&
+      open_stream({.first_index = min_snapshot_index_, .last_index = start_index_}).download_snapshot(load_download);
   if (!is_loaded && archive_) archive_->load_snapshot(start_index_, load_content);
 }
 
@@ -107,6 +115,12 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
   if (!stream_) {
     if (!cursor_) open_cursor();
     const Bytes entries = read_archive_entries();
+    if (entries.empty() && gap_) {
+      const Index snapshot_index = archive_->find_snapshot_above(std::max(start_index_, get_applied_index()));
+      if (snapshot_index == kMaxIndex) throw ArchiveGap(*gap_);
+      skip_to_snapshot(snapshot_index);
+      return {};
+    }
     if (entries.empty() && last_index_ != kMaxIndex) {
       throw_error("index {} was requested, but the files end before index {}", last_index_, get_applied_index() + 1);
     }
@@ -138,6 +152,7 @@ void LogReplay::open_cursor() {
 
 Bytes LogReplay::read_archive_entries() {
   archive_entries_.clear();
+  gap_.reset();
   // An error repeats at the next call, from the state's position, so the entries before it are applied first.
   try {
     for (Index index = get_applied_index(); index < last_index_ && archive_entries_.size() < kArchiveBatchBytes;
@@ -149,6 +164,9 @@ Bytes LogReplay::read_archive_entries() {
       store_struct(MutableBytes(archive_entries_).subspan(offset), entry->header);
       copy_bytes(MutableBytes(archive_entries_).subspan(offset + sizeof(EntryHeader)), entry->payload);
     }
+  } catch (const ArchiveGap& gap) {
+    cursor_.reset();
+    gap_ = gap;
   } catch (const Error&) {
     cursor_.reset();
     if (archive_entries_.empty()) throw;
@@ -157,9 +175,11 @@ Bytes LogReplay::read_archive_entries() {
 }
 
 bool LogReplay::select_newer_snapshot(Index first_available_index) {
-  const Index min_index = std::max(first_available_index, get_applied_index() + 2) - 1;
-  if (min_index > start_index_ ||
-      !find_snapshot(log_->open_stream({.first_index = min_index, .last_index = start_index_}, source_.node_id))) {
+  const Index archived_index = archive_ ? archive_->find_snapshot_above(get_applied_index()) : kMaxIndex;
+  const Index min_index = std::min(std::max(first_available_index, get_applied_index() + 2) - 1, archived_index);
+  if (min_index > start_index_) return false;
+  if (archived_index > start_index_ &&
+      !find_snapshot(open_stream({.first_index = min_index, .last_index = start_index_}))) {
     return false;
   }
   min_snapshot_index_ = min_index;
@@ -167,19 +187,25 @@ bool LogReplay::select_newer_snapshot(Index first_available_index) {
   return true;
 }
 
-// Reports the lowest index whose result the nodes can supply: the one after their oldest usable snapshot.
+// Reports the lowest index whose result the nodes or archives can supply: the one after their oldest usable snapshot.
 void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
   const Index min_index = std::max<Index>(cause.get_first_available_index(), 2) - 1;
-  Index snapshot_index = kMaxIndex;
+  Index snapshot_index =
+      archive_ ? archive_->find_snapshot_above(std::max(start_index_, get_applied_index())) : kMaxIndex;
   while (snapshot_index > min_index) {
     const std::optional<Index> index =
-        find_snapshot(log_->open_stream({.first_index = min_index, .last_index = snapshot_index - 1}, source_.node_id));
+        find_snapshot(open_stream({.first_index = min_index, .last_index = snapshot_index - 1}));
     if (!index) break;
     snapshot_index = *index;
   }
   if (snapshot_index == kMaxIndex) throw cause;
+  skip_to_snapshot(snapshot_index);
+}
+
+void LogReplay::skip_to_snapshot(Index snapshot_index) {
   const Index next_index = std::max(start_index_, get_applied_index()) + 1;
-  if (snapshot_index + 1 != compute_restored_first_index(next_index, log_->get_config().cluster_id)) {
+  const ClusterId cluster_id = log_ ? log_->get_config().cluster_id : archive_->get_cluster_id();
+  if (snapshot_index + 1 != compute_restored_first_index(next_index, cluster_id)) {
     throw IndexNotRetained(next_index, snapshot_index + 1);
   }
   start_index_ = snapshot_index;

@@ -21,37 +21,44 @@ class LogReplay {
   void set_range(Index start_index, Index last_index);
 
   // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
-  // valid until the next call. The first call loads a snapshot at or below start_index. Throws IndexNotRetained
-  // and ClusterUnavailable.
-  void apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied);
+  // valid until the next call. Before the first entry, it loads a snapshot at or below start_index. Returns whether
+  // it applied any. Throws IndexNotRetained and ClusterUnavailable.
+  bool apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied);
 
   // See RemoteLog::query_commit_index. Returns nullopt without a cluster.
   std::optional<Index> query_commit_index(Index sufficient_index);
 
-  [[nodiscard]] bool is_finished() const { return is_archive_exhausted_ || get_applied_index() >= last_index_; }
+  [[nodiscard]] bool is_finished() const {
+    return !is_state_incomplete_ && (is_archive_exhausted_ || get_applied_index() >= last_index_);
+  }
   [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
 
  private:
-  // Throws IndexBeyondLog if the cluster has not committed start_index.
-  void check_start_index();
+  EntryStream open_stream(EntryStreamOptions options);
+  // Returns whether start_index is known to be committed within `timeout_ns`. Throws IndexBeyondLog.
+  bool check_start_index(Nanoseconds timeout_ns);
   void load_snapshot();
   Bytes read_entries(Nanoseconds timeout_ns);
   // Lists the archives again, since they grow, and positions the cursor at the next entry.
   void open_cursor();
-  // Returns no entries at the end of the archives.
+  // Returns no entries at the end of the archives, or at a gap, which it stores in gap_.
   Bytes read_archive_entries();
-  // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node has a newer one
-  // at or below start_index, which the next call of apply_entries then loads.
+  // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node or archive has
+  // a newer one at or below start_index, which the next call of apply_entries then loads.
   bool select_newer_snapshot(Index first_available_index);
   // Throws, unless start_index is the index from which this cluster was restored.
   void handle_not_retained(const IndexNotRetained& cause);
+  // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.
+  void skip_to_snapshot(Index snapshot_index);
 
   AuditSource source_;
   GrowingState state_;
   std::optional<RemoteLog> log_;
   std::optional<EntryStream> stream_;
+  std::optional<EntryStream> start_check_;  // Set while check_start_index has no result.
   std::optional<ArchiveReader> archive_;
+  std::optional<ArchiveGap> gap_;
   std::optional<ArchiveCursor> cursor_;  // Set while the entries come from archive_.
   std::vector<std::byte> archive_entries_;
   Index min_snapshot_index_ = 1;

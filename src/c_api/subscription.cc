@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -50,18 +51,23 @@ flatlog_event convert_expiry(const CommandContext& context, const ledger::Expiry
           .type = FLATLOG_EVENT_EXPIRY};
 }
 
-void append_events(Subscriber& reader, Nanoseconds timeout_ns, std::vector<flatlog_event>& events) {
-  for (const CommittedCommand& command : reader.read_commands(timeout_ns)) {
-    events.push_back(convert_command(command.context, command.payload, {}));
-  }
+using Batch = std::variant<std::span<const CommittedCommand>, std::span<const AuditEvent>>;
+
+Batch read_batch(Subscriber& reader, Nanoseconds timeout_ns) { return reader.read_commands(timeout_ns); }
+
+Batch read_batch(AuditReader& reader, Nanoseconds timeout_ns) { return reader.read_events(timeout_ns); }
+
+flatlog_event convert_event(const CommittedCommand& command) {
+  return convert_command(command.context, command.payload, {});
 }
 
-void append_events(AuditReader& reader, Nanoseconds timeout_ns, std::vector<flatlog_event>& events) {
-  for (const AuditEvent& event : reader.read_events(timeout_ns)) {
-    events.push_back(event.type == AuditEventType::kExpiry
-                         ? convert_expiry(event.context, event.expiry)
-                         : convert_command(event.context, event.payload, event.result));
-  }
+flatlog_event convert_event(const AuditEvent& event) {
+  return event.type == AuditEventType::kExpiry ? convert_expiry(event.context, event.expiry)
+                                               : convert_command(event.context, event.payload, event.result);
+}
+
+Index get_next_index(const LogReader& log_reader) {
+  return std::visit([](const auto& reader) { return reader.get_next_index(); }, log_reader);
 }
 
 }  // namespace
@@ -70,6 +76,8 @@ void append_events(AuditReader& reader, Nanoseconds timeout_ns, std::vector<flat
 struct flatlog_subscription {  // NOLINT(readability-identifier-naming)
   flatlog::LogReader reader;
   std::vector<flatlog_event> events;
+  std::optional<flatlog::Batch> undelivered_batch;  // Set from its read until its conversion succeeds.
+  flatlog::Index next_index = flatlog::get_next_index(reader);
 };
 
 flatlog_subscription* flatlog_subscription_open(const char* config_path, const flatlog_subscription_options* options,
@@ -86,10 +94,18 @@ flatlog_subscription* flatlog_subscription_open(const char* config_path, const f
 int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flatlog_event** events, int64_t timeout_ns,
                                   flatlog_error* error) {
   try {
+    std::optional<flatlog::Batch>& batch = subscription->undelivered_batch;
+    if (!batch) {
+      batch = std::visit([&](auto& reader) { return flatlog::read_batch(reader, std::max<int64_t>(timeout_ns, 0)); },
+                         subscription->reader);
+    }
     subscription->events.clear();
-    std::visit(
-        [&](auto& reader) { flatlog::append_events(reader, std::max<int64_t>(timeout_ns, 0), subscription->events); },
-        subscription->reader);
+    const auto append_events = [&](const auto& sources) {
+      for (const auto& source : sources) subscription->events.push_back(flatlog::convert_event(source));
+    };
+    std::visit(append_events, *batch);
+    batch.reset();
+    subscription->next_index = flatlog::get_next_index(subscription->reader);
     *events = subscription->events.data();
     return std::ssize(subscription->events);
   } catch (...) {
@@ -99,11 +115,12 @@ int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flat
 }
 
 bool flatlog_subscription_is_finished(const flatlog_subscription* subscription) {
-  return std::visit([](const auto& reader) { return reader.is_finished(); }, subscription->reader);
+  return !subscription->undelivered_batch &&
+         std::visit([](const auto& reader) { return reader.is_finished(); }, subscription->reader);
 }
 
 uint64_t flatlog_subscription_get_next_index(const flatlog_subscription* subscription) {
-  return std::visit([](const auto& reader) { return reader.get_next_index(); }, subscription->reader);
+  return subscription->next_index;
 }
 
 void flatlog_subscription_close(flatlog_subscription* subscription) { delete subscription; }

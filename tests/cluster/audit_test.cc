@@ -111,6 +111,7 @@ TEST(AuditTest, ExpiryIsDeliveredAndListingsShowEachSideOfIt) {
   EXPECT_EQ(list_at(expiry.at("index")).back().at("held"), 10);
   EXPECT_EQ(run_for_lines(cluster, {"ledger", "list"}).back().at("account_count"), 2);
   EXPECT_THAT(cluster.run_command({"ledger", "list", "--index", "99999999"}), FailsWith("above the commit index"));
+  EXPECT_THAT(cluster.run_command({"tail", "--results", "--from", "99999999"}), FailsWith("index_beyond_log"));
 }
 
 // The balance after each deposit of 1 shows any gap, duplicate or wrong starting state.

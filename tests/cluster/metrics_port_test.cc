@@ -22,6 +22,14 @@ class MetricsPortTest : public testing::Test {
   std::uint16_t port = cluster.get_node(1).metrics_port;
 };
 
+TEST_F(MetricsPortTest, OversizedRequestIsRefusedBeforeItEnds) {
+  std::string request = "GET /livez HTTP/1.1\r\nHost: localhost\r\nX-Long: ";
+  request.resize(16 * kKibibyte, 'a');
+  const LoopbackSocket long_header;
+  send_request_start(long_header, request);
+  EXPECT_THAT(long_header.receive_bytes(12), testing::AnyOf("HTTP/1.1 431", ""));
+}
+
 TEST_F(MetricsPortTest, OversizedRequestIsNotBuffered) {
   const auto read_peak_memory_kib = [&] {
     const std::string status = read_file(fmt::format("/proc/{}/status", cluster.get_nodes().get_process_id(1)));

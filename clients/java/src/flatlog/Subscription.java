@@ -17,32 +17,40 @@ public final class Subscription implements AutoCloseable {
   private static final int EVENT_TYPE_OFFSET = 112;
   private static final int EVENT_TYPE_COMMAND = 1;
 
-  private final ByteBuffer error;
+  private final Path configPath;
+  private final SubscriptionOptions options;
+  private final ByteBuffer error = Native.allocateError();
   private volatile boolean isClosed;
   private long handle; // Guarded by this.
+  // An Error interrupted a read, so the handle may be beyond nextIndex. Guarded by this.
+  private boolean hasLostBatch;
   private volatile long nextIndex;
   private volatile boolean isFinished;
 
-  private Subscription(long handle, ByteBuffer error) {
-    this.handle = handle;
-    this.error = error;
+  private Subscription(Path configPath, SubscriptionOptions options) throws FlatlogException {
+    this.configPath = configPath;
+    this.options = options;
+    handle = openHandle(options.firstIndex());
     nextIndex = Native.getNextIndex(handle);
   }
 
   /** Connects on first use. With TLS it presents the certificate "subscriber". */
   public static Subscription open(Path configPath, SubscriptionOptions options) throws FlatlogException {
-    ByteBuffer error = Native.allocateError();
-    long handle = Native.openSubscription(Native.encodeString(configPath), options.firstIndex(), options.lastIndex(),
+    return new Subscription(configPath, options);
+  }
+
+  private long openHandle(long firstIndex) throws FlatlogException {
+    long newHandle = Native.openSubscription(Native.encodeString(configPath), firstIndex, options.lastIndex(),
         Native.requirePositive("unavailableTimeout", options.unavailableTimeout()), options.includesResults(), error);
-    if (handle == 0) {
+    if (newHandle == 0) {
       throw Native.decodeError(error);
     }
-    return new Subscription(handle, error);
+    return newHandle;
   }
 
   /**
    * Returns the next events, or none after {@code timeout} or once {@link #isFinished}. It may be called again after
-   * a {@link NotRetainedException} or an {@link UnavailableException}.
+   * a {@link NotRetainedException}, an {@link UnavailableException} or an {@link OutOfMemoryError}.
    */
   public synchronized List<Event> readEvents(Duration timeout) throws FlatlogException, InterruptedException {
     long remainingNanos = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
@@ -50,18 +58,34 @@ public final class Subscription implements AutoCloseable {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      byte[] bytes = Native.readEvents(handle, Math.min(remainingNanos, MAX_READ_NANOS), error);
-      if (bytes == null) {
-        throw Native.decodeError(error);
-      }
-      nextIndex = Native.getNextIndex(handle);
-      isFinished = Native.isFinished(handle);
+      List<Event> events = readBatch(Math.min(remainingNanos, MAX_READ_NANOS));
       remainingNanos -= MAX_READ_NANOS;
-      if (bytes.length > 0 || remainingNanos <= 0) {
-        return decodeEvents(Native.wrapBytes(bytes));
+      if (!events.isEmpty() || remainingNanos <= 0) {
+        return events;
       }
     }
     return List.of();
+  }
+
+  private List<Event> readBatch(long timeoutNanos) throws FlatlogException {
+    if (hasLostBatch) {
+      long oldHandle = handle;
+      handle = openHandle(nextIndex);
+      Native.closeSubscription(oldHandle);
+    }
+    hasLostBatch = true;
+    byte[] bytes = Native.readEvents(handle, timeoutNanos, error);
+    if (bytes == null) {
+      hasLostBatch = false;
+      throw Native.decodeError(error);
+    }
+    long endIndex = Native.getNextIndex(handle);
+    boolean isLastBatch = Native.isFinished(handle);
+    List<Event> events = decodeEvents(Native.wrapBytes(bytes));
+    nextIndex = endIndex;
+    isFinished = isLastBatch;
+    hasLostBatch = false;
+    return events;
   }
 
   /** Returns true once every entry up to the last index was read, or the subscription is closed. */

@@ -1,0 +1,108 @@
+// Audit readers at gaps, and when the cluster or the reader fails.
+#include <fmt/format.h>
+
+#include "archive/archive_reader.h"
+#include "backup/archive_writer.h"
+#include "cluster/deposit_load.h"
+#include "cluster/survivors.h"
+#include "flatlog/audit.h"
+#include "unit/stream/entry_encoding.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+void run_archive_to(const TestCluster& cluster, const fs::path& directory, Index last_index) {
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", directory, "--to", fmt::to_string(last_index)}),
+              Succeeds());
+}
+
+TEST(AuditFaultTest, ReadReturnsAtItsTimeoutWhileOnlyALaggingNodeAnswers) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(3);
+  const Index index = cluster.deposit_amount(1, 5).at("index");
+  restart_only(cluster, {3});
+  AuditReader reader({.config_path = cluster.get_config_path(), .unavailable_timeout_ns = 2 * kTimeoutNs}, index);
+  EXPECT_TRUE(reader.read_events(100 * kMillisecond).empty());
+  cluster.get_nodes().start_nodes();
+  const std::span<const AuditEvent> events = reader.read_events(kTimeoutNs);
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events.front().context.index, index);
+}
+
+TEST(AuditFaultTest, FailedReadDoesNotAdvanceTheNextIndex) {
+  const TemporaryDirectory directory;
+  ArchiveWriter writer(directory.get_path(), make_archive_origin(1, "ledger"), kMebibyte);
+  writer.append_entries(encode_entry({.type = EntryType::kNoOp}, {}, {}));
+  const ClusterSettings unknown_settings{.state_machine_id = 1, .max_sessions = 1, .max_window_slots = 64};
+  writer.append_entries(
+      encode_entry({.type = EntryType::kSettings}, view_bytes(unknown_settings), writer.get_last_id()));
+  writer.sync_entries();
+
+  AuditReader reader({.archive_directories = {directory.get_path()}}, 1, 2);
+  EXPECT_THROW(reader.read_events(kTimeoutNs), Error);
+  EXPECT_EQ(reader.get_next_index(), 1);
+  EXPECT_FALSE(reader.is_finished());
+}
+
+TEST(AuditFaultTest, IndexBeforeTheBackupNamesTheLowestThatWorks) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.run_request({"admin", "snapshot"});
+  const Json index = cluster.run_command({"backup", "--directory", backup}).parse_json().at("snapshot_index");
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  for (const CommandResult& result : {cluster.run_command({"ledger", "list", "--archive", backup, "--index", "1"}),
+                                      run_flatlog({"ledger", "list", "--archive", backup, "--index", "1", "--json"})}) {
+    ASSERT_EQ(result.exit_status, 3) << result;
+    EXPECT_EQ(Json::parse(result.error).at("first_available_index"), index);
+  }
+}
+
+// Returns the highest index at which one of the reader's batches of 128 KiB ends.
+Index find_last_batch_end(const fs::path& archive) {
+  Index index = 0;
+  std::size_t size_bytes = 0;
+  ArchiveReader(std::vector{archive}).read_entries(1, kMaxIndex, std::nullopt, [&](const Entry& entry) {
+    size_bytes += get_entry_size(entry.payload.size());
+    if (size_bytes < 128 * kKibibyte) return;
+    size_bytes = 0;
+    index = entry.header.index;
+  });
+  return index;
+}
+
+TEST(AuditFaultTest, ClusterSuppliesTheGapBetweenTwoDirectories) {
+  const TemporaryDirectory directory;
+  const fs::path archive = directory.get_path() / "archive";
+  const fs::path prefix = directory.get_path() / "prefix";
+  const fs::path backup = directory.get_path() / "backup";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  std::uint64_t deposit_count = 0;
+  while (deposit_count < 2 * kLogWrapDepositCount) {
+    deposit_count += run_deposits(cluster, kLogWrapDepositCount / 8) + 1;
+    run_archive_to(cluster, archive, cluster.deposit_amount(1, 1).at("index"));
+  }
+  ArchiveWriter writer(prefix, make_archive_origin(cluster.get_nodes().get_config().cluster_id, "ledger"), kGibibyte);
+  ArchiveFile file(list_archive_files(archive, ArchiveFileType::kEntries).at(0), ArchiveFile::Access::kRead);
+  EntryFileReader reader(file);
+  for (Index count = find_last_batch_end(archive); count > 0; --count) {
+    const std::optional<Entry> entry = reader.read_entry();
+    if (entry) writer.append_entries(reader.get_entry_bytes(*entry));
+  }
+  writer.sync_entries();
+  const Json last_index = cluster.run_request({"admin", "snapshot"}).at("index");
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+
+  const CommandResult result = cluster.run_command(
+      {"tail", "--results", "--from", "1", "--to", last_index.dump(), "--archive", prefix, "--archive", backup});
+  ASSERT_EQ(result.exit_status, 0) << result.error;
+  EXPECT_EQ(std::ranges::count(result.output, '\n'), deposit_count);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
