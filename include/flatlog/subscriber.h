@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "flatlog/state_machine.h"
 #include "flatlog/types.h"
@@ -31,7 +32,7 @@ enum class DisconnectReason : std::uint8_t {
   kRejected = 33,  // Wrong CA, role, version or cluster id.
   kClosed = 34,
   kTimeout = 35,
-  kStale = 36,    // The node has no new entries, and is behind or cut off from the leader.
+  kStale = 36,    // The node is behind, cut off from the leader, or slower than another may be.
   kCorrupt = 37,  // A malformed frame or a wrong checksum.
 };
 
@@ -48,7 +49,7 @@ struct Disconnect {
 // restore lost, which the restored cluster never uses.
 class IndexNotRetained : public Error {
  public:
-  IndexNotRetained(Index requested_index, Index first_available_index);
+  IndexNotRetained(Index requested_index, Index first_available_index, std::string_view detail = {});
   [[nodiscard]] Index get_first_available_index() const { return first_available_index_; }
 
  private:

@@ -11,6 +11,42 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kSyncIntervalNs = 100 * kMillisecond;
+// Shorter than a subscriber's, because the gap grows while the archiver waits for a silent node.
+constexpr Nanoseconds kRetentionTimeoutNs = 3 * kSecond;
+
+// The archiver's connections to the nodes of one version of cluster.toml, and to the members that they report.
+struct ArchiveSource {
+  ArchiveSource(const Config& config, const ArchiveOptions& options)
+      : configured_nodes(config.nodes),
+        log(config),
+        stream(log.open_stream(
+            {.last_index = options.last_index, .retention_timeout_ns = kRetentionTimeoutNs, .is_subscriber = true})),
+        reporter(log.create_archive_reporter()) {}
+
+  std::vector<NodeConfig> configured_nodes;
+  RemoteLog log;
+  EntryStream stream;
+  ArchiveReporter reporter;
+};
+
+// All nodes may have moved or been replaced while the archiver reached none. Returns null if the file has no such
+// change.
+std::unique_ptr<ArchiveSource> reload_source(const ArchiveSource& source, const std::filesystem::path& config_path,
+                                             const ArchiveOptions& options) {
+  try {
+    const Config config = load_config(config_path);
+    const auto is_same_node = [](const NodeConfig& left, const NodeConfig& right) {
+      return left.id == right.id && left.address == right.address;
+    };
+    if (config.cluster_id == source.log.get_config().cluster_id &&
+        !std::ranges::equal(config.nodes, source.configured_nodes, is_same_node)) {
+      return std::make_unique<ArchiveSource>(config, options);
+    }
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "the archiver keeps its configuration: {}", error.what());
+  }
+  return nullptr;
+}
 
 // A rejected certificate or cluster id fails at once. An archiver that follows the log may start before the cluster.
 void check_cluster_access(RemoteLog& log, const ArchiveOptions& options) {
@@ -24,9 +60,11 @@ void check_cluster_access(RemoteLog& log, const ArchiveOptions& options) {
 
 // After a restart of the hosts, a node that retains more than the others may still be starting. Without a leader no
 // entry is recycled, so waiting for it loses nothing.
-bool is_gap_decidable(RemoteLog& log) {
-  const RemoteLog::CommitState state = log.query_commit_state();
-  if (state.has_leader || state.replica_count == log.get_config().count_replicas()) return true;
+bool is_gap_decidable(const RemoteLog& log, const EntryStream& stream) {
+  const auto has_answered = [&](const NodeConfig& node) {
+    return node.is_observer || stream.lacks_next_entry(node.id);
+  };
+  if (stream.has_reached_current_node() || std::ranges::all_of(log.get_config().nodes, has_answered)) return true;
   log_message(LogLevel::kWarning,
               "no reachable node retains the archive's next entry; waiting for a leader or for all replicas");
   std::this_thread::sleep_for(std::chrono::seconds(1));
@@ -57,7 +95,10 @@ bool store_missing_snapshot(RemoteLog& log, ArchiveWriter& writer) {
   const auto store_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
     writer.store_snapshot(info, content);
   };
-  return log.open_stream({.first_index = writer.get_missing_snapshot_index()})
+  return log
+      .open_stream({.first_index = writer.get_missing_snapshot_index(),
+                    .unavailable_timeout_ns = kRetentionTimeoutNs,
+                    .retention_timeout_ns = kRetentionTimeoutNs})
       .download_snapshot(store_snapshot)
       .has_value();
 }
@@ -79,35 +120,40 @@ bool append_interval(EntryStream& stream, ArchiveWriter& writer) {
 
 Index run_archive(const std::filesystem::path& config_path, const std::filesystem::path& directory,
                   const ArchiveOptions& options) {
-  RemoteLog log(load_config(config_path));
-  check_cluster_access(log, options);
-  ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
+  const Config config = load_config(config_path);
+  auto source = std::make_unique<ArchiveSource>(config, options);
+  check_cluster_access(source->log, options);
+  ArchiveWriter writer(directory, make_archive_origin(config.cluster_id, config.state_machine),
                        options.file_size_bytes);
-  EntryStream stream = log.open_stream({.last_index = options.last_index, .is_subscriber = true});
-  stream.seek_after_entry(writer.get_last_id());
-  ArchiveReporter reporter = log.create_archive_reporter();
+  source->stream.seek_after_entry(writer.get_last_id());
   Index decidable_index = 0;  // A gap at this index is final, since the cluster was up before the last attempt.
   bool has_matched_log = false;
   do {
     try {
+      RemoteLog& log = source->log;
+      EntryStream& stream = source->stream;
       try {
         // The entries go first, because the nodes recycle the oldest ones during a download.
         if (append_interval(stream, writer)) store_missing_snapshot(log, writer);
       } catch (const IndexNotRetained& error) {
         writer.sync_entries();
         const Index next_index = stream.get_next_index();
-        const Index previous_index = std::exchange(decidable_index, is_gap_decidable(log) ? next_index : 0);
+        const Index previous_index = std::exchange(decidable_index, is_gap_decidable(log, stream) ? next_index : 0);
         if (previous_index == next_index && decidable_index == next_index) skip_gap(stream, writer, options, error);
       }
     } catch (const ClusterUnavailable& error) {
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());
+      if (std::unique_ptr<ArchiveSource> new_source = reload_source(*source, config_path, options)) {
+        source = std::move(new_source);
+        source->stream.seek_after_entry(writer.get_last_id());
+      }
     }
     // An archive that no node's log continues must count as stopped, but one that waits for a leader must not.
-    has_matched_log |= stream.has_healthy_source();
-    if (has_matched_log) reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
-  } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !stream.is_finished());
-  if (stream.is_finished() && !store_missing_snapshot(log, writer)) {
+    has_matched_log |= source->stream.has_healthy_source();
+    if (has_matched_log) source->reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
+  } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !source->stream.is_finished());
+  if (source->stream.is_finished() && !store_missing_snapshot(source->log, writer)) {
     throw_error("no node has a snapshot at or above index {}, which a restore after the gap needs; run it again",
                 writer.get_missing_snapshot_index());
   }

@@ -6,6 +6,7 @@
 
 #include "flatlog/subscriber.h"
 #include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
 #include "protocol/entry.h"
 #include "protocol/frame.h"
 
@@ -18,15 +19,20 @@ enum class StreamFrameType : std::uint16_t {
   // StreamRequest. An archive is synced up to first_index - 1, and has a gap at last_index unless that is kMaxIndex.
   // The answer is one heartbeat.
   kReportArchive = 4,
+  // StreamRequest, whose indexes are ignored. The leader has dialed a member that fetches, which may send its own
+  // request on this connection. Versions before 0.3 answer kInvalidRequest.
+  kOfferConnection = 5,
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
-  kHeartbeat = 17,     // No payload.
+  kHeartbeat = 17,     // HeartbeatState if the request includes_notices, and otherwise no payload.
   kSnapshotInfo = 18,  // SnapshotInfo.
   kSnapshotData = 19,  // The next bytes of the snapshot's content.
   kError = 20,         // StreamError. It is the last frame.
   // The last Index of the node's log. kEntries frames follow with the entries from commit_index + 1 to that index.
   kLogEnd = 21,
+  // StreamNotice, if the request includes_notices. It is the first frame, and is repeated when the notice changes.
+  kNotice = 22,
 };
 
 struct StreamRequest {
@@ -35,7 +41,8 @@ struct StreamRequest {
   Index last_index = kMaxIndex;         // Inclusive.
   std::uint32_t max_payload_bytes = 0;  // Of each frame from the node; at least kMaxEntryBytes.
   std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
-  std::array<std::uint8_t, 2> reserved{};
+  std::uint8_t includes_notices = 0;    // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
+  std::uint8_t reserved = 0;
   std::uint8_t includes_node_state = 0;  // 1: a kLogEnd frame ends with a LogEndState. Version 0.2 ignores it.
 };
 static_assert(sizeof(StreamRequest) == 32);
@@ -44,10 +51,25 @@ struct StreamHeader {
   FrameHeader frame;
   Term term = 0;  // At least the term in which commit_index was committed.
   Index commit_index = 0;
-  // Time since the node was last known to be up to date with a leader. An observer includes its source's.
+  // Time since the node last had all that a leader had committed, in that leader's own term. For a leader, the age of
+  // its last confirmed read round. An observer includes its source's.
   Nanoseconds staleness_ns = 0;
 };
 static_assert(sizeof(StreamHeader) == 32);
+
+// Later versions may append fields to these two.
+struct StreamNotice {
+  LeaderNotice leader_notice;
+  Term min_previous_term = 0;  // If entry first_index - 1 is committed, its term is at least this.
+};
+static_assert(sizeof(StreamNotice) == 1256);
+
+struct HeartbeatState {
+  EntryId committed_id;  // A recent one; at most commit_index.
+  // 1: a quorum has confirmed that commit_index covers every command that was acknowledged staleness_ns earlier.
+  std::uint64_t is_confirmed = 0;
+};
+static_assert(sizeof(HeartbeatState) == 32);
 
 // What decides whether the end of a node's log is also the end of the cluster's.
 struct LogEndState {
@@ -69,7 +91,7 @@ static_assert(sizeof(StreamError) == 16);
 inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
   return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
-         type <= StreamFrameType::kReportArchive && request.first_index >= 1 &&
+         type <= StreamFrameType::kOfferConnection && request.first_index >= 1 &&
          (request.first_index <= request.last_index || type == StreamFrameType::kReportArchive) &&
          request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
 }

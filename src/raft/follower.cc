@@ -27,6 +27,7 @@ void Follower::handle_append_request(const Peer& leader, const AppendRequest& re
   if (request.header.feature_level == 0) adopt_clock_anchor({ClockSource::kWallClocks, context_.state.term});
   context_.is_fetch_needed = request.is_fetch_needed != 0;
   stream_id_ = request.stream_id;
+  leader_commit_ = {request.commit_index, context_.monotonic_ns};
   // Heartbeats and read rounds are answered without waiting for the disk, so a slow write causes no election.
   is_response_due_ |= request.read_round > read_round_ || context_.now_ns >= next_response_ns_ || entries.empty();
   read_round_ = std::max(read_round_, request.read_round);

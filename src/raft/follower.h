@@ -4,6 +4,12 @@
 
 namespace flatlog {
 
+// The commit index in a leader's latest request, and the monotonic time of its arrival.
+struct LeaderCommit {
+  Index index = 0;
+  Nanoseconds time_ns = 0;
+};
+
 // Receives entries: from the leader, as committed entries from any node, or as a snapshot. Raft replaces it whenever
 // the term or the leader changes, so its fields describe one leader's log. Learners and observers have this role too.
 class Follower {
@@ -12,6 +18,7 @@ class Follower {
   Follower(RaftContext& context, ReplicaId leader_id) : context_(context), leader_id_(leader_id) {}
 
   [[nodiscard]] ReplicaId get_leader_id() const { return leader_id_; }
+  [[nodiscard]] const LeaderCommit& get_leader_commit() const { return leader_commit_; }
   // Acknowledges what has become durable.
   void run_cycle();
   void request_response() { is_response_due_ = true; }
@@ -41,6 +48,7 @@ class Follower {
   Index acknowledged_index_ = 0;  // The match index of the last response.
   std::uint64_t read_round_ = 0;  // The highest one received.
   // From the latest request.
+  LeaderCommit leader_commit_;
   std::uint64_t stream_id_ = 0;
   Index rejoin_index_ = 0;
   std::uint64_t recorded_incarnation_id_ = 0;

@@ -61,6 +61,11 @@ class Raft {
   // ---- Catch-up (raft.cc) ----
 
   [[nodiscard]] bool is_fetch_needed() const { return context_.options.is_observer || context_.is_fetch_needed; }
+  // Zeros unless this replica follows a leader.
+  [[nodiscard]] LeaderCommit get_leader_commit() const {
+    const auto* follower = std::get_if<Follower>(&role_);
+    return follower == nullptr ? LeaderCommit() : follower->get_leader_commit();
+  }
   // Appends committed entries from any node whose durable term is `term`.
   InputStatus handle_committed_entries(Term term, Bytes entries);
   // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot, or

@@ -41,7 +41,9 @@ void CommittedEntryReader::open_stream(const EntryId& previous_id, Index last_in
                   EntryStreamOptions{.sources = std::move(sources),
                                      .last_index = last_index,
                                      .max_batch_bytes = buffer_.size(),
-                                     .expects_entries = true});
+                                     .retention_timeout_ns = 0,
+                                     .expects_entries = true,
+                                     .local_id = replica_.id});
   stream_->seek_after_entry(previous_id);
 }
 
@@ -50,6 +52,12 @@ Bytes CommittedEntryReader::read_stream() {
   try {
     return stream_->read_entries(replica_.config.heartbeat_interval_ns).entries;
   } catch (const IndexNotRetained&) {
+    // A member that is paused or down may retain the entry, and the cluster may need this replica until it returns.
+    const Membership membership = replica_.published.leader_notice.load().membership;
+    stream_->add_members(membership);
+    for (const Member& member : membership.get_members()) {
+      if (member.id != replica_.id && !stream_->lacks_next_entry(member.id)) return {};
+    }
     throw_corrupt_log(stream_->get_next_index());
   } catch (const ClusterUnavailable&) {
     stream_.reset();  // The next call tries the log again, and the current members.

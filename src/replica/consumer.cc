@@ -19,6 +19,7 @@ constexpr Nanoseconds kDrainingDurationNs = 2 * kMillisecond;
 Consumer::Consumer(ConnectionPointer connection, const Config& config, std::atomic<std::uint64_t>& active_count,
                    Nanoseconds now_ns)
     : connection_(std::move(connection)),
+      node_id_(connection_->get_info().remote_id),
       active_count_(active_count),
       timeout_ns_(config.subscriber_timeout_ns),
       heartbeat_interval_ns_(StreamTiming(config).heartbeat_interval_ns),
@@ -26,9 +27,30 @@ Consumer::Consumer(ConnectionPointer connection, const Config& config, std::atom
   ++active_count_;
 }
 
+template <typename Payload>
+void Consumer::send_struct(const StreamRound& round, StreamFrameType type, const Payload& payload) {
+  std::array<std::byte, sizeof(StreamHeader) + sizeof(Payload)> frame{};
+  store_struct(frame, round.make_header(type, sizeof(Payload)));
+  store_struct(MutableBytes(frame).subspan(sizeof(StreamHeader)), payload);
+  send_frame(round, frame);
+}
+
 bool Consumer::poll_connection(const StreamRound& round) {
   if (is_closed() || round.now_ns < retry_time_ns_) return false;
-  if (state_ == State::kAwaitingRequest) read_request(round);
+  if (state_ == State::kAwaitingRequest) {
+    read_request(round);
+    request_time_ns_ = round.now_ns;
+  }
+  if (state_ == State::kStreaming && request_.includes_notices != 0) {
+    // A confirmed heartbeat must come from a round that was sampled after the request arrived.
+    if (round.now_ns <= request_time_ns_) return false;
+    if (output_.empty() && notice_version_ < round.notice_version) {
+      notice_version_ = round.notice_version;
+      const Term min_previous_term = round.term_starts->load().get_min_term(request_.first_index - 1);
+      send_struct(round, StreamFrameType::kNotice, StreamNotice{round.notice, min_previous_term});
+      heartbeat_time_ns_ = 0;
+    }
+  }
   if (state_ == State::kStreaming && request_.avoids_leader != 0 && round.is_leader &&
       cursor_.snapshot_reader == nullptr) {
     finish_with_error(round, DisconnectReason::kNodeIsLeader);
@@ -43,7 +65,7 @@ bool Consumer::poll_connection(const StreamRound& round) {
                 blocked_ns / kMillisecond, cursor_.next_index);
     finish_with_error(round, DisconnectReason::kTooSlow);
   } else if (state_ == State::kAwaitingRequest && blocked_ns >= timeout_ns_) {
-    finish_with_error(round, DisconnectReason::kInvalidRequest);
+    reject_request(round);
   } else if (blocked_ns / kLingerTimeoutFactor >= timeout_ns_) {
     close_connection();
   }
@@ -60,12 +82,31 @@ void Consumer::read_request(const StreamRound& round) {
   if (result.is_closed) {
     close_connection();
   } else if (has_wrong_size || (is_complete && !is_valid_request(request_))) {
-    finish_with_error(round, DisconnectReason::kInvalidRequest);
+    reject_request(round);
   } else if (is_complete) {
     state_ = State::kStreaming;
     cursor_.next_index = request_.first_index;
     progress_time_ns_ = round.now_ns;
   }
+}
+
+// Nobody reads an offered connection that has no request, so it would linger.
+void Consumer::reject_request(const StreamRound& round) {
+  if (has_sent_offer_) return close_connection();
+  finish_with_error(round, DisconnectReason::kInvalidRequest);
+}
+
+void Consumer::send_offer(const StreamRound& round) {
+  has_sent_offer_ = true;
+  const StreamRequest offer{.frame = make_frame_header(StreamFrameType::kOfferConnection, sizeof(StreamRequest)),
+                            .first_index = 1,
+                            .max_payload_bytes = kMaxEntryBytes};
+  send_frame(round, view_bytes(offer));
+}
+
+ConnectionPointer Consumer::take_connection() {
+  close_connection();
+  return std::move(connection_);
 }
 
 // Closing a socket with unread input would reset it, and discard the error frame.
@@ -83,6 +124,7 @@ void Consumer::send_frame(const StreamRound& round, Bytes frame) {
 
 void Consumer::send_heartbeat_if_due(const StreamRound& round) {
   if (round.now_ns < heartbeat_time_ns_) return;
+  if (request_.includes_notices != 0) return send_struct(round, StreamFrameType::kHeartbeat, round.heartbeat_state);
   send_frame(round, view_bytes(round.make_header(StreamFrameType::kHeartbeat, 0)));
 }
 

@@ -17,6 +17,10 @@ struct StreamRound {
   Term term = 0;
   Index commit_index = 0;
   Nanoseconds staleness_ns = 0;
+  HeartbeatState heartbeat_state;
+  LeaderNotice notice;
+  std::uint64_t notice_version = 0;
+  const Seqlock<TermStarts>* term_starts = nullptr;
   bool is_leader = false;
   bool is_partitioned = false;
 
@@ -55,6 +59,11 @@ class Consumer {
   void send_frame(const StreamRound& round, Bytes frame);
   void send_heartbeat_if_due(const StreamRound& round);
 
+  // For a connection that this node has dialed: asks the other node to send a request on it.
+  void send_offer(const StreamRound& round);
+  // Ends a consumer that is_offer(), and returns its connection.
+  ConnectionPointer take_connection();
+
   void finish_stream();
   void finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index = 0);
 
@@ -63,7 +72,13 @@ class Consumer {
   // True if output is pending and the connection accepted bytes recently.
   [[nodiscard]] bool is_draining(Nanoseconds now_ns) const;
   // True for a replica or an observer, and false for a subscriber.
-  [[nodiscard]] bool is_node() const { return connection_->get_info().remote_id != 0; }
+  [[nodiscard]] bool is_node() const { return node_id_ != 0; }
+  [[nodiscard]] ReplicaId get_node_id() const { return node_id_; }
+  // True from send_offer until the request arrives.
+  [[nodiscard]] bool has_open_offer() const { return has_sent_offer_ && state_ == State::kAwaitingRequest; }
+  [[nodiscard]] bool is_offer() const {
+    return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kOfferConnection;
+  }
   [[nodiscard]] bool is_snapshot_download() const;
   [[nodiscard]] bool reads_uncommitted_entries() const {
     return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kReadUncommitted;
@@ -77,19 +92,26 @@ class Consumer {
  private:
   enum class State : std::uint8_t { kAwaitingRequest, kStreaming, kFinished, kClosed };
 
+  template <typename Payload>
+  void send_struct(const StreamRound& round, StreamFrameType type, const Payload& payload);
   void read_request(const StreamRound& round);
+  void reject_request(const StreamRound& round);
   void discard_input();
   void flush_output(const StreamRound& round);
   std::size_t write_bytes(const StreamRound& round, Bytes bytes);
   void close_connection();
 
   ConnectionPointer connection_;
+  ReplicaId node_id_;
+  bool has_sent_offer_ = false;
+  std::uint64_t notice_version_ = 0;  // Of the last notice sent.
   std::atomic<std::uint64_t>& active_count_;
   Nanoseconds timeout_ns_;
   Nanoseconds heartbeat_interval_ns_;
   State state_ = State::kAwaitingRequest;
   StreamRequest request_;
   std::size_t request_size_bytes_ = 0;
+  Nanoseconds request_time_ns_ = 0;  // Of the round that read the request.
   ConsumerCursor cursor_;
   std::vector<std::byte> output_;
   Nanoseconds progress_time_ns_;  // When bytes were last accepted.

@@ -21,10 +21,12 @@ void publish_granted_snapshot(SnapshotWriter& writer) {
 
 void FetchReceiver::sleep_poll_interval() { replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns / 10); }
 
-Index FetchReceiver::wait_for_next_index() {
+EntryId FetchReceiver::wait_for_committed_id() {
   while (channel_.entries.has_records()) sleep_poll_interval();
   channel_.has_rejected_entries = false;
-  return replica_.published.commit_index + 1;
+  const Index commit_index = replica_.published.commit_index;
+  while (replica_.published.freshness.load().committed_id.index < commit_index) sleep_poll_interval();
+  return replica_.published.freshness.load().committed_id;
 }
 
 std::size_t FetchReceiver::get_max_submit_bytes() const {
@@ -45,7 +47,7 @@ Stage FetchReceiver::exchange_stage(Stage stage) {
 
 bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
                                      const std::function<void(SnapshotOutput&)>& download) {
-  if (info.last_id.index < wait_for_next_index()) return true;
+  if (info.last_id.index <= wait_for_committed_id().index) return true;
   // The unwritten entries may need log space, which only the snapshotter can free.
   while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index())
     sleep_poll_interval();

@@ -14,7 +14,7 @@ class FetchReceiver final : public FetchTarget {
       : replica_(replica), channel_(channel), snapshotter_(snapshotter), serving_state_(serving_state) {}
 
   [[nodiscard]] bool is_fetch_needed() const override { return channel_.is_fetch_needed; }
-  Index wait_for_next_index() override;
+  EntryId wait_for_committed_id() override;
   [[nodiscard]] bool submit_entries(Term term, Bytes entries) override;
   [[nodiscard]] std::size_t get_max_submit_bytes() const override;
   bool install_snapshot(Term term, const SnapshotInfo& info,

@@ -18,6 +18,15 @@ constexpr std::size_t kMaxRateDoublingCount = 4;
 // Makes the fetcher start again from the replica's next index.
 struct FetchInterrupted {};
 
+[[noreturn]] void throw_other_history(bool is_observer, Index commit_index) {
+  throw_error(
+      "the cluster's log conflicts with this {0}'s committed entry {1}, so the cluster recovered from old disks and "
+      "lost "
+      "commands, or was created anew; this {0} stops and preserves its data directory: examine it with `flatlog "
+      "inspect`",
+      is_observer ? "observer" : "replica", commit_index);
+}
+
 Nanoseconds get_transfer_duration_ns(std::size_t size_bytes, std::size_t bytes_per_s) {
   return static_cast<Nanoseconds>(size_bytes * kSecond / bytes_per_s);
 }
@@ -33,6 +42,7 @@ void Fetcher::run_step() {
   const bool is_needed = target_.is_fetch_needed();
   replica_.published.is_fetching.store(is_needed, std::memory_order_relaxed);
   if (!is_needed) snapshot_attempt_count_ = 0;
+  if (!is_needed && stream_) offers_.discard_connection();
   if (is_needed && !is_partitioned()) {
     open_stream();
   } else {
@@ -49,6 +59,10 @@ void Fetcher::run_step() {
     } catch (const IndexNotRetained&) {
       fetch_snapshot();
     }
+  } catch (const LogConflict&) {
+    throw_other_history(is_observer_, replica_.published.commit_index);
+  } catch (const IndexBeyondLog&) {
+    throw_other_history(is_observer_, replica_.published.commit_index);
   } catch (const ClusterUnavailable&) {
     return;  // log_disconnect has reported the causes, and the stream delays its next pass.
   } catch (const FetchInterrupted&) {
@@ -61,45 +75,61 @@ void Fetcher::run_step() {
 }
 
 void Fetcher::open_stream() {
-  const Membership membership = replica_.published.leader_notice.load().membership;
+  const LeaderNotice notice = replica_.published.leader_notice.load();
   const bool is_read_only = replica_.storage.is_read_only();
-  if (stream_ && membership == stream_membership_ && is_probing_ == is_read_only) return;
+  const bool is_leader_known = notice.membership.find_member(notice.leader_id) != nullptr ||
+                               std::ranges::count(replica_.config.nodes, notice.leader_id, &NodeConfig::id) > 0;
+  const ReplicaId unknown_leader_id = is_leader_known ? 0 : notice.leader_id;
+  if (stream_ && notice.membership == stream_membership_ && is_probing_ == is_read_only &&
+      unknown_leader_id == unknown_leader_id_) {
+    return;
+  }
   is_probing_ = is_read_only;
   stream_.reset();
-  stream_membership_ = membership;
-  SourceList sources = get_fetcher_sources(replica_.config, replica_.id, membership);
+  stream_membership_ = notice.membership;
+  unknown_leader_id_ = unknown_leader_id;
+  open_time_ns_ = replica_.clock.get_monotonic_ns();
+  SourceList sources = get_fetcher_sources(replica_.config, replica_.id, notice.membership);
+  // Its address is in the entries to fetch, so only its offer can connect them.
+  if (unknown_leader_id != 0) sources.push_back({.id = unknown_leader_id, .rank = sources.size()});
   if (sources.empty()) return;
   const std::size_t max_batch_bytes = std::max(replica_.config.transfer_size_bytes, kMaxEntryBytes);
   stream_.emplace(replica_.config, replica_.network, replica_.clock,
                   EntryStreamOptions{.sources = std::move(sources),
-                                     .first_index = is_probing_ ? kMaxIndex : target_.wait_for_next_index(),
+                                     .first_index = kMaxIndex,
                                      .max_batch_bytes = std::min(max_batch_bytes, target_.get_max_submit_bytes()),
-                                     .unavailable_timeout_ns = kNoDeadline,
-                                     .expects_entries = !is_observer_,
+                                     .unavailable_timeout_ns = 0,
+                                     .retention_timeout_ns = 0,
+                                     .expects_entries = !is_observer_ && !is_probing_,
+                                     .is_fetcher = !is_probing_,
+                                     .local_id = replica_.id,
+                                     .offers = &offers_,
                                      .on_disconnect = [this](const Disconnect& event) { log_disconnect(event); }});
+  if (!is_probing_) stream_->seek_after_entry(target_.wait_for_committed_id());
 }
 
-// An observer has no leader to allow its repair. It waits for a source that follows one.
+// An observer has no leader to allow its repair. It waits for a source that follows one long after this start, since a
+// leader that has lost its quorum steps down only after an election timeout.
 void Fetcher::probe_sources() {
   stream_->read_entries(kPollIntervalNs);
-  const Nanoseconds up_to_date_time_ns = stream_->get_up_to_date_time_ns();
-  const Nanoseconds staleness_ns = replica_.clock.get_monotonic_ns() - up_to_date_time_ns;
-  if (up_to_date_time_ns != 0 && staleness_ns < StreamTiming(replica_.config).silence_timeout_ns) {
+  if (stream_->get_up_to_date_time_ns() > open_time_ns_ + StreamTiming(replica_.config).max_staleness_ns &&
+      stream_->is_source_current()) {
     replica_.published.is_repair_allowed = true;
   }
 }
 
 void Fetcher::fetch_entries() {
+  stream_->raise_commit_index(replica_.published.freshness.load().leader_commit_index);
   const EntryBatch batch = stream_->read_entries(is_observer_ ? 5 * kPollIntervalNs : kPollIntervalNs);
   if (is_partitioned()) throw FetchInterrupted();
   if (!target_.submit_entries(batch.term, batch.entries)) {
     const ReplicaId source_id = stream_->get_source_id();
-    stream_->seek_to_index(target_.wait_for_next_index());
+    stream_->seek_after_entry(target_.wait_for_committed_id());
     stream_->skip_source(source_id);
     replica_.clock.sleep_for(kPollIntervalNs);
     return;
   }
-  replica_.published.up_to_date_time_ns.store(stream_->get_up_to_date_time_ns(), std::memory_order_relaxed);
+  publish_up_to_date_time();
   if (batch.entries.empty()) return;
 
   const Nanoseconds log_duration_ns =
@@ -112,6 +142,12 @@ void Fetcher::fetch_entries() {
                      static_cast<Nanoseconds>(static_cast<double>(log_duration_ns) / kLogTimeSpeedup)));
 }
 
+// The submitted entries may wait in the queue for as long as the ring is full.
+void Fetcher::publish_up_to_date_time() {
+  replica_.published.up_to_date_time_ns = freshness_.update_time_ns(
+      stream_->get_next_index() - 1, stream_->get_up_to_date_time_ns(), replica_.published.commit_index);
+}
+
 void Fetcher::fetch_snapshot() {
   const auto info = stream_->download_snapshot([&](Term term, const SnapshotInfo& snapshot, SnapshotInput& input) {
     log_message(LogLevel::kInfo, "replica {} downloads a snapshot: index={} size_bytes={}", replica_.id,
@@ -120,8 +156,8 @@ void Fetcher::fetch_snapshot() {
     if (!target_.install_snapshot(term, snapshot, download)) throw FetchInterrupted();
   });
   if (!info) return;
-  const Index next_index = target_.wait_for_next_index();
-  if (next_index != stream_->get_next_index()) stream_->seek_to_index(next_index);
+  const EntryId committed_id = target_.wait_for_committed_id();
+  if (committed_id != info->last_id) stream_->seek_after_entry(committed_id);
 }
 
 void Fetcher::copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/agent.h"
+#include "replica/freshness_tracker.h"
 #include "replica/replica_view.h"
 #include "stream/entry_stream.h"
 
@@ -15,13 +16,16 @@ class Fetcher final : public Task {
   // Does no I/O.
   Fetcher(const ReplicaView& replica, FetchTarget& target);
 
+  // Throws Error if the cluster's log does not continue this node's committed entries.
   void run_step() override;
+  ConnectionOffers& get_offers() { return offers_; }
 
  private:
   [[nodiscard]] bool is_partitioned() const { return replica_.published.faults.load().is_partitioned != 0; }
   void open_stream();
   void probe_sources();
   void fetch_entries();
+  void publish_up_to_date_time();
   void fetch_snapshot();
   void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);
   void log_disconnect(const Disconnect& disconnect);
@@ -31,7 +35,11 @@ class Fetcher final : public Task {
   ReplicaView replica_;
   FetchTarget& target_;
   bool is_observer_;
+  ConnectionOffers offers_;
   std::optional<EntryStream> stream_;
+  Nanoseconds open_time_ns_ = 0;     // Of stream_.
+  ReplicaId unknown_leader_id_ = 0;  // A source of stream_ whose address is unknown, or 0.
+  FreshnessTracker freshness_;
   Membership stream_membership_;  // From which stream_ took its sources.
   bool is_probing_ = false;       // stream_ carries only heartbeats, because the storage is read-only.
   Nanoseconds paced_time_ns_ = 0;

@@ -76,7 +76,7 @@ struct Replica::Parts final : StatusSource {
         snapshotter(view, background_state),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
         fetcher(view, fetch_receiver),
-        stream_server(view),
+        stream_server(view, fetcher.get_offers()),
         clients(view, *this, environment.client_agent_count, random(), environment.arena) {
     agents.client_agents = clients.get_client_agents();
     agents.datagram_workers = clients.get_datagram_workers();

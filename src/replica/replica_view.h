@@ -10,9 +10,20 @@
 #include "io/network.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
+#include "replica/term_starts.h"
 #include "storage/storage.h"
 
 namespace flatlog {
+
+// The times are monotonic, and 0 if there is none yet.
+struct LogFreshness {
+  EntryId committed_id;
+  Index leader_commit_index = 0;  // The last one that the leader announced, or 0.
+  // The log has reached what a leader announced at this time, and an entry of that leader's term.
+  Nanoseconds follower_time_ns = 0;
+  // A quorum has confirmed that this replica led at this time, so its log has every command acknowledged before.
+  Nanoseconds confirmed_time_ns = 0;
+};
 
 // The sequencer stores these; any thread loads them.
 struct PublishedState {
@@ -22,6 +33,11 @@ struct PublishedState {
   std::atomic<Term> term = 0;
   alignas(kCacheLineBytes) Seqlock<LeaderNotice> leader_notice;
   InjectedFaults faults;
+  // Stored after commit_index: in each heartbeat interval, and with each commit of a node that fetches.
+  Seqlock<LogFreshness> freshness;
+  Seqlock<TermStarts> term_starts;
+  // On a leader, a bit for each position in the membership whose member fetches. Refreshed with the status.
+  std::atomic<std::uint32_t> fetching_member_mask = 0;
   // Refreshed with the status.
   std::atomic<RecoveryState> recovery_state = RecoveryState::kUnverified;
   // Of the snapshot with which `restore` created the directory, or 0.
@@ -39,7 +55,7 @@ struct PublishedState {
   // The snapshotter stores this: a file was deleted while open, so what the replica writes is lost when it stops.
   mutable std::atomic<bool> has_deleted_file = false;
 
-  // The fetcher stores these, for the stream server's staleness_ns.
+  // The fetcher stores these.
   mutable std::atomic<bool> is_fetching = false;
   mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.
 };
@@ -62,13 +78,13 @@ class FetchTarget {
   // True while the leader reports this replica as too far behind, and always on an observer.
   [[nodiscard]] virtual bool is_fetch_needed() const = 0;
 
-  // Waits until all submitted entries are processed, and returns the index to fetch from.
-  virtual Index wait_for_next_index() = 0;
+  // Waits until all submitted entries are processed, and returns the entry to fetch after.
+  virtual EntryId wait_for_committed_id() = 0;
 
   // Queues whole committed entries, at most get_max_submit_bytes, that continue the previous ones.
   // `term` is the source's PublishedState::term for them. Blocks while the queue is full. Returns
   // false if the replica found an earlier submission corrupt or out of order: start again from
-  // wait_for_next_index, at another source. `entries` may be empty, so that the rejection of the last
+  // wait_for_committed_id, at another source. `entries` may be empty, so that the rejection of the last
   // submission is reported too.
   [[nodiscard]] virtual bool submit_entries(Term term, Bytes entries) = 0;
   [[nodiscard]] virtual std::size_t get_max_submit_bytes() const = 0;

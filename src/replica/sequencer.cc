@@ -152,6 +152,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   raft_.end_cycle();
   track_leadership();
   publish_log();
+  freshness_.publish_freshness(now_ns);
   work_count += parts_.peers.publish_frames(raft_, log_.get_membership());
   parts_.fetch.entries.release_records();
 
@@ -316,6 +317,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   admission_.run_timers();
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
   publish_status(now_ns);
+  freshness_.publish_fetching_members(status_);
   log_wait_reason(now_ns);
   if (!is_shutdown_requested_) return;
   raft_.stop_campaigning();

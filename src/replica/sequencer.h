@@ -7,6 +7,7 @@
 #include "raft/raft.h"
 #include "replica/admission.h"
 #include "replica/clock_keeper.h"
+#include "replica/freshness_publisher.h"
 #include "replica/high_rate_detector.h"
 #include "replica/peer_router.h"
 #include "replica/replica.h"
@@ -83,6 +84,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   ResultAuditor auditor_;
   ClockKeeper clock_keeper_;
   HighRateDetector rate_detector_;
+  FreshnessPublisher freshness_{config_, raft_, log_, parts_.published};
 
   DiskState disk_;
   HardState hard_state_;  // Saved, or being saved.

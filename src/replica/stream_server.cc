@@ -7,6 +7,7 @@
 
 #include "replica/archive_monitor.h"
 #include "replica/frame_sender.h"
+#include "replica/offer_sender.h"
 
 namespace flatlog {
 namespace {
@@ -16,6 +17,9 @@ constexpr Nanoseconds kDrainingIntervalNs = 100 * kMicrosecond;  // A consumer i
 constexpr Nanoseconds kActiveIntervalNs = 400 * kMicrosecond;    // The commit index moves.
 constexpr Nanoseconds kIdleIntervalNs = kMillisecond;            // There are consumers.
 constexpr Nanoseconds kUnusedIntervalNs = 5 * kMillisecond;
+
+// A node with a backlog gets up to this many frames after each one of a subscriber.
+constexpr std::size_t kNodeFramesPerSubscriberFrame = 8;
 
 using ConsumerList = std::list<Consumer>;
 
@@ -39,8 +43,10 @@ class ConsumerQueue {
 
 struct SharedState {
   ArchiveMonitor archive;
+  ConnectionOffers& offers;
   std::atomic<std::uint64_t> subscriber_count = 0;
   std::atomic<std::uint64_t> node_count = 0;
+  std::atomic<std::uint64_t> offer_count = 0;  // The connections that this node has dialed take no slot.
   ConsumerQueue live_queue;
   ConsumerQueue history_queue;
 };
@@ -63,6 +69,7 @@ class ConsumerTask : public Task {
       const auto consumer = next++;
       const Outcome outcome = serve_consumer(round, *consumer);
       if (outcome == Outcome::kHasBacklog) interval_ns = 0;
+      if (outcome == Outcome::kHasBacklog && !consumer->is_node()) serve_node_backlogs(round);
       if (consumer->is_draining(round.now_ns)) interval_ns = std::min(interval_ns, kDrainingIntervalNs);
       if (!consumer->is_finished())
         interval_ns = std::min(interval_ns, is_active ? kActiveIntervalNs : kIdleIntervalNs);
@@ -90,18 +97,36 @@ class ConsumerTask : public Task {
   ConsumerList& get_consumers() { return consumers_; }
 
  private:
+  // Commits may wait for a follower's catch-up, so its share must not depend on the number of subscribers that replay.
+  // Its fetcher limits the rate. The next round removes or passes on a node that has become ready for that.
+  void serve_node_backlogs(const StreamRound& round) {
+    for (Consumer& consumer : consumers_) {
+      if (!consumer.is_node()) return;
+      for (std::size_t count = 0; count < kNodeFramesPerSubscriberFrame; ++count) {
+        if (serve_consumer(round, consumer) != Outcome::kHasBacklog) break;
+      }
+    }
+  }
+
   StreamRound sample_round() {
     const PublishedState& published = replica_.published;
     StreamRound round{.now_ns = replica_.clock.get_monotonic_ns()};
+    // The times are loaded first, so that commit_index is at least as recent as they are.
+    const LogFreshness freshness = published.freshness.load();
+    const Nanoseconds known_time_ns =
+        std::max({freshness.confirmed_time_ns, freshness.follower_time_ns, published.up_to_date_time_ns.load()});
     round.commit_index = published.commit_index.load(std::memory_order_acquire);
     round.term = published.term.load(std::memory_order_acquire);
-    // A node that just started is neither left at once by its consumers, nor preferred by a probe.
-    if (!leader_time_ns_) leader_time_ns_ = round.now_ns - StreamTiming(replica_.config).silence_timeout_ns;
-    const ReplicaId leader_id = published.leader_notice.load().leader_id;
-    if (leader_id != 0 && !published.is_fetching.load(std::memory_order_relaxed)) leader_time_ns_ = round.now_ns;
-    const Nanoseconds fetch_time_ns = published.up_to_date_time_ns.load(std::memory_order_relaxed);
-    round.staleness_ns = std::max<Nanoseconds>(round.now_ns - std::max(*leader_time_ns_, fetch_time_ns), 0);
-    round.is_leader = leader_id == replica_.id;
+    // A node that just started is not current, but its consumers do not leave it at once.
+    if (!initial_time_ns_) initial_time_ns_ = round.now_ns - StreamTiming(replica_.config).silence_timeout_ns;
+    round.staleness_ns =
+        std::max<Nanoseconds>(round.now_ns - (known_time_ns != 0 ? known_time_ns : *initial_time_ns_), 0);
+    round.heartbeat_state = {freshness.committed_id,
+                             known_time_ns != 0 && known_time_ns == freshness.confirmed_time_ns ? 1U : 0U};
+    round.notice_version = published.leader_notice.get_version();
+    round.notice = published.leader_notice.load();
+    round.term_starts = &published.term_starts;
+    round.is_leader = round.notice.leader_id == replica_.id;
     round.is_partitioned = published.faults.load().is_partitioned != 0;
     return round;
   }
@@ -112,7 +137,7 @@ class ConsumerTask : public Task {
   ConsumerQueue& output_queue_;
   ConsumerList consumers_;
   Index commit_index_ = 0;
-  std::optional<Nanoseconds> leader_time_ns_;  // When the replica last led, or followed a leader without fetching.
+  std::optional<Nanoseconds> initial_time_ns_;  // From which staleness_ns counts until the node is first up to date.
 };
 
 // Accepts connections, serves from the ring, and keeps finished consumers until they close.
@@ -121,6 +146,7 @@ class LiveTask final : public ConsumerTask {
   LiveTask(const ReplicaView& replica, SharedState& shared)
       : ConsumerTask(replica, shared.live_queue, shared.history_queue),
         shared_(shared),
+        offer_sender_(replica),
         listener_(replica.network.create_listener(std::array{Channel::kStream})) {}
 
  private:
@@ -135,8 +161,30 @@ class LiveTask final : public ConsumerTask {
       Consumer& consumer = get_consumers().emplace_back(std::move(connection), config, count, round.now_ns);
       if (is_full) consumer.finish_with_error(round, DisconnectReason::kTooManySubscribers);
     }
+    offer_connection(round);
     shared_.archive.update_lag(round.now_ns);
     limit_finished_consumers(config.max_subscribers + max_node_count);
+  }
+
+  void offer_connection(const StreamRound& round) {
+    ConnectionPointer connection = offer_sender_.poll_connection(round, [this](ReplicaId id) {
+      return std::ranges::any_of(get_consumers(), [&](const Consumer& consumer) {
+        return consumer.get_node_id() == id && consumer.has_open_offer();
+      });
+    });
+    if (!connection) return;
+    get_consumers()
+        .emplace_back(std::move(connection), get_replica().config, shared_.offer_count, round.now_ns)
+        .send_offer(round);
+  }
+
+  void accept_offer(const StreamRound& round, Consumer& consumer) {
+    if (!consumer.is_node() || consumer.get_node_id() != round.notice.leader_id) {
+      return consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
+    }
+    // The leader replaces an unused offer after subscriber_timeout_ns.
+    shared_.offers.store_connection(consumer.take_connection(),
+                                    round.now_ns + get_replica().config.subscriber_timeout_ns);
   }
 
   void limit_finished_consumers(std::size_t max_count) {
@@ -150,6 +198,10 @@ class LiveTask final : public ConsumerTask {
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
     if (consumer.is_snapshot_download()) return Outcome::kNeedsOtherTask;
+    if (consumer.is_offer()) {
+      accept_offer(round, consumer);
+      return Outcome::kWaiting;
+    }
     if (consumer.reports_archive()) {
       shared_.archive.record_report(consumer.get_request(), round.commit_index, round.now_ns);
       consumer.send_heartbeat_if_due(round);
@@ -174,6 +226,7 @@ class LiveTask final : public ConsumerTask {
   }
 
   SharedState& shared_;
+  OfferSender offer_sender_;
   std::unique_ptr<Listener> listener_;
 };
 
@@ -210,15 +263,16 @@ class HistoryTask final : public ConsumerTask {
 }  // namespace
 
 struct StreamServer::Parts {
-  explicit Parts(const ReplicaView& replica)
-      : shared{ArchiveMonitor(replica)}, live_task(replica, shared), history_task(replica, shared) {}
+  Parts(const ReplicaView& replica, ConnectionOffers& offers)
+      : shared{ArchiveMonitor(replica), offers}, live_task(replica, shared), history_task(replica, shared) {}
 
   SharedState shared;
   LiveTask live_task;
   HistoryTask history_task;
 };
 
-StreamServer::StreamServer(const ReplicaView& replica) : parts_(std::make_unique<Parts>(replica)) {}
+StreamServer::StreamServer(const ReplicaView& replica, ConnectionOffers& offers)
+    : parts_(std::make_unique<Parts>(replica, offers)) {}
 
 StreamServer::~StreamServer() = default;
 

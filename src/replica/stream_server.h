@@ -9,6 +9,7 @@
 #include "base/agent.h"
 #include "protocol/status_details.h"
 #include "replica/replica_view.h"
+#include "stream/connection_offers.h"
 
 namespace flatlog {
 
@@ -16,8 +17,8 @@ namespace flatlog {
 // entry is in the ring, and another those that need the disk. Neither ever waits for a consumer.
 class StreamServer {
  public:
-  // Creates the Listener, and does no I/O.
-  explicit StreamServer(const ReplicaView& replica);
+  // Creates the Listener, and does no I/O. It stores the leader's offers in `offers`, which outlives it.
+  StreamServer(const ReplicaView& replica, ConnectionOffers& offers);
   ~StreamServer();
 
   // Returns each Task with a name for its thread.

@@ -16,9 +16,9 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
   check_state_is_complete();
   commands_.clear();
   const Nanoseconds start_time_ns = stream_.get_clock().get_monotonic_ns();
-  for (Nanoseconds remaining_ns = std::max<Nanoseconds>(timeout_ns, 0); commands_.empty() && remaining_ns >= 0;
-       remaining_ns = timeout_ns - (stream_.get_clock().get_monotonic_ns() - start_time_ns)) {
-    Bytes entries = stream_.read_entries(remaining_ns).entries;
+  while (commands_.empty()) {
+    const Nanoseconds elapsed_ns = stream_.get_clock().get_monotonic_ns() - start_time_ns;
+    Bytes entries = stream_.read_entries(std::max(timeout_ns, elapsed_ns) - elapsed_ns).entries;
     if (entries.empty()) break;
     is_state_incomplete_ = local_state_ != nullptr;
     while (const std::optional<Entry> entry = take_entry(entries)) {

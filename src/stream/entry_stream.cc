@@ -4,38 +4,21 @@
 
 #include "protocol/entry_chain.h"
 #include "stream/restored_index.h"
-#include "stream/snapshot_download.h"
 
 namespace flatlog {
 namespace {
 
-constexpr Nanoseconds kMaxSilenceTimeoutFactor = 32;
-constexpr std::size_t kMaxRetryDoublingCount = 4;
-constexpr std::size_t kMaxReportedDisconnectCount = 9;
-constexpr std::size_t kMinConflictPassCount = 3;  // Corruption in transit does not recur.
 constexpr const char* kRestoreHint =
     ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
 
-std::size_t count_reason(const std::map<ReplicaId, Disconnect>& disconnects, DisconnectReason reason) {
-  return std::ranges::count_if(disconnects, [&](const auto& pair) { return pair.second.reason == reason; });
-}
-
-[[noreturn]] void throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects) {
-  std::string message = "no node can serve the stream; check that the cluster runs and matches the configuration";
-  std::size_t reported_count = 0;
-  for (const auto& [id, disconnect] : disconnects) {
-    if (++reported_count <= kMaxReportedDisconnectCount) message += "\n  " + disconnect.message;
-  }
-  throw ClusterUnavailable(message);
-}
-
 }  // namespace
 
-IndexNotRetained::IndexNotRetained(Index requested_index, Index first_available_index)
+IndexNotRetained::IndexNotRetained(Index requested_index, Index first_available_index, std::string_view detail)
     : Error(fmt::format("index {} is no longer retained; the first available index is {}. Start there, from a "
-                        "snapshot, or from an archive{}",
+                        "snapshot, or from an archive{}{}",
                         requested_index, first_available_index,
-                        first_available_index > requested_index + (kMinRestoreDistance / 2) ? kRestoreHint : "")),
+                        first_available_index > requested_index + (kMinRestoreDistance / 2) ? kRestoreHint : "",
+                        detail)),
       first_available_index_(first_available_index) {}
 
 IndexBeyondLog::IndexBeyondLog(Index requested_index, Index commit_index)
@@ -44,14 +27,26 @@ IndexBeyondLog::IndexBeyondLog(Index requested_index, Index commit_index)
                         requested_index, commit_index)),
       commit_index_(commit_index) {}
 
+LogConflict::LogConflict(Index last_index)
+    : Error(
+          fmt::format("no node continues the log after index {}, so the cluster was rolled back to old disks or has a "
+                      "corrupt entry; reconcile the commands that were read up to that index",
+                      last_index)) {}
+
 EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, EntryStreamOptions options)
     : network_(network),
       clock_(clock),
       timing_(config),
       cluster_id_(config.cluster_id),
       options_(std::move(options)),
-      silence_timeout_ns_(timing_.silence_timeout_ns) {
+      silent_nodes_(timing_),
+      rate_meter_(config),
+      source_rates_(timing_),
+      download_timeout_ns_(timing_.max_staleness_ns) {
   CHECK(!options_.sources.empty() && options_.max_batch_bytes >= kMaxEntryBytes);
+  for (const NodeConfig& node : config.nodes) {
+    if (is_pinned() && !node.is_observer) witnesses_.push_back({node.id, node.address});
+  }
   seek_to_index(options_.first_index);
 }
 
@@ -63,14 +58,17 @@ void EntryStream::seek_to_index(Index index) {
 void EntryStream::seek_after_entry(const EntryId& previous) {
   previous_ = previous;
   outage_ = {};
-  restart_pass(get_source_id(), 0);
+  retry_time_ns_ = 0;
+  silent_nodes_.close_connections();
+  // The first available entry is the next to be recycled, so its node is asked first.
+  restart_pass(connection_ ? get_source_id() : std::exchange(retaining_id_, 0), 0);
 }
 
-void EntryStream::restart_pass(ReplicaId first_id, ReplicaId last_id) {
-  pass_ = SourcePass(options_.sources, first_id, last_id);
-  connection_.reset();
-  probe_.reset();
-  is_source_healthy_ = false;
+void EntryStream::add_members(const Membership& membership) {
+  const std::size_t previous_count = options_.sources.size();
+  add_member_sources(is_pinned() ? witnesses_ : options_.sources, membership, options_.local_id);
+  // No pass may conclude anything without the new members.
+  for (const StreamSource& source : std::span(options_.sources).subspan(previous_count)) pass_.add_source(source);
 }
 
 StreamConnectionOptions EntryStream::get_connection_options(StreamFrameType type) const {
@@ -78,59 +76,68 @@ StreamConnectionOptions EntryStream::get_connection_options(StreamFrameType type
           .first_index = get_next_index(),
           .last_index = std::max(options_.last_index, get_next_index()),
           .max_payload_bytes = options_.max_batch_bytes,
-          .silence_timeout_ns = silence_timeout_ns_};
+          .silence_timeout_ns = timing_.silence_timeout_ns,
+          .offers = options_.offers};
 }
 
 EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
   const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
   Nanoseconds remaining_ns = timeout_ns;
   while (!is_finished()) {
-    if (!connection_ && pass_.is_finished()) finish_pass();
     try {
-      const EntryBatch batch = read_batch(remaining_ns);
-      if (!batch.entries.empty()) return batch;
+      // The probes and the rate are checked even while one frame takes long.
+      const std::optional<EntryBatch> batch = read_batch(std::min(remaining_ns, timing_.heartbeat_interval_ns));
+      if (batch && !batch->entries.empty()) return *batch;
+      if (!batch && remaining_ns <= 0) break;
     } catch (const StreamFailure& failure) {
       handle_failure(failure);
     }
-    remaining_ns = timeout_ns - (clock_.get_monotonic_ns() - start_time_ns);
-    if (remaining_ns <= 0) break;
+    remaining_ns = std::max<Nanoseconds>(timeout_ns - (clock_.get_monotonic_ns() - start_time_ns), 0);
   }
   if (is_finished()) restart_pass(0, 0);
   return {};
 }
 
-EntryBatch EntryStream::read_batch(Nanoseconds timeout_ns) {
-  if (is_source_healthy_) probe_preferred_source();
-  if (!connection_) {
-    const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    if (now_ns < retry_time_ns_) {
-      if (timeout_ns > 0) clock_.sleep_for(std::min(timeout_ns, retry_time_ns_ - now_ns));
-      return {};
-    }
-    connection_.emplace(network_, clock_, pass_.take_source(), get_connection_options(StreamFrameType::kSubscribe));
-    progress_time_ns_ = now_ns;
-    probe_time_ns_ = now_ns + timing_.probe_interval_ns;
+std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
+  if (is_source_healthy_) leave_slow_source();
+  if (is_source_healthy_) poll_probes();
+  while (!connection_) {
+    if (start_next_attempt()) continue;
+    const Nanoseconds delay_ns = std::min(timeout_ns, retry_time_ns_ - clock_.get_monotonic_ns());
+    if (delay_ns > 0) clock_.sleep_for(delay_ns);
+    return std::nullopt;
   }
   const std::optional<StreamFrame> frame = connection_->read_frame(timeout_ns);
-  if (!frame) return {};
+  adopt_notice(*connection_);
+  if (!frame) return std::nullopt;
 
+  const StreamHeader& header = frame->header;
   EntryBatch batch;
   if (frame->get_type() == StreamFrameType::kHeartbeat) {
-    handle_heartbeat(frame->header);
+    handle_heartbeat(*frame);
+  } else if (previous_.term == 0 && !timing_.is_current(header.staleness_ns) && !is_pinned() &&
+             !connection_->get_source().is_fallback) {
+    // No checksum ties the first entry to the cluster's history, and this node may have another one.
+    pass_.defer_fallback(std::exchange(connection_, nullptr)->get_source());
+    return batch;
   } else {
     batch = verify_batch(*frame);
-    progress_time_ns_ = clock_.get_monotonic_ns();
     mark_source_healthy();
+    if (!timing_.is_stale(header.staleness_ns)) {
+      is_source_stale_ = false;
+    } else if (previous_.index >= header.commit_index) {
+      is_source_stale_ = true;
+    }
   }
-  commit_index_ = std::max(commit_index_, frame->header.commit_index);
-  if (previous_.index >= frame->header.commit_index) {
-    up_to_date_time_ns_ = std::max(up_to_date_time_ns_, clock_.get_monotonic_ns() - frame->header.staleness_ns);
+  raise_commit_index(header.commit_index);
+  if (previous_.index == header.commit_index || get_next_index() == kMaxIndex) {
+    up_to_date_time_ns_ = std::max(up_to_date_time_ns_, clock_.get_monotonic_ns() - header.staleness_ns);
   }
   return batch;
 }
 
 EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {
-  if (frame.get_type() != StreamFrameType::kEntries || frame.payload.empty()) {
+  if (frame.get_type() != StreamFrameType::kEntries || frame.payload.empty() || connection_->get_source().is_witness) {
     connection_->throw_failure(DisconnectReason::kCorrupt, "unexpected frame type");
   }
   const Index max_index = std::min(options_.last_index, frame.header.commit_index);
@@ -139,156 +146,83 @@ EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {
   for (Bytes remaining = frame.payload; !remaining.empty();) {
     const std::optional<Entry> entry = take_entry(remaining);
     if (!entry || entry->header.index > max_index || !verify_successor(*entry, previous)) {
-      connection_->throw_failure(DisconnectReason::kCorrupt,
-                                 fmt::format("entry {} is corrupt or does not continue the log", previous.index + 1));
+      if (entry && entry->header.index <= max_index && previous == previous_ &&
+          verify_successor(*entry, {.index = previous.index})) {
+        throw_conflict(frame.header);
+      }
+      connection_->throw_failure(DisconnectReason::kCorrupt, fmt::format("entry {} is corrupt", previous.index + 1));
     }
     previous = entry->get_id();
     batch.last_timestamp_ns = entry->header.timestamp_ns;
   }
   previous_ = previous;
+  last_timestamp_ns_ = batch.last_timestamp_ns;
   return batch;
 }
 
-void EntryStream::handle_heartbeat(const StreamHeader& header) {
-  outage_.start_time_ns.reset();
-  const bool is_cut_off = header.staleness_ns > timing_.max_staleness_ns;
+void EntryStream::throw_conflict(const StreamHeader& header) {
+  if (timing_.is_current(header.staleness_ns)) ++outage_.conflict_count;
+  connection_->throw_failure(DisconnectReason::kCorrupt,
+                             fmt::format("entry {} is corrupt or does not continue the log", get_next_index()));
+}
+
+void EntryStream::handle_heartbeat(const StreamFrame& frame) {
+  const StreamHeader& header = frame.header;
+  const bool is_current = timing_.is_current(header.staleness_ns);
   const bool is_idle = header.commit_index <= previous_.index;
-  if (options_.is_subscriber && !is_cut_off && std::max(commit_index_, header.commit_index) < previous_.index) {
-    // The node may only lag behind the one that the consumer last read from, so the others are asked too.
-    if (!outage_.beyond_log_time_ns) outage_.beyond_log_time_ns = clock_.get_monotonic_ns();
-    outage_.is_beyond_log = true;
-    commit_index_ = std::max(commit_index_, header.commit_index);
-    connection_->throw_failure(DisconnectReason::kStale, fmt::format("its commit_index={} is below index {}",
-                                                                     header.commit_index, previous_.index));
-  }
-  if (is_idle && !is_cut_off && !options_.expects_entries) {
-    mark_source_healthy();
-    return;
+  // A stream from kMaxIndex asks only for heartbeats.
+  const bool is_behind =
+      header.commit_index < previous_.index && (get_next_index() != kMaxIndex || options_.is_subscriber);
+  const EntryId committed_id = frame.get_heartbeat_state().committed_id;
+  if (previous_.term != 0 && committed_id.index == previous_.index && committed_id != previous_) throw_conflict(header);
+  if (is_current) raise_commit_index(header.commit_index);
+  if (is_behind && is_current && verifies_position()) check_log_end(frame);
+  const bool is_witness = connection_->get_source().is_witness;
+  if (is_idle && !is_behind && is_current && !is_witness) {
+    outage_.start_time_ns.reset();
+    if (!options_.expects_entries) return mark_source_healthy();
   }
   // After a pass without a better source, each one is kept for a while, which bounds the dial rate
   // while the cluster has no leader.
-  const bool is_behind = options_.expects_entries && header.commit_index < previous_.index;
-  const bool leaves_at_once = is_idle && (is_cut_off || is_behind) && outage_.pass_count == 0;
-  if (leaves_at_once || clock_.get_monotonic_ns() - progress_time_ns_ >= silence_timeout_ns_) {
+  const bool is_stale = timing_.is_stale(header.staleness_ns);
+  const bool leaves_at_once =
+      is_witness || (is_behind && is_current && commit_index_ < previous_.index) ||
+      (is_idle && (is_stale || (is_behind && options_.expects_entries)) && outage_.pass_count == 0);
+  // An observer replaces its own silent source before it becomes stale.
+  const bool may_recover = is_idle && !is_behind && !is_current && !is_stale;
+  if (leaves_at_once || (!may_recover && clock_.get_monotonic_ns() - progress_time_ns_ >= timing_.silence_timeout_ns)) {
     connection_->throw_failure(DisconnectReason::kStale,
                                fmt::format("it does not send index {}; commit_index={} staleness_ms={}",
                                            get_next_index(), header.commit_index, header.staleness_ns / kMillisecond));
   }
 }
 
+// Any other node may lag without knowing it, so only a leader whose quorum has answered since can tell the log's end.
+void EntryStream::check_log_end(const StreamFrame& frame) {
+  if (!outage_.behind_time_ns) outage_.behind_time_ns = clock_.get_monotonic_ns();
+  const std::optional<Nanoseconds> confirmed_time_ns = connection_->get_confirmed_time_ns(frame);
+  if (confirmed_time_ns && *confirmed_time_ns >= *outage_.behind_time_ns + timing_.max_staleness_ns) {
+    restart_pass(0, 0);
+    throw IndexBeyondLog(get_next_index(), frame.header.commit_index);
+  }
+}
+
+void EntryStream::adopt_notice(StreamConnection& connection) {
+  const LeaderNotice* notice = connection.take_new_notice();
+  if (notice == nullptr) return;
+  if (notice->leader_id != 0) leader_id_ = notice->leader_id;
+  add_members(notice->membership);
+  if (options_.on_membership) options_.on_membership(notice->membership);
+}
+
 void EntryStream::mark_source_healthy() {
-  if (!is_source_healthy_) outage_ = {};
-  is_source_healthy_ = true;
-}
-
-void EntryStream::handle_failure(const StreamFailure& failure) {
-  const StreamSource source = connection_->get_source();
-  const bool was_healthy = is_source_healthy_;
-  if (was_healthy) skip_source(source.id);
-  connection_.reset();
-  if (failure.get_reason() == DisconnectReason::kNodeIsLeader && !was_healthy && source.avoids_leader) {
-    pass_.defer_leader(source);
-    return;
-  }
-  if (!outage_.start_time_ns) outage_.start_time_ns = clock_.get_monotonic_ns();
-  if (failure.get_reason() == DisconnectReason::kNotRetained) {
-    outage_.first_available_index =
-        std::min(outage_.first_available_index.value_or(kMaxIndex), failure.get_first_available_index());
-  }
-  outage_.disconnects[source.id] = failure.get_disconnect();
-  if (options_.on_disconnect) options_.on_disconnect(failure.get_disconnect());
-}
-
-void EntryStream::finish_pass() {
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  const auto disconnects = std::exchange(outage_.disconnects, {});
-  const auto first_available_index = std::exchange(outage_.first_available_index, std::nullopt);
-  restart_pass(0, 0);
-  retry_time_ns_ = now_ns + (timing_.heartbeat_interval_ns / 2 << std::min(outage_.pass_count, kMaxRetryDoublingCount));
-  ++outage_.pass_count;
-  if (count_reason(disconnects, DisconnectReason::kTimeout) > 0) {
-    silence_timeout_ns_ = std::min(2 * silence_timeout_ns_, kMaxSilenceTimeoutFactor * timing_.silence_timeout_ns);
-  }
-  // A node that is full may still retain the entry.
-  if (first_available_index && count_reason(disconnects, DisconnectReason::kTooManySubscribers) == 0) {
-    if (!options_.is_subscriber ||
-        *first_available_index != compute_restored_first_index(get_next_index(), cluster_id_)) {
-      throw IndexNotRetained(get_next_index(), *first_available_index);
-    }
-    seek_after_entry({*first_available_index - 1, previous_.term, previous_.checksum});
-    return;
-  }
-  if (!std::exchange(outage_.is_beyond_log, false)) outage_.beyond_log_time_ns.reset();
-  // A leader that is deposed or cannot commit steps down within this time.
-  if (outage_.beyond_log_time_ns && now_ns - *outage_.beyond_log_time_ns >= timing_.max_staleness_ns) {
-    throw IndexBeyondLog(get_next_index(), commit_index_);
-  }
-  if (options_.is_subscriber && outage_.pass_count >= kMinConflictPassCount &&
-      count_reason(disconnects, DisconnectReason::kCorrupt) > options_.sources.size() / 2) {
-    throw_error(
-        "no node continues the log after index {}, so the cluster was rolled back to old disks or has a corrupt entry; "
-        "reconcile the commands that were read up to that index",
-        previous_.index);
-  }
-  const bool has_timed_out =
-      outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
-  if (has_timed_out || count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size()) {
-    outage_.start_time_ns.reset();
-    throw_unavailable(disconnects);
-  }
-}
-
-// The probe is a second connection that asks for heartbeats only, so that the stream is not
-// interrupted for a source that is still unavailable.
-void EntryStream::probe_preferred_source() {
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  if (!probe_) {
-    if (now_ns < probe_time_ns_ || previous_.index < commit_index_) return;
-    probe_time_ns_ = now_ns + timing_.probe_interval_ns;
-    silence_timeout_ns_ = std::max(silence_timeout_ns_ / 2, timing_.silence_timeout_ns);
-    const StreamSource& current = connection_->get_source();
-    SourceList preferred = options_.sources;
-    std::erase_if(preferred,
-                  [&](const auto& source) { return source.rank >= current.rank || source.id == current.id; });
-    if (preferred.empty()) return;
-    probe_.emplace(network_, clock_, preferred[probe_count_++ % preferred.size()],
-                   StreamConnectionOptions{.first_index = kMaxIndex, .silence_timeout_ns = silence_timeout_ns_});
-  }
-  try {
-    const std::optional<StreamFrame> frame = probe_->read_frame(0);
-    if (!frame) return;
-    if (frame->header.staleness_ns < timing_.silence_timeout_ns) restart_pass(probe_->get_source().id, 0);
-    probe_.reset();
-  } catch (const StreamFailure&) {
-    probe_.reset();
-  }
-}
-
-std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler& handle_snapshot) {
-  restart_pass(0, 0);
-  std::map<ReplicaId, Disconnect> disconnects;
-  for (SourcePass pass(options_.sources); !pass.is_finished();) {
-    StreamConnectionOptions options = get_connection_options(StreamFrameType::kDownloadSnapshot);
-    options.silence_timeout_ns = std::max(silence_timeout_ns_, timing_.max_staleness_ns);
-    StreamConnection connection(network_, clock_, pass.take_source(), options);
-    try {
-      SnapshotDownload download(connection, get_next_index());
-      handle_snapshot(download.get_term(), download.get_info(), download);
-      seek_after_entry(download.get_info().last_id);
-      restart_pass(connection.get_source().id, 0);
-      retry_time_ns_ = 0;
-      return download.get_info();
-    } catch (const StreamFailure& failure) {
-      disconnects[connection.get_source().id] = failure.get_disconnect();
-      if (failure.get_reason() == DisconnectReason::kNodeIsLeader) {
-        pass.defer_leader(connection.get_source());
-      } else if (options_.on_disconnect) {
-        options_.on_disconnect(failure.get_disconnect());
-      }
-    }
-  }
-  if (count_reason(disconnects, DisconnectReason::kNoSnapshot) == 0) throw_unavailable(disconnects);
-  return std::nullopt;
+  progress_time_ns_ = clock_.get_monotonic_ns();
+  outage_.behind_time_ns.reset();
+  if (std::exchange(is_source_healthy_, true)) return;
+  outage_ = {};
+  silent_nodes_.remove_node(get_source_id());
+  silent_nodes_.close_connections();
+  source_rates_.discard_attempt(get_source_id());
 }
 
 }  // namespace flatlog

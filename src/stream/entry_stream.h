@@ -3,28 +3,49 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "storage/storage.h"
+#include "stream/silent_nodes.h"
+#include "stream/source_rates.h"
 #include "stream/stream_connection.h"
 #include "stream/stream_timing.h"
 
 namespace flatlog {
 
+// The cluster's log does not continue the last entry of a stream.
+class LogConflict : public Error {
+ public:
+  explicit LogConflict(Index last_index);
+};
+
 struct EntryStreamOptions {
-  SourceList sources;  // Not empty. See get_subscriber_sources.
+  // Not empty. See get_subscriber_sources. The stream adds the members that the nodes report, unless it is pinned to
+  // one source that does not avoid the leader.
+  SourceList sources;
   Index first_index = 1;
   Index last_index = kMaxIndex;
   std::size_t max_batch_bytes = 128 * kKibibyte;  // At least kMaxEntryBytes.
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
+  // How long a node must have been silent before the stream concludes without it that an entry or a snapshot is absent.
+  Nanoseconds retention_timeout_ns = 5 * kSecond;
   // The caller knows that the next entry is committed, so a source that stays without it is stale.
   bool expects_entries = false;
   // first_index is a position that an application saved, possibly from an earlier cluster. The stream throws
   // IndexBeyondLog if it is above the end of the log, and continues from a restored index to the new log's start.
-  // It throws Error if most sources have a log that does not continue the last entry.
+  // It throws LogConflict if the cluster's log does not continue the last entry.
   bool is_subscriber = false;
+  // The stream continues a node's log. It throws IndexBeyondLog and LogConflict too, and prefers IndexNotRetained,
+  // and so a snapshot, to unverifiable entries from a source that is not current.
+  bool is_fetcher = false;
+  ReplicaId local_id = 0;                                // Of the node that reads, which is never a source.
+  ConnectionOffers* offers = nullptr;                    // If set, it outlives the stream.
+  std::function<void(const Membership&)> on_membership;  // Called with the membership that a node reports.
   std::function<void(const Disconnect&)> on_disconnect;
 };
 
@@ -45,11 +66,12 @@ class EntryStream {
   EntryStream(const Config& config, Network& network, Clock& clock, EntryStreamOptions options);
 
   // Returns the next entries, or none after `timeout_ns` or once is_finished(). Throws IndexNotRetained,
-  // IndexBeyondLog and ClusterUnavailable.
+  // IndexBeyondLog, LogConflict and ClusterUnavailable. Frames that have already arrived are read even with timeout 0.
   EntryBatch read_entries(Nanoseconds timeout_ns);
 
   // Passes a snapshot at or above get_next_index() to `handle_snapshot`, and continues after it. Returns
-  // nullopt if every source that answered has none. Throws ClusterUnavailable if all failed otherwise.
+  // nullopt if every source that answered has none. Throws ClusterUnavailable if all fail otherwise
+  // for unavailable_timeout_ns.
   std::optional<SnapshotInfo> download_snapshot(const SnapshotHandler& handle_snapshot);
 
   // Continues at `index`, whose header checksum cannot be verified unless it is 1.
@@ -58,6 +80,9 @@ class EntryStream {
   void seek_after_entry(const EntryId& previous);
   // Reconnects, and tries the source `id` last.
   void skip_source(ReplicaId id) { restart_pass(0, id); }
+  // The caller knows that `index` is committed.
+  void raise_commit_index(Index index) { commit_index_ = std::max(commit_index_, index); }
+  void add_members(const Membership& membership);
 
   [[nodiscard]] bool is_finished() const { return previous_.index >= options_.last_index; }
   [[nodiscard]] Index get_next_index() const { return previous_.index + 1; }
@@ -70,48 +95,89 @@ class EntryStream {
   [[nodiscard]] ReplicaId get_source_id() const { return connection_ ? connection_->get_source().id : 0; }
   // Whether the current source has continued the stream, or is up to date and has no further entry.
   [[nodiscard]] bool has_healthy_source() const { return is_source_healthy_ && commit_index_ >= previous_.index; }
+  [[nodiscard]] bool is_source_current() const {
+    return connection_ && timing_.is_current(connection_->get_last_header().staleness_ns);
+  }
+  // Whether a current node has answered that it no longer retains the next entry.
+  [[nodiscard]] bool has_reached_current_node() const { return outage_.has_current_node; }
+  // Whether node `id` has answered that it cannot send the next entry.
+  [[nodiscard]] bool lacks_next_entry(ReplicaId id) const { return outage_.lacking_ids.contains(id); }
 
  private:
   // What went wrong since a source last served the stream.
   struct Outage {
-    std::optional<Nanoseconds> start_time_ns;  // Of the time in which no node answered.
+    std::optional<Nanoseconds> start_time_ns;
     std::size_t pass_count = 0;
+    std::set<ReplicaId> lacking_ids;
+    bool has_current_node = false;
+    std::size_t conflict_count = 0;             // Answers of current nodes that did not continue the last entry.
+    std::optional<Nanoseconds> behind_time_ns;  // When a current node had first not committed the last entry.
+    // ---- Of this pass ----
     std::optional<Index> first_available_index;
-    bool is_beyond_log = false;  // In this pass, a node with a leader had not committed the previous entry.
-    std::optional<Nanoseconds> beyond_log_time_ns;  // Since when that has happened in every pass.
     std::map<ReplicaId, Disconnect> disconnects;
   };
 
+  // entry_stream.cc
+  [[nodiscard]] bool verifies_position() const { return options_.is_subscriber || options_.is_fetcher; }
+  [[nodiscard]] bool is_pinned() const { return !options_.sources.front().avoids_leader; }
   [[nodiscard]] StreamConnectionOptions get_connection_options(StreamFrameType type) const;
-  EntryBatch read_batch(Nanoseconds timeout_ns);
+  // Returns nullopt if there is nothing to do within `timeout_ns`.
+  std::optional<EntryBatch> read_batch(Nanoseconds timeout_ns);
   EntryBatch verify_batch(const StreamFrame& frame);
-  void handle_heartbeat(const StreamHeader& header);
+  [[noreturn]] void throw_conflict(const StreamHeader& header);
+  void handle_heartbeat(const StreamFrame& frame);
+  void check_log_end(const StreamFrame& frame);
+  void adopt_notice(StreamConnection& connection);
+  void mark_source_healthy();
+
+  // entry_stream_failover.cc
+  // Returns false if no attempt is due.
+  bool start_next_attempt();
   void handle_failure(const StreamFailure& failure);
+  [[nodiscard]] bool has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const;
   void finish_pass();
   void restart_pass(ReplicaId first_id, ReplicaId last_id);
-  void mark_source_healthy();
-  void probe_preferred_source();
+  void switch_source(ReplicaId id, std::string_view cause);
+  void leave_slow_source();
+  void start_probes();
+  void poll_probes();
+  [[nodiscard]] Nanoseconds get_retry_delay_ns(std::size_t pass_count) const;
+  static std::size_t count_reason(const std::map<ReplicaId, Disconnect>& disconnects, DisconnectReason reason);
+  [[noreturn]] static void throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects);
+
+  // entry_stream_snapshot.cc
+  std::optional<SnapshotInfo> run_download_pass(const SnapshotHandler& handle_snapshot,
+                                                std::map<ReplicaId, Disconnect>& disconnects);
 
   Network& network_;
   Clock& clock_;
   StreamTiming timing_;
   ClusterId cluster_id_;
   EntryStreamOptions options_;
+  SourceList witnesses_;        // Of a pinned stream: the replicas, whose leader knows the end of the log.
+  ReplicaId leader_id_ = 0;     // As last reported, or 0.
+  ReplicaId retaining_id_ = 0;  // The node that last reported the lowest first available index.
 
   EntryId previous_;
+  Nanoseconds last_timestamp_ns_ = 0;
   Index commit_index_ = 0;
   Nanoseconds up_to_date_time_ns_ = 0;
 
-  std::optional<StreamConnection> connection_;
-  Nanoseconds progress_time_ns_ = 0;  // Of the last entries, or of the dial.
+  std::unique_ptr<StreamConnection> connection_;
+  Nanoseconds progress_time_ns_ = 0;  // When the source last served the stream, or of the dial.
   bool is_source_healthy_ = false;
+  bool is_source_stale_ = false;  // It still sends entries, but has no more, and is far behind the leader.
   SourcePass pass_;
   Nanoseconds retry_time_ns_ = 0;
   Outage outage_;
-  Nanoseconds silence_timeout_ns_;  // Doubles after a pass with a timeout, and decays while up to date.
+  SilentNodes silent_nodes_;
+  RateMeter rate_meter_;
+  SourceRates source_rates_;
+  Nanoseconds download_timeout_ns_;  // Doubles after a pass with a timeout, until a download succeeds.
 
-  std::optional<StreamConnection> probe_;
-  Nanoseconds probe_time_ns_ = 0;
+  std::list<StreamConnection> probes_;
+  Nanoseconds probe_time_ns_ = 0;  // Of the last probes, or of the dial.
+  Index probe_index_ = 0;          // The last entry at that time.
   std::size_t probe_count_ = 0;
 };
 

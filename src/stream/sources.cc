@@ -68,6 +68,13 @@ SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Members
   return sources;
 }
 
+void add_member_sources(SourceList& sources, const Membership& membership, ReplicaId excluded_id) {
+  for (const Member& member : membership.get_members()) {
+    if (member.id == excluded_id || std::ranges::count(sources, member.id, &StreamSource::id) > 0) continue;
+    sources.push_back({member.id, member.address, sources.back().rank});
+  }
+}
+
 SourcePass::SourcePass(const SourceList& sources, ReplicaId first_id, ReplicaId last_id)
     : remaining_(sources.begin(), sources.end()), last_id_(last_id) {
   std::ranges::stable_partition(remaining_, [&](const StreamSource& source) { return source.id == first_id; });
@@ -80,11 +87,30 @@ StreamSource SourcePass::take_source() {
   return source;
 }
 
+void SourcePass::remove_source(ReplicaId id) {
+  std::erase_if(remaining_, [&](const StreamSource& source) { return source.id == id; });
+}
+
 void SourcePass::defer_leader(StreamSource source) {
   if (!source.avoids_leader) return;
   source.avoids_leader = false;
   source.rank = std::numeric_limits<std::size_t>::max();
-  remaining_.insert(std::ranges::find(remaining_, last_id_, &StreamSource::id), source);
+  remove_source(source.id);
+  const auto is_later = [&](const StreamSource& other) { return other.id == last_id_ || other.is_fallback; };
+  remaining_.insert(std::ranges::find_if(remaining_, is_later), source);
+}
+
+void SourcePass::defer_fallback(StreamSource source) {
+  source.is_fallback = true;
+  remove_source(source.id);
+  remaining_.push_back(source);
+}
+
+void SourcePass::add_witness(StreamSource source) {
+  source.avoids_leader = false;
+  source.is_witness = true;
+  remove_source(source.id);
+  remaining_.push_back(source);
 }
 
 }  // namespace flatlog

@@ -16,6 +16,8 @@ struct StreamSource {
   Address address;
   std::size_t rank = 0;  // A consumer returns to a source of a lower rank when it is available again.
   bool avoids_leader = true;
+  bool is_fallback = false;  // It was not current, and no current source has served since.
+  bool is_witness = false;   // It is asked only for its commit index.
 };
 
 // In order of preference.
@@ -29,7 +31,11 @@ SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::
 // those of `config`, since a node that is behind has an old membership. Parents that would close a cycle are left out.
 SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Membership& membership);
 
-// One attempt at each source, and a later one at a source that refused because it is the leader.
+// Appends the members other than `excluded_id` that `sources` lacks, with the rank of its last source.
+void add_member_sources(SourceList& sources, const Membership& membership, ReplicaId excluded_id);
+
+// One attempt at each source, a later one at a source that refused because it is the leader, and a last one at those
+// that were not current.
 class SourcePass {
  public:
   SourcePass() = default;
@@ -39,9 +45,16 @@ class SourcePass {
   [[nodiscard]] bool is_finished() const { return remaining_.empty(); }
   // Precondition: !is_finished().
   StreamSource take_source();
+  // Makes the next source serve even if it leads. Precondition: !is_finished().
+  void accept_leader() { remaining_.front().avoids_leader = false; }
+  void add_source(const StreamSource& source) { remaining_.push_front(source); }
   void defer_leader(StreamSource source);
+  void defer_fallback(StreamSource source);
+  void add_witness(StreamSource source);
 
  private:
+  void remove_source(ReplicaId id);
+
   std::deque<StreamSource> remaining_;
   ReplicaId last_id_ = 0;
 };

@@ -72,27 +72,33 @@ StreamFailure::StreamFailure(const StreamSource& source, DisconnectReason reason
 
 StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamSource& source,
                                    const StreamConnectionOptions& options)
-    : clock_(clock),
+    : network_(network),
+      clock_(clock),
       source_(source),
       request_{.frame = make_frame_header(options.type, sizeof(StreamRequest)),
                .first_index = options.first_index,
                .last_index = options.last_index,
                .max_payload_bytes = static_cast<std::uint32_t>(options.max_payload_bytes),
                .avoids_leader = static_cast<std::uint8_t>(source.avoids_leader),
+               .includes_notices = 1,
                .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted)},
       silence_timeout_ns_(options.silence_timeout_ns),
-      input_time_ns_(clock.get_monotonic_ns()),
-      poller_(network.create_poller()),
+      dial_time_ns_(clock.get_monotonic_ns()),
+      input_time_ns_(dial_time_ns_),
       dialer_(network.create_dialer()),
       buffer_(kBufferedFrameCount * (sizeof(StreamHeader) + options.max_payload_bytes)),
       input_(Bytes(buffer_).first(0)) {
+  if (options.offers != nullptr) dialer_ = options.offers->wrap_dialer(std::move(dialer_), clock);
   dialer_->start_dial(source.address, Channel::kStream, source.id);
 }
 
 std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) {
   const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
   for (;;) {
-    if (const std::optional<StreamFrame> frame = take_frame()) return frame;
+    while (const std::optional<StreamFrame> frame = take_frame()) {
+      if (frame->get_type() != StreamFrameType::kNotice) return frame;
+      store_notice(frame->payload);
+    }
     // Read before the attempt, so that a pause of this thread is not taken for silence.
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
     const bool is_request_sent = finish_request();
@@ -107,6 +113,7 @@ std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) 
     if (is_request_sent) {
       std::array<std::uint64_t, 1> tokens{};
       poller_->wait_readable(tokens, wait_ns);
+      wait_duration_ns_ += std::min(clock_.get_monotonic_ns() - now_ns, wait_ns);
     } else {
       clock_.sleep_for(std::min(wait_ns, kDialPollIntervalNs));
     }
@@ -122,6 +129,20 @@ StreamFrame StreamConnection::wait_for_frame(StreamFrameType type) {
   }
 }
 
+// The node samples each heartbeat after it has read the request, however long the frame then takes to arrive.
+std::optional<Nanoseconds> StreamConnection::get_confirmed_time_ns(const StreamFrame& frame) const {
+  if (frame.get_heartbeat_state().is_confirmed == 0) return std::nullopt;
+  return dial_time_ns_ - frame.header.staleness_ns;
+}
+
+void StreamConnection::store_notice(Bytes payload) {
+  if (payload.size() < sizeof(StreamNotice)) throw_failure(DisconnectReason::kCorrupt, "invalid notice frame");
+  const auto notice = load_struct<StreamNotice>(payload);
+  notice_ = notice.leader_notice;
+  min_previous_term_ = notice.min_previous_term;
+  is_notice_new_ = true;
+}
+
 bool StreamConnection::finish_request() {
   if (sent_bytes_ == sizeof(StreamRequest)) return true;
   if (!connection_) {
@@ -129,6 +150,11 @@ bool StreamConnection::finish_request() {
     if (result.status == DialStatus::kPending) return false;
     if (result.status == DialStatus::kRejected) throw_failure(DisconnectReason::kRejected, result.error);
     if (result.status != DialStatus::kConnected) throw_failure(DisconnectReason::kUnreachable, result.error);
+    try {
+      poller_ = network_.create_poller();
+    } catch (const Error& error) {
+      throw_failure(DisconnectReason::kUnreachable, error.what());  // This process may have no free descriptor.
+    }
     connection_ = std::move(result.connection);
     poller_->add_connection(*connection_, 0);
     input_time_ns_ = clock_.get_monotonic_ns();
@@ -149,6 +175,7 @@ bool StreamConnection::receive_bytes() {
   input_ = Bytes(buffer_).subspan(offset, input_.size() + result.size_bytes);
   if (result.size_bytes > 0) {
     input_time_ns_ = clock_.get_monotonic_ns();
+    received_bytes_ += result.size_bytes;
     return true;
   }
   if (result.is_closed) throw_failure(DisconnectReason::kClosed, "the connection closed");
@@ -163,6 +190,7 @@ std::optional<StreamFrame> StreamConnection::take_frame() {
   input_ = input_.subspan(result.frame.size());
   const StreamFrame frame{load_struct<StreamHeader>(result.frame), result.frame.subspan(sizeof(StreamHeader))};
   if (frame.header.staleness_ns < 0) throw_failure(DisconnectReason::kCorrupt, "negative staleness_ns");
+  last_header_ = frame.header;
   if (frame.get_type() != StreamFrameType::kError) return frame;
   if (frame.payload.size() != sizeof(StreamError)) throw_failure(DisconnectReason::kCorrupt, "invalid error frame");
   const auto error = load_struct<StreamError>(frame.payload);

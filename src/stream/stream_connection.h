@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/network.h"
 #include "protocol/stream_messages.h"
+#include "stream/connection_offers.h"
 #include "stream/sources.h"
 
 namespace flatlog {
@@ -34,6 +35,10 @@ struct StreamFrame {
   Bytes payload;
 
   [[nodiscard]] StreamFrameType get_type() const { return static_cast<StreamFrameType>(header.frame.type); }
+  // Zeros for another frame, or from a node before version 0.3.
+  [[nodiscard]] HeartbeatState get_heartbeat_state() const {
+    return load_extended_struct<HeartbeatState>(get_type() == StreamFrameType::kHeartbeat ? payload : Bytes());
+  }
 };
 
 struct StreamConnectionOptions {
@@ -42,6 +47,7 @@ struct StreamConnectionOptions {
   Index last_index = kMaxIndex;
   std::size_t max_payload_bytes = kMaxEntryBytes;
   Nanoseconds silence_timeout_ns = 0;
+  ConnectionOffers* offers = nullptr;  // If set, it outlives the connection.
 };
 
 class StreamConnection {
@@ -55,7 +61,28 @@ class StreamConnection {
   // The same without a timeout. It skips heartbeats, and also throws for a frame that is not of `type`.
   StreamFrame wait_for_frame(StreamFrameType type);
 
+  // After a timeout of read_frame, returns whether input has arrived since. Does not block. Throws StreamFailure.
+  bool poll_input() { return finish_request() && receive_bytes(); }
+
   [[nodiscard]] const StreamSource& get_source() const { return source_; }
+  // The node's latest notice. A node before version 0.3 sends none.
+  [[nodiscard]] const std::optional<LeaderNotice>& get_notice() const { return notice_; }
+  [[nodiscard]] Term get_min_previous_term() const { return min_previous_term_; }
+  // Returns each notice once, and otherwise null.
+  const LeaderNotice* take_new_notice() {
+    return std::exchange(is_notice_new_, false) && notice_ ? &*notice_ : nullptr;
+  }
+  // Of the latest frame of any type. Before the first one, its staleness_ns is kNoDeadline.
+  [[nodiscard]] const StreamHeader& get_last_header() const { return last_header_; }
+  // Returns a monotonic time such that the commit_index of `frame` covers every command that was acknowledged before
+  // it. Only a leader's heartbeat has one. It precedes the dial, so a later time needs a new connection.
+  [[nodiscard]] std::optional<Nanoseconds> get_confirmed_time_ns(const StreamFrame& frame) const;
+
+  [[nodiscard]] bool has_buffered_input() const { return !input_.empty(); }
+  [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
+  // The total time for which read_frame has blocked since the request.
+  [[nodiscard]] Nanoseconds get_wait_duration_ns() const { return wait_duration_ns_; }
+  [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
 
   [[noreturn]] void throw_failure(DisconnectReason reason, std::string_view detail) const {
     throw StreamFailure(source_, reason, detail);
@@ -65,13 +92,22 @@ class StreamConnection {
   bool finish_request();
   bool receive_bytes();
   std::optional<StreamFrame> take_frame();
+  void store_notice(Bytes payload);
 
+  Network& network_;
   Clock& clock_;
   StreamSource source_;
   StreamRequest request_;
   std::size_t sent_bytes_ = 0;
   Nanoseconds silence_timeout_ns_;
+  Nanoseconds dial_time_ns_;
   Nanoseconds input_time_ns_;
+  Nanoseconds wait_duration_ns_ = 0;
+  std::uint64_t received_bytes_ = 0;
+  StreamHeader last_header_{.staleness_ns = kNoDeadline};
+  std::optional<LeaderNotice> notice_;
+  bool is_notice_new_ = false;
+  Term min_previous_term_ = 0;
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Dialer> dialer_;
   ConnectionPointer connection_;

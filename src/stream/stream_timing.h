@@ -9,11 +9,17 @@ struct StreamTiming {
   explicit StreamTiming(const Config& config)
       : heartbeat_interval_ns(config.election_timeout_ns / 4),
         silence_timeout_ns(3 * config.election_timeout_ns),
+        max_silence_timeout_ns(32 * silence_timeout_ns),
         max_staleness_ns(2 * silence_timeout_ns),
         probe_interval_ns(20 * config.election_timeout_ns) {}
 
+  // Only a current node's log is known to be the cluster's. A node that has just started is neither of these.
+  [[nodiscard]] bool is_current(Nanoseconds staleness_ns) const { return staleness_ns < silence_timeout_ns; }
+  [[nodiscard]] bool is_stale(Nanoseconds staleness_ns) const { return staleness_ns > max_staleness_ns; }
+
   Nanoseconds heartbeat_interval_ns;
   Nanoseconds silence_timeout_ns;
+  Nanoseconds max_silence_timeout_ns;  // For a node that has timed out before.
   // Above silence_timeout_ns, so that an observer replaces a silent source before its consumers leave it.
   Nanoseconds max_staleness_ns;
   Nanoseconds probe_interval_ns;  // Between attempts to return to a preferred source.

@@ -1,8 +1,11 @@
 """Chooses the node that serves a subscription, by the failover rules of docs/stream-protocol.md."""
 
+import math
 import random
 import time
-from collections import deque
+from collections import Counter, deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from .config import Config, Node
 from .errors import (
@@ -12,7 +15,11 @@ from .stream_protocol import ErrorReason
 
 _MIN_PAUSE_S = 0.012
 _MAX_PAUSE_S = 0.2
-_MAX_SILENCE_TIMEOUT_S = 10.0
+_MAX_TIMEOUT_DOUBLING_COUNT = 5
+_MAX_CONNECT_TIMEOUT_FACTOR = 8  # A dead node delays each pass by its connect timeout.
+_MIN_CONFLICT_COUNT = 3  # Corruption in transit does not recur.
+# How long a node must have been silent before the selector concludes without it that the next entry is absent.
+_RETENTION_TIMEOUT_S = 5.0
 
 
 class StreamEndedError(TransportError):
@@ -25,81 +32,160 @@ class StreamEndedError(TransportError):
 
 
 class NodeBehindError(TransportError):
-    """A node that has a leader has not committed the entry before the next one."""
+    """A current node has not committed the entry before the next one."""
 
-    def __init__(self, commit_index: int) -> None:
+    def __init__(self, commit_index: int, confirmed_time_s: float) -> None:
+        """`commit_index` covers every command that was acknowledged before `confirmed_time_s` of time.monotonic()."""
         super().__init__(f"its commit_index={commit_index} is below the requested index")
         self.commit_index = commit_index
+        self.confirmed_time_s = confirmed_time_s
+
+
+class UnverifiableEntriesError(TransportError):
+    """A node that is not current sent entries that no checksum ties to the cluster's history."""
+
+
+class Attempt(NamedTuple):
+    node: Node
+    avoids_leader: bool = True
+    is_fallback: bool = False  # The node was not current, and no current node has served since.
+
+
+@dataclass
+class _Outage:
+    """What went wrong since a node last served the subscription."""
+
+    pass_count: int = 0
+    lacking_nodes: set[Node] = field(default_factory=set)  # They answered that they cannot send the next entry.
+    conflicts: list[ChecksumError] = field(default_factory=list)  # The latest ones, of current nodes.
+    behind_time_s: float = math.inf  # Of the first NodeBehindError.
+    failures: dict[Node, Exception] = field(default_factory=dict)  # Of this pass.
 
 
 class SourceSelector:
     """Tries the nodes in passes. A pass ends when a node delivers, or when all have failed."""
 
     def __init__(self, config: Config) -> None:
-        self.silence_timeout_s = 3 * config.election_timeout_s
+        self.min_silence_timeout_s = 3 * config.election_timeout_s
         self.max_staleness_s = 6 * config.election_timeout_s
-        self._behind_time_s: float | None = None  # Since when every pass has had a NodeBehindError.
+        self.probe_interval_s = 20 * config.election_timeout_s
         self._nodes = [node for group in (config.observers, config.replicas)
                        for node in random.sample(group, len(group))]
-        self._node = self._nodes[0]
-        self._candidates = deque((node, True) for node in self._nodes)
-        self._failures: dict[Node, Exception] = {}
-        self._pause_s = _MIN_PAUSE_S
+        self.attempt = Attempt(self._nodes[0])
+        self._candidates = deque(Attempt(node) for node in self._nodes)
+        self._outage = _Outage()
+        self._timeout_counts: Counter[Node] = Counter()  # Each doubles the node's timeout.
+        self._first_timeouts_s: dict[Node, float] = {}  # Of the nodes that have been silent since.
+        self._decay_time_s = 0.0
         self._has_delivered = False
 
-    def select_node(self, next_index: int) -> tuple[Node, bool]:
-        """Returns the next node and `avoids_leader`. Raises if the pass has shown that a retry cannot help."""
+    @property
+    def silence_timeout_s(self) -> float:
+        return math.ldexp(self.min_silence_timeout_s, self._timeout_counts[self.attempt.node])
+
+    @property
+    def connect_timeout_s(self) -> float:
+        return min(self.silence_timeout_s, _MAX_CONNECT_TIMEOUT_FACTOR * self.min_silence_timeout_s)
+
+    def add_members(self, members: list[Node]) -> None:
+        known_ids = {node.id for node in self._nodes}
+        new_nodes = [node for node in members if node.id not in known_ids]
+        self._nodes += new_nodes
+        self._candidates.extendleft(Attempt(node) for node in new_nodes)
+
+    def select_node(self, next_index: int) -> Attempt:
+        """Returns the next attempt. Raises if the pass has shown that a retry cannot help."""
         if not self._candidates:
             self._finish_pass(next_index)
-        self._node, avoids_leader = self._candidates.popleft()
-        return self._node, avoids_leader
+        self.attempt = self._candidates.popleft()
+        return self.attempt
 
     def report_success(self) -> None:
-        self._has_delivered = True
-        self._behind_time_s = None
+        now_s = time.monotonic()
+        if not self._has_delivered:
+            self._outage, self._decay_time_s, self._has_delivered = _Outage(), now_s + self.probe_interval_s, True
+            self._first_timeouts_s.pop(self.attempt.node, None)
+        elif now_s >= self._decay_time_s:
+            self._decay_time_s = now_s + self.probe_interval_s
+            self._timeout_counts -= Counter(self._nodes)
+            self._first_timeouts_s.clear()
+
+    def report_conflict(self, error: ChecksumError) -> None:
+        """The selected node is current, and its log does not continue the last entry."""
+        self._outage.conflicts = [*self._outage.conflicts, error][-_MIN_CONFLICT_COUNT:]
 
     def report_failure(self, error: Exception) -> str:
         """Records the failure of the selected node, and returns its description."""
+        node = self.attempt.node
+        reason = error.reason if isinstance(error, StreamEndedError) else None
+        if isinstance(error, TransportTimeoutError):
+            self._timeout_counts[node] = min(self._timeout_counts[node] + 1, _MAX_TIMEOUT_DOUBLING_COUNT)
+            self._first_timeouts_s.setdefault(node, time.monotonic())
+        else:
+            self._first_timeouts_s.pop(node, None)
         if self._has_delivered:
             self._has_delivered = False
-            self._pause_s = _MIN_PAUSE_S
-            self._failures.clear()
-            self._candidates = deque((node, True) for node in sorted(self._nodes, key=self._node.__eq__))
-        elif isinstance(error, StreamEndedError) and error.reason is ErrorReason.NODE_IS_LEADER:
-            self._candidates.append((self._node, False))
+            self._candidates = deque(sorted(self._list_attempts(), key=lambda attempt: attempt.node == node))
+        elif reason is ErrorReason.NODE_IS_LEADER:
+            self._defer_attempt(self.attempt._replace(avoids_leader=False))
+        elif isinstance(error, UnverifiableEntriesError):
+            self._defer_attempt(self.attempt._replace(is_fallback=True))
         else:
-            self._failures[self._node] = error
-        return f"{self._node}: {error}"
+            self._outage.failures[node] = error
+            if reason is ErrorReason.NOT_RETAINED or isinstance(error, ChecksumError):
+                self._outage.lacking_nodes.add(node)
+            if isinstance(error, NodeBehindError):
+                self._outage.behind_time_s = min(self._outage.behind_time_s, time.monotonic())
+        return f"{node}: {error}"
 
     def restart_pass(self) -> None:
         """Discards a pass that an exception interrupted. The selected node comes first if it delivered, else last."""
-        candidates = deque((node, True) for node in self._nodes)
-        candidates.rotate(-self._nodes.index(self._node) - (not self._has_delivered))
-        self._candidates, self._failures, self._has_delivered = candidates, {}, False
+        candidates = deque(Attempt(node) for node in self._nodes)
+        candidates.rotate(-self._nodes.index(self.attempt.node) - (not self._has_delivered))
+        self._candidates, self._outage.failures, self._has_delivered = candidates, {}, False
+
+    def _list_attempts(self) -> list[Attempt]:
+        return [Attempt(node) for node in sorted(self._nodes, key=self._first_timeouts_s.__contains__)]
+
+    def _defer_attempt(self, attempt: Attempt) -> None:
+        self._candidates = deque(sorted([*self._candidates, attempt],
+                                        key=lambda other: (other.is_fallback, other.node in self._first_timeouts_s)))
 
     def _finish_pass(self, next_index: int) -> None:
-        errors = list(self._failures.values())
-        self._failures.clear()
-        self._candidates.extend((node, True) for node in self._nodes)
-        endings = [error for error in errors if isinstance(error, StreamEndedError)]
-        indexes = [ending.first_available_index for ending in endings if ending.reason is ErrorReason.NOT_RETAINED]
-        if indexes and all(ending.reason is not ErrorReason.TOO_MANY_SUBSCRIBERS for ending in endings):
-            raise NotRetainedError(next_index, min(indexes))
-        self._check_log_end(next_index, errors)
+        outage = self._outage
+        failures, outage.failures = outage.failures, {}
+        outage.pass_count += 1
+        self._candidates.extend(self._list_attempts())
+        errors = list(failures.values())
+        for error in errors:
+            # Any other node may lag without knowing it, so only a leader whose quorum has answered since can tell.
+            if (isinstance(error, NodeBehindError)
+                    and error.confirmed_time_s >= outage.behind_time_s + self.max_staleness_s):
+                raise BeyondLogError(next_index, error.commit_index)
         for error_type in (HandshakeError, ChecksumError):
             if errors and all(isinstance(error, error_type) for error in errors):
-                raise error_type(f"every node failed; {self._node}: {errors[-1]}")
-        if any(isinstance(error, TransportTimeoutError) for error in errors):
-            self.silence_timeout_s = min(2 * self.silence_timeout_s, _MAX_SILENCE_TIMEOUT_S)
-        time.sleep(self._pause_s)
-        self._pause_s = min(2 * self._pause_s, _MAX_PAUSE_S)
+                raise error_type(f"every node failed; {self.attempt.node}: {errors[-1]}")
+        if not any(self._may_have_next_entry(node, error) for node, error in failures.items()):
+            self._check_next_entry(next_index, errors)
+        time.sleep(min(math.ldexp(_MIN_PAUSE_S, min(outage.pass_count - 1, 5)), _MAX_PAUSE_S))
 
-    def _check_log_end(self, next_index: int, errors: list[Exception]) -> None:
-        """A leader that is deposed or cannot commit steps down within `max_staleness_s`."""
-        commit_indexes = [error.commit_index for error in errors if isinstance(error, NodeBehindError)]
-        if not commit_indexes:
-            self._behind_time_s = None
-        elif self._behind_time_s is None:
-            self._behind_time_s = time.monotonic()
-        elif time.monotonic() - self._behind_time_s >= self.max_staleness_s:
-            raise BeyondLogError(next_index, max(commit_indexes))
+    def _may_have_next_entry(self, node: Node, error: Exception) -> bool:
+        if node in self._outage.lacking_nodes:
+            return False
+        if node in self._first_timeouts_s:
+            return time.monotonic() - self._first_timeouts_s[node] < _RETENTION_TIMEOUT_S
+        return isinstance(error, StreamEndedError) and error.reason is ErrorReason.TOO_MANY_SUBSCRIBERS
+
+    def _check_next_entry(self, next_index: int, errors: list[Exception]) -> None:
+        indexes = [error.first_available_index for error in errors
+                   if isinstance(error, StreamEndedError) and error.reason is ErrorReason.NOT_RETAINED]
+        conflicts = self._outage.conflicts
+        # A log that wraps after a conflict does not turn the conflict into a gap.
+        if len(conflicts) >= (1 if indexes else _MIN_CONFLICT_COUNT):
+            if self._outage.pass_count >= _MIN_CONFLICT_COUNT:
+                raise ChecksumError(f"no node continues the log: {conflicts[-1]}")
+        elif indexes and any(isinstance(error, TransportTimeoutError) for error in errors):
+            # The indexes are as old as the timeouts, so one more pass asks only the nodes that answer.
+            self._candidates = deque(Attempt(node) for node in self._nodes if node not in self._first_timeouts_s)
+        elif indexes:
+            raise NotRetainedError(next_index, min(indexes))

@@ -10,12 +10,15 @@ from .errors import ChecksumError, ProtocolError
 
 MAX_INDEX = 2**64 - 1
 MAX_FRAME_PAYLOAD_BYTES = 131072
+LEADER_NOTICE_SIZE_BYTES = 1248
 
 _SUBSCRIBE_TYPE = 1
 _COMMAND_ENTRY_TYPE = 1
-_REQUEST = struct.Struct("<IH2xQQI?3x")
+_REQUEST = struct.Struct("<IH2xQQI??2x")
 # size_bytes, type, commit_index, staleness_ns
 _FRAME_HEADER = struct.Struct("<IH2x8xQq")
+# index and checksum of a committed entry, is_confirmed
+_HEARTBEAT = struct.Struct("<Q8xQ?7x")
 _ERROR = struct.Struct("<QB7x")
 # checksum, index, term, timestamp_ns, session_id, sequence, payload_checksum, payload_size_bytes, type
 _ENTRY_HEADER = struct.Struct("<QQQqQQI6xHB3x")
@@ -25,6 +28,7 @@ class FrameType(IntEnum):
     ENTRIES = 16
     HEARTBEAT = 17
     ERROR = 20
+    NOTICE = 22
 
 
 class ErrorReason(IntEnum):
@@ -61,9 +65,10 @@ def compute_restored_first_index(next_index: int, cluster_id: int) -> int:
     return next_index + 2**40 + xxh3_64_intdigest(next_index.to_bytes(8, "little"), cluster_id) % 2**44
 
 
-def encode_subscribe(first_index: int, last_index: int, avoids_leader: bool) -> bytes:
+def encode_subscribe(first_index: int, last_index: int, avoids_leader: bool, includes_notices: bool = False) -> bytes:
     return _REQUEST.pack(
-        _REQUEST.size, _SUBSCRIBE_TYPE, first_index, last_index, MAX_FRAME_PAYLOAD_BYTES, avoids_leader
+        _REQUEST.size, _SUBSCRIBE_TYPE, first_index, last_index, MAX_FRAME_PAYLOAD_BYTES, avoids_leader,
+        includes_notices,
     )
 
 
@@ -77,6 +82,12 @@ def decode_frame(data: bytes) -> tuple[Frame | None, bytes]:
     if len(data) < size_bytes:
         return None, data
     return Frame(frame_type, commit_index, staleness_ns, data[_FRAME_HEADER.size : size_bytes]), data[size_bytes:]
+
+
+def decode_heartbeat(payload: bytes) -> tuple[int, int, bool]:
+    """Returns the index and checksum of a committed entry, and `is_confirmed`. Zeros from a node before version 0.3."""
+    index, checksum, is_confirmed = _HEARTBEAT.unpack_from(payload.ljust(_HEARTBEAT.size, b"\0"))
+    return index, checksum, is_confirmed
 
 
 def decode_error(payload: bytes) -> tuple[ErrorReason, int]:

@@ -7,10 +7,11 @@ from typing import Self
 
 from .config import ConfigSource, resolve_config
 from .connection import CONNECTION_ERRORS, Connection, Connector
-from .errors import NotRetainedError, ProtocolError, TransportError, TransportTimeoutError
-from .protocol import Channel, check_range
-from .source_selector import NodeBehindError, SourceSelector, StreamEndedError
+from .errors import ChecksumError, NotRetainedError, ProtocolError, TransportError, TransportTimeoutError
+from .protocol import Channel, check_range, decode_members
+from .source_selector import NodeBehindError, SourceSelector, StreamEndedError, UnverifiableEntriesError
 from .stream_protocol import (
+    LEADER_NOTICE_SIZE_BYTES,
     MAX_INDEX,
     Command,
     Frame,
@@ -19,6 +20,7 @@ from .stream_protocol import (
     decode_entries,
     decode_error,
     decode_frame,
+    decode_heartbeat,
     encode_subscribe,
 )
 
@@ -27,8 +29,9 @@ class Subscription:
     """An iterator over committed commands, in log order. Not thread-safe.
 
     It verifies checksums, and resumes on another node without a gap or duplicate. Reading raises NotRetainedError
-    if the next entry has left the log, BeyondLogError if the one before it is not committed, and HandshakeError or
-    ChecksumError if every node fails in that way. Otherwise it retries; `last_error` describes the latest failure.
+    if the next entry has left the log, BeyondLogError if the one before it is not committed, ChecksumError if the
+    cluster's log does not continue that one, and HandshakeError if every node rejects it. Otherwise it retries;
+    `last_error` describes the latest failure.
     """
 
     def __init__(self, config: ConfigSource, first_index: int = 1, last_index: int = MAX_INDEX, *,
@@ -44,6 +47,9 @@ class Subscription:
         self._selector = SourceSelector(self._connector.config)
         self._connection: Connection | None = None
         self._silence_deadline_s = 0.0
+        self._request_time_s = 0.0
+        self._progress_time_s = 0.0  # When the node last served the subscription, or of the request.
+        self._stale_exit_time_s = -math.inf  # When the subscription last left a stale node that still sent entries.
         self._next_index = first_index
         self._last_index = last_index
         self._commit_index = 0  # The highest that a node has reported.
@@ -121,7 +127,7 @@ class Subscription:
 
     def _connect(self) -> None:
         try:
-            node, avoids_leader = self._selector.select_node(self._next_index)
+            attempt = self._selector.select_node(self._next_index)
         except NotRetainedError as error:
             cluster_id = self._connector.config.cluster_id
             if error.first_available_index != compute_restored_first_index(self._next_index, cluster_id):
@@ -129,8 +135,11 @@ class Subscription:
             self._next_index = error.first_available_index
             return
         try:
-            self._connection = self._connector.connect(node, time.monotonic() + self._selector.silence_timeout_s)
-            self._connection.send(encode_subscribe(self._next_index, self._last_index, avoids_leader))
+            self._connection = self._connector.connect(attempt.node,
+                                                       time.monotonic() + self._selector.connect_timeout_s)
+            self._request_time_s = self._progress_time_s = time.monotonic()
+            self._connection.send(
+                encode_subscribe(self._next_index, self._last_index, attempt.avoids_leader, includes_notices=True))
             self._silence_deadline_s = time.monotonic() + self._selector.silence_timeout_s
         except CONNECTION_ERRORS as error:
             self._handle_failure(error)
@@ -149,22 +158,56 @@ class Subscription:
         return True
 
     def _handle_frame(self, frame: Frame) -> None:
+        is_current = frame.staleness_ns < round(self._selector.min_silence_timeout_s * 1e9)
+        try:
+            if frame.type == FrameType.ENTRIES:
+                self._handle_entries(frame, is_current)
+            elif frame.type == FrameType.HEARTBEAT:
+                self._handle_heartbeat(frame, is_current)
+            elif frame.type == FrameType.NOTICE:
+                self._selector.add_members(decode_members(frame.payload[:LEADER_NOTICE_SIZE_BYTES]))
+            elif frame.type == FrameType.ERROR:
+                raise StreamEndedError(*decode_error(frame.payload))
+            else:
+                raise ProtocolError(f"unexpected frame type={frame.type}")
+        except ChecksumError as error:
+            if is_current:
+                self._selector.report_conflict(error)
+            raise
+
+    def _handle_entries(self, frame: Frame, is_current: bool) -> None:
+        selector = self._selector
+        if not (self._previous_checksum or is_current or selector.attempt.is_fallback):
+            raise UnverifiableEntriesError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
+        commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
+        # One assignment, which a signal handler cannot interrupt. The queue is empty.
+        self._commands, self._next_index, self._previous_checksum = deque(commands), next_index, checksum
         self._commit_index = max(self._commit_index, frame.commit_index)
-        if frame.type == FrameType.ENTRIES:
-            commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
-            # One assignment, which a signal handler cannot interrupt. The queue is empty.
-            self._commands, self._next_index, self._previous_checksum = deque(commands), next_index, checksum
-            if self._next_index > self._last_index:
-                self._disconnect()
-        elif frame.type == FrameType.ERROR:
-            raise StreamEndedError(*decode_error(frame.payload))
-        elif frame.type != FrameType.HEARTBEAT:
-            raise ProtocolError(f"unexpected frame type={frame.type}")
-        elif frame.staleness_ns / 1e9 > self._selector.max_staleness_s:
+        self._progress_time_s = time.monotonic()
+        selector.report_success()
+        if self._next_index > self._last_index:
+            self._disconnect()
+        elif (next_index > frame.commit_index and frame.staleness_ns / 1e9 > selector.max_staleness_s
+              and self._progress_time_s - self._stale_exit_time_s >= selector.probe_interval_s):
+            self._stale_exit_time_s = self._progress_time_s
+            raise TransportError(f"far behind the leader, staleness_ns={frame.staleness_ns}")
+
+    def _handle_heartbeat(self, frame: Frame, is_current: bool) -> None:
+        selector, previous_index, staleness_s = self._selector, self._next_index - 1, frame.staleness_ns / 1e9
+        index, checksum, is_confirmed = decode_heartbeat(frame.payload)
+        if self._previous_checksum and index == previous_index and checksum != self._previous_checksum:
+            raise ChecksumError(f"the entry at index={index} belongs to another log")
+        if staleness_s > selector.max_staleness_s:
             raise TransportError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
-        elif self._commit_index < self._next_index - 1:
-            raise NodeBehindError(frame.commit_index)
-        self._selector.report_success()
+        if not is_current:
+            return
+        self._commit_index = max(self._commit_index, frame.commit_index)
+        if frame.commit_index >= previous_index:
+            self._progress_time_s = time.monotonic()
+            selector.report_success()
+        elif (self._commit_index < previous_index
+              or time.monotonic() - self._progress_time_s >= selector.min_silence_timeout_s):
+            raise NodeBehindError(frame.commit_index, self._request_time_s - staleness_s if is_confirmed else -math.inf)
 
     def _handle_failure(self, error: Exception) -> None:
         self._disconnect()

@@ -1,11 +1,12 @@
 """The stream failover rules, against scripted nodes. A subscription tries the observer first."""
 
 import struct
+import time
 
 import pytest
 from scripted_node import load_vectors, make_config, serve_node
 
-from flatlog import BeyondLogError, ChecksumError, NotRetainedError, Subscription
+from flatlog import BeyondLogError, ChecksumError, NotRetainedError, Subscription, source_selector
 from flatlog.stream_protocol import ErrorReason
 
 ENTRIES = [bytes.fromhex(entry["hex"]) for entry in load_vectors("stream.json")["entries"]]
@@ -13,6 +14,15 @@ ENTRIES = [bytes.fromhex(entry["hex"]) for entry in load_vectors("stream.json")[
 
 def build_frame(frame_type, payload=b"", staleness_ns=0):
     return struct.pack("<IH2xQQq", 32 + len(payload), frame_type, 1, 3, staleness_ns) + payload
+
+
+def build_heartbeat(is_confirmed):
+    return build_frame(17, struct.pack("<24xQ", is_confirmed))
+
+
+def build_notice(member):
+    notice = struct.pack("<16xI4xII126sH", 1, member.id, 1, member.host.encode(), member.port)
+    return build_frame(22, notice.ljust(1256, b"\0"))
 
 
 def build_error(reason, first_available_index=0):
@@ -77,8 +87,59 @@ def test_read_returns_nothing_after_its_timeout():
 
 
 def test_index_beyond_the_log_raises():
-    with serve_node(lambda request: build_frame(17)) as node:
+    with serve_node(lambda request: build_heartbeat(is_confirmed=True)) as node:
         with Subscription(make_config(node, election_timeout_s=0.05), 5) as subscription:
             with pytest.raises(BeyondLogError) as raised:
                 next(subscription)
     assert (raised.value.index, raised.value.commit_index) == (5, 3)
+
+
+def test_node_without_a_confirmed_quorum_does_not_decide_the_end_of_the_log():
+    with serve_node(lambda request: build_heartbeat(is_confirmed=False)) as node:
+        with Subscription(make_config(node, election_timeout_s=0.05), 5) as subscription:
+            assert subscription.read_commands(timeout_s=1) == []
+
+
+def test_slow_node_is_awaited_instead_of_reporting_not_retained():
+    def answer_slowly(request):
+        time.sleep(0.4)
+        return serve_entries(request)
+
+    assert read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5), answer_slowly, 0.05) == [2, 3]
+
+
+def test_not_retained_is_reported_despite_a_node_that_stays_silent(monkeypatch):
+    monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 0.3)
+    with pytest.raises(NotRetainedError):
+        read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5), lambda request: b"", 0.05)
+
+
+def test_first_entries_come_from_a_current_node_if_there_is_one():
+    other_history = bytes(8) + ENTRIES[2][8:]  # Without a previous checksum, this one is not verified.
+    with (serve_node(lambda request: build_frame(16, other_history, staleness_ns=10**12), 2) as observer,
+          serve_node(serve_entries) as replica):
+        assert next(Subscription(make_config(replica, observers=(observer,)), 3, 3)).checksum != 0
+        assert next(Subscription(make_config(observer), 3, 3)).checksum == 0
+
+
+def test_stale_node_that_still_sends_entries_is_left():
+    stale_frame = struct.pack("<IH2xQQq", 32 + len(ENTRIES[0]), 16, 1, 1, 10**12) + ENTRIES[0]
+    answers = iter([build_error(ErrorReason.TOO_MANY_SUBSCRIBERS), build_frame(16, ENTRIES[1] + ENTRIES[2])])
+    with serve_node(lambda request: stale_frame, 2) as observer, serve_node(lambda request: next(answers)) as replica:
+        with Subscription(make_config(replica, observers=(observer,))) as subscription:
+            assert len(subscription.read_commands(timeout_s=10)) == 2
+
+
+def test_subscription_continues_on_a_member_that_it_learned_of():
+    with serve_node(serve_entries, 4) as member:
+        with serve_node(lambda request: build_notice(member) + build_frame(17, staleness_ns=10**12)) as removed_node:
+            with Subscription(make_config(removed_node)) as subscription:
+                assert len(subscription.read_commands(timeout_s=10)) == 2
+
+
+def test_checksum_of_another_log_raises_while_other_nodes_fail():
+    with (serve_node(lambda request: build_frame(17, staleness_ns=10**12), 2) as observer,
+          serve_node(serve_entries) as replica):
+        with Subscription(make_config(replica, observers=(observer,)), 2, previous_checksum=1) as subscription:
+            with pytest.raises(ChecksumError, match="index=2"):
+                subscription.read_commands(timeout_s=10)

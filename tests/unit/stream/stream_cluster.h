@@ -109,17 +109,30 @@ struct StreamNode final : FetchTarget {
         storage(clock),
         endpoint(network, {.host_id = id, .replica_id = id, .address = config.get_node(id).address}),
         view{config, id, published, ring, storage, endpoint, clock},
-        server(view),
         fetcher(view, *this),
+        server(view, fetcher.get_offers()),
         needs_fetch(config.get_node(id).is_observer) {
     endpoint.start_listening();
     auto tasks = server.get_tasks();
     tasks.emplace_back("fetcher", &fetcher);
     for (const auto& pair : tasks) {
-      fibers.push_back(std::make_unique<Fiber>(network.get_scheduler(), [task = pair.second] {
-        for (;;) task->run_step();
+      fibers.push_back(std::make_unique<Fiber>(network.get_scheduler(), [this, task = pair.second] {
+        for (;;) {
+          publish_freshness();
+          task->run_step();
+        }
       }));
     }
+  }
+
+  void publish_freshness() {
+    LogFreshness freshness = published.freshness.load();
+    freshness.committed_id = ring.get_entry_id(published.commit_index);
+    const ReplicaId leader_id = published.leader_notice.load().leader_id;
+    if (leader_id != 0 && !needs_fetch) {
+      (leader_id == view.id ? freshness.confirmed_time_ns : freshness.follower_time_ns) = view.clock.get_monotonic_ns();
+    }
+    published.freshness.store(freshness);
   }
 
   void append_entry(Bytes bytes) {
@@ -139,7 +152,7 @@ struct StreamNode final : FetchTarget {
   void set_leader(ReplicaId leader_id) { published.leader_notice.store({.term = 1, .leader_id = leader_id}); }
 
   [[nodiscard]] bool is_fetch_needed() const override { return needs_fetch; }
-  Index wait_for_next_index() override { return ring.get_last_index() + 1; }
+  EntryId wait_for_committed_id() override { return ring.get_last_id(); }
   [[nodiscard]] std::size_t get_max_submit_bytes() const override { return kMaxEntryBytes; }
 
   bool submit_entries(Term term, Bytes entries) override {
@@ -173,8 +186,8 @@ struct StreamNode final : FetchTarget {
   MemoryStorage storage;
   SimulatedEndpoint endpoint;
   ReplicaView view;
-  StreamServer server;
   Fetcher fetcher;
+  StreamServer server;
   bool needs_fetch;
   bool rejects_next_submission = false;
   bool has_unreported_rejection = false;

@@ -1,0 +1,227 @@
+// When an EntryStream changes its source, and what it concludes when no source serves it.
+#include <algorithm>
+
+#include "stream/entry_stream.h"
+#include "stream/restored_index.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxRetryDoublingCount = 4;
+constexpr std::size_t kMaxReportedDisconnectCount = 9;
+constexpr std::size_t kMinConflictPassCount = 3;  // Corruption in transit does not recur.
+constexpr std::size_t kStaleSourceProbeCount = 4;
+
+std::string describe_disconnects(const std::map<ReplicaId, Disconnect>& disconnects) {
+  std::string text;
+  std::size_t reported_count = 0;
+  for (const auto& [id, disconnect] : disconnects) {
+    if (++reported_count <= kMaxReportedDisconnectCount) text += "\n  " + disconnect.message;
+  }
+  return text;
+}
+
+}  // namespace
+
+std::size_t EntryStream::count_reason(const std::map<ReplicaId, Disconnect>& disconnects, DisconnectReason reason) {
+  return std::ranges::count_if(disconnects, [&](const auto& pair) { return pair.second.reason == reason; });
+}
+
+void EntryStream::throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects) {
+  throw ClusterUnavailable("no node can serve the stream; check that the cluster runs and matches the configuration" +
+                           describe_disconnects(disconnects));
+}
+
+Nanoseconds EntryStream::get_retry_delay_ns(std::size_t pass_count) const {
+  return timing_.heartbeat_interval_ns / 2 << std::min(pass_count, kMaxRetryDoublingCount);
+}
+
+void EntryStream::restart_pass(ReplicaId first_id, ReplicaId last_id) {
+  pass_ = SourcePass(options_.sources, first_id, last_id);
+  connection_.reset();
+  probes_.clear();
+  rate_meter_.discard_interval();
+  is_source_healthy_ = false;
+  is_source_stale_ = false;
+}
+
+bool EntryStream::start_next_attempt() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  progress_time_ns_ = now_ns;
+  probe_time_ns_ = now_ns;
+  connection_ = silent_nodes_.take_ready_connection(now_ns);
+  if (connection_) return true;
+  if (pass_.is_finished()) finish_pass();
+  if (now_ns < retry_time_ns_) return false;
+
+  const StreamSource source = pass_.take_source();
+  if (source.is_fallback && options_.is_fetcher && outage_.first_available_index) return true;
+  const auto connect = [&] {
+    StreamConnectionOptions options = get_connection_options(StreamFrameType::kSubscribe);
+    if (source.is_witness) options.first_index = options.last_index = kMaxIndex;
+    return std::make_unique<StreamConnection>(network_, clock_, source, options);
+  };
+  if (!silent_nodes_.contains_node(source.id)) {
+    connection_ = connect();
+    return true;
+  }
+  if (!silent_nodes_.has_connection(source.id)) silent_nodes_.add_connection(connect(), now_ns);
+  const Nanoseconds silence_ns = timing_.silence_timeout_ns + silent_nodes_.get_silence_ns(source.id, now_ns);
+  if (!outage_.start_time_ns) outage_.start_time_ns = now_ns;
+  outage_.disconnects[source.id] =
+      StreamFailure(source, DisconnectReason::kTimeout, fmt::format("no input for {} ms", silence_ns / kMillisecond))
+          .get_disconnect();
+  return true;
+}
+
+void EntryStream::handle_failure(const StreamFailure& failure) {
+  using enum DisconnectReason;
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const DisconnectReason reason = failure.get_reason();
+  std::unique_ptr<StreamConnection> connection = std::move(connection_);
+  const StreamSource source = connection->get_source();
+  const bool was_healthy = std::exchange(is_source_healthy_, false);
+  adopt_notice(*connection);
+  if (was_healthy) skip_source(source.id);
+  if (reason == kNotRetained && timing_.is_current(connection->get_last_header().staleness_ns)) {
+    outage_.has_current_node = true;
+    if (previous_.term != 0 && previous_.term < connection->get_min_previous_term()) ++outage_.conflict_count;
+  }
+  if (reason == kTimeout) {
+    silent_nodes_.add_connection(std::move(connection), now_ns);
+  } else {
+    silent_nodes_.remove_node(source.id);
+  }
+  if (reason == kNodeIsLeader) {
+    leader_id_ = source.id;
+    source_rates_.discard_attempt(source.id);
+    if (!was_healthy && source.avoids_leader) return pass_.defer_leader(source);
+  }
+  if (reason == kStale && outage_.behind_time_ns && !source.is_witness) {
+    for (const StreamSource& witness : witnesses_) {
+      if (witness.id != source.id) pass_.add_witness(witness);
+    }
+  }
+  if (!outage_.start_time_ns) outage_.start_time_ns = now_ns;
+  if (source.is_witness) return;
+  if (reason == kNotRetained || reason == kUnreadable || reason == kStale || reason == kCorrupt) {
+    outage_.lacking_ids.insert(source.id);
+  }
+  if (reason == kNotRetained &&
+      failure.get_first_available_index() < outage_.first_available_index.value_or(kMaxIndex)) {
+    outage_.first_available_index = failure.get_first_available_index();
+    retaining_id_ = source.id;
+  }
+  outage_.disconnects[source.id] = failure.get_disconnect();
+  if (options_.on_disconnect) options_.on_disconnect(failure.get_disconnect());
+}
+
+// A node that is full or slow may still have the next entry.
+bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  return std::ranges::any_of(disconnects, [&](const auto& pair) {
+    const auto& [id, disconnect] = pair;
+    if (lacks_next_entry(id)) return false;
+    if (disconnect.reason == DisconnectReason::kClosed) return outage_.pass_count < kMinConflictPassCount;
+    return disconnect.reason == DisconnectReason::kTooManySubscribers ||
+           (disconnect.reason == DisconnectReason::kTimeout &&
+            silent_nodes_.get_silence_ns(id, now_ns) < options_.retention_timeout_ns);
+  });
+}
+
+void EntryStream::finish_pass() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  auto disconnects = std::exchange(outage_.disconnects, {});
+  const auto first_available_index = std::exchange(outage_.first_available_index, std::nullopt);
+  restart_pass(0, 0);
+  retry_time_ns_ = now_ns + get_retry_delay_ns(outage_.pass_count++);
+  const bool is_decided = !has_undecided_source(disconnects);
+  // A log that wraps after a conflict does not turn the conflict into a gap.
+  const bool has_conflict =
+      verifies_position() && (outage_.conflict_count >= (first_available_index ? 1 : kMinConflictPassCount) ||
+                              count_reason(disconnects, DisconnectReason::kCorrupt) > options_.sources.size() / 2);
+  if (is_decided && has_conflict && outage_.pass_count >= kMinConflictPassCount) throw LogConflict(previous_.index);
+  if (is_decided && !has_conflict && first_available_index) {
+    if (options_.is_subscriber &&
+        *first_available_index == compute_restored_first_index(get_next_index(), cluster_id_)) {
+      return seek_after_entry({*first_available_index - 1, previous_.term, previous_.checksum});
+    }
+    std::erase_if(disconnects, [&](const auto& pair) { return lacks_next_entry(pair.first); });
+    throw IndexNotRetained(
+        get_next_index(), *first_available_index,
+        disconnects.empty() ? ""
+                            : ". These nodes did not answer, and may retain it:" + describe_disconnects(disconnects));
+  }
+  const bool has_timed_out =
+      outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
+  if (has_timed_out || count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size()) {
+    outage_.start_time_ns.reset();
+    throw_unavailable(disconnects);
+  }
+}
+
+void EntryStream::switch_source(ReplicaId id, std::string_view cause) {
+  const StreamFailure failure(connection_->get_source(), DisconnectReason::kStale, cause);
+  restart_pass(id, get_source_id());
+  if (id == leader_id_) pass_.accept_leader();
+  if (options_.on_disconnect) options_.on_disconnect(failure.get_disconnect());
+}
+
+void EntryStream::leave_slow_source() {
+  if (previous_.index >= commit_index_ && !connection_->has_buffered_input()) return rate_meter_.discard_interval();
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  // A subscriber that gains on the log stays, so that its replay does not move to the replicas' disks.
+  const std::optional<double> bytes_per_s =
+      rate_meter_.find_slow_rate(*connection_, options_.expects_entries ? 0 : last_timestamp_ns_, now_ns);
+  if (!bytes_per_s) return;
+  const ReplicaId id = source_rates_.select_source(options_.sources, leader_id_, get_source_id(), *bytes_per_s, now_ns);
+  if (id != get_source_id()) switch_source(id, fmt::format("it sends only {:.0f} bytes/s", *bytes_per_s));
+}
+
+// A probe is a second connection that asks for heartbeats only, so that the stream is not interrupted for a source that
+// is no better. Any current source is better than a stale one; otherwise only a preferred one is.
+void EntryStream::start_probes() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  if (now_ns - probe_time_ns_ < (is_source_stale_ ? timing_.silence_timeout_ns : timing_.probe_interval_ns)) return;
+  silent_nodes_.remove_all_nodes();
+  if (!is_source_stale_ && previous_.index < commit_index_) return;
+  probe_time_ns_ = now_ns;
+  probe_index_ = previous_.index;
+  const StreamSource& current = connection_->get_source();
+  SourceList candidates = options_.sources;
+  std::erase_if(candidates, [&](const StreamSource& source) {
+    return source.id == current.id ||
+           (!is_source_stale_ && (source.rank >= current.rank || source_rates_.is_slow(source.id, now_ns)));
+  });
+  const std::size_t count = std::min(candidates.size(), is_source_stale_ ? kStaleSourceProbeCount : 1);
+  for (std::size_t number = 0; number < count; ++number) {
+    StreamSource source = candidates[probe_count_++ % candidates.size()];
+    source.avoids_leader = !is_source_stale_;
+    probes_.emplace_back(
+        network_, clock_, source,
+        StreamConnectionOptions{.first_index = kMaxIndex, .silence_timeout_ns = 2 * timing_.max_staleness_ns});
+  }
+}
+
+void EntryStream::poll_probes() {
+  start_probes();
+  ReplicaId better_id = 0;
+  probes_.remove_if([&](StreamConnection& probe) {
+    try {
+      const std::optional<StreamFrame> frame = probe.read_frame(0);
+      adopt_notice(probe);
+      if (frame && timing_.is_current(frame->header.staleness_ns) && frame->header.commit_index >= probe_index_ &&
+          (better_id == 0 || better_id == leader_id_)) {
+        better_id = probe.get_source().id;
+      }
+      return frame.has_value();
+    } catch (const StreamFailure&) {
+      return true;
+    }
+  });
+  if (better_id == 0) return;
+  if (is_source_stale_) return switch_source(better_id, fmt::format("it is behind node {}", better_id));
+  restart_pass(better_id, 0);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,148 @@
+// The snapshot download of an EntryStream.
+#include <algorithm>
+
+#include "stream/entry_stream.h"
+#include "stream/snapshot_download.h"
+
+namespace flatlog {
+namespace {
+
+// Abandons a download that is slow, and would take far longer to finish than it has taken.
+class MonitoredDownload final : public SnapshotInput {
+ public:
+  MonitoredDownload(SnapshotDownload& download, StreamConnection& connection, const Clock& clock, RateMeter meter)
+      : download_(download),
+        connection_(connection),
+        clock_(clock),
+        meter_(meter),
+        start_time_ns_(clock.get_monotonic_ns()),
+        remaining_bytes_(download.get_info().size_bytes) {}
+
+  void read_bytes(MutableBytes bytes) override {
+    do {
+      const MutableBytes chunk = bytes.first(std::min(bytes.size(), kChunkSizeBytes));
+      download_.read_bytes(chunk);
+      remaining_bytes_ -= chunk.size();
+      bytes = bytes.subspan(chunk.size());
+      check_rate();
+    } while (!bytes.empty());
+  }
+
+  // 0 unless it abandoned the download.
+  [[nodiscard]] double get_slow_bytes_per_s() const { return slow_bytes_per_s_; }
+
+ private:
+  static constexpr std::size_t kChunkSizeBytes = 128 * kKibibyte;
+  static constexpr double kMinRemainingTimeFactor = 8;
+
+  void check_rate() {
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    const std::optional<double> bytes_per_s = meter_.find_slow_rate(connection_, 0, now_ns);
+    const double elapsed_s = static_cast<double>(now_ns - start_time_ns_) / kSecond;
+    if (!bytes_per_s || static_cast<double>(remaining_bytes_) < kMinRemainingTimeFactor * elapsed_s * *bytes_per_s) {
+      return;
+    }
+    slow_bytes_per_s_ = *bytes_per_s;
+    connection_.throw_failure(DisconnectReason::kStale, fmt::format("it sends only {:.0f} bytes/s", *bytes_per_s));
+  }
+
+  SnapshotDownload& download_;
+  StreamConnection& connection_;
+  const Clock& clock_;
+  RateMeter meter_;
+  Nanoseconds start_time_ns_;
+  std::uint64_t remaining_bytes_;
+  double slow_bytes_per_s_ = 0;
+};
+
+// If this many sources are slow, the consumer's own link is the likely limit.
+constexpr std::size_t kMaxAbandonedDownloadCount = 3;
+
+}  // namespace
+
+std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler& handle_snapshot) {
+  using enum DisconnectReason;
+  restart_pass(0, 0);
+  silent_nodes_.close_connections();
+  const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
+  std::optional<Nanoseconds> failure_time_ns;  // A download that fails may have taken any time.
+  for (std::size_t pass_count = 0;; ++pass_count) {
+    std::map<ReplicaId, Disconnect> disconnects;
+    const std::size_t source_count = options_.sources.size();
+    if (const std::optional<SnapshotInfo> info = run_download_pass(handle_snapshot, disconnects)) return info;
+    if (options_.sources.size() > source_count) continue;
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    if (!failure_time_ns) failure_time_ns = now_ns;
+    bool is_decided = count_reason(disconnects, kTooManySubscribers) + count_reason(disconnects, kClosed) == 0;
+    if (count_reason(disconnects, kTimeout) > 0) {
+      download_timeout_ns_ = std::min(2 * download_timeout_ns_, timing_.max_silence_timeout_ns / 2);
+      is_decided &= now_ns - start_time_ns + download_timeout_ns_ > options_.retention_timeout_ns;
+    }
+    if (is_decided && count_reason(disconnects, kNoSnapshot) > 0) return std::nullopt;
+    if (now_ns - *failure_time_ns >= options_.unavailable_timeout_ns ||
+        count_reason(disconnects, kRejected) == options_.sources.size()) {
+      throw_unavailable(disconnects);
+    }
+    clock_.sleep_for(get_retry_delay_ns(pass_count));
+  }
+}
+
+std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler& handle_snapshot,
+                                                           std::map<ReplicaId, Disconnect>& disconnects) {
+  SourceList sources = options_.sources;
+  std::ranges::stable_partition(sources, [&](const auto& source) { return !silent_nodes_.contains_node(source.id); });
+  SourcePass pass(sources);
+  std::multimap<double, StreamSource, std::greater<>> slow_sources;  // By bytes per second.
+  std::size_t abandoned_count = 0;
+  std::optional<Index> current_commit_index;  // The highest of the current nodes.
+  while (!pass.is_finished() || !slow_sources.empty()) {
+    const bool is_monitored = !pass.is_finished() && !is_pinned() && abandoned_count < kMaxAbandonedDownloadCount;
+    const StreamSource source =
+        is_monitored || slow_sources.empty() ? pass.take_source() : slow_sources.extract(slow_sources.begin()).mapped();
+    StreamConnectionOptions options = get_connection_options(StreamFrameType::kDownloadSnapshot);
+    options.silence_timeout_ns = download_timeout_ns_;
+    StreamConnection connection(network_, clock_, source, options);
+    std::optional<SnapshotDownload> download;
+    std::optional<MonitoredDownload> monitored;
+    try {
+      const SnapshotInfo info = download.emplace(connection, get_next_index()).get_info();
+      adopt_notice(connection);
+      // No checksum ties a snapshot to the cluster's history, and a node that is not current may have another one.
+      if (!timing_.is_current(connection.get_last_header().staleness_ns) && !is_pinned()) {
+        if (!source.is_fallback) {
+          pass.defer_fallback(source);
+          continue;
+        }
+        if (info.last_id.index > current_commit_index.value_or(kMaxIndex)) {
+          connection.throw_failure(DisconnectReason::kStale,
+                                   fmt::format("its snapshot at index {} is beyond the log", info.last_id.index));
+        }
+      }
+      SnapshotInput* content = &*download;
+      if (is_monitored) content = &monitored.emplace(*download, connection, clock_, rate_meter_);
+      handle_snapshot(download->get_term(), info, *content);
+      seek_after_entry(info.last_id);
+      restart_pass(source.id, 0);
+      download_timeout_ns_ = timing_.max_staleness_ns;
+      return info;
+    } catch (const StreamFailure& failure) {
+      adopt_notice(connection);
+      if (const StreamHeader& header = connection.get_last_header(); timing_.is_current(header.staleness_ns)) {
+        current_commit_index = std::max(current_commit_index.value_or(0), header.commit_index);
+      }
+      if (monitored && monitored->get_slow_bytes_per_s() > 0) {
+        slow_sources.emplace(monitored->get_slow_bytes_per_s(), source);
+        ++abandoned_count;
+      }
+      disconnects[source.id] = failure.get_disconnect();
+      if (failure.get_reason() == DisconnectReason::kNodeIsLeader) {
+        pass.defer_leader(source);
+      } else if (options_.on_disconnect) {
+        options_.on_disconnect(failure.get_disconnect());
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,40 @@
+#include "stream/silent_nodes.h"
+
+#include <algorithm>
+
+namespace flatlog {
+
+void SilentNodes::add_connection(std::unique_ptr<StreamConnection> connection, Nanoseconds now_ns) {
+  Node& node = nodes_.try_emplace(connection->get_source().id, Node{.first_timeout_ns = now_ns}).first->second;
+  node.attempt_time_ns = now_ns;
+  node.connection = std::move(connection);
+}
+
+std::unique_ptr<StreamConnection> SilentNodes::take_ready_connection(Nanoseconds now_ns) {
+  for (auto next = nodes_.begin(); next != nodes_.end();) {
+    const auto current = next++;
+    Node& node = current->second;
+    if (!node.connection) continue;
+    const Nanoseconds age_ns = now_ns - node.attempt_time_ns;
+    try {
+      if (node.connection->poll_input()) return std::move(node.connection);
+      // A new dial ends TCP's backoff, so the first ones are short. A new request would only add to a slow disk's load.
+      const Nanoseconds dial_timeout_ns =
+          std::max(2 * (node.attempt_time_ns - node.first_timeout_ns), timing_.max_staleness_ns);
+      if (age_ns >= timing_.max_silence_timeout_ns || (age_ns >= dial_timeout_ns && !node.connection->is_connected())) {
+        node.connection.reset();
+      }
+    } catch (const StreamFailure&) {
+      node.connection.reset();
+      // A prompt failure is an answer, which the next pass reports. A late one may be the handshake's timeout.
+      if (age_ns < timing_.silence_timeout_ns) nodes_.erase(current);
+    }
+  }
+  return nullptr;
+}
+
+void SilentNodes::close_connections() {
+  for (auto& [id, node] : nodes_) node.connection.reset();
+}
+
+}  // namespace flatlog

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "stream/stream_connection.h"
+#include "stream/stream_timing.h"
+
+namespace flatlog {
+
+// The nodes whose last attempt timed out. Their connections stay open in the background, so that a slow or distant node
+// can still answer, and a dead one delays no later pass.
+class SilentNodes {
+ public:
+  explicit SilentNodes(const StreamTiming& timing) : timing_(timing) {}
+
+  // `connection` has timed out, or is a new attempt at a silent node.
+  void add_connection(std::unique_ptr<StreamConnection> connection, Nanoseconds now_ns);
+  // Returns a connection that has received input, or null. Closes those that failed or expired. Does not block.
+  std::unique_ptr<StreamConnection> take_ready_connection(Nanoseconds now_ns);
+  // For a stream whose next index has changed.
+  void close_connections();
+  void remove_node(ReplicaId id) { nodes_.erase(id); }
+  void remove_all_nodes() { nodes_.clear(); }
+
+  [[nodiscard]] bool contains_node(ReplicaId id) const { return nodes_.contains(id); }
+  // Precondition: contains_node(id).
+  [[nodiscard]] bool has_connection(ReplicaId id) const { return nodes_.at(id).connection != nullptr; }
+  // Returns the time since the first timeout of node `id`, or 0 if it is not silent.
+  [[nodiscard]] Nanoseconds get_silence_ns(ReplicaId id, Nanoseconds now_ns) const {
+    return contains_node(id) ? now_ns - nodes_.at(id).first_timeout_ns : 0;
+  }
+
+ private:
+  struct Node {
+    Nanoseconds first_timeout_ns = 0;
+    Nanoseconds attempt_time_ns = 0;  // When `connection` was added.
+    std::unique_ptr<StreamConnection> connection;
+  };
+
+  StreamTiming timing_;
+  std::map<ReplicaId, Node> nodes_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,61 @@
+// Finds a source that answers, but more slowly than another one could.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "stream/stream_connection.h"
+#include "stream/stream_timing.h"
+
+namespace flatlog {
+
+// Measures one connection over successive intervals in which the consumer has a backlog.
+class RateMeter {
+ public:
+  explicit RateMeter(const Config& config)
+      : interval_ns_(StreamTiming(config).max_staleness_ns),
+        min_bytes_per_s_(static_cast<double>(config.catch_up_bytes_per_s) / 2) {}
+
+  // Call it when the connection changes, and whenever there is no backlog.
+  void discard_interval() { start_.reset(); }
+  // Returns the bytes per second of an interval that ends now, if it was slow: the consumer mostly waited for input,
+  // got less than half of catch_up_bytes_per_s, and `log_time_ns` advanced at less than twice the real time.
+  std::optional<double> find_slow_rate(const StreamConnection& connection, Nanoseconds log_time_ns, Nanoseconds now_ns);
+
+ private:
+  struct Sample {
+    Nanoseconds time_ns = 0;
+    Nanoseconds log_time_ns = 0;
+    Nanoseconds wait_duration_ns = 0;
+    std::uint64_t received_bytes = 0;
+  };
+
+  Nanoseconds interval_ns_;
+  double min_bytes_per_s_;
+  std::optional<Sample> start_;
+};
+
+// The recent rates of the sources that were slow.
+class SourceRates {
+ public:
+  explicit SourceRates(const StreamTiming& timing) : lifetime_ns_(10 * timing.probe_interval_ns) {}
+
+  // Records the slow rate of `current_id`, and returns the source to use: one without a recent rate, or else the first
+  // that has at least half of the highest. `leader_id` comes last in both.
+  ReplicaId select_source(SourceList sources, ReplicaId leader_id, ReplicaId current_id, double bytes_per_s,
+                          Nanoseconds now_ns);
+  // The source `id` is alive, so it may be selected again unless it turns out to be slow.
+  void discard_attempt(ReplicaId id);
+  [[nodiscard]] bool is_slow(ReplicaId id, Nanoseconds now_ns) const;
+
+ private:
+  struct Rate {
+    double bytes_per_s = 0;  // 0 from its selection until it is measured, so that a dead node is not selected again.
+    Nanoseconds time_ns = 0;
+  };
+
+  Nanoseconds lifetime_ns_;
+  std::map<ReplicaId, Rate> rates_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,181 @@
+// Whether replicas tell consumers the truth about their logs, and what a node does that must fetch.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+#include "stream/entry_stream.h"
+
+namespace flatlog {
+namespace {
+
+using ::testing::HasSubstr;
+
+class StreamScenario : public Scenario {
+ protected:
+  static constexpr HostId kConsumerHostId = 9000;
+
+  // One id pins the stream.
+  EntryStream open_stream(const ReplicaIds& ids, Index first_index) {
+    if (!endpoint_) {
+      clock_ = std::make_unique<SimulatedClock>(get_cluster().get_scheduler());
+      endpoint_ = std::make_unique<SimulatedEndpoint>(get_network(), EndpointOptions{.host_id = kConsumerHostId});
+    }
+    const Config& config = get_cluster().get_config();
+    SourceList sources;
+    for (const ReplicaId id : ids) sources.push_back({id, config.get_node(id).address, 0, ids.size() > 1});
+    return {config, *endpoint_, *clock_, {.sources = sources, .first_index = first_index, .is_subscriber = true}};
+  }
+
+  // Returns whether the stream reaches the commit index of replica 1 within `timeout_ns`.
+  bool read_to_end(EntryStream& stream, Nanoseconds timeout_ns) {
+    advance_time(50 * kMillisecond);
+    const Index commit_index = get_status(1).commit_index;
+    const Nanoseconds deadline_ns = get_now_ns() + timeout_ns;
+    while (stream.get_next_index() <= commit_index && get_now_ns() < deadline_ns) stream.read_entries(kMillisecond);
+    return stream.get_next_index() > commit_index;
+  }
+
+  // Leaves replica 1 and the observers powered off with ten commands that replicas 2 and 3 have lost.
+  void lose_commands(std::size_t observer_count) {
+    start_cluster({.replica_count = 3, .observer_count = observer_count});
+    converge_cluster();
+    const std::array images{get_node(2).get_disk().copy_image(), get_node(3).get_disk().copy_image()};
+    commit_commands(10);
+    converge_cluster();
+    for (ReplicaId id = 1; id <= 3 + observer_count; ++id) power_off_nodes({id});
+    get_history().exceed_fault_bound();
+    reboot_with_disk(2, images[0]);
+    reboot_with_disk(3, images[1]);
+    advance_time(kSecond);
+    allow_bare_majority({2, 3});
+    wait_for_leader();
+  }
+
+  // These are no commands, which the History would compare with the lost ones.
+  void commit_checkpoints(std::size_t count) {
+    for (std::size_t number = 0; number < count; ++number) {
+      send_request(wait_for_leader(), RequestType::kCheckpoint, view_bytes(CheckpointRequest{}));
+    }
+  }
+
+  void expect_conflict_exit(ReplicaId id) {
+    start_nodes({id});
+    get_node(id).allow_error_exit();
+    wait_until("the node exits", [&] { return !get_node(id).is_running(); });
+    EXPECT_THAT(get_node(id).get_last_error(), HasSubstr("the cluster's log conflicts with this"));
+  }
+
+  // More than a follower may lack and still be sent entries.
+  void commit_beyond_fetch_distance() { commit_commands(get_cluster().get_config().ring_size_bytes / 8 / 512, 512); }
+
+ private:
+  std::unique_ptr<SimulatedClock> clock_;
+  std::unique_ptr<SimulatedEndpoint> endpoint_;
+};
+
+TEST_F(StreamScenario, ReplicaWithLostEntriesStopsInsteadOfFetching) {
+  lose_commands(0);
+  commit_checkpoints(get_cluster().get_config().ring_size_bytes / 8 / sizeof(EntryHeader));
+  ASSERT_EQ(get_status(2).first_retained_index, 1);
+  expect_conflict_exit(1);
+}
+
+TEST_F(StreamScenario, ReplicaWithLostEntriesStopsInsteadOfInstallingASnapshot) {
+  lose_commands(0);
+  while (std::min(get_status(2).first_retained_index, get_status(3).first_retained_index) < 100)
+    commit_checkpoints(100);
+  expect_conflict_exit(1);
+}
+
+TEST_F(StreamScenario, ObserverWithALongerHistoryStops) {
+  lose_commands(1);
+  expect_conflict_exit(4);
+}
+
+TEST_F(StreamScenario, ObserverWithAnotherHistoryFeedsNoConsumerAndStops) {
+  lose_commands(1);
+  const Index first_index = get_status(2).commit_index + 1;
+  commit_checkpoints(30);
+  set_partition({4});
+  start_nodes({4});
+  advance_time(200 * kMillisecond);
+  ASSERT_GE(get_status(4).commit_index, first_index);
+  EntryStream stream = open_stream({4, 2, 3}, first_index);
+  EXPECT_FALSE(stream.read_entries(kSecond).entries.empty());
+  EXPECT_NE(stream.get_source_id(), 4);
+  crash_nodes({4});
+  heal_network();
+  expect_conflict_exit(4);
+}
+
+TEST_F(StreamScenario, DelayedFollowerDoesNotMakeACommittedPositionBeyondTheLog) {
+  start_cluster({.replica_count = 3});
+  converge_cluster();
+  // Replica 3 hears only a repetition of an old heartbeat.
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 1 && frame.destination == 3; });
+  advance_time(20 * kMillisecond);
+  const std::vector<PeerFrame> old_frames = get_dropped_frames();
+  const Fiber repeater(get_cluster().get_scheduler(), [&] {
+    for (;;) {
+      deliver_frames(old_frames);
+      advance_time(10 * kMillisecond);
+    }
+  });
+  commit_commands(3);
+  advance_time(50 * kMillisecond);
+  EntryStream stream = open_stream({3}, get_status(1).commit_index + 1);
+  EXPECT_NO_THROW(stream.read_entries(3 * kSecond));
+  EXPECT_EQ(get_status(3).leader_id, 1);
+}
+
+TEST_F(StreamScenario, LeaderProvesThatAPositionIsBeyondTheLog) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  for (const ReplicaIds& ids : {ReplicaIds{4, 1, 2, 3}, ReplicaIds{1}, ReplicaIds{3}, ReplicaIds{4}}) {
+    EntryStream stream = open_stream(ids, 1000);
+    EXPECT_THROW(stream.read_entries(2 * kSecond), IndexBeyondLog);
+  }
+}
+
+TEST_F(StreamScenario, ConsumerLeavesAFollowerWhoseLogHasStopped) {
+  start_cluster({.replica_count = 3});
+  EntryStream stream = open_stream({3, 2}, 1);
+  stall_disks({3}, 100 * kSecond);
+  while (get_status(3).commit_index + 1 >= get_status(1).commit_index) {
+    commit_commands(1, 512);
+    ASSERT_TRUE(read_to_end(stream, kSecond));
+  }
+  EXPECT_EQ(stream.get_source_id(), 2);
+}
+
+TEST_F(StreamScenario, FollowerThatCannotDialTheLeaderGetsASnapshotAndEntries) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({3});
+  while (get_status(1).first_retained_index < 100) commit_commands(10, 512);
+  get_cluster().get_config().nodes[0].address = make_address("absent", 1);
+  get_cluster().get_config().nodes[1].address = make_address("absent", 2);
+  start_nodes({3});
+  converge_cluster();
+  EXPECT_GT(get_status(3).first_retained_index, 1);
+}
+
+TEST_F(StreamScenario, FollowerFetchesFromALeaderWhoseAdditionItMissed) {
+  start_cluster({.replica_count = 3, .spare_count = 1});
+  crash_nodes({3});
+  start_nodes({4});
+  ASSERT_TRUE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+  wait_until("replica 4 is verified", [&] { return get_status(4).recovery_state == RecoveryState::kVerified; });
+  ASSERT_TRUE(send_member_request(1, RequestType::kPromoteLearner, 4).is_ok());
+  commit_beyond_fetch_distance();
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 4).is_ok());
+  wait_for_leader(1);
+  for (const HostId id : {1, 2}) get_network().block_link(id, 3);
+  std::vector<NodeConfig>& nodes = get_cluster().get_config().nodes;
+  const NodeConfig added_node = nodes.back();
+  nodes.pop_back();
+  start_nodes({3});
+  nodes.push_back(added_node);
+  converge_cluster();
+  EXPECT_TRUE(get_status(3).membership.has_voter(4));
+}
+
+}  // namespace
+}  // namespace flatlog

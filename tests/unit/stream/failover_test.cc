@@ -1,0 +1,189 @@
+// When a stream changes its source, and what it concludes from nodes that are slow, silent or stale.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "stream_cluster.h"
+
+namespace flatlog {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::ThrowsMessage;
+
+class FailoverTest : public ::testing::Test, public StreamCluster {
+ protected:
+  // Returns whether the stream has read all entries within `timeout_ns`.
+  bool read_to_end(EntryStream& stream, Nanoseconds timeout_ns) {
+    const Nanoseconds deadline_ns = clock.get_monotonic_ns() + timeout_ns;
+    while (stream.get_next_index() < ids.size() && clock.get_monotonic_ns() < deadline_ns) {
+      stream.read_entries(kMillisecond);
+    }
+    return stream.get_next_index() == ids.size();
+  }
+
+  bool wait_for_catch_up(ReplicaId id, Nanoseconds timeout_ns) {
+    return scheduler.wait_until([&] { return nodes[id]->ring.get_last_id() == ids.back(); }, timeout_ns);
+  }
+
+  void recycle_entries(ReplicaId id, Index first_retained_index) {
+    nodes[id]->storage.statistics.first_retained_index = first_retained_index;
+  }
+
+  static bool download_snapshot(EntryStream& stream) {
+    const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
+      ByteVector content(info.size_bytes);
+      input.read_bytes(content);
+    };
+    return stream.download_snapshot(read_content).has_value();
+  }
+};
+
+TEST_F(FailoverTest, SlowNodeThatRetainsTheEntryServesIt) {
+  commit_entries(1000);
+  recycle_entries(2, 500);
+  nodes[3]->storage.read_latency_ns = 2 * kSecond;
+  EntryStream stream = open_stream({2, 3});
+  EXPECT_FALSE(stream.read_entries(10 * kSecond).entries.empty());
+}
+
+TEST_F(FailoverTest, NotRetainedNamesTheSilentNodeAfterWaitingForIt) {
+  commit_entries(1000);
+  recycle_entries(2, 500);
+  network.get_conditions().handshake_timeout_ns = 5 * kSecond;
+  network.block_link(3, kClientHostId);
+  EntryStream stream = open_stream({2, 3});
+  EXPECT_THAT(stream.read_entries(4 * kSecond).entries, IsEmpty());
+  recycle_entries(2, 600);
+  EXPECT_THAT(
+      [&] { stream.read_entries(2 * kSecond); },
+      ThrowsMessage<IndexNotRetained>(AllOf(HasSubstr("index is 600"), HasSubstr("node 3 at node:3: timeout"))));
+
+  // The silent node does not delay the next answer, which would be out of date by then.
+  recycle_entries(2, 700);
+  stream.seek_to_index(600);
+  EXPECT_THAT([&] { stream.read_entries(20 * kMillisecond); },
+              ThrowsMessage<IndexNotRetained>(HasSubstr("index is 700")));
+}
+
+TEST_F(FailoverTest, DeadNodeDoesNotDelayTheEndOfALongOutage) {
+  network.get_conditions().handshake_timeout_ns = 20 * kSecond;
+  network.block_link(3, kClientHostId);
+  nodes.erase(2);
+  EntryStream stream = open_stream({3, 2}, {.unavailable_timeout_ns = kNoDeadline});
+  stream.read_entries(60 * kSecond);
+  start_node(2).set_leader(1);
+  commit_entries(3);
+  EXPECT_TRUE(read_to_end(stream, 300 * kMillisecond));
+}
+
+TEST_F(FailoverTest, ConflictIsReportedWhileMostNodesAreDown) {
+  commit_entries(10);
+  add_observers({{2}, {2}, {2}});
+  for (const ReplicaId id : {3, 4, 5, 6}) nodes.erase(id);
+  for (const Index index : {5, 10}) {
+    EntryStream stream = open_stream({4, 5, 6, 1, 2, 3}, {.is_subscriber = true});
+    stream.seek_after_entry({index, 1, ids[index].checksum + 1});
+    EXPECT_THAT([&] { stream.read_entries(kSecond); }, ThrowsMessage<Error>(HasSubstr("rolled back")));
+  }
+}
+
+TEST_F(FailoverTest, CutOffNodesMakeTheClusterUnavailable) {
+  for (const auto& [id, node] : nodes) node->set_leader(0);
+  EntryStream stream = open_stream({2, 3}, {.unavailable_timeout_ns = kSecond});
+  EXPECT_THAT([&] { stream.read_entries(3 * kSecond); }, ThrowsMessage<ClusterUnavailable>(HasSubstr("stale")));
+}
+
+TEST_F(FailoverTest, ReadWithZeroTimeoutPassesQueuedHeartbeats) {
+  network.get_conditions().short_transfer_probability = 0;
+  EntryStream stream = open_stream({2});
+  stream.read_entries(100 * kMillisecond);
+  scheduler.sleep_for(kSecond);
+  commit_entries(1);
+  scheduler.sleep_for(10 * kMillisecond);
+  EXPECT_FALSE(stream.read_entries(0).entries.empty());
+}
+
+TEST_F(FailoverTest, StreamContinuesOnAMemberThatItLearnedOf) {
+  EntryStream stream = open_stream({2, 1});
+  stream.read_entries(100 * kMillisecond);
+  nodes[2]->published.leader_notice.store({.term = 1, .leader_id = 1, .membership = config.get_founding_membership()});
+  stream.read_entries(100 * kMillisecond);
+  nodes.erase(1);
+  nodes.erase(2);
+  commit_entries(3);
+  EXPECT_TRUE(read_to_end(stream, kSecond));
+}
+
+TEST_F(FailoverTest, LeavesStaleSourceThatKeepsSendingEntries) {
+  commit_entries(1);
+  EntryStream stream = open_stream({2, 1});
+  ASSERT_TRUE(read_to_end(stream, kSecond));
+  nodes[2]->follows_leader = false;
+  nodes[2]->set_leader(0);
+  commit_entries(1000, kSecond);
+  for (Index index = 2; index < 150; ++index) {
+    nodes[2]->append_entry(nodes[1]->storage.log.at(index));
+    nodes[2]->commit_entries();
+    read_to_end(stream, 10 * kMillisecond);
+  }
+  EXPECT_EQ(stream.get_next_index(), ids.size());
+}
+
+TEST_F(FailoverTest, FollowerLeavesSourceWithASlowLink) {
+  network.set_host_delay(2, 100 * kMillisecond);  // 320 KiB/s.
+  nodes[3]->needs_fetch = true;
+  commit_entries(10'000);
+  EXPECT_TRUE(wait_for_catch_up(3, 2 * kSecond));
+}
+
+TEST_F(FailoverTest, SlowConsumerKeepsItsSource) {
+  commit_entries(2000);
+  EntryStream stream = open_stream({2, 3});
+  while (!read_to_end(stream, 1)) scheduler.sleep_for(50 * kMillisecond);
+  EXPECT_THAT(reasons, IsEmpty());
+}
+
+TEST_F(FailoverTest, SnapshotDownloadLeavesSourceWithASlowLink) {
+  commit_entries(10);
+  for (const ReplicaId id : {2, 3}) nodes[id]->storage.compact_log(ids.back(), ByteVector(8 * kMebibyte));
+  network.set_host_delay(2, 100 * kMillisecond);
+  EntryStream stream = open_stream({2, 3});
+  const Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  EXPECT_TRUE(download_snapshot(stream));
+  EXPECT_LT(clock.get_monotonic_ns() - start_time_ns, 3 * kSecond);
+
+  network.set_host_delay(3, 100 * kMillisecond);
+  stream.seek_to_index(1);
+  EXPECT_TRUE(download_snapshot(stream));
+}
+
+TEST_F(FailoverTest, SnapshotDownloadWaitsForAFullNode) {
+  commit_entries(10);
+  nodes[3]->storage.compact_log(ids.back(), ByteVector(100));
+  config.max_subscribers = 1;
+  config.subscriber_timeout_ns = kSecond;
+  const ConnectionPointer connection = dial_node(3);
+  EntryStream stream = open_stream({2, 3});
+  EXPECT_TRUE(download_snapshot(stream));
+}
+
+TEST_F(FailoverTest, ReplayingSubscribersDoNotStarveAFollower) {
+  nodes.erase(1);
+  nodes[3]->follows_leader = false;
+  nodes[2]->storage.read_latency_ns = kMillisecond;
+  commit_entries(10'000);
+  std::list<Fiber> subscribers;
+  for (int count = 0; count < 32; ++count) {
+    subscribers.emplace_back(scheduler, [&] {
+      EntryStream stream = open_stream({2});
+      read_to_end(stream, 100 * kSecond);
+    });
+  }
+  nodes[3]->needs_fetch = true;
+  EXPECT_TRUE(wait_for_catch_up(3, 500 * kMillisecond));
+}
+
+}  // namespace
+}  // namespace flatlog
