@@ -14,4 +14,5 @@ have no fallback.
 
 **Cost.** Under ledger version 1, a deposit needs an explicit id of 0.
 
-**Test.** `test_declined_deposit_is_not_sent_again_without_its_id` in clients/python/tests/test_ledger.py.
+**Test.** `test_declined_deposit_is_not_sent_again_without_its_id` in clients/python/tests/test_ledger.py, and
+test_deposit_command.py beside it.

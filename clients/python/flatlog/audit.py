@@ -11,6 +11,7 @@ import select
 import subprocess
 import tempfile
 import time
+import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
@@ -107,19 +108,25 @@ class _JsonLineProcess:
         self.lines: list[dict[str, Any]] = []
         # A partial line, and then the result of a read that has not been parsed.
         self._chunks = [b""]
-        self._error_file = tempfile.TemporaryFile()
+        self._cleanup = contextlib.ExitStack()
+        # A process that is dropped without close() would keep its subscriber slot.
+        weakref.finalize(self, self._cleanup.close).atexit = False
+        self._error_file = self._cleanup.enter_context(tempfile.TemporaryFile())
         self._output, output_end = os.pipe()
+        self._cleanup.callback(os.close, self._output)
         try:
             # Its own process group keeps a terminal's Ctrl-C, which the caller may handle, from ending it.
             self._process = subprocess.Popen([executable, *arguments, "--json"], stdin=subprocess.DEVNULL,
                                              stdout=output_end, stderr=self._error_file, process_group=0,
                                              env=os.environ | {"FLATLOG_REPORT_COMPLETION": "1"})
         except OSError as error:
-            self._close_files()
+            self._cleanup.close()
             raise ConfigError(f"cannot run executable={executable!r}: {error.strerror}; install flatlog, or pass the "
                               "path of its executable") from error
         finally:
             os.close(output_end)
+        self._cleanup.callback(self._process.wait)
+        self._cleanup.callback(self._process.kill)
         self._poller = select.poll()
         self._poller.register(self._output, select.POLLIN)
 
@@ -140,14 +147,7 @@ class _JsonLineProcess:
 
     def close(self) -> None:
         self.is_finished = True
-        if not self._error_file.closed:
-            self._process.kill()
-            self._process.wait()
-            self._close_files()
-
-    def _close_files(self) -> None:
-        self._error_file.close()
-        os.close(self._output)
+        self._cleanup.close()
 
     def _check_exit_status(self, index: int) -> None:
         # The status is lost if the application ignores SIGCHLD or reaps every child. Popen.wait() then returns 0.

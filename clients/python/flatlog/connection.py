@@ -1,14 +1,16 @@
 """Connections to nodes: TCP, TLS and the Hello handshake."""
 
 import contextlib
+import ipaddress
 import os
 import select
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
+from .background_call import BackgroundCall
 from .config import Config, Node
 from .errors import ConfigError, HandshakeError, ProtocolError, TransportError, TransportTimeoutError
 from .protocol import HELLO, Channel, decode_hello, encode_hello
@@ -75,6 +77,38 @@ class Connection:
             pass
 
 
+class _Resolver:
+    """Looks up host names in the background, and keeps their last addresses while the name server is down."""
+
+    def __init__(self) -> None:
+        self._addresses: dict[Node, list[_Address]] = {}
+        self._lookups: dict[Node, BackgroundCall[None]] = {}
+
+    def prefetch_addresses(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            if node not in self._addresses and not _is_numeric(node.host):
+                self._start_lookup(node)
+
+    def resolve_node(self, node: Node, deadline_s: float) -> list[_Address]:
+        """Waits only for the first successful lookup. A later one serves the next call."""
+        if _is_numeric(node.host):
+            self._look_up_addresses(node)
+        elif (lookup := self._start_lookup(node)) and node not in self._addresses:
+            if not lookup.wait_until_finished(deadline_s):
+                raise TransportTimeoutError("the name lookup timed out")
+            lookup.get_result()
+        return self._addresses[node]
+
+    def _start_lookup(self, node: Node) -> BackgroundCall[None]:
+        if node not in self._lookups or self._lookups[node].is_finished:
+            self._lookups[node] = BackgroundCall(lambda: self._look_up_addresses(node))
+        return self._lookups[node]
+
+    def _look_up_addresses(self, node: Node) -> None:
+        records = _call_socket(socket.getaddrinfo, node.host, node.port, socket.AF_UNSPEC, socket.SOCK_STREAM)
+        self._addresses[node] = [(record[0], record[4]) for record in records]
+
+
 class Connector:
     """Opens connections on one channel, with the certificate `identity` if the cluster uses TLS."""
 
@@ -82,6 +116,7 @@ class Connector:
         for node in config.replicas + config.observers:
             config.check_transport(node)
         self.config = config
+        self.resolver = _Resolver()
         self._channel = channel
         self._working_addresses: dict[Node, _Address] = {}
         self._tls_loader = TlsContextLoader(config.tls_directory, identity) if config.tls_directory else None
@@ -91,9 +126,9 @@ class Connector:
 
         Each address of the node gets an equal share of the remaining time. The one that last worked comes first.
         """
-        records = _call_socket(socket.getaddrinfo, node.host, node.port, socket.AF_UNSPEC, socket.SOCK_STREAM)
-        addresses: list[_Address] = [(record[0], record[4]) for record in records]
-        addresses.sort(key=lambda address: address != self._working_addresses.get(node))
+        self.resolver.prefetch_addresses(self.config.replicas)  # A failover may happen while the name server is down.
+        addresses = sorted(self.resolver.resolve_node(node, deadline_s),
+                           key=lambda address: address != self._working_addresses.get(node))
         errors: list[Exception] = []
         for address_index, address in enumerate(addresses):
             now_s = time.monotonic()
@@ -152,6 +187,14 @@ class Connector:
             if not connection.receive(deadline_s):
                 raise TransportTimeoutError("the handshake timed out")
         connection.input = connection.input[HELLO.size :]
+
+
+def _is_numeric(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 def _call_socket(function: Callable[..., _Result], *arguments: object) -> _Result:

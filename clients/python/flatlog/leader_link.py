@@ -1,7 +1,9 @@
 """Leader discovery."""
 
+import functools
 import time
 
+from .background_call import BackgroundCall
 from .config import Node
 from .connection import CONNECTION_ERRORS, Connection, Connector
 from .errors import HandshakeError, ProtocolError, TransportTimeoutError
@@ -10,6 +12,11 @@ from .protocol import Reply, RequestType, decode_leadership, decode_members, dec
 RETRY_PAUSE_S = 0.005
 
 _MAX_SILENCE_TIMEOUT_S = 10.0
+_WATCH_REQUEST = encode_request(RequestType.WATCH_LEADER, 0, 0, 0, b"")
+
+
+class DeadlineError(Exception):
+    """A call's deadline came before the replica's silence timeout, so the next call continues with that replica."""
 
 
 class LeaderLink:
@@ -23,6 +30,8 @@ class LeaderLink:
         """`replicas` maps ids to the known replicas. It only grows, so the links of two threads may share it."""
         self.connection: Connection | None = None
         self.last_error = ""
+        # The type, session_id and sequence of each unanswered request of the connection whose call has ended.
+        self.abandoned_requests: set[tuple[int, int, int]] = set()
         self._connector = connector
         self.replicas = replicas
         self._node = connector.config.replicas[0]
@@ -32,6 +41,9 @@ class LeaderLink:
         self._timeout_count = 0
         # `leader_id` and `is_serving` of the connection's latest notice.
         self._leadership: tuple[int, bool] | None = None
+        self._pending_dial: BackgroundCall[Connection] | None = None
+        self._silence_deadline_s: float | None = None  # From the start of a wait until the next input.
+        self._is_probing = False
 
     def get_silence_timeout_s(self) -> float:
         """Returns how long to wait for a replica. It doubles after each round of timeouts, for slow clusters."""
@@ -39,23 +51,24 @@ class LeaderLink:
         return min(3 * self._connector.config.election_timeout_s * (1 << doubling_count), _MAX_SILENCE_TIMEOUT_S)
 
     def connect(self, deadline_s: float) -> Connection | None:
-        """Returns an idle connection to a replica that says it is serving, or None after moving to the next one.
+        """Returns a connection to a replica that says it is serving, or None after a move or at the deadline.
 
         Raises HandshakeError once a majority of the replicas has failed the handshake, and no other accepts.
         """
         try:
             if self.connection is None:
-                self._pause_after_round()
-                handshake_deadline_s = min(deadline_s, time.monotonic() + self.get_silence_timeout_s())
-                self.connection = self._connector.connect(self._node, handshake_deadline_s)
-                self._leadership = None
+                self._leadership, self._silence_deadline_s, self._is_probing = None, None, False
+                self.abandoned_requests.clear()
+                self.connection = self._dial_node(deadline_s)
                 self._connect_errors.clear()
-                self.connection.send(encode_request(RequestType.WATCH_LEADER, 0, 0, 0, b""))
+                self.connection.send(_WATCH_REQUEST)
             leader_id, is_serving = self._read_leadership(self.connection, deadline_s)
             if not is_serving:
                 self.follow_redirect(leader_id)
+        except DeadlineError:
+            return None
         except CONNECTION_ERRORS as error:
-            # An attempt that the deadline cuts short does not hide an earlier rejection.
+            # A later failure does not hide a rejection.
             if self.connection is None and not isinstance(self._connect_errors.get(self._node), HandshakeError):
                 self._connect_errors[self._node] = error
             self.report_failure(error)
@@ -65,15 +78,27 @@ class LeaderLink:
                 raise HandshakeError(rejection) from error
         return self.connection
 
-    def receive_replies(self, connection: Connection, deadline_s: float) -> list[Reply]:
-        """Waits for input, and returns the replies that it completes, without the leader notices."""
-        if not connection.receive(min(deadline_s, time.monotonic() + self.get_silence_timeout_s())):
+    def receive_replies(self, connection: Connection, deadline_s: float, *, may_probe: bool = False) -> list[Reply]:
+        """Waits for input, and returns the replies that it completes. Raises DeadlineError or CONNECTION_ERRORS.
+
+        With `may_probe`, a replica counts as silent only if it does not answer a request for a notice either.
+        """
+        if self._silence_deadline_s is None:
+            self._silence_deadline_s = time.monotonic() + self.get_silence_timeout_s()
+        if connection.receive(min(deadline_s, self._silence_deadline_s)):
+            return self._consume_input(connection)
+        if deadline_s < self._silence_deadline_s:
+            self.last_error = f"{self._node}: no reply"
+            raise DeadlineError
+        if self._is_probing or not may_probe:
             raise TransportTimeoutError("no reply")
-        return self._consume_input(connection)
+        self._is_probing, self._silence_deadline_s = True, None
+        connection.send(_WATCH_REQUEST)
+        return []
 
     def describe_rejection(self) -> str:
-        """Returns an empty string unless a replica has failed the handshake since the last connection."""
-        rejections = self._get_rejections()
+        """Returns an empty string unless, since the last connection, every replica has failed and one has rejected."""
+        rejections = self._get_rejections() if len(self._connect_errors) == len(self.replicas) else []
         return f"every replica that answered failed the handshake; {rejections[-1]}" if rejections else ""
 
     def report_success(self) -> None:
@@ -89,9 +114,25 @@ class LeaderLink:
         self._move_to(leader_id, f"not serving as the leader, leader_id={leader_id}")
 
     def disconnect(self) -> None:
+        self._pending_dial = None
         if self.connection is not None:
             self.connection.close()
             self.connection = None
+
+    def _dial_node(self, deadline_s: float) -> Connection:
+        """An attempt continues after the deadline, or calls that are shorter than a handshake would never connect."""
+        if self._pending_dial is None:
+            self._pause_after_round()
+            handshake_deadline_s = time.monotonic() + self.get_silence_timeout_s()
+            dial_node = functools.partial(self._connector.connect, self._node, handshake_deadline_s)
+            if handshake_deadline_s <= deadline_s:
+                return dial_node()
+            self._pending_dial = BackgroundCall(dial_node)
+        if not self._pending_dial.wait_until_finished(deadline_s):
+            self.last_error = self.last_error or f"{self._node}: the handshake has not finished"
+            raise DeadlineError
+        dial, self._pending_dial = self._pending_dial, None
+        return dial.get_result()
 
     def _get_rejections(self) -> list[str]:
         return [f"{node}: {error}" for node, error in self._connect_errors.items() if isinstance(error, HandshakeError)]
@@ -117,19 +158,27 @@ class LeaderLink:
                 replies = self.receive_replies(connection, deadline_s)
             elif connection.receive(0):
                 replies = self._consume_input(connection)
+            elif self._silence_deadline_s is not None and time.monotonic() >= self._silence_deadline_s:
+                raise TransportTimeoutError("no reply to an earlier call")
             else:
                 return self._leadership
             if replies:
                 raise ProtocolError(f"received a reply of type={replies[0][0]} with no request in flight")
 
     def _consume_input(self, connection: Connection) -> list[Reply]:
+        self._silence_deadline_s, self._is_probing = None, False
         frames, connection.input = decode_replies(connection.input)
         replies, notice_type = [], RequestType.WATCH_LEADER
         for frame in frames:
-            if frame[0] != notice_type:
+            if frame[0] == notice_type:
+                self._handle_notice(frame[-1])
+            elif self.abandoned_requests and frame[:3] in self.abandoned_requests:
+                self.abandoned_requests.remove(frame[:3])
+            else:
                 replies.append(frame)
-                continue
-            for member in decode_members(frame[-1]):
-                self.replicas.setdefault(member.id, member)
-            self._leadership = decode_leadership(frame[-1])
         return replies
+
+    def _handle_notice(self, notice: bytes) -> None:
+        members = [self.replicas.setdefault(member.id, member) for member in decode_members(notice)]
+        self._connector.resolver.prefetch_addresses(members)
+        self._leadership = decode_leadership(notice)

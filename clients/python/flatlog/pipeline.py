@@ -8,7 +8,7 @@ from typing import cast
 from .completion import Completion
 from .connection import CONNECTION_ERRORS, Connection
 from .errors import HandshakeError, ProtocolError
-from .leader_link import RETRY_PAUSE_S, LeaderLink
+from .leader_link import RETRY_PAUSE_S, DeadlineError, LeaderLink
 from .protocol import Reason, Reply, RequestType, Status, encode_request
 
 # Requests for each write. The cluster commits one batch while the client encodes the next.
@@ -82,16 +82,20 @@ class Pipeline:
                 self._receive_replies(connection)
                 if not self._to_retry:
                     self._send_requests(connection, [])
+        except DeadlineError:
+            self._link.abandoned_requests |= {
+                (self._request_type, self._session.id, self._first_sequence + position) for position in self._in_flight
+            }
         except CONNECTION_ERRORS as error:
-            self._possibly_appended |= self._in_flight
-            self._to_retry |= self._in_flight
-            self._in_flight.clear()
             self._link.report_failure(error)
         else:
             if self._redirect_id is not None:
                 self._link.follow_redirect(self._redirect_id)
             elif self._to_retry:
                 time.sleep(RETRY_PAUSE_S)
+        self._possibly_appended |= self._in_flight
+        self._to_retry |= self._in_flight
+        self._in_flight.clear()
         self._redirect_id = None
 
     def _send_requests(self, connection: Connection, positions: list[int]) -> None:
@@ -113,7 +117,9 @@ class Pipeline:
             ]))
 
     def _receive_replies(self, connection: Connection) -> None:
-        replies = self._link.receive_replies(connection, self._deadline_s)
+        # A retried registration is a new entry, so slow commits would outlast every attempt.
+        may_probe = self._request_type is RequestType.REGISTER_SESSION
+        replies = self._link.receive_replies(connection, self._deadline_s, may_probe=may_probe)
         retry_count = len(self._to_retry)
         self._handle_replies(replies)
         if len(replies) > len(self._to_retry) - retry_count:

@@ -1,4 +1,5 @@
 import json
+import os
 import signal
 import sys
 
@@ -103,3 +104,14 @@ def test_outcome_is_known_without_an_exit_status(start_cluster, tmp_path):
             list(AuditSubscription(cluster.config_path, 1, index, executable="false"))
     finally:
         signal.signal(signal.SIGCHLD, previous_handler)
+
+
+def test_dropped_subscription_ends_its_process(tmp_path):
+    executable = tmp_path / "flatlog"
+    executable.write_text(f"#!/bin/sh\nmkdir {tmp_path}/$$.pid\nexec sleep {TIMEOUT_S}\n")
+    executable.chmod(0o700)
+    subscription = AuditSubscription("cluster.toml", executable=executable)
+    [path] = wait_until(lambda: list(tmp_path.glob("*.pid")))
+    del subscription
+    with pytest.raises(ProcessLookupError):
+        os.kill(int(path.stem), 0)

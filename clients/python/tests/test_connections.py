@@ -3,15 +3,18 @@
 import dataclasses
 import shutil
 import socket
+import threading
+import time
 from datetime import datetime
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from local_cluster import TIMEOUT_S
+from local_cluster import TIMEOUT_S, wait_until
 from scripted_node import Request, build_notice, make_config, parse_request, serve_node
-from test_retries import OK, ScriptedLeader
+from test_retries import DISCONNECT, OK, ScriptedLeader
 
-from flatlog import Client, Node, Status, load_config
+from flatlog import Client, HandshakeError, Node, Status, load_config
+from flatlog.connection import Connector
 from flatlog.protocol import RequestType
 
 
@@ -47,6 +50,79 @@ def test_member_that_the_leader_announced_is_tried_after_the_leader_fails():
 
         with serve_node(answer_frame) as node, Client(make_config(node)) as client:
             assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
+
+
+def test_slow_registration_is_not_repeated_while_the_leader_answers():
+    leader, frames = ScriptedLeader(OK), {}
+
+    def answer_frame(frame):
+        """Answers a registration only with the next request of its connection."""
+        request_type = parse_request(frame).type
+        if request_type == RequestType.REGISTER_SESSION:
+            frames[threading.current_thread()] = frame
+            return b""
+        registration = frames.pop(threading.current_thread(), None)
+        return leader(frame) + (leader(registration) if registration else b"")
+
+    with serve_node(answer_frame) as node, Client(make_config(node, election_timeout_s=0.05)) as client:
+        assert client.execute_command(b"a").result == b"a"
+
+
+def test_calls_that_are_shorter_than_a_handshake_connect(monkeypatch):
+    connect = Connector.connect
+    monkeypatch.setattr(Connector, "connect", lambda *arguments: time.sleep(0.3) or connect(*arguments))
+    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node), timeout_s=0.1) as client:
+        wait_until(lambda: client.execute_queries([b"a"])[0].status is Status.OK)
+
+
+def test_timeout_keeps_the_connection_and_discards_the_late_reply():
+    leader, has_timed_out, handler_threads = ScriptedLeader(OK), threading.Event(), set()
+
+    def answer_frame(frame):
+        handler_threads.add(threading.current_thread())
+        if parse_request(frame).payload == b"late":
+            has_timed_out.wait(TIMEOUT_S)
+        return leader(frame)
+
+    with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+        client.execute_command(b"a")
+        assert client.execute_commands([b"late"], timeout_s=0.3)[0].status is Status.OUTCOME_UNKNOWN
+        has_timed_out.set()
+        assert client.execute_command(b"b").result == b"b"
+    assert len(handler_threads) == 1
+
+
+def test_rejection_is_not_reported_while_another_replica_accepts(monkeypatch):
+    connect = Connector.connect
+
+    def reject_node_2(connector, node, deadline_s):
+        if node.id != 2:
+            return connect(connector, node, deadline_s)
+        time.sleep(0.02)
+        raise HandshakeError("another cluster")
+
+    monkeypatch.setattr(Connector, "connect", reject_node_2)
+    with serve_node(lambda frame: build_notice(parse_request(frame), is_serving=False)) as node:
+        with Client(make_config(node, dataclasses.replace(node, id=2)), timeout_s=0.05) as client:
+            assert {client.execute_queries([b"a"])[0].status for _ in range(10)} == {Status.NOT_LEADER}
+
+
+def test_silent_name_server_delays_no_call(monkeypatch):
+    resolve, is_answering = socket.getaddrinfo, threading.Event()
+
+    def resolve_test_name(_, *arguments, **options):
+        assert is_answering.wait(TIMEOUT_S)
+        return resolve("127.0.0.1", *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_test_name)
+    with serve_node(ScriptedLeader(OK, DISCONNECT, OK)) as node:
+        with Client(make_config(dataclasses.replace(node, host="localhost")), timeout_s=TIMEOUT_S) as client:
+            assert client.execute_queries([b"a"], timeout_s=0.05)[0].status is Status.NOT_LEADER
+            is_answering.set()
+            assert client.execute_query(b"b").result == b"b"
+            is_answering.clear()
+            assert client.execute_query(b"c").result == b"c"
+            is_answering.set()
 
 
 def test_link_local_address_keeps_its_scope_id(monkeypatch):
