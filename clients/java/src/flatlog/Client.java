@@ -1,10 +1,13 @@
 package flatlog;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -15,11 +18,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * another executor. Cancelling a future or interrupting a call does not withdraw the command.
  */
 public final class Client implements AutoCloseable {
+  private static final long EXIT_CHECK_INTERVAL_MILLIS = 100;
+
   private final EventLoop loop;
   private final Map<Long, CompletableFuture<Completion>> futures = new ConcurrentHashMap<>();
   private final AtomicLong lastToken = new AtomicLong();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final Thread dispatcher = new Thread(this::dispatchCompletions, "flatlog-client");
+  private volatile Thread dispatcher;
 
   private Client(EventLoop loop) {
     this.loop = loop;
@@ -32,8 +37,9 @@ public final class Client implements AutoCloseable {
   /** Blocks until the session is registered. {@code configPath} is the cluster's cluster.toml. */
   public static Client open(Path configPath, ClientOptions options) throws FlatlogException {
     Client client = new Client(EventLoop.open(configPath, options));
-    client.dispatcher.setDaemon(true);
-    client.dispatcher.start();
+    // Initializes the classes that a failure needs, while there is memory.
+    new RefusedException(Status.NOT_LEADER, Reason.NONE, client.loop.describeCluster().getMessage());
+    client.startDispatcher();
     return client;
   }
 
@@ -60,8 +66,49 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     loop.shutDown();
-    if (Thread.currentThread() != dispatcher) {
-      closed.join();
+    boolean wasInterrupted = false;
+    while (Thread.currentThread() != dispatcher && !closed.isDone()) {
+      try {
+        waitForFuture(closed);
+      } catch (InterruptedException exception) {
+        wasInterrupted = true;
+      } catch (ExecutionException exception) {
+        throw new AssertionError(exception);
+      }
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void startDispatcher() {
+    dispatcher = new Thread(this::runDispatcher, "flatlog-client");
+    dispatcher.setDaemon(true);
+    dispatcher.start();
+  }
+
+  private <T> T waitForFuture(CompletableFuture<T> future) throws ExecutionException, InterruptedException {
+    for (long intervalMillis = EXIT_CHECK_INTERVAL_MILLIS; ; ) {
+      try {
+        return future.get(intervalMillis, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException exception) {
+        if (replaceExitingDispatcher()) {
+          intervalMillis = 1; // The action of every other future may exit too.
+        }
+      }
+    }
+  }
+
+  /** An action that calls System.exit never returns, and waits for the shutdown hooks, which may wait for futures. */
+  private boolean replaceExitingDispatcher() {
+    synchronized (closed) {
+      // Reading a stack pauses its thread, so a running one is skipped.
+      boolean isExiting = dispatcher.getState() != Thread.State.RUNNABLE && Arrays.stream(dispatcher.getStackTrace())
+          .anyMatch(frame -> frame.getClassName().equals("java.lang.Runtime") && frame.getMethodName().equals("exit"));
+      if (isExiting) {
+        startDispatcher();
+      }
+      return isExiting;
     }
   }
 
@@ -70,7 +117,7 @@ public final class Client implements AutoCloseable {
       throw new IllegalStateException("a blocking call in a future's callback would deadlock; use submitCommand");
     }
     try {
-      return submitRequest(payload, flags).get();
+      return waitForFuture(submitRequest(payload, flags));
     } catch (ExecutionException exception) {
       throw (FlatlogException) exception.getCause().fillInStackTrace();
     }
@@ -95,34 +142,64 @@ public final class Client implements AutoCloseable {
     return future;
   }
 
-  private void dispatchCompletions() {
-    while (!loop.isDrained()) {
-      Completion completion = loop.poll(Long.MAX_VALUE);
-      if (completion == null) {
-        continue;
-      }
-      CompletableFuture<Completion> future = futures.remove(completion.getToken());
-      if (completion.getStatus() == Status.OK) {
-        future.complete(completion.copy());
-      } else {
-        future.completeExceptionally(createException(completion));
+  private void runDispatcher() {
+    try {
+      dispatchCompletions();
+    } finally {
+      try {
+        loop.close();
+        for (CompletableFuture<Completion> future : futures.values()) {
+          future.completeExceptionally(new OutcomeUnknownException("the client's thread ended with an error"));
+        }
+      } finally {
+        closed.complete(null);
       }
     }
-    loop.close();
-    closed.complete(null);
+  }
+
+  private void dispatchCompletions() {
+    Completion completion = null;
+    while (!loop.isDrained()) {
+      try {
+        if (completion != null) {
+          completeFuture(completion);
+          completion = null;
+        }
+        completion = loop.poll(Long.MAX_VALUE);
+      } catch (OutOfMemoryError error) {
+        // Other code may have filled the heap for a moment. Each attempt waits for a garbage collection.
+        continue;
+      }
+    }
+  }
+
+  /** May be repeated after an error. */
+  private void completeFuture(Completion completion) {
+    Long token = completion.getToken();
+    CompletableFuture<Completion> future = futures.get(token);
+    if (future == null) { // Its submit ended with an error.
+      return;
+    }
+    if (completion.getStatus() == Status.OK) {
+      future.complete(completion.copy());
+    } else {
+      future.completeExceptionally(createException(completion));
+    }
+    futures.remove(token);
   }
 
   private FlatlogException createException(Completion completion) {
-    return switch (completion.getStatus()) {
-      case OUTCOME_UNKNOWN, UNRECOGNIZED ->
-          new OutcomeUnknownException("the command may have been applied; " + loop.describeCluster().getMessage());
-      case NOT_LEADER -> {
-        FlatlogException cause = loop.describeCluster();
-        yield cause instanceof RejectedException
-            ? new RefusedException(Status.INVALID_REQUEST, Reason.PERMISSION_DENIED, cause.getMessage())
-            : new RefusedException(Status.NOT_LEADER, Reason.NONE, cause.getMessage());
-      }
-      default -> new RefusedException(completion.getStatus(), completion.getReason(), "");
-    };
+    // A switch would need a class whose initialization, once it has failed for lack of memory, fails for good.
+    Status status = completion.getStatus();
+    if (status == Status.OUTCOME_UNKNOWN || status == Status.UNRECOGNIZED) {
+      return new OutcomeUnknownException("the command may have been applied; " + loop.describeCluster().getMessage());
+    }
+    if (status != Status.NOT_LEADER) {
+      return new RefusedException(status, completion.getReason(), "");
+    }
+    FlatlogException cause = loop.describeCluster();
+    return cause instanceof RejectedException
+        ? new RefusedException(Status.INVALID_REQUEST, Reason.PERMISSION_DENIED, cause.getMessage())
+        : new RefusedException(Status.NOT_LEADER, Reason.NONE, cause.getMessage());
   }
 }

@@ -20,6 +20,8 @@ public final class EventLoop implements AutoCloseable {
   // Native calls hold the read lock, so that close() cannot free the handle during one.
   private final StampedLock handleLock = new StampedLock();
   private long handle;
+  // Guarded by itself. Only a garbage collection frees a direct buffer, so one for each failure could exhaust them.
+  private final ByteBuffer error = Native.allocateError();
 
   // Guarded by this.
   private final ByteBuffer batchBuffer = Native.allocateStruct(BATCH_SIZE * Completion.SIZE_BYTES);
@@ -76,14 +78,15 @@ public final class EventLoop implements AutoCloseable {
 
   /** Explains {@link Status#NOT_LEADER}: returns a {@link RejectedException} or an {@link UnavailableException}. */
   public FlatlogException describeCluster() {
-    ByteBuffer error = Native.allocateError();
-    long stamp = handleLock.readLock();
-    try {
-      Native.describeCluster(getHandle(), error);
-    } finally {
-      handleLock.unlockRead(stamp);
+    synchronized (error) {
+      long stamp = handleLock.readLock();
+      try {
+        Native.describeCluster(getHandle(), error);
+      } finally {
+        handleLock.unlockRead(stamp);
+      }
+      return Native.decodeError(error);
     }
-    return Native.decodeError(error);
   }
 
   /** Closes the session. The outcome of an unfinished command is unknown. */
