@@ -204,6 +204,8 @@ void print_outcome(const Payment& payment) {
 int main(int argument_count, char** arguments) {
   try {
     if (argument_count != 4) throw std::runtime_error("usage: gateway CLUSTER_TOML PAYMENTS JOURNAL");
+    // The journal must not get the descriptor of a closed standard output or error. Writes to these still fail.
+    for (int descriptor = 0; descriptor >= 0 && descriptor < STDERR_FILENO;) descriptor = open("/dev/null", O_RDONLY);
     auto [payments, has_partial_line] = read_payments(arguments[2]);
     const Journal journal(arguments[3]);
     load_records(journal, payments);

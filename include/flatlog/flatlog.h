@@ -65,7 +65,7 @@ enum flatlog_submit_flag {
   FLATLOG_SUBMIT_COALESCED = 4,
 };
 
-// One session. Any number of threads may submit while one thread polls. It is unusable after fork().
+// One session. Any number of threads may submit while one thread polls. In a forked child it is shut down.
 typedef struct flatlog_client flatlog_client;
 
 typedef struct flatlog_client_options {

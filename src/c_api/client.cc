@@ -1,3 +1,4 @@
+#include "base/process_token.h"
 #include "c_api/errors.h"
 #include "c_api/shared_session.h"
 
@@ -7,6 +8,12 @@ static_assert(FLATLOG_MAX_COMMAND_BYTES == flatlog::kMaxCommandBytes &&
 
 struct flatlog_client : flatlog::SharedSession {  // NOLINT(readability-identifier-naming)
   using SharedSession::SharedSession;
+
+  // A forked child shares the session and its sockets with the parent, and has none of the threads.
+  [[nodiscard]] bool is_inherited() const { return process_token_ != flatlog::get_process_token(); }
+
+ private:
+  std::uint64_t process_token_ = flatlog::get_process_token();
 };
 
 flatlog_client* flatlog_client_open(const char* config_path, const flatlog_client_options* options,
@@ -31,21 +38,26 @@ flatlog_client* flatlog_client_open(const char* config_path, const flatlog_clien
 
 int32_t flatlog_client_submit(flatlog_client* client, const void* payload, size_t size_bytes, uint64_t token,
                               int64_t timeout_ns, uint32_t flags) {
+  if (client->is_inherited()) return FLATLOG_SHUT_DOWN;
   return client->submit_request({static_cast<const std::byte*>(payload), size_bytes}, token, timeout_ns, flags);
 }
 
 int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completions, size_t capacity,
                             int64_t timeout_ns) {
+  if (client->is_inherited()) return FLATLOG_SHUT_DOWN;
   return client->poll_completions({completions, capacity}, timeout_ns);
 }
 
 void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error) { client->describe_cluster(error); }
 
-void flatlog_client_shut_down(flatlog_client* client) { client->shut_down(); }
+void flatlog_client_shut_down(flatlog_client* client) {
+  if (!client->is_inherited()) client->shut_down();
+}
 
 void flatlog_client_close(flatlog_client* client) {
+  if (client == nullptr || client->is_inherited()) return;
   const std::unique_ptr<flatlog_client> owner(client);
-  if (owner != nullptr) owner->close_session();
+  owner->close_session();
 }
 
 const char* flatlog_get_status_name(uint8_t status) { return get_name(static_cast<flatlog::Status>(status)); }

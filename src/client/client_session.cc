@@ -14,6 +14,7 @@ constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
 constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
 // A session with this many unsent requests sends them over its connection, which carries more in one system call.
 constexpr std::uint64_t kBulkRequestCount = 32;
+constexpr int kMaxProbeCount = 60;  // Two for each retransmission timeout.
 
 }  // namespace
 
@@ -71,6 +72,7 @@ bool ClientSession::queue_duplicate(Sequence sequence) {
 void ClientSession::abandon_connection() {
   transport_.drop_connection();
   if (std::exchange(is_control_request_pending_, false)) control_time_ns_ = 0;
+  is_probe_pending_ = false;
   is_channel_request_pending_ = false;
   connection_attempt_count_ = 0;
   reset_datagram_channel(0);
@@ -143,6 +145,8 @@ bool ClientSession::prepare_connection() {
 
 // Returns false if the output buffer is full.
 bool ClientSession::append_queued_requests() {
+  // Queries do not keep the session alive, so a keep-alive must not wait for the end of their backlog.
+  if (session_id_ != 0 && !append_control_request()) return false;
   for (; first_unsent_ != nullptr; first_unsent_ = requests_.get_next(*first_unsent_)) {
     Request& request = *first_unsent_;
     if (request.attempts.unsent_count > 0 && !request.completion.is_query && session_id_ == 0) {
@@ -194,6 +198,8 @@ bool ClientSession::append_control_request() {
     const auto payload = append_session_request(RequestType::kRegisterSession, sizeof(RegisterRequest));
     if (!payload) return false;
     store_struct(*payload, RegisterRequest{options_.window_size});
+    probe_count_ = 0;
+    schedule_timer(compute_deadline(context_.now_ns, context_.options.retransmission_timeout_ns / 2));
   } else {
     const RequestType type = closes ? RequestType::kCloseSession : RequestType::kKeepAlive;
     if (!append_session_request(type, 0)) return false;
@@ -211,6 +217,18 @@ bool ClientSession::append_channel_request() {
   store_struct(*payload, OpenChannelRequest{handle_.index});
   is_channel_request_pending_ = true;
   return true;
+}
+
+// Unlike a retried command, a retried registration is a new entry, so slow commits would outlast every attempt. The
+// leader refuses a keep-alive without a session at once, which shows that the connection works.
+void ClientSession::probe_during_registration() {
+  if (!is_control_request_pending_ || session_id_ != 0 || probe_count_ == kMaxProbeCount) return;
+  const Nanoseconds interval_ns = context_.options.retransmission_timeout_ns / 2;
+  const Nanoseconds probe_time_ns = transport_.get_silence_deadline() - interval_ns;
+  schedule_timer(probe_time_ns > context_.now_ns ? probe_time_ns : compute_deadline(context_.now_ns, interval_ns));
+  if (probe_time_ns > context_.now_ns || is_probe_pending_) return;
+  is_probe_pending_ = append_session_request(RequestType::kKeepAlive, 0).has_value();
+  ++probe_count_;
 }
 
 std::optional<MutableBytes> ClientSession::append_session_request(RequestType type, std::size_t payload_size_bytes) {
@@ -285,6 +303,7 @@ bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload, Nanos
     case RequestType::kRegisterSession:
       return std::exchange(is_control_request_pending_, false) && handle_registration_reply(header, payload);
     case RequestType::kKeepAlive:
+      if (header.session_id == 0) return std::exchange(is_probe_pending_, false);
       if (session_id_ != 0 && !needs_other_leader(header.status)) postpone_control_request(keep_alive_interval_ns_);
       return std::exchange(is_control_request_pending_, false);
     case RequestType::kCloseSession:
@@ -418,6 +437,7 @@ void ClientSession::handle_request_timeout(Request& request) {
 // The timer fires at least once per retransmission timeout, so that requests never need to move it.
 void ClientSession::handle_timer() {
   if (context_.now_ns >= transport_.get_silence_deadline()) abandon_connection();
+  probe_during_registration();
   schedule_timer(compute_deadline(context_.now_ns, context_.options.retransmission_timeout_ns));
   schedule_timer(transport_.get_silence_deadline());
   if (control_time_ns_ > context_.now_ns) schedule_timer(control_time_ns_);

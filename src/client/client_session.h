@@ -50,6 +50,7 @@ class ClientSession : public ListNode, public TimerNode {
   bool append_control_request();
   bool append_queued_requests();
   bool append_channel_request();
+  void probe_during_registration();
   std::optional<MutableBytes> append_session_request(RequestType type, std::size_t payload_size_bytes);
   [[nodiscard]] Carrier select_carrier(const Request& request) const;
   bool append_attempt(Request& request, Carrier carrier);
@@ -81,6 +82,8 @@ class ClientSession : public ListNode, public TimerNode {
   SessionId session_id_ = 0;  // 0 until registered, and again after expiry.
   // Registration, keep-alives and closing use one request at a time.
   bool is_control_request_pending_ = false;
+  bool is_probe_pending_ = false;
+  int probe_count_ = 0;              // Since the registration was sent.
   Nanoseconds control_time_ns_ = 0;  // When a registration or keep-alive is due.
   Nanoseconds keep_alive_interval_ns_ = 0;
   Nanoseconds close_deadline_ns_ = kNoDeadline;

@@ -47,6 +47,7 @@ void DatagramChannel::close_channel() {
   packet_number_ = 0;
   first_number_ = next_number_ = first_sampled_number_ = 1;
   timed_out_number_ = 0;
+  silent_timeout_count_ = 0;
   has_loss_ = false;
   in_flight_bytes_ = 0;
   context_.datagram_timers.cancel_timer(*this);
@@ -122,6 +123,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
         std::min(kMaxWindowBytes,
                  congestion_window_bytes_ + kMaxPacketBodyBytes * attempt.size_bytes / congestion_window_bytes_);
   }
+  silent_timeout_count_ = 0;
   finish_attempt(attempt);
   has_loss_ = (has_loss_ || socket == Socket::kRetransmission) && first_number_ < first_sampled_number_;
   return true;
@@ -141,17 +143,23 @@ void DatagramChannel::finish_attempt(Attempt& attempt) {
 
 // ---- Retransmission ----
 
+// At the maximum, the second timeout ends the channel when a silent connection would be replaced.
+Nanoseconds DatagramChannel::get_base_timeout_ns() const {
+  return std::min(context_.datagrams.get_retransmission_timeout_ns(),
+                  context_.options.retransmission_timeout_ns / 3 + 1);
+}
+
 void DatagramChannel::restart_timer() {
   progress_time_ns_ = context_.now_ns;
   timeout_count_ = 0;
-  timeout_ns_ = context_.datagrams.get_retransmission_timeout_ns();
+  timeout_ns_ = get_base_timeout_ns();
   context_.datagram_timers.schedule_no_later_than(*this, context_.now_ns + timeout_ns_);
 }
 
 // The interval doubles once and then grows fourfold, and each timeout sends one packet. So a pause of 40 ms costs the
 // leader five more packets from each session that is waiting.
 bool DatagramChannel::handle_timer() {
-  const Nanoseconds base_timeout_ns = context_.datagrams.get_retransmission_timeout_ns();
+  const Nanoseconds base_timeout_ns = get_base_timeout_ns();
   const Nanoseconds max_timeout_ns = is_validated_ ? std::max(kMaxBackoffNs, 2 * base_timeout_ns) : kMaxPingIntervalNs;
   timeout_ns_ = std::min(timeout_ns_ * (++timeout_count_ == 1 ? 2 : 4), max_timeout_ns);
   context_.datagram_timers.schedule_no_later_than(*this, context_.now_ns + timeout_ns_);
@@ -160,7 +168,8 @@ bool DatagramChannel::handle_timer() {
     return true;
   }
   const Nanoseconds silence_ns = context_.now_ns - progress_time_ns_;
-  if (timeout_count_ > kSilenceTimeoutCount ||
+  ++silent_timeout_count_;
+  if (std::max(timeout_count_, silent_timeout_count_) > kSilenceTimeoutCount ||
       (timeout_count_ > 1 && silence_ns >= context_.options.retransmission_timeout_ns)) {
     return false;
   }

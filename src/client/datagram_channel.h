@@ -75,6 +75,8 @@ class DatagramChannel : public TimerNode {
   // Returns null if the request has timed out.
   [[nodiscard]] Request* find_request(const Attempt& attempt) const;
 
+  [[nodiscard]] Nanoseconds get_base_timeout_ns() const;
+
   void append_frame(const Request& request, std::uint32_t number);
   void queue_packet(DatagramEndpoint::Socket socket);
   void finish_attempt(Attempt& attempt);
@@ -102,6 +104,8 @@ class DatagramChannel : public TimerNode {
   Nanoseconds progress_time_ns_ = 0;  // When first_number_ last changed, or was sent.
   Nanoseconds timeout_ns_ = 0;
   int timeout_count_ = 0;  // Since then.
+  // Since the last reply. Unlike timeout_count_, it continues when the request of the oldest attempt times out.
+  int silent_timeout_count_ = 0;
   // The attempts that were unanswered at the last timeout may wait at the leader for a lost one. Their response times
   // would feed the timeout back into itself, so only that of the oldest is sampled.
   std::uint32_t first_sampled_number_ = 1;

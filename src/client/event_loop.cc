@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "base/process_token.h"
 #include "client/client_session.h"
 
 namespace flatlog {
@@ -95,6 +96,7 @@ class PollingEventLoop final : public EventLoop {
   }
 
   bool close_all_sessions(Nanoseconds timeout_ns) override {
+    if (is_inherited()) return false;
     for (const auto& session : sessions_) {
       if (session->is_open()) close_session(session->get_handle());
     }
@@ -116,6 +118,8 @@ class PollingEventLoop final : public EventLoop {
   void reconnect_session(SessionHandle handle) override { get_open_session(handle).abandon_connection(); }
 
  private:
+  [[nodiscard]] bool is_inherited() const { return process_token_ != get_process_token(); }
+
   Nanoseconds read_clock() { return context_.now_ns = clock_.get_monotonic_ns(); }
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
@@ -154,6 +158,8 @@ class PollingEventLoop final : public EventLoop {
   }
 
   SubmitResult submit_request(SessionHandle handle, RequestType type, Bytes payload, const RequestOptions& options) {
+    // Both processes would use the same sequence numbers, and one could take the other's reply for its own.
+    if (is_inherited()) throw_error("the event loop belongs to a parent process; create a new Client after fork()");
     ClientSession& session = get_open_session(handle);
     read_clock();
     const SubmitResult result = session.queue_request(type, payload, options);
@@ -260,6 +266,7 @@ class PollingEventLoop final : public EventLoop {
   }
 
   Clock& clock_;
+  std::uint64_t process_token_ = get_process_token();
   LoopContext context_;
   IntrusiveList<ClientSession> deferred_sessions_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;  // A closed session stays until its index is reused.

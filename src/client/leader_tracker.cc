@@ -13,7 +13,7 @@ LeaderTracker::LeaderTracker(const Config& config, Network& network, Poller& pol
   const std::size_t slot_count = configured_members_.size() + kMaxMembers;
   watches_.reserve(slot_count);
   for (std::size_t index = 0; index < slot_count; ++index) watches_.emplace_back(network, poller, index, options);
-  for (const Member& member : configured_members_) find_watch(0)->assign_replica(member.id, member.address);
+  add_new_members(configured_members_);
 }
 
 ClusterState LeaderTracker::get_cluster_state() const {
@@ -39,6 +39,8 @@ std::string LeaderTracker::describe_replicas() const {
 
 void LeaderTracker::advance_time(Nanoseconds now_ns) {
   if (now_ns < next_deadline_ns_) return;
+  // A configured replica that was no member may have become one while the client was cut off.
+  if (!leader_) add_new_members(configured_members_);
   next_deadline_ns_ = kNoDeadline;
   for (ReplicaWatch& watch : watches_) next_deadline_ns_ = std::min(next_deadline_ns_, watch.advance_time(now_ns));
   select_leader();
@@ -50,6 +52,11 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
   next_deadline_ns_ = now_ns;
 
   const LeaderNotice* notice = watch.get_notice();
+  // After a rollback of all disks, no replica has the later term any more. A deposed leader can only refuse or time
+  // out.
+  if (notice != nullptr && notice->is_serving != 0 && notice->term < leader_term_ && !has_notice_above(notice->term)) {
+    leader_term_ = notice->term;
+  }
   if (notice != nullptr && notice->term >= leader_term_) {
     const bool is_serving = notice->is_serving != 0;
     const bool names_new_leader = notice->term > leader_term_ && (is_serving || notice->leader_id != 0);
@@ -58,7 +65,7 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
     if (is_serving && notice->membership.find_member(watch.get_id()) != nullptr) {
       remove_former_members(notice->membership);
     }
-    if (is_serving || !leader_) add_new_members(notice->membership);
+    if (is_serving || !leader_) add_new_members(notice->membership.get_members());
     ReplicaWatch* named_watch = names_new_leader ? find_watch(notice->leader_id) : nullptr;
     if (named_watch != nullptr) named_watch->skip_redial_delay();
   }
@@ -70,6 +77,12 @@ void LeaderTracker::report_not_leader(std::size_t slot_index, Nanoseconds now_ns
   watches_[slot_index].invalidate_notice(now_ns);
   next_deadline_ns_ = now_ns;
   select_leader();
+}
+
+bool LeaderTracker::has_notice_above(Term term) const {
+  return std::ranges::any_of(watches_, [term](const ReplicaWatch& watch) {
+    return watch.get_notice() != nullptr && watch.get_notice()->term > term;
+  });
 }
 
 void LeaderTracker::select_leader() {
@@ -92,8 +105,8 @@ void LeaderTracker::remove_former_members(const Membership& membership) {
   }
 }
 
-void LeaderTracker::add_new_members(const Membership& membership) {
-  for (const Member& member : membership.get_members()) {
+void LeaderTracker::add_new_members(std::span<const Member> members) {
+  for (const Member& member : members) {
     ReplicaWatch* unused_watch = find_watch(0);
     if (unused_watch == nullptr || find_watch(member.id) != nullptr) continue;
     const auto configured = std::ranges::find(configured_members_, member.id, &Member::id);

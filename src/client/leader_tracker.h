@@ -46,9 +46,10 @@ class LeaderTracker {
   bool take_member_removal() { return std::exchange(has_removed_member_, false); }
 
  private:
+  [[nodiscard]] bool has_notice_above(Term term) const;
   void select_leader();
   void remove_former_members(const Membership& membership);
-  void add_new_members(const Membership& membership);
+  void add_new_members(std::span<const Member> members);
   ReplicaWatch* find_watch(ReplicaId id);
 
   std::vector<Member> configured_members_;  // Their addresses override those in notices.

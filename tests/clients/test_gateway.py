@@ -105,3 +105,10 @@ def test_line_without_a_newline_is_not_charged(gateway_command, start_cluster, t
         (tmp_path / "payments").write_text("2 100\n2 3000\n")
         subprocess.run(command, timeout=TIMEOUT_S, check=True)
         assert Ledger(client).get_balance(2).available == 6900
+
+
+def test_closed_standard_output_leaves_the_journal_intact(gateway_command, start_cluster, tmp_path):
+    command = [*gateway_command, start_cluster().config_path, tmp_path / "payments", tmp_path / "journal"]
+    (tmp_path / "payments").write_text("2 100\n")
+    assert subprocess.run(["sh", "-c", '"$@" >&-', "sh", *command], timeout=TIMEOUT_S).returncode == 1
+    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "2 100 declined unknown_account\n"

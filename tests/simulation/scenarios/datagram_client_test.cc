@@ -196,6 +196,28 @@ TEST_F(DatagramClientScenario, BlockedDatagramsFallBackToTheConnectionAndReturn)
   }
 }
 
+TEST_F(DatagramClientScenario, BlockedDatagramsFallBackAlthoughEachRequestTimesOutFirst) {
+  start_client({.request_timeout_ns = 100 * kMillisecond});
+  dropped_request_count_ = SIZE_MAX;
+  EXPECT_EQ(wait_for_outcome(client_->submit_command()), Status::kOutcomeUnknown);
+  advance_time(50 * kMillisecond);
+  EXPECT_EQ(wait_for_outcome(client_->submit_command()), Status::kOk);
+}
+
+TEST_F(DatagramClientScenario, SlowCommitsRaiseTheTimeoutOnlyToItsMaximum) {
+  start_client();
+  for (Nanoseconds delay_ns = kMillisecond; delay_ns < 380 * kMillisecond; delay_ns += delay_ns / 20) {
+    stall_disks({2, 3}, delay_ns);
+    commit_batch(1);
+  }
+  advance_time(2 * kSecond);
+  dropped_request_count_ = 1;
+  const CommandId id = client_->submit_command();
+  advance_time(140 * kMillisecond);  // A third of retransmission_timeout_ns, and a commit.
+  EXPECT_EQ(dropped_request_count_, 0);
+  EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+}
+
 TEST_F(DatagramClientScenario, UnansweredPingsCostNoTimeAndBackOff) {
   dropped_request_count_ = SIZE_MAX;
   start_client();

@@ -119,6 +119,31 @@ TEST_F(ClientFailoverTest, LeaderOutsideTheConfigurationIsFoundThroughTheMembers
   EXPECT_EQ(get_replica(3).get_connection_count(), 0);
 }
 
+TEST_F(ClientFailoverTest, ConfiguredReplicaIsFoundAfterAllKnownMembersWereReplaced) {
+  config_.nodes.push_back({.id = 4, .address = get_address(4)});
+  open_ready_session();
+  log_.membership.add_member({4, 1, get_address(4)});
+  for (ReplicaId id = 1; id <= 3; ++id) {
+    kill_replica(id);
+    log_.membership.remove_member(id);
+  }
+  start_replica(4);
+  elect_leader(4);
+  submit_command("a");
+  EXPECT_EQ(wait_for_completion().status, Status::kOk);
+}
+
+TEST_F(ClientFailoverTest, LeaderOfALowerTermIsUsedAfterARollbackOfAllReplicas) {
+  term_ = 10;
+  elect_leader(1);
+  open_ready_session();
+  for (ReplicaId id = 1; id <= 3; ++id) start_replica(id);
+  term_ = 2;
+  elect_leader(2);
+  submit_command("a");
+  EXPECT_EQ(wait_for_completion().status, Status::kOk);
+}
+
 TEST_F(ClientFailoverTest, SilentSessionConnectionIsReplacedAfterTheRetransmissionTimeout) {
   open_ready_session();
   script_command(1, {});

@@ -1,3 +1,6 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include "client_fixture.h"
 
 namespace flatlog {
@@ -274,6 +277,52 @@ TEST_F(ClientSessionTest, ReconnectKeepsTheSessionAndReturnsTheOriginalResults) 
   EXPECT_THAT(get_commands(1), SizeIs(6));
   EXPECT_THAT(log_.commands, SizeIs(3));
   EXPECT_THAT(log_.open_sessions, SizeIs(1));
+}
+
+TEST_F(ClientSessionTest, SlowRegistrationIsRepeatedOnlyAfterManyTimeouts) {
+  get_replica(1).script_reply(RequestType::kRegisterSession, {});
+  create_loop();
+  loop_->open_session();
+  EXPECT_FALSE(loop_->wait_until_ready(20 * kSecond));
+  EXPECT_THAT(get_replica(1).get_requests(RequestType::kRegisterSession), SizeIs(1));
+  EXPECT_TRUE(loop_->wait_until_ready(20 * kSecond));
+}
+
+TEST_F(ClientSessionTest, RegistrationOnADeadConnectionIsRepeatedAfterOneTimeout) {
+  get_replica(1).script_reply(RequestType::kRegisterSession, {});
+  get_replica(1).script_reply(RequestType::kKeepAlive, {});
+  create_loop();
+  loop_->open_session();
+  EXPECT_TRUE(loop_->wait_until_ready(kSecond + 10 * kMillisecond));
+}
+
+TEST_F(ClientSessionTest, ConstantBacklogOfQueriesDoesNotDelayKeepAlives) {
+  log_.session_timeout_ns = 400 * kMillisecond;
+  network_.get_conditions().buffer_size_bytes = 16 * kKibibyte;
+  open_ready_session();
+  const std::string query(kMaxCommandBytes, 'q');
+  for (const Nanoseconds end_ns = clock_.get_monotonic_ns() + log_.session_timeout_ns / 2;
+       clock_.get_monotonic_ns() < end_ns;) {
+    while (loop_->submit_query(session_, view_text(query)).is_accepted()) continue;
+    collect_completions(kMillisecond, 1);
+  }
+  EXPECT_THAT(get_replica(1).get_requests(RequestType::kKeepAlive), testing::Not(IsEmpty()));
+}
+
+TEST_F(ClientSessionTest, ForkedChildCannotUseTheSequenceNumbersOfItsParent) {
+  open_ready_session();
+  const pid_t child = fork();
+  if (child == 0) {
+    try {
+      submit_command("a");
+    } catch (const Error&) {
+      _exit(0);
+    }
+    _exit(1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace
