@@ -41,7 +41,10 @@ Arena::~Arena() { munmap(base_, address_space_bytes_); }
 void Arena::request_huge_pages() { madvise(base_, address_space_bytes_, MADV_HUGEPAGE); }
 
 bool Arena::commit_memory() {
-  if (madvise(base_, accessible_bytes_, MADV_POPULATE_WRITE) != 0) throw_memory_error("pre-touch", accessible_bytes_);
+  if (madvise(base_, accessible_bytes_, MADV_POPULATE_WRITE) != 0) {
+    if (errno == EINVAL) throw_error("the kernel lacks MADV_POPULATE_WRITE; a node needs Linux 5.14 or later");
+    throw_memory_error("pre-touch", accessible_bytes_);
+  }
   return mlock(base_, accessible_bytes_) == 0;
 }
 

@@ -74,7 +74,9 @@ class IoUringBackend final : public WriteBackend {
   }
 
   void submit_entry() {
-    const int result = io_uring_submit(&ring_);
+    int result = io_uring_submit(&ring_);
+    // The entry stays queued while the kernel lacks memory for it, which counts as a stalled disk.
+    while (result == -EAGAIN || result == -EINTR) result = io_uring_submit(&ring_);
     if (result != 1) throw_error("io_uring_enter failed: {}", describe_errno(-result));
     ++in_flight_count_;
   }

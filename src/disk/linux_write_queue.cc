@@ -58,7 +58,7 @@ class LinuxWriteQueue final : public WriteQueue {
   LinuxWriteQueue(const LinuxDiskOptions& options, std::size_t depth)
       : emulated_latency_ns_(options.emulated_write_latency_ns),
         slots_(depth),
-        backend_(create_backend(options, depth)) {
+        backend_(create_retrying_backend(create_backend(options, depth), depth)) {
     if (options.background_part_size_bytes != 0) {
       const std::size_t part_size_bytes = round_up(options.background_part_size_bytes, kDiskBufferAlignment);
       backend_ = create_splitting_backend(std::move(backend_), depth, part_size_bytes);

@@ -47,6 +47,10 @@ std::unique_ptr<WriteBackend> create_aio_backend(std::size_t depth, CompletionSi
 std::unique_ptr<WriteBackend> create_io_uring_backend(std::size_t depth, std::span<const int> worker_cpus);
 std::unique_ptr<WriteBackend> create_blocking_backend();
 
+// Repeats a request once, with a blocking call, if it was short, interrupted or not started. io_uring cancels a request
+// for which it cannot create a worker thread.
+std::unique_ptr<WriteBackend> create_retrying_backend(std::unique_ptr<WriteBackend> backend, std::size_t depth);
+
 // Turns a write of over twice `part_size_bytes` that has a yield_timeout_ns into volatile writes of that size, one at a
 // time, and a sync. Other users of the device then wait for one part at most. After the timeout, the remainder is one
 // part. See journal/follower-faults.md.

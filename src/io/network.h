@@ -60,7 +60,7 @@ using ConnectionPointer = std::unique_ptr<Connection, ConnectionReleaser>;
 class Poller {
  public:
   virtual ~Poller() = default;
-  // A connection is in at most one Poller.
+  // A connection is in at most one Poller. One that the kernel cannot watch becomes ready and closed.
   virtual void add_connection(Connection& connection, std::uint64_t token) = 0;
   virtual void remove_connection(Connection& connection) = 0;
   // At most once. `sockets` come from Network::create_client_sockets, and have successive tokens.

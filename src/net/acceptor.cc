@@ -9,6 +9,7 @@ namespace {
 
 constexpr Nanoseconds kPauseNs = 2 * kMillisecond;
 constexpr int kEvictionAgeDivisor = 20;
+constexpr std::size_t kNonClientConnectionCount = 128;  // The part of max_connection_count that clients cannot keep.
 
 }  // namespace
 
@@ -39,7 +40,9 @@ Acceptor::~Acceptor() = default;
 
 void Acceptor::handle_event() {
   const Nanoseconds now_ns = read_monotonic_ns();
-  if (pending_.size() >= max_pending_count_ && !evict_oldest(now_ns)) {
+  const bool is_full =
+      pending_.size() >= max_pending_count_ || state_.connection_count >= state_.options.max_connection_count;
+  if (is_full && !evict_oldest(now_ns)) {
     pause_accepting(now_ns);
     return;
   }
@@ -59,8 +62,8 @@ void Acceptor::handle_event() {
 Nanoseconds Acceptor::run_due_work(Nanoseconds now_ns) {
   if (!state_.is_listening.load(std::memory_order_acquire)) return kNoDeadline;
   if (!is_accepting_ && resume_at_ns_ <= now_ns) {
-    epoll_.add_descriptor(state_.listen_socket.get(), EPOLLIN, static_cast<EventHandler*>(this));
-    is_accepting_ = true;
+    is_accepting_ = epoll_.try_add_descriptor(state_.listen_socket.get(), EPOLLIN, static_cast<EventHandler*>(this));
+    resume_at_ns_ = now_ns + kPauseNs;
   }
   const auto get_deadline = [this] {
     return pending_.empty() ? kNoDeadline : pending_.front().accepted_ns + state_.options.handshake_timeout_ns;
@@ -98,7 +101,13 @@ void Acceptor::start_handshake(FileDescriptor socket, const SocketAddress& remot
 
 void Acceptor::finish_handshake(Incoming& incoming, const HandshakeResult& result) {
   epoll_.remove_descriptor(incoming.connection->get_socket());
-  if (result.status == DialStatus::kConnected) {
+  if (result.status == DialStatus::kConnected && incoming.connection->get_info().channel == Channel::kClient &&
+      state_.connection_count + kNonClientConnectionCount > state_.options.max_connection_count) {
+    state_.log.log_warning(
+        fmt::format("closed a client connection, because {} connections are open; raise max_connections and the limit "
+                    "of open descriptors (ulimit -n)",
+                    state_.connection_count.load()));
+  } else if (result.status == DialStatus::kConnected) {
     incoming.connection->prioritize_if_peer();
     state_.listeners.deliver_connection(std::move(incoming.connection));
   } else if (result.status == DialStatus::kRejected) {

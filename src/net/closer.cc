@@ -38,7 +38,7 @@ Closer::~Closer() {
 }
 
 std::unique_ptr<LinuxConnection> Closer::create_connection(FileDescriptor socket) {
-  return std::make_unique<LinuxConnection>(std::move(socket), released_connections_);
+  return std::make_unique<LinuxConnection>(std::move(socket), released_connections_, state_.connection_count);
 }
 
 void Closer::close_connection(std::unique_ptr<LinuxConnection> connection) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "net/udp_sockets.h"
 #include "os/receive_timestamp.h"
 #include "os/socket.h"
@@ -9,6 +10,7 @@
 namespace flatlog {
 
 TransferResult LinuxConnection::read_bytes(MutableBytes buffer) {
+  if (is_unwatched_) return {.is_closed = true};
   if (tls_ == nullptr) return receive_from_socket(socket_.get(), buffer);
   const TransferResult result = tls_->read_bytes(buffer);
   if (poller_ != nullptr) poller_->set_buffered_input(*this, tls_->has_buffered_input());
@@ -47,9 +49,15 @@ LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descript
 void LinuxPoller::add_connection(Connection& connection, std::uint64_t token) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == nullptr);
-  epoll_.add_descriptor(linux_connection.get_socket(), EPOLLIN, &linux_connection);
   linux_connection.poller_ = this;
   linux_connection.token_ = token;
+  linux_connection.is_unwatched_ =
+      !epoll_.try_add_descriptor(linux_connection.get_socket(), EPOLLIN, &linux_connection);
+  if (linux_connection.is_unwatched_) {
+    log_message(LogLevel::kWarning,
+                "closing a connection: epoll_ctl failed with errno={}; check fs.epoll.max_user_watches", errno);
+    return set_buffered_input(linux_connection, true);
+  }
   set_buffered_input(linux_connection, linux_connection.tls_ != nullptr && linux_connection.tls_->has_buffered_input());
 }
 
@@ -57,7 +65,7 @@ void LinuxPoller::remove_connection(Connection& connection) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == this);
   set_buffered_input(linux_connection, false);
-  epoll_.remove_descriptor(linux_connection.get_socket());
+  if (!linux_connection.is_unwatched_) epoll_.remove_descriptor(linux_connection.get_socket());
   linux_connection.poller_ = nullptr;
 }
 

@@ -34,9 +34,12 @@ class LinuxPoller;
 
 class LinuxConnection final : public Connection {
  public:
-  LinuxConnection(FileDescriptor socket, RequestQueue<LinuxConnection>& release_queue)
-      : socket_(std::move(socket)), release_queue_(release_queue) {}
-  ~LinuxConnection() override = default;
+  LinuxConnection(FileDescriptor socket, RequestQueue<LinuxConnection>& release_queue,
+                  std::atomic<std::size_t>& connection_count)
+      : socket_(std::move(socket)), release_queue_(release_queue), connection_count_(connection_count) {
+    ++connection_count_;
+  }
+  ~LinuxConnection() override { --connection_count_; }
   LinuxConnection(const LinuxConnection&) = delete;
   LinuxConnection& operator=(const LinuxConnection&) = delete;
 
@@ -70,8 +73,10 @@ class LinuxConnection final : public Connection {
   std::unique_ptr<DatagramSockets> datagram_socket_;
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
+  bool is_unwatched_ = false;  // Its poller could not add the socket to its epoll set.
   ConnectionInfo info_;
   RequestQueue<LinuxConnection>& release_queue_;
+  std::atomic<std::size_t>& connection_count_;
   // One list node, which is spliced into the poller's list while TLS holds input. Splicing does not allocate.
   List spare_node_{this};
   List::iterator node_ = spare_node_.begin();

@@ -33,6 +33,9 @@ class NetworkThread final : public EventHandler {
                   std::max<std::size_t>(state.options.max_pending_handshakes / thread_count, 1)),
         connector_(state, epoll_, closer_, signal_),
         reload_at_ns_(thread_index == 0 && state.tls != nullptr ? 0 : kNoDeadline) {
+    // On a kernel that is too old, this throws here instead of on the thread.
+    epoll_event event{};
+    CHECK_EQ(epoll_.wait_events({&event, 1}, 1), 0);
     epoll_.add_descriptor(signal_.get_descriptor(), EPOLLIN, static_cast<EventHandler*>(this));
     thread_ = std::thread([this, thread_index] {
       configure_thread(thread_index);
@@ -151,7 +154,7 @@ std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options
   return std::make_unique<LinuxNetwork>(options);
 }
 
-void reserve_descriptors(std::size_t descriptor_count) {
+std::size_t reserve_descriptors(std::size_t descriptor_count) {
   rlimit limit{};
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   if (descriptor_count > limit.rlim_max) {
@@ -168,6 +171,7 @@ void reserve_descriptors(std::size_t descriptor_count) {
   const FileDescriptor duplicate(fcntl(source.get_descriptor(), F_DUPFD_CLOEXEC, highest_descriptor));
   constexpr int kTopDescriptorCount = 64;  // The listener and the peer connections.
   set_top_descriptor(std::max(highest_descriptor - kTopDescriptorCount, 0));
+  return limit.rlim_max;
 }
 
 }  // namespace flatlog

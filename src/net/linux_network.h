@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -32,6 +33,9 @@ struct LinuxNetworkOptions {
   // Incoming connections that have not finished the handshake. At the limit, a new one replaces the
   // oldest, once that has used a twentieth of handshake_timeout_ns.
   std::size_t max_pending_handshakes = 512;
+  // No connection is accepted while this many are open, so that descriptors remain for the node's own use. Clients get
+  // fewer, which leaves room for the other channels.
+  std::size_t max_connection_count = std::numeric_limits<std::size_t>::max();
   HostLookup lookup_host = lookup_system_host;
   // A TLS connection replaces its sending key after this much data, within the AES-GCM limit of RFC 8446.
   std::size_t key_update_interval_bytes = 128 * kGibibyte;
@@ -44,7 +48,7 @@ std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options
 
 // Raises the soft limit of open descriptors to the hard limit, and grows the descriptor table now,
 // because growing it later stalls threads. Throws Error if `descriptor_count` exceeds the limit.
-// It is fastest before the process starts threads.
-void reserve_descriptors(std::size_t descriptor_count);
+// It is fastest before the process starts threads. Returns the limit.
+std::size_t reserve_descriptors(std::size_t descriptor_count);
 
 }  // namespace flatlog

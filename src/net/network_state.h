@@ -47,6 +47,7 @@ struct NetworkState {
   std::unique_ptr<TlsContext> tls;  // Null in plaintext.
   FileDescriptor listen_socket;
   std::atomic<bool> is_listening = false;
+  mutable std::atomic<std::size_t> connection_count = 0;  // All that have a socket.
   // For Network::has_dial_backlog, by recipient id modulo the size.
   std::array<std::atomic<Nanoseconds>, 64> dial_backlog_end_times_ns{};
   ListenerRegistry listeners;

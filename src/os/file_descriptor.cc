@@ -47,10 +47,14 @@ bool EventSemaphore::try_decrement() const {
 Epoll::Epoll() : descriptor_(adopt_descriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
 void Epoll::add_descriptor(int descriptor, std::uint32_t events, void* context) const {
-  epoll_event event{.events = events, .data = {.ptr = context}};
-  if (epoll_ctl(descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+  if (!try_add_descriptor(descriptor, events, context)) {
     throw_system_error("epoll_ctl cannot add descriptor {}", descriptor);
   }
+}
+
+bool Epoll::try_add_descriptor(int descriptor, std::uint32_t events, void* context) const {
+  epoll_event event{.events = events, .data = {.ptr = context}};
+  return epoll_ctl(descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
 void Epoll::remove_descriptor(int descriptor) const {

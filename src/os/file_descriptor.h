@@ -69,6 +69,8 @@ class Epoll {
 
   // `context` is returned in epoll_event::data.ptr.
   void add_descriptor(int descriptor, std::uint32_t events, void* context) const;
+  // Returns false, with errno set, where add_descriptor throws, as at fs.epoll.max_user_watches.
+  [[nodiscard]] bool try_add_descriptor(int descriptor, std::uint32_t events, void* context) const;
   void remove_descriptor(int descriptor) const;
   // Returns the number of events stored, which is 0 after `timeout_ns` or a signal.
   [[nodiscard]] std::size_t wait_events(std::span<epoll_event> events, Nanoseconds timeout_ns) const;

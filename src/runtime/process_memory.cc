@@ -11,15 +11,36 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "os/host_resources.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
+
+std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<std::uint64_t()>& read_available_bytes,
+                              Clock& clock) {
+  constexpr Nanoseconds kPollIntervalNs = 10 * kMillisecond;
+  constexpr Nanoseconds kGrowthTimeoutNs = 2 * kSecond;  // The kernel updates parts of its figure once a second.
+  constexpr std::uint64_t kMinGrowthBytes = 64 * kMebibyte;
+  std::uint64_t available_bytes = read_available_bytes();
+  std::uint64_t baseline_bytes = available_bytes;
+  Nanoseconds deadline_ns = clock.get_monotonic_ns() + kGrowthTimeoutNs;
+  while (available_bytes < needed_bytes && clock.get_monotonic_ns() < deadline_ns) {
+    clock.sleep_for(kPollIntervalNs);
+    available_bytes = read_available_bytes();
+    if (available_bytes < baseline_bytes + kMinGrowthBytes) continue;
+    baseline_bytes = available_bytes;
+    deadline_ns = clock.get_monotonic_ns() + kGrowthTimeoutNs;
+  }
+  return available_bytes;
+}
 
 void commit_arena(Arena& arena) {
   std::string budget = fmt::format("{} MiB", arena.get_used_bytes() / kMebibyte);
   for (const auto& [category, size_bytes] : arena.get_budget()) {
     budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
   }
-  const std::uint64_t available_bytes = read_available_memory_bytes();
+  LinuxClock clock;
+  const std::uint64_t available_bytes =
+      wait_for_memory(arena.get_used_bytes(), [] { return read_available_memory_bytes(); }, clock);
   if (arena.get_used_bytes() > available_bytes) {
     throw_error(
         "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots or the "

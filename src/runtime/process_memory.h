@@ -1,9 +1,18 @@
 // Makes the memory that hot threads use resident before they start.
 #pragma once
 
+#include <cstdint>
+#include <functional>
+
 #include "base/arena.h"
+#include "io/clock.h"
 
 namespace flatlog {
+
+// Returns the available memory once it has reached `needed_bytes` or has stopped growing. The memory of a killed
+// replica is freed only after its exit.
+std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<std::uint64_t()>& read_available_bytes,
+                              Clock& clock);
 
 // Logs the arena's budget, and pre-touches it. Throws Error if it exceeds the available memory.
 void commit_arena(Arena& arena);

@@ -11,6 +11,7 @@
 #include "base/allocation_counter.h"
 #include "base/check.h"
 #include "base/units.h"
+#include "support/storage_harness.h"
 
 namespace flatlog {
 namespace {
@@ -35,6 +36,16 @@ TEST(ProcessMemoryTest, LowLockLimitWarnsWithTheActualAndTheRequiredLimit) {
     _exit(0);
   };
   EXPECT_EXIT(commit_under_limit(), testing::ExitedWithCode(0), "RLIMIT_MEMLOCK.* from 64 KiB to 12 MiB");
+}
+
+TEST(ProcessMemoryTest, CheckWaitsForAsLongAsMemoryIsBeingFreed) {
+  ManualClock clock;
+  std::uint64_t available_bytes = 0;
+  const auto read_available_bytes = [&] {
+    return available_bytes = std::min(available_bytes + kMebibyte, 8 * kGibibyte);
+  };
+  EXPECT_EQ(wait_for_memory(4 * kGibibyte, read_available_bytes, clock), 4 * kGibibyte);
+  EXPECT_EQ(wait_for_memory(9 * kGibibyte, read_available_bytes, clock), 8 * kGibibyte);
 }
 
 }  // namespace
