@@ -7,6 +7,8 @@
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
 #include "disk/linux_disk.h"
+#include "provision/directory_record_file.h"
+#include "replica/replica.h"
 #include "storage/inspect.h"
 
 namespace flatlog {
@@ -73,14 +75,17 @@ void print_report_text(const Json& report) {
 
 void run_inspect(InspectArguments arguments) {
   std::string state_machine;
-  std::optional<bool> is_observer;
+  std::unique_ptr<DirectoryRecordStore> record_store;
+  std::optional<NodeContext> node;
   exit_on_stop_signal(StopOutcome::kIncomplete);
   if (!arguments.config_path.empty()) {
     const Config config = load_checked_config(arguments.config_path);
     arguments.data_directory = config.get_node(arguments.id).data_directory;
     arguments.snapshot_directory = config.get_node(arguments.id).snapshot_directory;
     state_machine = config.state_machine;
-    is_observer = config.get_node(arguments.id).is_observer;
+    record_store = open_directory_record_file(arguments.config_path, config, arguments.id);
+    const std::unique_ptr<MarkerPage> page = copy_marker_page(config.marker_directory, config.cluster_id, arguments.id);
+    node = {get_storage_options(config, arguments.id, 0), Marker(*page).load_state(), record_store.get()};
   }
   if (arguments.snapshot_directory.empty()) arguments.snapshot_directory = arguments.data_directory;
   const std::unique_ptr<Disk> log_disk = open_linux_disk(arguments.data_directory, {.is_read_only = true});
@@ -90,7 +95,7 @@ void run_inspect(InspectArguments arguments) {
   const auto dump_entry = [&](const Entry& entry) {
     if (arguments.is_dumping) printer.print_entry(entry);
   };
-  const DirectoryReport report = inspect_directory(*log_disk, *snapshot_disk, dump_entry, is_observer);
+  const DirectoryReport report = inspect_directory(*log_disk, *snapshot_disk, dump_entry, node);
   if (arguments.is_dumping) {
     printer.flush_output();
   } else if (arguments.is_json) {

@@ -1,12 +1,18 @@
 #include "disk/linux_disk.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 
+#include "base/logging.h"
+#include "base/units.h"
 #include "disk/linux_file.h"
 #include "disk/linux_write_queue.h"
 #include "os/host_resources.h"
@@ -14,6 +20,26 @@
 
 namespace flatlog {
 namespace {
+
+// `operation` is LOCK_SH or LOCK_EX.
+void lock_file(const FileDescriptor& file, int operation, const std::string& path) {
+  if (flock(file.get(), operation | LOCK_NB) == 0) return;
+  log_message(LogLevel::kInfo, "waiting for another process to unlock {}", path);
+  if (TEMP_FAILURE_RETRY(flock(file.get(), operation)) != 0) throw_system_error("cannot lock {}", path);
+}
+
+// Returns null at the end, with errno 0, and after an error.
+const dirent* read_directory_entry(DIR& stream) {
+  errno = 0;
+  return readdir(&stream);
+}
+
+// Whether a WriteQueue may have written to the file `name`.
+bool is_log_file_name(std::string_view name) {
+  constexpr std::string_view kPrefix = "segment-";
+  return name == "metadata" ||
+         (name.starts_with(kPrefix) && name.find_first_not_of("0123456789", kPrefix.size()) == std::string_view::npos);
+}
 
 class LinuxDisk final : public Disk {
  public:
@@ -39,21 +65,35 @@ class LinuxDisk final : public Disk {
 
   [[nodiscard]] std::vector<std::string> list_files() const override {
     std::vector<std::string> names;
-    std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(path_, error)) {
-      if (!entry.is_directory()) names.push_back(entry.path().filename());
+    const int descriptor = openat(directory_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(descriptor < 0 ? nullptr : fdopendir(descriptor), &closedir);
+    while (const dirent* entry = stream ? read_directory_entry(*stream) : nullptr) {
+      struct stat status{};
+      const bool is_directory = fstatat(directory_.get(), entry->d_name, &status, 0) == 0 && S_ISDIR(status.st_mode);
+      if (!is_directory) names.emplace_back(entry->d_name);
     }
-    if (error) throw_error("cannot list directory {}: {}", path_.native(), error.message());
+    if (errno != 0) throw_system_error("cannot list directory {}", path_.native());
     std::ranges::sort(names);
     return names;
   }
 
-  [[nodiscard]] bool has_file(const std::string& name, const File& file) const override {
-    struct stat named_status{};
-    struct stat open_status{};
-    return fstatat(directory_.get(), name.c_str(), &named_status, 0) == 0 &&
-           fstat(dynamic_cast<const LinuxFile&>(file).get_descriptor(), &open_status) == 0 &&
-           named_status.st_dev == open_status.st_dev && named_status.st_ino == open_status.st_ino;
+  [[nodiscard]] bool has_directory() const override {
+    const std::optional<InodeStatus> named = read_inode_status(AT_FDCWD, path_.c_str());
+    return named && named->id == read_inode_id(directory_);
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> find_file_size(const std::string& name, const File& file) const override {
+    std::array<char, PATH_MAX> path;
+    *fmt::format_to_n(path.data(), path.size() - 1, "{}/{}", path_.native(), name).out = '\0';
+    const std::optional<InodeStatus> named = read_inode_status(AT_FDCWD, path.data());
+    if (!named || named->id != dynamic_cast<const LinuxFile&>(file).get_inode_id()) return std::nullopt;
+    return named->size_bytes;
+  }
+
+  [[nodiscard]] std::uint64_t get_directory_version() const override {
+    struct stat status{};
+    if (fstat(directory_.get(), &status) != 0) return 0;
+    return static_cast<std::uint64_t>((status.st_ctim.tv_sec * kSecond) + status.st_ctim.tv_nsec);
   }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
@@ -71,7 +111,7 @@ class LinuxDisk final : public Disk {
       if (errno != EINVAL) throw_system_error("cannot open {}", path);
       throw_error("cannot open {}: its filesystem lacks O_DIRECT; use ext4 or XFS", path);
     }
-    if (flock(descriptor.get(), LOCK_SH) != 0) throw_system_error("cannot lock {}", path);
+    lock_file(descriptor, LOCK_SH, path);
     return std::make_unique<LinuxFile>(std::move(descriptor), std::move(path), options_.faults);
   }
 
@@ -82,7 +122,9 @@ class LinuxDisk final : public Disk {
     }
   }
 
-  void sync_directory() override { sync_directory_entries(path_); }
+  void sync_directory() override {
+    if (fsync(directory_.get()) != 0) throw_system_error("cannot sync directory {}", path_.native());
+  }
 
   std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override {
     return create_linux_write_queue(options_, depth);
@@ -92,8 +134,9 @@ class LinuxDisk final : public Disk {
   // An io_uring write can outlive its process and the directory's lock, but keeps its file's lock.
   void wait_for_earlier_writes() const {
     for (const std::string& name : list_files()) {
+      if (!is_log_file_name(name)) continue;
       const FileDescriptor file(openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-      if (file.is_open() && flock(file.get(), LOCK_EX) != 0) throw_system_error("cannot lock {}", name);
+      if (file.is_open()) lock_file(file, LOCK_EX, path_ / name);
     }
   }
 

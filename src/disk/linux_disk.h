@@ -42,4 +42,8 @@ std::filesystem::path get_marker_path(const std::filesystem::path& directory, Cl
 std::unique_ptr<MarkerPage> open_marker_page(const std::filesystem::path& directory, ClusterId cluster_id,
                                              ReplicaId replica_id);
 
+// Returns a private copy of the marker, which is all zero if its file is missing.
+std::unique_ptr<MarkerPage> copy_marker_page(const std::filesystem::path& directory, ClusterId cluster_id,
+                                             ReplicaId replica_id);
+
 }  // namespace flatlog

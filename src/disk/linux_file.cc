@@ -50,15 +50,21 @@ bool is_media_error(int error_number) {
 
 // Throws the subclass of Error that matches `error_number`.
 [[noreturn]] void throw_modification_error(int error_number, const std::string& message) {
-  if (error_number == ENOSPC || error_number == EDQUOT) throw DiskFull(message);
+  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) throw DiskFull(message);
   throw Error(message);
 }
 
 }  // namespace
 
 std::future<std::size_t> LinuxFile::start_read(std::uint64_t offset, MutableBytes buffer) {
-  static ReadThread thread;
-  return thread.queue_read(ReadThread::Read([this, offset, buffer] { return read_at(offset, buffer); }));
+  const auto read = [this, offset, buffer] { return read_at(offset, buffer); };
+  try {
+    static ReadThread thread;
+    return thread.queue_read(ReadThread::Read(read));
+  } catch (const std::system_error&) {
+    // At the limit of tasks, the caller reads when it needs the result. The next call tries the thread again.
+    return std::async(std::launch::deferred, read);
+  }
 }
 
 std::size_t LinuxFile::read_at(std::uint64_t offset, MutableBytes buffer) {
@@ -104,6 +110,7 @@ void LinuxFile::redirect_to(const File& other) {
   if (dup3(dynamic_cast<const LinuxFile&>(other).get_descriptor(), descriptor_.get(), O_CLOEXEC) < 0) {
     throw_system_error("cannot reopen {}", path_);
   }
+  inode_id_ = read_inode_id(descriptor_);
 }
 
 std::uint64_t LinuxFile::get_size_bytes() const {

@@ -4,7 +4,7 @@
 
 #include "io/disk.h"
 #include "io/faults.h"
-#include "os/file_descriptor.h"
+#include "os/inode_status.h"
 
 namespace flatlog {
 
@@ -23,12 +23,14 @@ class LinuxFile final : public File {
   [[nodiscard]] std::size_t get_block_size_bytes() const override { return kDiskBufferAlignment; }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const InodeId& get_inode_id() const { return inode_id_; }
   [[nodiscard]] FaultSettings load_faults() const { return faults_ == nullptr ? FaultSettings{} : faults_->load(); }
   // `result` is the number of bytes written, or a negated errno.
   [[noreturn]] void throw_write_error(std::uint64_t offset, std::size_t size_bytes, std::int64_t result) const;
 
  private:
   FileDescriptor descriptor_;
+  InodeId inode_id_ = read_inode_id(descriptor_);
   std::string path_;
   const InjectedFaults* faults_;
 };

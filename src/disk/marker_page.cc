@@ -3,9 +3,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "disk/linux_disk.h"
 #include "os/file_descriptor.h"
 #include "os/private_directory.h"
+#include "os/small_file.h"
 
 namespace flatlog {
 namespace {
@@ -26,6 +29,14 @@ class LinuxMarkerPage final : public MarkerPage {
 
  private:
   void* mapping_;
+};
+
+class MarkerPageCopy final : public MarkerPage {
+ public:
+  MutableBytes get_bytes() override { return bytes_; }
+
+ private:
+  alignas(std::uint64_t) std::array<std::byte, kSizeBytes> bytes_{};
 };
 
 // The directory is usually world-writable, so another user may have created the name first.
@@ -64,6 +75,13 @@ std::unique_ptr<MarkerPage> open_marker_page(const std::filesystem::path& direct
     throw_error("cannot allocate marker {}: {}", path, describe_errno(error_number));
   }
   return std::make_unique<LinuxMarkerPage>(file, path);
+}
+
+std::unique_ptr<MarkerPage> copy_marker_page(const std::filesystem::path& directory, ClusterId cluster_id,
+                                             ReplicaId replica_id) {
+  auto page = std::make_unique<MarkerPageCopy>();
+  read_file_prefix(get_marker_path(directory, cluster_id, replica_id), page->get_bytes());
+  return page;
 }
 
 }  // namespace flatlog

@@ -78,8 +78,13 @@ class Disk {
   [[nodiscard]] virtual std::size_t get_block_size_bytes() const = 0;
   [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;
   [[nodiscard]] virtual std::vector<std::string> list_files() const = 0;
-  // False if `file` was deleted, renamed or replaced since it was opened as `name`.
-  [[nodiscard]] virtual bool has_file(const std::string& name, const File& file) const = 0;
+  // False if the path no longer leads to the directory that was opened. The other methods use the opened one.
+  [[nodiscard]] virtual bool has_directory() const = 0;
+  // Returns the size of `file`, or nullopt if the full path of `name` no longer leads to it. Does not allocate.
+  [[nodiscard]] virtual std::optional<std::uint64_t> find_file_size(const std::string& name,
+                                                                    const File& file) const = 0;
+  // Changes when a file is created, deleted or renamed, at the resolution of file timestamps. Does not allocate.
+  [[nodiscard]] virtual std::uint64_t get_directory_version() const = 0;
   // Creates the file, empty, if it is missing. Creation and renaming are durable after sync_directory.
   virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;

@@ -55,4 +55,11 @@ void check_volume_is_mounted(const fs::path& directory, const fs::path& fstab_pa
   }
 }
 
+fs::path find_mount_point(const fs::path& path) {
+  std::error_code error;  // The caller reports an inaccessible directory.
+  fs::path ancestor = (fs::weakly_canonical(path, error) / "").parent_path();
+  while (ancestor.has_relative_path() && is_unmounted(ancestor)) ancestor = ancestor.parent_path();
+  return ancestor;
+}
+
 }  // namespace flatlog

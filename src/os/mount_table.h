@@ -9,4 +9,7 @@ namespace flatlog {
 void check_volume_is_mounted(const std::filesystem::path& directory,
                              const std::filesystem::path& fstab_path = "/etc/fstab");
 
+// Returns the innermost mount point that contains the absolute `path`, which need not exist.
+std::filesystem::path find_mount_point(const std::filesystem::path& path);
+
 }  // namespace flatlog

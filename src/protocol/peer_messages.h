@@ -35,6 +35,9 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
 // Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2.
 inline constexpr std::uint8_t kFeatureLevel = 1;
 
+// A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.
+inline constexpr std::uint8_t kLogHasDeletedFile = 2;
+
 struct PeerHeader {
   FrameHeader frame;
   Term term = 0;  // The sender's durable term.

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "raft/commit_limit.h"
 
 namespace flatlog {
 namespace {
@@ -100,9 +101,10 @@ Leader::Verdict Leader::run_cycle() {
 }
 
 void Leader::advance_commit() {
-  const Index quorum_index = context_.peers.get_quorum_value(
+  const Index stored_index = context_.peers.get_quorum_value(
       [&](const Peer& peer) { return replicator_.get_progress(peer).verified_match_index; });
-  CHECK_LE(quorum_index, context_.log.get_last_index());
+  CHECK_LE(stored_index, context_.log.get_last_index());
+  const Index quorum_index = limit_commit_index(context_, replicator_, stored_index);
   // An entry of an earlier term can be replaced although a majority stores it (Raft paper, section 5.4.2).
   if (quorum_index >= term_start_index_) context_.log.advance_commit(quorum_index);
   rounds_.complete_round();
@@ -153,8 +155,12 @@ bool Leader::has_responding_quorum() const {
 void Leader::update_space_limits() {
   const PeerTable& peers = context_.peers;
   // Voters that do not answer are no reason to refuse commands, unless the log of another one is full.
-  const auto is_full = [&](const Peer& peer) { return !context_.is_local(peer) && peer.header.is_log_full != 0; };
-  const auto has_space = [&](const Peer& peer) { return !is_full(peer) && context_.is_answering(peer); };
+  const auto is_full = [&](const Peer& peer) {
+    return context_.is_local(peer) ? context_.disk.has_deleted_file : peer.header.is_log_full != 0;
+  };
+  const auto has_space = [&](const Peer& peer) {
+    return !is_full(peer) && !peer.is_damaged() && context_.is_answering(peer);
+  };
   has_quorum_log_space_ = peers.count_voters(is_full) == 0 || peers.count_voters(has_space) >= peers.get_quorum_size();
 
   // After an election, a member's ring must hold all uncommitted entries, and the no-op that commits them.
@@ -181,7 +187,9 @@ Leader::Verdict Leader::start_automatic_transfer() {
   const DiskState& disk = context_.disk;
   const bool is_ring_filling = log.get_ring().get_free_bytes() < log.get_ring().get_capacity_bytes() / 2;
   const bool is_disk_behind = (disk.is_stalled || is_ring_filling) && disk.durable_index < log.get_commit_index();
-  if ((is_disk_behind || disk.is_log_full) && context_.now_ns >= context_.next_automatic_transfer_ns &&
+  // Without an intact majority, a successor could not commit the pending commands, and so would not even serve reads.
+  const bool needs_other_log = disk.has_deleted_file ? has_quorum_log_space_ : disk.is_log_full;
+  if ((is_disk_behind || needs_other_log) && context_.now_ns >= context_.next_automatic_transfer_ns &&
       transfer_.start_transfer(0) == Reason::kNone) {
     context_.next_automatic_transfer_ns =
         context_.now_ns + kAutomaticTransferIntervalFactor * context_.options.disk_stall_timeout_ns;

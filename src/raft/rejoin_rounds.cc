@@ -1,5 +1,7 @@
 #include "raft/rejoin_rounds.h"
 
+#include "raft/commit_limit.h"
+
 namespace flatlog {
 namespace {
 
@@ -44,7 +46,7 @@ void RejoinRounds::handle_acknowledgement(const Peer& peer) {
 
 void RejoinRounds::complete_round() {
   if (is_round_pending() && recovery_.has_quorum([&](const Peer& peer) { return has_stored_round(peer); })) {
-    context_.log.advance_commit(rejoin_index_);
+    context_.log.advance_commit(limit_commit_index(context_, replicator_, rejoin_index_));
   }
   if (context_.is_verified()) return;
   context_.verify_incarnation(get_committed_index(), context_.state.incarnation_id, context_.disk.durable_index);

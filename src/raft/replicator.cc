@@ -26,6 +26,7 @@ void Replicator::reset_progress(const Peer& peer) {
 void Replicator::record_local_progress(std::uint64_t read_round) {
   Progress& local = get_mutable_progress(context_.peers.get_local());
   local.match_index = context_.disk.durable_index;
+  if (!context_.disk.has_deleted_file) local.intact_match_index = local.match_index;
   local.last_response_ns = context_.now_ns;
   if (!context_.is_verified()) return;
   local.verified_match_index = local.match_index;
@@ -38,6 +39,9 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   const Nanoseconds now_ns = context_.now_ns;
   progress.last_response_ns = now_ns;
   progress.match_index = std::max(progress.match_index, response.match_index);
+  if (response.header.is_log_full != kLogHasDeletedFile) {
+    progress.intact_match_index = std::max(progress.intact_match_index, response.match_index);
+  }
   if (progress.match_index >= progress.target_index) {
     progress.reached_target_ns = std::exchange(progress.target_ns, now_ns);
     progress.target_index = context_.log.get_commit_index();

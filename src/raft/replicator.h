@@ -17,7 +17,8 @@ struct Progress {
   std::uint64_t sent_read_round = 0;
 
   // ---- From all responses. These never decrease. ----
-  Index match_index = 0;  // Durable there, and equal to the leader's log.
+  Index match_index = 0;         // Durable there, and equal to the leader's log.
+  Index intact_match_index = 0;  // The part of that which it reported without a deleted file.
   Nanoseconds last_response_ns = 0;
   // The member keeps up if it soon stores what was committed at some time (dissertation, section 4.2.1).
   Index target_index = 0;

@@ -33,7 +33,7 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
 void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
-  if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_) check_for_deleted_files();
+  if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion()) check_for_deleted_files();
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
   if (replica_.published.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
@@ -68,14 +68,22 @@ void Snapshotter::check_for_deleted_files() {
     run_as_owner(&Snapshotter::restore_snapshot_files);
     path = replica_.storage.find_deleted_file();
   }
+  report_deleted_file(path);
+  file_check_time_ns_ = replica_.clock.get_monotonic_ns() + kFileCheckIntervalNs;
+}
+
+bool Snapshotter::has_unreported_deletion() const {
+  return replica_.storage.get_log_writer().has_deleted_file() && !has_deleted_file();
+}
+
+void Snapshotter::report_deleted_file(const std::string& path) {
   if (!path.empty() && !has_deleted_file()) {
     log_message(LogLevel::kError,
-                "{} was deleted while in use, and replica {} loses it when it stops; run `flatlog backup`, and then "
-                "restart one such node at a time",
+                "{} was deleted while in use, or replaced, truncated or mounted over, and replica {} loses it when it "
+                "stops; run `flatlog backup`, and then restart one such node at a time",
                 path, replica_.id);
   }
   replica_.published.has_deleted_file = !path.empty();
-  file_check_time_ns_ = replica_.clock.get_monotonic_ns() + kFileCheckIntervalNs;
 }
 
 void Snapshotter::restore_snapshot_files() {
@@ -178,6 +186,7 @@ void Snapshotter::write_snapshot() {
                       previous.size_bytes + dry_run.get_size_bytes());
   const std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t size_bytes) {
     if (is_writer_requested_) throw SaveAborted();
+    if (has_unreported_deletion()) report_deleted_file(replica_.storage.find_deleted_file());
     pacer.wait_before_write(size_bytes);
     written_bytes_.add(size_bytes);
   });

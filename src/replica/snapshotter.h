@@ -51,6 +51,9 @@ class Snapshotter final : public Task {
 
   void begin_repair_if_allowed();
   void check_for_deleted_files();
+  [[nodiscard]] bool has_unreported_deletion() const;
+  // An empty `path` reports that no file is deleted.
+  void report_deleted_file(const std::string& path);
   void restore_snapshot_files();
   // Runs `action` as the writer's owner, unless another Task owns or requests it.
   void run_as_owner(void (Snapshotter::*action)());

@@ -45,6 +45,8 @@ bool holds_replica_data(Disk& disk) {
   return false;
 }
 
+}  // namespace
+
 void check_directory(const StorageOptions& options, const Disk& disk, const MetadataFile& metadata) {
   const DirectoryIdentity& identity = metadata.get_identity();
   if (identity.cluster_id != options.cluster_id || identity.replica_id != options.replica_id) {
@@ -61,7 +63,11 @@ void check_directory(const StorageOptions& options, const Disk& disk, const Meta
   }
 }
 
-}  // namespace
+void check_directory_path(const Disk& disk) {
+  if (disk.has_directory()) return;
+  throw_error("directory {} was deleted, replaced or mounted over while in use; a restart opens the current one",
+              disk.get_path());
+}
 
 void check_options(const StorageOptions& options, const Disk& log_disk) {
   const std::size_t block_size_bytes = log_disk.get_block_size_bytes();

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "storage/log_scan.h"
-#include "storage/metadata_file.h"
+#include "storage/directory.h"
+#include "storage/directory_verdict.h"
 #include "storage/segment_log_reader.h"
 #include "storage/snapshot_slots.h"
 
@@ -62,7 +62,7 @@ void report_entries(const SegmentSet& segments, const SnapshotSlots& snapshots, 
 }  // namespace
 
 DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const EntryCallback& on_entry,
-                                  std::optional<bool> is_observer) {
+                                  const std::optional<NodeContext>& node) {
   const std::optional<MetadataFile> metadata = MetadataFile::open_file(log_disk);
   if (!metadata) {
     throw_error("{} has no readable file \"{}\"; name the data directory of a replica", log_disk.get_path(),
@@ -70,7 +70,11 @@ DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const Ent
   }
   const DirectoryIdentity& identity = metadata->get_identity();
   const MetadataRecord& record = metadata->get_record();
-  const StorageOptions options{.cluster_id = identity.cluster_id, .replica_id = identity.replica_id};
+  if (node) check_directory(node->options, log_disk, *metadata);
+  const NodeContext context = node.value_or(NodeContext{{.cluster_id = identity.cluster_id,
+                                                         .replica_id = identity.replica_id,
+                                                         .is_observer = record.is_damaged == kObserverDamagedFlag}});
+  const StorageOptions& options = context.options;
   SnapshotSlots snapshots(options, snapshot_disk);
   snapshots.load_headers();
   snapshots.select_intact_snapshot();
@@ -89,10 +93,9 @@ DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const Ent
                          .founding_membership = identity.founding_membership,
                          .last_id = scan.last_id,
                          .commit_index = snapshot_id.index};
-  const std::string damage = find_damage_without_marker(segments, *metadata, scan, options.transfer_size_bytes);
-  if (!damage.empty()) report.problems.push_back(damage);
-  if (record.is_damaged != 0 && !is_observer.value_or(record.is_damaged == kObserverDamagedFlag))
-    report.problems.emplace_back("the directory is flagged as damaged until the replica rejoins");
+  const DirectoryVerdict verdict =
+      assess_directory(options, {*metadata, segments, snapshots, scan}, context.marker, context.directory_record_store);
+  if (!verdict.damage.empty()) report.problems.push_back(verdict.damage);
   if (!report.problems.empty()) report.hard_state.recovery_state = RecoveryState::kDamaged;
   report_snapshots(snapshots, report);
   report_segments(segments, scan, report);

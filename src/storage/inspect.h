@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/marker.h"
 #include "storage/storage.h"
 
 namespace flatlog {
@@ -33,7 +34,7 @@ struct DirectoryReport {
   std::size_t block_size_bytes = 0;
   std::size_t segment_size_bytes = 0;
   std::uint64_t incarnation_id = 0;
-  HardState hard_state;  // The recovery state is that of a start without a marker.
+  HardState hard_state;  // The recovery state is kDamaged or kUnverified.
   Membership founding_membership;
   std::vector<SegmentReport> segments;
   std::vector<SnapshotReport> snapshots;  // The slots that have an intact header.
@@ -47,12 +48,19 @@ struct DirectoryReport {
   std::vector<std::string> warnings;  // Unreadable data that recovery does not need.
 };
 
+// What `serve` knows about a directory from its configuration and its host.
+struct NodeContext {
+  StorageOptions options;
+  std::optional<MarkerState> marker;
+  const DirectoryRecordStore* directory_record_store = nullptr;
+};
+
 // Verifies all snapshots and all retained entries, and passes each entry that is not cancelled or
 // obsolete to `on_entry`, in index order. Throws Error if `log_disk` is not a data directory of this
-// format version. An observer never clears its damaged flag, so for one the flag is no problem. Without
-// `is_observer`, the flag's value tells which kind of node wrote it.
+// format version, or does not match `node`. An observer never clears its damaged flag, so for one the flag is no
+// problem. Without `node`, the flag's value tells which kind of node wrote it.
 DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk,
                                   const std::function<void(const Entry&)>& on_entry = {},
-                                  std::optional<bool> is_observer = {});
+                                  const std::optional<NodeContext>& node = {});
 
 }  // namespace flatlog

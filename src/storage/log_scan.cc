@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <vector>
 
 namespace flatlog {
@@ -67,6 +68,19 @@ std::string find_missing_file(const SegmentSet& segments, const MetadataRecord& 
   for (std::size_t number = 0; number < file_count; ++number) {
     const Segment& segment = segments.get_segments()[number];
     if (!segment.file) return fmt::format("{} is missing or too short", segment.name);
+  }
+  return {};
+}
+
+// A power loss leaves a segment's first header entirely old or entirely new. So if the log ends with a full segment,
+// one without an intact header is no torn tail, and may have continued the log.
+std::string find_erased_segment(const SegmentSet& segments, const MetadataRecord& record, LogPosition end_position) {
+  if (end_position % segments.get_segment_size_bytes() != 0 || segments.find_segment(end_position) != nullptr)
+    return {};
+  for (const Segment& segment : segments.get_segments() | std::views::take(record.segment_count)) {
+    if (segment.is_header_intact) continue;
+    return fmt::format("{} has no intact header, and may have held the log from position {}", segment.name,
+                       end_position);
   }
   return {};
 }
@@ -152,7 +166,7 @@ std::string find_damage_without_marker(const SegmentSet& segments, const Metadat
         find_durable_position(segments, segment, offset, metadata.get_record().write_generation, buffer);
     if (durable_position > end_position) return describe_lost_range(end_position, durable_position);
   }
-  return {};
+  return find_erased_segment(segments, metadata.get_record(), end_position);
 }
 
 }  // namespace flatlog

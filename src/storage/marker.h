@@ -33,6 +33,8 @@ class MarkerRecord {
 
   void store_state(const State& state) {
     const std::uint64_t store_count = get_store_count().load(std::memory_order_relaxed) + 1;
+    // This copy was current until the previous call stored the count, so its stores must not move above that one.
+    std::atomic_signal_fence(std::memory_order_seq_cst);
     store_struct(get_copy(store_count), state);
     get_store_count().store(store_count, std::memory_order_release);
   }

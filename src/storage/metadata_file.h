@@ -34,6 +34,7 @@ class MetadataFile {
   void repair_identity();
 
   [[nodiscard]] File& get_file() const { return *file_; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return 2 * kCopyCount * slot_size_bytes_; }
   [[nodiscard]] std::uint64_t get_record_offset(std::uint64_t sequence) const {
     return (kCopyCount + (sequence % kCopyCount)) * slot_size_bytes_;
   }

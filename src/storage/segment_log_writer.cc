@@ -65,6 +65,7 @@ void SegmentLogWriter::start_writing(const MetadataFile& metadata, RecoveryState
   CHECK_EQ(record.generation_position, marker_state_.log_position);
   CHECK_EQ(record.is_damaged, get_damaged_flag(options_, recovery_state));
   hard_state_.open_file(metadata);
+  file_monitor_.start_monitoring(metadata, *segments_, last_batch_);
   marker_state_ = {record.incarnation_id, record.sequence, record.generation_position, recovery_state};
   marker_.store_state(marker_state_);
   is_writing_.store(true, std::memory_order_release);
@@ -131,6 +132,7 @@ std::size_t SegmentLogWriter::reap_completions(Nanoseconds now_ns) {
     if (!token) break;
     ++completion_count;
     if (*token == kMetadataToken) {
+      file_monitor_.check_after_metadata_write();
       hard_state_.complete_write(marker_, marker_state_);
       continue;
     }
@@ -147,6 +149,7 @@ void SegmentLogWriter::publish_durable_batch(const BatchHeader& header) {
   marker_state_.log_position = header.get_end_position();
   marker_.store_state(marker_state_);
   log_state_.publish_tail(header);
+  file_monitor_.check_after_batch(header);
   durable_index_.store(header.last_index, std::memory_order_release);
   if (header.position % segments_->get_segment_size_bytes() == 0) {
     allocator_->count_free_segments(snapshot_index_, marker_state_.log_position);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "storage/hard_state_writer.h"
+#include "storage/open_file_monitor.h"
 #include "storage/segment_allocator.h"
 #include "storage/write_window.h"
 
@@ -20,11 +21,13 @@ class SegmentLogWriter final : public LogWriter {
   // Stores the marker. Until this returns, poll does nothing. Any thread, once, after open_log.
   void start_writing(const MetadataFile& metadata, RecoveryState recovery_state);
   [[nodiscard]] bool is_writing() const { return is_writing_.load(std::memory_order_acquire); }
+  OpenFileMonitor& get_file_monitor() { return file_monitor_; }
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return queue_ ? queue_->get_wait_descriptor() : -1; }
 
   [[nodiscard]] Index get_durable_index() const override { return durable_index_.load(std::memory_order_acquire); }
+  [[nodiscard]] bool has_deleted_file() const override { return file_monitor_.has_deleted_file(); }
   void restart_after(Index index) override;
   void save_hard_state(const HardState& state) override;
   [[nodiscard]] bool is_hard_state_pending() const override { return hard_state_.is_pending(); }
@@ -53,6 +56,7 @@ class SegmentLogWriter final : public LogWriter {
   LogState& log_state_;
   std::size_t max_batch_bytes_;
   std::atomic<bool> is_writing_ = false;
+  OpenFileMonitor file_monitor_{disk_};
 
   // ---- The disk thread ----
   alignas(kCacheLineBytes) WriteWindow window_;

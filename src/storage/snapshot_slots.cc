@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "storage/directory.h"
 #include "storage/files.h"
 #include "storage/snapshot_chunks.h"
 
@@ -44,6 +45,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     // The log before the newest snapshot may already be recycled.
     if (contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
     write_record(*slots_.files_.at(contents_.slot), 0, get_slot_size_bytes(slots_.disk_), contents_.header, 0);
+    contents_.file_size_bytes = slots_.files_.at(contents_.slot)->get_size_bytes();
     slots_.previous_.store(slots_.newest_.load());
     slots_.newest_.store(contents_);
   }
@@ -89,7 +91,7 @@ void SnapshotSlots::select_intact_snapshot() {
     if (headers_[slot].sequence == 0) continue;
     const std::string failure = verify_slot(slot);
     if (failure.empty()) {
-      newest_.store({slot, headers_[slot]});
+      newest_.store({slot, headers_[slot], files_[slot]->get_size_bytes()});
       if (slot == newer_slot) previous_.store({1 - slot, headers_[1 - slot]});
       return;
     }
@@ -125,17 +127,27 @@ void SnapshotSlots::clear_slots() {
 std::string SnapshotSlots::find_deleted_file() const {
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     const std::string name = get_snapshot_name(slot);
-    if (!disk_.has_file(name, *files_[slot])) return fmt::format("{}/{}", disk_.get_path(), name);
+    if (!disk_.find_file_size(name, *files_[slot]) || (slot == newest_.load().slot && is_newest_truncated())) {
+      return fmt::format("{}/{}", disk_.get_path(), name);
+    }
   }
   return {};
 }
 
+bool SnapshotSlots::is_newest_truncated() const {
+  const SlotContents newest = newest_.load();
+  return files_.at(newest.slot)->get_size_bytes() < newest.file_size_bytes;
+}
+
 void SnapshotSlots::restore_deleted_files() {
+  // Only a new snapshot can replace a truncated one.
+  if (statistics_ != nullptr && is_newest_truncated()) ++statistics_->corrupt_read_count;
   const AlignedBuffer buffer(get_chunk_size_bytes());
   for (const std::size_t slot : {newest_.load().slot, 1 - newest_.load().slot}) {
     const std::string name = get_snapshot_name(slot);
     File& file = *files_.at(slot);
-    if (disk_.has_file(name, file)) continue;
+    if (disk_.find_file_size(name, file)) continue;
+    check_directory_path(disk_);
     const std::unique_ptr<File> copy = disk_.open_file(name);
     const std::size_t chunk_size_bytes = buffer.get_bytes().size();
     for (std::size_t chunk = 0; chunk * chunk_size_bytes < file.get_size_bytes(); ++chunk) {

@@ -28,6 +28,7 @@ class SnapshotSlots final : public SnapshotStore {
   void load_headers();
   // The header that load_headers found. Its sequence is 0 if the slot has no intact one.
   [[nodiscard]] const SnapshotHeader& get_header(std::size_t slot) const { return headers_.at(slot); }
+  [[nodiscard]] bool has_any_file() const { return files_[0] != nullptr || files_[1] != nullptr; }
   // Reads all chunks. Returns why the slot is unreadable, or an empty string.
   [[nodiscard]] std::string verify_slot(std::size_t slot) const;
   // Makes the newest snapshot whose content is intact the newest one.
@@ -58,9 +59,11 @@ class SnapshotSlots final : public SnapshotStore {
   struct SlotContents {
     std::size_t slot = 1;
     SnapshotHeader header;
+    std::uint64_t file_size_bytes = 0;  // When it became the newest.
   };
 
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
+  [[nodiscard]] bool is_newest_truncated() const;
   std::unique_ptr<SnapshotReader> open_slot(const SlotContents& contents);
 
   StorageOptions options_;

@@ -2,26 +2,19 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include "base/logging.h"
 #include "protocol/incarnation_table.h"
 #include "storage/directory.h"
+#include "storage/directory_verdict.h"
 #include "storage/host_record.h"
-#include "storage/log_scan.h"
 #include "storage/segment_log_reader.h"
 #include "storage/segment_log_writer.h"
 #include "storage/snapshot_slots.h"
 
 namespace flatlog {
 namespace {
-
-// Returns why the disk is not the one that the marker describes, or an empty string.
-std::string compare_marker(const MarkerState& marker, const MetadataRecord& record, LogPosition end_position) {
-  if (marker.incarnation_id != record.incarnation_id) return "it is not the directory that this host last used";
-  if (marker.metadata_sequence <= record.sequence && marker.log_position <= end_position) return {};
-  return fmt::format("it ends at metadata record {} and log position {}, but record {} and position {} were durable",
-                     record.sequence, end_position, marker.metadata_sequence, marker.log_position);
-}
 
 // The state that recovery finds on disk.
 struct Directory {
@@ -48,9 +41,12 @@ class DirectoryStorage final : public Storage {
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
-    const std::string damage = describe_damage(scan, marker);
+    const DirectoryVerdict verdict = assess_directory(options_, {metadata, directory_->segments, snapshots_, scan},
+                                                      marker, devices_.directory_record_store);
+    const std::string& damage = verdict.damage;
+    replaces_directory_ = verdict.replaces_directory;
     // An observer never rejoins, so it is damaged for consensus even if its directory is intact.
-    const bool keeps_incarnation = marker && damage.empty() && !options_.is_observer;
+    const bool keeps_incarnation = verdict.is_marker_current && !options_.is_observer;
     state_ = damage.empty() && !options_.is_observer ? RecoveryState::kUnverified : RecoveryState::kDamaged;
     if (keeps_incarnation) state_ = marker->recovery_state;
     record_ = make_start_record(scan);
@@ -78,27 +74,29 @@ class DirectoryStorage final : public Storage {
 
   void begin_repair() override {
     CHECK(is_read_only() && record_.is_damaged != 0);
+    check_directory_path(devices_.log_disk);
+    check_directory_path(devices_.snapshot_disk);
     MetadataFile& metadata = directory_->metadata;
     if (metadata.has_file()) {
       // The flag is durable before the repair removes the evidence.
       MetadataRecord flagged_record = metadata.get_record();
       flagged_record.is_damaged = record_.is_damaged;
       metadata.save_record(flagged_record);
-    } else {
-      // A directory counts as damaged until it has a metadata file.
-      snapshots_.clear_slots();
     }
+    // From here on, the directory that this one replaces counts as damaged if it returns.
+    if (replaces_directory_) save_directory_record();
+    // A directory counts as damaged until it has a metadata file.
+    if (!metadata.has_file()) snapshots_.clear_slots();
     start_writing();
   }
 
   [[nodiscard]] std::string find_deleted_file() const override {
-    const Disk& disk = devices_.log_disk;
-    const auto get_path = [&](const std::string& name) { return fmt::format("{}/{}", disk.get_path(), name); };
-    if (!disk.has_file(kMetadataFileName, directory_->metadata.get_file())) return get_path(kMetadataFileName);
-    for (const Segment& segment : directory_->segments.get_segments()) {
-      if (!disk.has_file(segment.name, *segment.file)) return get_path(segment.name);
-    }
-    return snapshots_.find_deleted_file();
+    std::string path = writer_.get_file_monitor().check_all_files();
+    if (path.empty()) return snapshots_.find_deleted_file();
+    // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
+    const LogPosition position = log_state_.durable_tail.load().end_position;
+    if (std::exchange(recorded_position_, position) != position) refresh_directory_record();
+    return path;
   }
 
   LogWriter& get_log_writer() override { return writer_; }
@@ -129,15 +127,22 @@ class DirectoryStorage final : public Storage {
                     options_.transfer_size_bytes, [&](const Entry& entry) { target.replay_entry(entry); });
   }
 
-  // Returns an empty string if the directory is intact. The marker knows exactly what was durable. Without one, the
-  // disk is searched for evidence.
-  [[nodiscard]] std::string describe_damage(const LogScan& scan, const std::optional<MarkerState>& marker) const {
-    const MetadataFile& metadata = directory_->metadata;
-    if (!metadata.has_file()) return "it has no readable metadata file";
-    if (!scan.damage.empty()) return scan.damage;
-    if (metadata.get_record().is_damaged != 0 && !options_.is_observer) return "its repair has not finished";
-    if (!marker) return find_damage_without_marker(directory_->segments, metadata, scan, options_.transfer_size_bytes);
-    return compare_marker(*marker, metadata.get_record(), scan.last_batch.get_end_position());
+  void save_directory_record() const {
+    DirectoryRecordStore* store = devices_.directory_record_store;
+    if (store == nullptr) return;
+    store->save_record({.salt_hash = compute_salt_hash(directory_->metadata.get_identity()),
+                        .mount_point_hash = store->get_mount_point_hash(),
+                        .write_generation = record_.write_generation,
+                        .log_position = recorded_position_});
+  }
+
+  // For a directory that the saved record, if there is one, already accepts.
+  void refresh_directory_record() const {
+    try {
+      save_directory_record();
+    } catch (const Error& error) {
+      if (!std::exchange(has_refresh_failed_, true)) log_message(LogLevel::kWarning, "{}", error.what());
+    }
   }
 
   void log_damage(const std::string& damage, const LogScan& scan) const {
@@ -182,6 +187,7 @@ class DirectoryStorage final : public Storage {
     metadata.save_record(record_);
     // In this order, a crash cannot leave the previous host's location id with this host's record.
     save_host_record(devices_.log_disk, metadata.get_identity().salt, devices_.host);
+    refresh_directory_record();
     writer_.start_writing(metadata, state_);
   }
 
@@ -190,9 +196,12 @@ class DirectoryStorage final : public Storage {
   std::unique_ptr<Directory> directory_;
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   MetadataRecord record_;                          // The one that start_writing saves.
+  bool replaces_directory_ = false;
+  mutable bool has_refresh_failed_ = false;
+  mutable LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.
   LogState log_state_;
   SnapshotSlots snapshots_;
-  SegmentLogWriter writer_;
+  mutable SegmentLogWriter writer_;
 };
 
 }  // namespace

@@ -59,6 +59,9 @@ class LogWriter : public Agent {
  public:
   // All entries up to this index are durable. The writer still needs the ring's entries above it.
   [[nodiscard]] virtual Index get_durable_index() const = 0;
+  // Whether the next start may not find what is durable, because a segment or the metadata file was deleted, replaced
+  // or truncated. A false result holds for the durable index that was loaded before this call.
+  [[nodiscard]] virtual bool has_deleted_file() const { return false; }
 
   // Sets the durable index and continues from index + 1, after a truncation or a snapshot install.
   // Precondition: the durable index had reached the ring's published index, so no write is in flight.
@@ -196,8 +199,8 @@ class Storage {
   // Persists the damaged state, discards what recovery could not use, and starts the writer. Blocks.
   // Precondition: is_read_only, and the cluster is known to hold every committed entry without this directory.
   virtual void begin_repair() = 0;
-  // Returns the path of an open file that was deleted or replaced, or an empty string. Its content ends with the
-  // process. Blocks. Precondition: !is_read_only.
+  // Returns the path of an open file that was deleted, replaced or truncated, or an empty string. Its content ends with
+  // the process. Blocks; for one Task. Precondition: !is_read_only.
   [[nodiscard]] virtual std::string find_deleted_file() const = 0;
 
   virtual LogWriter& get_log_writer() = 0;
@@ -208,12 +211,15 @@ class Storage {
   [[nodiscard]] virtual SegmentCounts count_segments_above(Index index) const = 0;
 };
 
+class DirectoryRecordStore;
+
 struct StorageDevices {
   Disk& log_disk;
   Disk& snapshot_disk;  // May be the same object as log_disk.
   MarkerPage& marker;
   Clock& clock;
   HostIdentity host;
+  DirectoryRecordStore* directory_record_store = nullptr;
 };
 
 // Reserves memory only; does no I/O.

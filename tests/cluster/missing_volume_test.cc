@@ -59,6 +59,38 @@ TEST_P(MissingVolumeTest, ClusterServesEveryDepositOnceTheVolumeIsBack) {
   expect_consistent_state(cluster_, deposit_count, kReplicaCount);
 }
 
+TEST(DirectoryRecordTest, VolumesThatReturnAfterARebuildOfAllReplicasAreDamaged) {
+  TestCluster cluster({.replica_count = kReplicaCount});
+  const auto move_directory = [&](ReplicaId id, const char* old_suffix, const char* new_suffix) {
+    const std::string path = cluster.get_node(id).data_directory;
+    std::filesystem::rename(path + old_suffix, path + new_suffix);
+  };
+  const auto reboot_all = [&](const char* hidden_suffix, const char* visible_suffix) {
+    for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+      cluster.reboot_node(id);
+      move_directory(id, "", hidden_suffix);
+      move_directory(id, visible_suffix, "");
+    }
+    cluster.get_nodes().start_nodes();
+  };
+  cluster.start_cluster();
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    cluster.reboot_node(id);
+    move_directory(id, "", ".volume");
+    cluster.get_nodes().start_node(id);
+    cluster.wait_for_convergence();
+  }
+  cluster.deposit_amount(1, 100);
+
+  reboot_all(".rebuilt", ".volume");
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    wait_until("the damaged state",
+               [&] { return cluster.get_node_status(id).value("recovery_state", Json()) == "damaged"; });
+  }
+  reboot_all(".volume", ".rebuilt");
+  EXPECT_EQ(cluster.read_balance(1), 100);
+}
+
 void expect_no_format_after_reboot_without_volume(TestCluster& cluster) {
   cluster.get_nodes().wipe_node(1);
   cluster.get_nodes().remove_marker(1);

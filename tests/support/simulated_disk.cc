@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/units.h"
 
 namespace flatlog {
 
@@ -131,15 +132,29 @@ std::vector<std::string> SimulatedDisk::list_files() const {
   return names;
 }
 
-bool SimulatedDisk::has_file(const std::string& name, const File& file) const {
+std::optional<std::uint64_t> SimulatedDisk::find_file_size(const std::string& name, const File& file) const {
   const auto entry = directory_.find(name);
-  return entry != directory_.end() && entry->second == dynamic_cast<const SimulatedFile&>(file).get_inode();
+  if (entry == directory_.end() || entry->second != dynamic_cast<const SimulatedFile&>(file).get_inode()) {
+    return std::nullopt;
+  }
+  return file.get_size_bytes();
+}
+
+void SimulatedDisk::delete_file(const std::string& name) {
+  directory_.erase(name);
+  durable_directory_.erase(name);
+  ++directory_version_;
+}
+
+void SimulatedDisk::overwrite_file(const std::string& name, const std::vector<std::byte>& content) {
+  *directory_.at(name) = {content, content, std::vector<bool>(content.size() / get_block_size_bytes()), {}};
 }
 
 std::unique_ptr<File> SimulatedDisk::open_file(const std::string& name) {
   if (!directory_.contains(name)) {
     begin_operation();
     directory_[name] = std::make_shared<SimulatedInode>();
+    ++directory_version_;
     directory_changes_.push_back({"", name, directory_[name]});
   }
   return std::make_unique<SimulatedFile>(*this, directory_[name]);
@@ -150,6 +165,7 @@ void SimulatedDisk::rename_file(const std::string& old_name, const std::string& 
   const auto node = directory_.extract(old_name);
   if (node.empty()) throw_error("cannot rename {}/{}: the file does not exist", get_path(), old_name);
   directory_[new_name] = node.mapped();
+  ++directory_version_;
   directory_changes_.push_back({old_name, new_name, node.mapped()});
 }
 
@@ -281,7 +297,10 @@ Nanoseconds SimulatedDisk::draw_queued_write_latency_ns() {
 
 void SimulatedDisk::wait_for_device() {
   if (const Nanoseconds latency_ns = draw_latency_ns(); latency_ns > 0) clock_.sleep_for(latency_ns);
-  while (stall_end_ns_ > clock_.get_monotonic_ns()) clock_.sleep_for(stall_end_ns_ - clock_.get_monotonic_ns());
+  // In steps, because stall_until may end the stall early.
+  while (stall_end_ns_ > clock_.get_monotonic_ns()) {
+    clock_.sleep_for(std::min(stall_end_ns_ - clock_.get_monotonic_ns(), 100 * kMillisecond));
+  }
 }
 
 void SimulatedDisk::write_cache(SimulatedInode& inode, std::uint64_t offset, Bytes bytes) {

@@ -51,7 +51,9 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] std::size_t get_block_size_bytes() const override { return options_.block_size_bytes; }
   [[nodiscard]] std::uint64_t get_free_bytes() const override;
   [[nodiscard]] std::vector<std::string> list_files() const override;
-  [[nodiscard]] bool has_file(const std::string& name, const File& file) const override;
+  [[nodiscard]] bool has_directory() const override { return true; }
+  [[nodiscard]] std::optional<std::uint64_t> find_file_size(const std::string& name, const File& file) const override;
+  [[nodiscard]] std::uint64_t get_directory_version() const override { return directory_version_; }
   std::unique_ptr<File> open_file(const std::string& name) override;
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;
@@ -106,6 +108,10 @@ class SimulatedDisk final : public Disk {
   // Replaces all files. The image becomes durable.
   void restore_image(const DiskImage& image);
   void wipe_files() { restore_image({}); }
+  // Durably removes the name. An open File keeps the content.
+  void delete_file(const std::string& name);
+  // Durably replaces the content of the existing inode, as `cp` and `truncate` do.
+  void overwrite_file(const std::string& name, const std::vector<std::byte>& content);
 
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
 
@@ -151,6 +157,7 @@ class SimulatedDisk final : public Disk {
   std::function<void()> operation_hook_;
   std::function<void(Bytes)> flush_hook_;
   std::uint64_t operations_until_crash_ = 0;
+  std::uint64_t directory_version_ = 0;
   std::uint64_t read_bytes_ = 0;
   Nanoseconds extra_latency_ns_ = 0;
   Nanoseconds stall_end_ns_ = 0;

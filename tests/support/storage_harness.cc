@@ -49,7 +49,7 @@ RecoveryState StorageHarness::start_without_leader() {
   ++options.random_seed;
   arena = std::make_unique<Arena>(kGibibyte);
   ring = std::make_unique<EntryRing>(*arena, kRingBytes);
-  storage = create_storage(options, {disk, disk, marker, clock}, *ring, *arena);
+  storage = create_storage(options, {disk, disk, marker, clock, {}, directory_record_store}, *ring, *arena);
   loaded_snapshot_id = {};
   replayed_ids.clear();
   recovered = storage->recover(*this);

@@ -93,6 +93,7 @@ class StorageHarness : public RecoveryTarget {
   ManualClock clock;
   SimulatedDisk disk;
   SimulatedMarkerPage marker;
+  DirectoryRecordStore* directory_record_store = nullptr;
   std::unique_ptr<Arena> arena;
   std::unique_ptr<EntryRing> ring;
   std::unique_ptr<Storage> storage;

@@ -2,10 +2,6 @@
 
 #include <fcntl.h>
 #include <liburing.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 
 #include <array>
 #include <csignal>
@@ -20,6 +16,7 @@
 #include "os/cpu_set.h"
 #include "os/linux_clock.h"
 #include "support/io_test_support.h"
+#include "support/system_call_failure.h"
 
 namespace flatlog {
 namespace {
@@ -83,6 +80,14 @@ TEST_F(LinuxDiskTest, ReadErrorAndLackOfSpaceHaveTypesOfTheirOwn) {
   EXPECT_THROW(open_file("/dev/full").write_at(0, block.bytes), DiskFull);
 }
 
+TEST_F(LinuxDiskTest, FileSizeLimitCountsAsAFullDisk) {
+  const auto file = open_linux_disk(path_, options_)->open_file("snapshot-0");
+  std::async(std::launch::async, [&] {
+    fail_system_call(SYS_pwrite64, EFBIG);
+    EXPECT_THROW(file->write_at(0, Block().bytes), DiskFull);
+  }).get();
+}
+
 TEST_F(LinuxDiskTest, WriterExcludesEveryoneAndReadersExcludeWriters) {
   const LinuxDiskOptions read_only{.is_read_only = true};
   EXPECT_THAT([&] { open_linux_disk(path_, read_only); }, match_error("No such file"));
@@ -97,11 +102,39 @@ TEST_F(LinuxDiskTest, WriterExcludesEveryoneAndReadersExcludeWriters) {
 
 // A write in flight keeps its file open, as `file` does here, after the directory's lock is gone.
 TEST_F(LinuxDiskTest, OpeningWaitsForTheFileOfAnEarlierWrite) {
-  auto file = open_linux_disk(path_, options_)->open_file("segment");
+  auto file = open_linux_disk(path_, options_)->open_file("segment-0000");
   auto disk = std::async(std::launch::async, [&] { return open_linux_disk(path_, options_); });
   EXPECT_EQ(disk.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
   file.reset();
-  EXPECT_THAT(disk.get()->list_files(), testing::ElementsAre("segment"));
+  EXPECT_THAT(disk.get()->list_files(), testing::ElementsAre("segment-0000"));
+}
+
+TEST_F(LinuxDiskTest, OpeningIgnoresTheLocksOfOtherFiles) {
+  std::vector<std::unique_ptr<File>> locked_files;
+  for (const char* name : {"serve.lock", "metadata.lock", "segment-0000.lock"}) {
+    auto disk = std::async(std::launch::async, [&] { return open_linux_disk(path_, options_); });
+    if (disk.wait_for(std::chrono::seconds(30)) == std::future_status::timeout) locked_files.clear();
+    locked_files.push_back(disk.get()->open_file(name));
+  }
+  EXPECT_EQ(locked_files.size(), 3);
+}
+
+TEST_F(LinuxDiskTest, FileLosesItsPathWhenAParentDirectoryIsReplaced) {
+  const auto disk = open_linux_disk(path_, options_);
+  const std::string name = "segment";
+  const auto file = disk->open_file(name);
+  const fs::path old_parent = directory_.get_path() / "old";
+  fs::rename(path_.parent_path(), old_parent);
+  fs::copy(old_parent, path_.parent_path(), fs::copy_options::recursive);
+  std::ofstream(path_ / "other") << "text";
+  EXPECT_FALSE(disk->has_directory());
+  EXPECT_EQ(disk->find_file_size(name, *file), std::nullopt);
+  EXPECT_THAT(disk->list_files(), testing::ElementsAre(name));
+
+  fs::remove_all(path_.parent_path());
+  fs::rename(old_parent, path_.parent_path());
+  EXPECT_TRUE(disk->has_directory());
+  EXPECT_EQ(disk->find_file_size(name, *file), 0);
 }
 
 TEST_F(LinuxDiskTest, RefusesVolatileStorageByDefault) {
@@ -123,13 +156,20 @@ TEST_F(LinuxDiskTest, IoUringSetupFailureNamesTheAlternative) {
 }
 
 // Makes io_uring_setup fail in this process. The default profile of a container does so with EPERM.
-void fail_io_uring_setup(std::uint32_t error_number) {
-  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
-                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number),
-                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-  const sock_fprog program{filter.size(), filter.data()};
-  CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0);
+void fail_io_uring_setup(std::uint32_t error_number) { fail_system_call(SYS_io_uring_setup, error_number); }
+
+TEST_F(LinuxDiskTest, ReadAheadWorksAtTheLimitOfTasks) {
+  // A new process has no read-ahead thread yet.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto read_without_threads = [this] {
+    Block block(1);
+    LinuxFile file(FileDescriptor(open("/dev/zero", O_RDONLY | O_CLOEXEC)), "/dev/zero", nullptr);
+    fs::remove_all(directory_.get_path());
+    fail_system_call(SYS_clone, EAGAIN);
+    fail_system_call(SYS_clone3, EAGAIN);
+    _exit(file.start_read(0, block.bytes).get() == kBlockBytes && block.bytes == Block().bytes ? 0 : 1);
+  };
+  EXPECT_EXIT(read_without_threads(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(LinuxDiskTest, AutomaticBackendWritesThroughAioWhereIoUringIsForbidden) {

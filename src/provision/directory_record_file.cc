@@ -1,0 +1,64 @@
+#include "provision/directory_record_file.h"
+
+#include <array>
+#include <cstdlib>
+#include <utility>
+
+#include "os/mount_table.h"
+#include "os/small_file.h"
+
+namespace flatlog {
+namespace {
+
+constexpr const char* kStateDirectoryVariable = "FLATLOG_STATE_DIRECTORY";
+
+class DirectoryRecordFile final : public DirectoryRecordStore {
+ public:
+  DirectoryRecordFile(std::filesystem::path path, const std::string& mount_point)
+      : path_(std::move(path)), mount_point_hash_(compute_checksum(std::as_bytes(std::span(mount_point)))) {}
+
+  [[nodiscard]] std::string get_path() const override { return path_; }
+  [[nodiscard]] std::uint64_t get_mount_point_hash() const override { return mount_point_hash_; }
+
+  [[nodiscard]] std::optional<DirectoryRecord> load_record() const override {
+    RecordBytes bytes{};
+    if (!read_file_prefix(path_, bytes)) return std::nullopt;
+    return decode_record<DirectoryRecord>(bytes, 0).value_or(DirectoryRecord{});
+  }
+
+  void save_record(const DirectoryRecord& record) override {
+    RecordBytes bytes{};
+    DirectoryRecord encoded = record;
+    encode_record(encoded, 0, bytes);
+    try {
+      replace_file(path_, bytes);
+    } catch (const Error& error) {
+      throw_error(
+          "{}; a replica is rebuilt only if it can record its data directory there, so make that directory writable, "
+          "or set {} to a persistent directory outside the replica's volumes",
+          error.what(), kStateDirectoryVariable);
+    }
+  }
+
+ private:
+  using RecordBytes = std::array<std::byte, sizeof(DirectoryRecord)>;
+
+  std::filesystem::path path_;
+  std::uint64_t mount_point_hash_;
+};
+
+}  // namespace
+
+std::unique_ptr<DirectoryRecordStore> open_directory_record_file(const std::filesystem::path& config_path,
+                                                                 const Config& config, ReplicaId id) {
+  const NodeConfig& node = config.get_node(id);
+  if (node.is_observer) return nullptr;
+  const char* variable = secure_getenv(kStateDirectoryVariable);
+  const std::filesystem::path directory = variable != nullptr && *variable != '\0'
+                                              ? std::filesystem::absolute(variable)
+                                              : std::filesystem::absolute(config_path).parent_path();
+  return std::make_unique<DirectoryRecordFile>(directory / fmt::format(".directory-{}-{}", config.cluster_id, id),
+                                               find_mount_point(node.data_directory));
+}
+
+}  // namespace flatlog

@@ -1,0 +1,40 @@
+// What a host remembers, outside the replica's volumes and across reboots, about the directory that it last ran on.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "storage/disk_format.h"
+
+namespace flatlog {
+
+struct DirectoryRecord {
+  static constexpr std::uint32_t kMagic = 0x52444c46;  // "FLDR"
+
+  RecordPrefix prefix;
+  std::uint64_t salt_hash = 0;  // Equal in all copies of a directory. A rebuild from an empty one changes it.
+  std::uint64_t mount_point_hash = 0;
+  std::uint64_t write_generation = 0;
+  LogPosition log_position = 0;  // The durable end of the log while an open file had lost its path, else 0.
+};
+
+inline std::uint64_t compute_salt_hash(const DirectoryIdentity& identity) {
+  return compute_checksum(view_bytes(identity.salt));
+}
+
+// All methods may block.
+class DirectoryRecordStore {
+ public:
+  virtual ~DirectoryRecordStore() = default;
+  // For messages.
+  [[nodiscard]] virtual std::string get_path() const = 0;
+  // Of the mount point that held the data directory at startup.
+  [[nodiscard]] virtual std::uint64_t get_mount_point_hash() const = 0;
+  // Returns nullopt if none was saved, and a record that matches no directory if it is corrupt.
+  [[nodiscard]] virtual std::optional<DirectoryRecord> load_record() const = 0;
+  // Replaces the record atomically and durably. Throws Error.
+  virtual void save_record(const DirectoryRecord& record) = 0;
+};
+
+}  // namespace flatlog

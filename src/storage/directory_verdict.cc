@@ -1,0 +1,62 @@
+#include "storage/directory_verdict.h"
+
+namespace flatlog {
+namespace {
+
+// Returns why the disk is not the one that the marker describes, or an empty string.
+std::string compare_marker(const MarkerState& marker, const MetadataRecord& record, LogPosition end_position) {
+  if (marker.incarnation_id != record.incarnation_id) return "it is not the directory that this host last used";
+  if (marker.metadata_sequence <= record.sequence && marker.log_position <= end_position) return {};
+  return fmt::format("it ends at metadata record {} and log position {}, but record {} and position {} were durable",
+                     record.sequence, end_position, marker.metadata_sequence, marker.log_position);
+}
+
+// Under another mount point, a copy is accepted only if it is from the last run. Under the same one, the generations
+// also differ after a crash between the two saves, or a run on another host; the recovery protocol covers an old copy.
+bool matches_record(const DirectoryContents& contents, const DirectoryRecord& record, std::uint64_t mount_point_hash) {
+  return record.salt_hash == compute_salt_hash(contents.metadata.get_identity()) &&
+         record.log_position <= contents.scan.last_batch.get_end_position() &&
+         (record.mount_point_hash == mount_point_hash ||
+          record.write_generation == contents.metadata.get_record().write_generation);
+}
+
+// Whether the directory is known to have run after `marker` was stored, as it can with another marker_directory.
+bool is_marker_obsolete(const MarkerState& marker, const DirectoryContents& contents, const DirectoryRecord& record) {
+  const MetadataRecord& metadata = contents.metadata.get_record();
+  return record.write_generation == metadata.write_generation && marker.incarnation_id != metadata.incarnation_id &&
+         marker.metadata_sequence < metadata.sequence &&
+         marker.log_position <= contents.scan.last_batch.get_end_position();
+}
+
+// Returns the damage that needs neither a marker nor a search, or an empty string.
+std::string describe_evident_damage(const StorageOptions& options, const DirectoryContents& contents) {
+  if (!contents.scan.damage.empty()) return contents.scan.damage;
+  // Both files are created before the metadata file.
+  if (!contents.snapshots.has_any_file()) return "its snapshot directory has no snapshot file";
+  if (contents.metadata.get_record().is_damaged != 0 && !options.is_observer) return "its repair has not finished";
+  return {};
+}
+
+}  // namespace
+
+// The marker knows exactly what was durable. Without one, the disk is searched for evidence.
+DirectoryVerdict assess_directory(const StorageOptions& options, const DirectoryContents& contents,
+                                  const std::optional<MarkerState>& marker, const DirectoryRecordStore* record_store) {
+  const MetadataFile& metadata = contents.metadata;
+  if (!metadata.has_file()) return {.damage = "it has no readable metadata file", .replaces_directory = true};
+  const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
+  if (record && !matches_record(contents, *record, record_store->get_mount_point_hash())) {
+    return {.damage = fmt::format("it is not the directory on which this replica last ran, according to {}",
+                                  record_store->get_path()),
+            .replaces_directory = true};
+  }
+  if (std::string damage = describe_evident_damage(options, contents); !damage.empty()) return {std::move(damage)};
+  if (!marker || (record && is_marker_obsolete(*marker, contents, *record))) {
+    return {find_damage_without_marker(contents.segments, metadata, contents.scan, options.transfer_size_bytes)};
+  }
+  const std::string damage =
+      compare_marker(*marker, metadata.get_record(), contents.scan.last_batch.get_end_position());
+  return {.damage = damage, .is_marker_current = damage.empty()};
+}
+
+}  // namespace flatlog

@@ -1,0 +1,31 @@
+// Decides whether a data directory is damaged. `serve` and `inspect` share it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "storage/directory_record.h"
+#include "storage/log_scan.h"
+#include "storage/marker.h"
+#include "storage/snapshot_slots.h"
+
+namespace flatlog {
+
+struct DirectoryContents {
+  const MetadataFile& metadata;
+  const SegmentSet& segments;
+  const SnapshotSlots& snapshots;
+  const LogScan& scan;
+};
+
+struct DirectoryVerdict {
+  std::string damage;               // Empty if the directory is intact.
+  bool is_marker_current = false;   // The directory is intact, and the marker is from its last run.
+  bool replaces_directory = false;  // Its repair makes another directory obsolete, which may be on a missing volume.
+};
+
+// `record_store` may be null.
+DirectoryVerdict assess_directory(const StorageOptions& options, const DirectoryContents& contents,
+                                  const std::optional<MarkerState>& marker, const DirectoryRecordStore* record_store);
+
+}  // namespace flatlog

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+
+#include "base/seqlock.h"
+#include "storage/metadata_file.h"
+#include "storage/segment_set.h"
+
+namespace flatlog {
+
+// Tracks whether the open segments and metadata file are still the files that the next start will open.
+class OpenFileMonitor {
+ public:
+  explicit OpenFileMonitor(const Disk& disk) : disk_(disk) {}
+
+  // Precedes all other calls but has_deleted_file. Precondition: all files are open.
+  void start_monitoring(const MetadataFile& metadata, const SegmentSet& segments, const BatchHeader& last_batch);
+
+  // ---- The disk thread, after a write completes and before it is reported. These do not allocate. ----
+
+  void check_after_batch(const BatchHeader& header);
+  void check_after_metadata_write();
+
+  // ---- One Task ----
+
+  // Returns the path of a file that is deleted, replaced, truncated or overwritten, or an empty string. An empty result
+  // clears has_deleted_file, as when a directory is renamed back. Blocks.
+  std::string check_all_files();
+
+  // Any thread.
+  [[nodiscard]] bool has_deleted_file() const { return failure_count_ != cleared_failure_count_; }
+
+ private:
+  struct BatchProbe {
+    LogPosition position = 0;
+    std::uint64_t checksum = 0;  // 0 if there is no batch.
+    std::uint64_t body_checksum = 0;
+  };
+
+  bool check_file(const std::string& name, const File& file, std::uint64_t size_bytes);
+  bool check_metadata() { return check_file(metadata_name_, metadata_->get_file(), metadata_->get_size_bytes()); }
+  bool check_segment(const Segment& segment);
+  // These return the name of a file, or null.
+  const std::string* find_missing_file();
+  [[nodiscard]] const std::string* find_overwritten_segment(const BatchProbe& probe) const;
+
+  const Disk& disk_;
+  const std::string metadata_name_ = kMetadataFileName;
+  const MetadataFile* metadata_ = nullptr;
+  const SegmentSet* segments_ = nullptr;
+  std::atomic<std::uint64_t> failure_count_ = 0;
+  std::atomic<std::uint64_t> cleared_failure_count_ = 0;  // failure_count_ before the last check_all_files that passed.
+  // A file that has lost content. It stays set, because later writes restore the size and replace the probes.
+  std::atomic<const std::string*> truncated_name_ = nullptr;
+  BatchProbe previous_probe_;  // last_probe_ at the previous check_all_files.
+
+  alignas(kCacheLineBytes) Seqlock<BatchProbe> last_probe_;  // The last durable batch.
+  const Segment* segment_ = nullptr;                         // That of last_probe_.
+  std::optional<std::uint64_t> checked_directory_version_;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,128 @@
+// Directories that look intact, but are not the ones on which the replica last ran.
+#include <gmock/gmock.h>
+
+#include "storage/directory_record.h"
+#include "storage/inspect.h"
+#include "support/storage_harness.h"
+
+namespace flatlog {
+namespace {
+
+using enum RecoveryState;
+
+struct MemoryRecordStore final : DirectoryRecordStore {
+  [[nodiscard]] std::string get_path() const override { return "record"; }
+  [[nodiscard]] std::uint64_t get_mount_point_hash() const override { return mount_point_hash; }
+  [[nodiscard]] std::optional<DirectoryRecord> load_record() const override { return saved_record; }
+  void save_record(const DirectoryRecord& record) override {
+    if (is_read_only) throw Error("read-only");
+    saved_record = record;
+  }
+
+  std::optional<DirectoryRecord> saved_record;
+  std::uint64_t mount_point_hash = 1;
+  bool is_read_only = false;
+};
+
+class DirectoryVerdictTest : public testing::Test, public StorageHarness {
+ protected:
+  DirectoryVerdictTest() {
+    directory_record_store = &store_;
+    start_verified();
+    commit_batches(3);
+  }
+
+  // Also expects that `inspect` predicts the result.
+  RecoveryState inspect_and_start() {
+    const NodeContext node{options, Marker(marker).load_state(), &store_};
+    const DirectoryReport report = inspect_directory(disk, disk, {}, node);
+    const RecoveryState state = start_without_leader();
+    EXPECT_EQ(report.problems.empty(), state != kDamaged);
+    return state;
+  }
+
+  RecoveryState reboot_with_image(const DiskImage& image) {
+    reboot_host(1);
+    disk.restore_image(image);
+    return image.empty() ? start_without_leader() : inspect_and_start();
+  }
+
+  MemoryRecordStore store_;
+};
+
+TEST_F(DirectoryVerdictTest, VolumeThatReturnsAfterARebuildIsDamaged) {
+  const DiskImage volume = disk.copy_image();
+  ASSERT_EQ(reboot_with_image({}), kDamaged);
+  EXPECT_EQ(reboot_with_image(volume), kUnverified);
+  ASSERT_EQ(reboot_with_image({}), kDamaged);
+  storage->begin_repair();
+  hard_state.recovery_state = kVerified;
+  save_hard_state();
+  const DiskImage rebuilt = disk.copy_image();
+
+  EXPECT_EQ(reboot_with_image(volume), kDamaged);
+  EXPECT_EQ(reboot_with_image(rebuilt), kUnverified);
+}
+
+TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
+  store_.is_read_only = true;
+  EXPECT_EQ(inspect_and_start(), kVerified);
+  ASSERT_EQ(reboot_with_image({}), kDamaged);
+  EXPECT_THROW(storage->begin_repair(), Error);
+  EXPECT_TRUE(disk.list_files().empty());
+}
+
+TEST_F(DirectoryVerdictTest, CopyThatAMoveLeftUnderAnotherMountPointIsDamaged) {
+  const DiskImage original = disk.copy_image();
+  store_.mount_point_hash = 2;
+  EXPECT_EQ(reboot_with_image(original), kUnverified);
+  store_.mount_point_hash = 1;
+  EXPECT_EQ(reboot_with_image(original), kDamaged);
+}
+
+TEST_F(DirectoryVerdictTest, CopyThatReplacedTheOpenFilesMustHaveTheirLog) {
+  const DiskImage early_copy = disk.copy_image();
+  commit_batches(1);
+  const DiskImage complete_copy = disk.copy_image();
+  disk.delete_file("metadata");
+  ASSERT_NE(storage->find_deleted_file(), "");
+  EXPECT_EQ(reboot_with_image(early_copy), kDamaged);
+  EXPECT_EQ(reboot_with_image(complete_copy), kUnverified);
+}
+
+TEST_F(DirectoryVerdictTest, MissingSnapshotVolumeIsDamageBeforeTheLogWraps) {
+  DiskImage image = disk.copy_image();
+  image.erase("snapshot-0");
+  image.erase("snapshot-1");
+  EXPECT_EQ(reboot_with_image(image), kDamaged);
+  EXPECT_TRUE(disk.copy_image() == image);
+}
+
+TEST_F(DirectoryVerdictTest, ZeroedNewestSegmentIsNoTornTail) {
+  commit_batches(70);
+  ASSERT_EQ(find_batch(get_last_index()).file_name, "segment-0001");
+  DiskImage image = disk.copy_image();
+  std::ranges::fill(image.at("segment-0001"), std::byte{0});
+  EXPECT_EQ(reboot_with_image(image), kDamaged);
+}
+
+TEST_F(DirectoryVerdictTest, MarkerFromBeforeTheLastRunIsIgnored) {
+  const SimulatedMarkerPage first_marker = std::exchange(marker, {});
+  ASSERT_EQ(start_process(), kUnverified);
+  commit_batches(1);
+  marker = first_marker;
+  EXPECT_EQ(inspect_and_start(), kUnverified);
+}
+
+TEST_F(DirectoryVerdictTest, InspectComparesTheMarkerAndTheReplicaId) {
+  const DiskImage old_image = disk.copy_image();
+  commit_batches(1);
+  kill_process();
+  disk.restore_image(old_image);
+  EXPECT_EQ(inspect_and_start(), kDamaged);
+  ++options.replica_id;
+  EXPECT_THROW(inspect_directory(disk, disk, {}, NodeContext{options}), Error);
+}
+
+}  // namespace
+}  // namespace flatlog

@@ -1,0 +1,88 @@
+// Files that are deleted, truncated or overwritten while the replica runs.
+#include <gmock/gmock.h>
+
+#include "support/storage_harness.h"
+
+namespace flatlog {
+namespace {
+
+using testing::EndsWith;
+
+class OpenFileTest : public testing::Test, public StorageHarness {
+ protected:
+  OpenFileTest() {
+    start_verified();
+    commit_batches(3);
+  }
+
+  void expect_report_with_next_write() {
+    ASSERT_FALSE(get_writer().has_deleted_file());
+    commit_batches(1);
+    EXPECT_TRUE(get_writer().has_deleted_file());
+  }
+};
+
+TEST_F(OpenFileTest, NextWriteReportsItsDeletedSegment) {
+  disk.delete_file("segment-0000");
+  expect_report_with_next_write();
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0000"));
+}
+
+TEST_F(OpenFileTest, NextWriteReportsAnotherDeletedSegment) {
+  disk.delete_file("segment-0003");
+  expect_report_with_next_write();
+}
+
+TEST_F(OpenFileTest, MetadataWriteReportsItsDeletedFile) {
+  disk.delete_file("metadata");
+  save_hard_state();
+  EXPECT_TRUE(get_writer().has_deleted_file());
+}
+
+TEST_F(OpenFileTest, TruncatedSegmentStaysReportedAfterItHasGrownAgain) {
+  const auto resize_segment = [&](std::size_t size_bytes) {
+    std::vector<std::byte> content = disk.copy_image().at("segment-0000");
+    content.resize(size_bytes);
+    disk.overwrite_file("segment-0000", content);
+  };
+  resize_segment(options.segment_size_bytes / 2);
+  expect_report_with_next_write();
+  resize_segment(options.segment_size_bytes);
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0000"));
+  EXPECT_TRUE(get_writer().has_deleted_file());
+}
+
+TEST_F(OpenFileTest, OlderCopyOntoASegmentIsFoundDespiteLaterWrites) {
+  const DiskImage old_image = disk.copy_image();
+  commit_batches(1);
+  ASSERT_EQ(storage->find_deleted_file(), "");
+  disk.overwrite_file("segment-0000", old_image.at("segment-0000"));
+  commit_batches(1);
+  for (int check = 0; check < 3; ++check) EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0000"));
+}
+
+TEST_F(OpenFileTest, RecyclingAndAFlippedBitAreNoDeletion) {
+  for (int round = 0; round < 20; ++round) {
+    commit_batches(50);
+    save_snapshot(ring->get_last_id());
+    if (round % 7 != 0) continue;
+    ASSERT_EQ(storage->find_deleted_file(), "");
+  }
+  const BatchLocation location = find_batch(get_last_index());
+  disk.flip_bit(location.file_name, location.offset);
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_FALSE(get_writer().has_deleted_file());
+}
+
+TEST_F(OpenFileTest, TruncatedSnapshotIsReportedUntilTheNextOneIsSaved) {
+  save_snapshot(ring->get_last_id());
+  disk.overwrite_file("snapshot-0", {});
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("snapshot-0"));
+  storage->get_snapshot_store().restore_deleted_files();
+  EXPECT_EQ(get_statistics().corrupt_read_count, 1);
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+}
+
+}  // namespace
+}  // namespace flatlog
