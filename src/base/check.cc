@@ -3,10 +3,13 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/exit_deadline.h"
+
 namespace flatlog {
 
 void fail_check(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: CHECK failed: {}\n", file, line, condition);
+  arm_exit_deadline([](int /*signal_number*/) { std::abort(); });
+  static_cast<void>(std::fprintf(stderr, "%s:%d: CHECK failed: %s\n", file, line, condition));
   std::abort();
 }
 

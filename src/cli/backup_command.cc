@@ -11,6 +11,7 @@
 #include "cli/standard_output.h"
 #include "flatlog/backup.h"
 #include "os/linux_clock.h"
+#include "os/stop_signals.h"
 #include "stream/command_reader.h"
 
 namespace flatlog {
@@ -75,6 +76,7 @@ void run_backup(const CreateBackupArguments& arguments) {
 void run_archive_command(ArchiveArguments arguments) {
   // An archive is valid after any interruption, and continues where its files end.
   exit_on_stop_signal(arguments.options.last_index == kMaxIndex ? StopOutcome::kSuccess : StopOutcome::kIncomplete);
+  ignore_write_signals();
   std::optional<Index> printed_index;
   const auto print_index = [&](Index index) {
     if (std::exchange(printed_index, index) == index) return;
@@ -87,7 +89,7 @@ void run_archive_command(ArchiveArguments arguments) {
   };
   arguments.options.file_size_bytes = arguments.file_size_mib * kMebibyte;
   arguments.options.on_progress = [&, print_time_ns = Nanoseconds{0}](Index index) mutable {
-    if (read_monotonic_ns() >= print_time_ns) {
+    if (read_monotonic_ns() >= print_time_ns && !is_standard_output_blocked()) {
       print_time_ns = read_monotonic_ns() + kProgressIntervalNs;
       print_index(index);
     }

@@ -97,7 +97,12 @@ class Supervisor {
                             leader_id, config_path_.string()));
   }
 
-  void print_event(const Json& event, const std::string& text) const {
+  void print_event(const Json& event, const std::string& text) {
+    while (is_standard_output_blocked()) {
+      if (!signals_.wait_for_signal(kPollIntervalNs)) continue;
+      cluster_.stop_nodes();
+      throw CLI::RuntimeError(0);
+    }
     if (is_json_) {
       print_json(event);
     } else {
@@ -115,6 +120,7 @@ class Supervisor {
 };
 
 void run_cluster(const ClusterArguments& arguments) {
+  ignore_write_signals();
   const std::filesystem::path config_path = arguments.options.directory / kConfigFileName;
   if (std::filesystem::exists(config_path)) {
     fmt::print(stderr, "Using the existing {}. The options of init have no effect on it.\n", config_path.string());

@@ -1,5 +1,7 @@
 #include <array>
+#include <csignal>
 
+#include "base/exit_deadline.h"
 #include "base/logging.h"
 #include "cli/built_in_types.h"
 #include "cli/commands.h"
@@ -25,7 +27,16 @@ void print_json_log_message(LogLevel level, std::string_view message) {
 
 void run_serve(const ServeArguments& arguments) {
   if (arguments.is_json) set_log_sink(print_json_log_message);
-  run_server(arguments.config_path, arguments.id, get_built_in_type(load_checked_config(arguments.config_path)));
+  // Until run_server blocks them.
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    static_cast<void>(std::signal(signal_number, [](int /*signal_number*/) { _exit(0); }));
+  }
+  try {
+    run_server(arguments.config_path, arguments.id, get_built_in_type(load_checked_config(arguments.config_path)));
+  } catch (const std::exception&) {
+    arm_exit_deadline();
+    throw;
+  }
 }
 
 }  // namespace

@@ -56,6 +56,11 @@ void flush_standard_output() {
   if (std::fflush(stdout) != 0) get_write_error() = errno;
 }
 
+bool is_standard_output_blocked() {
+  pollfd request{.fd = STDOUT_FILENO, .events = POLLOUT};
+  return poll(&request, 1, 0) == 0;
+}
+
 void check_standard_output() {
   flush_standard_output();
   if (std::ferror(stdout) == 0) return;

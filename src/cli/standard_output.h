@@ -33,4 +33,7 @@ void exit_on_stop_signal(StopOutcome outcome, std::function<void()> clean_up = {
 // Never returns while a signal is being handled, so that an error that `clean_up` causes does not interrupt it.
 void wait_for_signal_handling();
 
+// Whether the write of a short line would wait for the reader.
+bool is_standard_output_blocked();
+
 }  // namespace flatlog

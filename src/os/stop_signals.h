@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <ctime>
+#include <initializer_list>
 
 #include "base/units.h"
 
@@ -46,5 +47,10 @@ class StopSignals {
  private:
   sigset_t signals_{};
 };
+
+// Makes a write to a pipe without a reader, or beyond `ulimit -f`, fail instead of ending the process.
+inline void ignore_write_signals() {
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
+}
 
 }  // namespace flatlog

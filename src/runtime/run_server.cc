@@ -1,7 +1,9 @@
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "base/logging.h"
 #include "client/endpoint.h"
@@ -14,6 +16,7 @@
 #include "os/linux_host_identity.h"
 #include "os/stop_signals.h"
 #include "os/thread_stall.h"
+#include "provision/directory_record_file.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
 #include "runtime/log_queue.h"
@@ -24,8 +27,10 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kSpareDescriptorCount = 700;  // Peers, pending handshakes, polling and metrics.
-constexpr Nanoseconds kLogIntervalNs = 10 * kMillisecond;
+constexpr std::size_t kSpareDescriptorCount = 700;          // Peers, pending handshakes, polling and metrics.
+constexpr std::size_t kNonConnectionDescriptorCount = 300;  // The part of those that no connection may take.
+constexpr Nanoseconds kStartupSignalIntervalNs = kMillisecond;
+constexpr Nanoseconds kExitCheckIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kHostStatusIntervalNs = kSecond;
 
 // With thread_mode = "auto", makes `cpu_map` compact if another cluster spins on one of its CPUs.
@@ -41,6 +46,25 @@ FileDescriptor claim_spinning_cpus(const Config& config, CpuMap& cpu_map) {
   return claim;
 }
 
+// Until the replica runs, a signal ends the process at once, which is as safe as any crash.
+std::jthread start_startup_signal_thread(const StopSignals& signals) {
+  return std::jthread([&signals](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      if (signals.wait_for_signal(kStartupSignalIntervalNs)) _exit(0);
+    }
+  });
+}
+
+// The limit also applies to writes within an existing file.
+void check_file_size_limit(const Config& config) {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_FSIZE, &limit) == 0);
+  if (limit.rlim_cur >= config.segment_size_bytes) return;
+  throw_error(
+      "a segment has {} bytes, but the limit of a file's size is {}; raise it (ulimit -f, or LimitFSIZE in systemd)",
+      config.segment_size_bytes, limit.rlim_cur);
+}
+
 void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
   log_message(LogLevel::kInfo, "replica {} uses {}:{} and {} threads; {}", node.id, node.address.get_host(),
               node.address.port, cpu_map.is_dedicated ? "dedicated" : "compact", describe_disk(node.data_directory));
@@ -49,14 +73,19 @@ void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
 }  // namespace
 
 void run_server(const std::filesystem::path& config_path, ReplicaId id, const StateMachineType& type) {
+  ignore_write_signals();
   Config config = load_config(config_path, std::span(&type, 1));
   config.state_machine_options = get_state_machine_options(config, type);
   const NodeConfig& node = config.get_node(id);
+  check_file_size_limit(config);
+  const std::size_t descriptor_limit = reserve_descriptors(config.max_connections + config.max_subscribers +
+                                                           config.segment_count + kSpareDescriptorCount);
+  const StopSignals signals;
+  std::jthread startup_signal_thread = start_startup_signal_thread(signals);
   CpuMap cpu_map = resolve_cpu_map(config, id);
   const FileDescriptor cpu_claim = claim_spinning_cpus(config, cpu_map);
-  reserve_descriptors(config.max_connections + config.max_subscribers + config.segment_count + kSpareDescriptorCount);
   set_thread_affinity(cpu_map.background_cpus);
-  const StopSignals signals;
+  const LogQueue log_queue;
   const AddressSpaceHolder address_space_holder;
   if (config.fault_injection) install_thread_stall_handler();
 
@@ -76,8 +105,10 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   CertificateExpiries certificates;
   LinuxNetworkOptions network_options = make_node_network_options(config, id);
   network_options.certificate_expiries = &certificates;
+  network_options.max_connection_count = descriptor_limit - config.segment_count - kNonConnectionDescriptorCount;
   const std::unique_ptr<Network> network = create_linux_network(network_options);
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
+  const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -89,7 +120,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   Replica replica(config, id, type,
                   {.arena = arena,
                    .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock,
-                               read_host_identity(node.data_directory, config.marker_directory)},
+                               read_host_identity(node.data_directory, config.marker_directory), record_store.get()},
                    .network = *network,
                    .published = *published,
                    .process = statistics,
@@ -100,13 +131,10 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .is_spinning = cpu_map.is_dedicated});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
-  // Until the replica runs, a signal ends the process at once, which is as safe as any crash.
-  signals.set_mask(SIG_UNBLOCK);
   commit_arena(arena);
   replica.recover();
-  signals.set_mask(SIG_BLOCK);
+  startup_signal_thread = {};
 
-  const LogQueue log_queue;
   populate_code_pages();
   populate_writable_pages();
   const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
@@ -116,8 +144,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       statistics.host.store(read_host_status(node, certificates, clock));
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
-    if (signals.wait_for_signal(kLogIntervalNs)) replica.request_shutdown();
-    LogQueue::print_messages();
+    if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
 }

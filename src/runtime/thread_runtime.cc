@@ -168,7 +168,7 @@ void ThreadRuntime::keep_cpu_awake() const {
 }
 
 void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body) {
-  threads_.emplace_back([name, cpus, body = std::move(body)] {
+  auto run_body = [name, cpus, body = std::move(body)] {
     try {
       pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
       set_thread_affinity(cpus);
@@ -176,11 +176,17 @@ void ThreadRuntime::start_thread(const std::string& name, const CpuList& cpus, s
     } catch (const TaskStopped&) {
       return;
     } catch (const std::exception& error) {
-      LogQueue::print_messages();
-      print_log_message(LogLevel::kError, fmt::format("the replica stops: {}", error.what()));
-      _exit(1);
+      LogQueue::exit_with_error(error.what());
     }
-  });
+  };
+  try {
+    threads_.emplace_back(std::move(run_body));
+  } catch (const std::system_error& error) {
+    // An exception would leave the constructor, and wait forever for the threads that already run.
+    LogQueue::exit_with_error(
+        fmt::format("cannot start thread {}: {}; raise the limit of tasks (ulimit -u, or TasksMax in systemd)", name,
+                    error.what()));
+  }
 }
 
 }  // namespace flatlog

@@ -2,7 +2,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -38,6 +40,118 @@ bool has_file_with_prefix(const fs::path& directory, std::string_view prefix) {
   return std::ranges::any_of(fs::directory_iterator(directory, error), [&](const fs::directory_entry& entry) {
     return entry.path().filename().string().starts_with(prefix);
   });
+}
+
+// A named pipe with a reader that reads nothing.
+class OutputPipe {
+ public:
+  OutputPipe() {
+    CHECK(mkfifo(path_.c_str(), S_IRWXU) == 0);
+    reader_ = adopt_descriptor(open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK), "open");
+  }
+
+  // Sends both output streams to the pipe, with the default action for SIGPIPE.
+  [[nodiscard]] Arguments make_prefix() const {
+    return {"/bin/sh", "-c", fmt::format(R"(exec env --default-signal=PIPE "$0" "$@" >{} 2>&1)", path_.string())};
+  }
+  void fill_buffer() const {
+    while (write(reader_.get(), "\n", 1) == 1) {
+    }
+  }
+  void wait_for_output() const {
+    wait_until("output", [&] {
+      pollfd request{.fd = reader_.get(), .events = POLLIN};
+      return poll(&request, 1, 0) == 1;
+    });
+  }
+  void close_reader() { reader_ = {}; }
+
+ private:
+  TemporaryDirectory directory_;
+  fs::path path_ = directory_.get_path() / "pipe";
+  FileDescriptor reader_;
+};
+
+class DaemonTest : public testing::Test {
+ protected:
+  DaemonTest() { cluster_.get_nodes().format_replicas(); }
+
+  TestCluster cluster_{{.replica_count = 1, .overrides = {"fault_injection=true"}}};
+  Arguments serve_arguments_ = add_config(cluster_, {"serve", "--replica", "1"});
+  OutputPipe pipe_;
+};
+
+TEST_F(DaemonTest, ServeAndArchiveOutliveTheirReader) {
+  const FlatlogProcess node(serve_arguments_, pipe_.make_prefix());
+  cluster_.deposit_amount(1, 1);
+  OutputPipe archive_pipe;
+  const Index last_index = cluster_.deposit_amount(1, 1).at("index").get<Index>() + 1000;
+  FlatlogProcess archiver(add_config(cluster_, {"archive", "--directory", cluster_.get_directory() / "archive", "--to",
+                                                std::to_string(last_index)}),
+                          archive_pipe.make_prefix());
+  archive_pipe.wait_for_output();
+  archive_pipe.close_reader();
+  pipe_.close_reader();
+  cluster_.run_request({"admin", "snapshot"});
+  run_deposits(cluster_, 1000);
+  EXPECT_EQ(archiver.wait_for_result().exit_status, 1);
+  EXPECT_EQ(cluster_.read_balance(1), 2);
+}
+
+TEST_F(DaemonTest, ClusterOutlivesItsReader) {
+  const TestCluster cluster;
+  FlatlogProcess supervisor({"cluster", "--directory", cluster.get_directory()}, pipe_.make_prefix());
+  cluster.deposit_amount(1, 1);
+  pipe_.close_reader();
+  const auto process_id = cluster.get_node_status(1).at("process_id").get<pid_t>();
+  ASSERT_EQ(kill(process_id, SIGKILL), 0);
+  wait_until("the supervisor has collected the node", [&] { return kill(process_id, 0) != 0; });
+  cluster.deposit_amount(1, 1);
+  EXPECT_EQ(terminate_process(supervisor).exit_status, 1);
+}
+
+TEST_F(DaemonTest, NodeStartsAndStopsWithAStalledReader) {
+  pipe_.fill_buffer();
+  FlatlogProcess node(serve_arguments_, pipe_.make_prefix());
+  cluster_.deposit_amount(1, 1);
+  EXPECT_THAT(terminate_process(node), Succeeds());
+}
+
+void cause_write_error(const TestCluster& cluster) {
+  cluster.deposit_amount(1, 1);
+  static_cast<void>(cluster.run_command({"admin", "inject-fault", "--replica", "1", "--disk-error", "EIO"}));
+  static_cast<void>(cluster.run_command({"submit", "--text", "lost", "--timeout-ms", "3000"}));
+}
+
+TEST_F(DaemonTest, WriteErrorStopsTheNodeWithAStalledReader) {
+  pipe_.fill_buffer();
+  FlatlogProcess node(serve_arguments_, pipe_.make_prefix());
+  cause_write_error(cluster_);
+  EXPECT_EQ(node.wait_for_result().exit_status, 1);
+}
+
+TEST_F(DaemonTest, JsonLogContinuesToTheLastMessage) {
+  serve_arguments_.emplace_back("--json");
+  FlatlogProcess node(serve_arguments_);
+  cause_write_error(cluster_);
+  const CommandResult result = node.wait_for_result();
+  EXPECT_EQ(result.error, "");
+  EXPECT_THAT(result.output, testing::HasSubstr("leads term"));
+  EXPECT_THAT(Json(parse_json_lines(result.output)).dump(), testing::HasSubstr("the replica stops"));
+}
+
+TEST_F(DaemonTest, SignalDuringStartupGivesStatus0) {
+  const fs::path path = cluster_.get_node(1).data_directory / "metadata";
+  const FileDescriptor file = adopt_descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open");
+  ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
+  FlatlogProcess node(serve_arguments_, make_shell_prefix("2>&1"));
+  node.wait_for_output("waiting for another process to unlock");
+  EXPECT_THAT(terminate_process(node), Succeeds());
+}
+
+TEST_F(DaemonTest, FileSizeLimitBelowASegmentFailsTheStart) {
+  EXPECT_THAT(FlatlogProcess(serve_arguments_, make_shell_prefix("", "ulimit -f 100")).wait_for_result(),
+              FailsWith("ulimit -f"));
 }
 
 TEST(TerminationTest, EveryCommandFailsIfStandardOutputIsFullOrClosed) {
