@@ -6,6 +6,7 @@
 #include "config/config_file.h"
 #include "flatlog/backup.h"
 #include "stream/remote_log.h"
+#include "stream/restored_index.h"
 
 namespace flatlog {
 namespace {
@@ -71,10 +72,21 @@ bool is_gap_decidable(const RemoteLog& log, const EntryStream& stream) {
   return false;
 }
 
-void skip_gap(EntryStream& stream, ArchiveWriter& writer, const ArchiveOptions& options,
+bool is_start_of_restored_log(RemoteLog& log, Index index) {
+  return index > kMinRestoreDistance && std::ranges::any_of(log.read_log_ends().log_ends, [&](const LogEnd& log_end) {
+           return log_end.state && log_end.state->restored_index + 1 == index;
+         });
+}
+
+void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const ArchiveOptions& options,
               const IndexNotRetained& error) {
   const Index next_index = stream.get_next_index();
   const Index available_index = error.get_first_available_index();
+  if (next_index == 1 && available_index <= options.last_index && is_start_of_restored_log(log, available_index)) {
+    writer.start_at_index(available_index);
+    stream.seek_to_index(available_index);
+    return;
+  }
   if (!options.allows_gap) {
     throw_error(
         "the archive needs index {}, but the first index that the cluster retains is {}; to continue there, "
@@ -95,12 +107,18 @@ bool store_missing_snapshot(RemoteLog& log, ArchiveWriter& writer) {
   const auto store_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
     writer.store_snapshot(info, content);
   };
-  return log
-      .open_stream({.first_index = writer.get_missing_snapshot_index(),
-                    .unavailable_timeout_ns = kRetentionTimeoutNs,
-                    .retention_timeout_ns = kRetentionTimeoutNs})
-      .download_snapshot(store_snapshot)
-      .has_value();
+  const auto download_snapshot = [&](Index max_index) {
+    return log
+        .open_stream({.first_index = writer.get_missing_snapshot_index(),
+                      .last_index = max_index,
+                      .unavailable_timeout_ns = kRetentionTimeoutNs,
+                      .retention_timeout_ns = kRetentionTimeoutNs})
+        .download_snapshot(store_snapshot)
+        .has_value();
+  };
+  // With the restored state, an archive without a gap can be replayed from its first entry.
+  return (writer.find_gap_index() == 0 && download_snapshot(writer.get_missing_snapshot_index())) ||
+         download_snapshot(kMaxIndex);
 }
 
 // Appends entries for one sync interval. Returns whether the archive reached the commit index.
@@ -139,7 +157,8 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
         writer.sync_entries();
         const Index next_index = stream.get_next_index();
         const Index previous_index = std::exchange(decidable_index, is_gap_decidable(log, stream) ? next_index : 0);
-        if (previous_index == next_index && decidable_index == next_index) skip_gap(stream, writer, options, error);
+        if (previous_index == next_index && decidable_index == next_index)
+          skip_gap(log, stream, writer, options, error);
       }
     } catch (const ClusterUnavailable& error) {
       writer.sync_entries();

@@ -92,6 +92,10 @@ void ArchiveWriter::skip_to_index(Index index) {
   file_.reset();
   ArchiveFile(directory_, {.type = ArchiveFileType::kGap, .origin = origin_, .base_id = last_id_}).publish_file();
   gap_names_ = list_archive_files(directory_, ArchiveFileType::kGap);
+  start_at_index(index);
+}
+
+void ArchiveWriter::start_at_index(Index index) {
   last_id_ = {.index = index - 1};
   missing_snapshot_index_ = last_id_.index;
 }

@@ -31,6 +31,8 @@ class ArchiveWriter {
   void store_snapshot(const SnapshotInfo& info, SnapshotInput& content);
   // Durably records a gap, and continues at `index`.
   void skip_to_index(Index index);
+  // Begins an empty archive at `index`, the first of a restored cluster's log.
+  void start_at_index(Index index);
   // Stores verified entries that follow get_last_id() and are not known to be committed.
   void store_uncommitted_entries(Bytes entries);
   // Also fails if the newest file is no longer in the directory.

@@ -51,7 +51,7 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   if (const ArchiveStatus& archive = details.archive; archive.next_index != 0) {
     result["archive"] = {{"index", archive.next_index - 1},
                          {"report_age_s", archive.report_age_ns / kSecond},
-                         {"lag_ratio", compute_archive_lag_ratio(archive)},
+                         {"lag_ratio", archive.has_lag() ? Json(compute_archive_lag_ratio(archive)) : Json()},
                          {"gap_index", details.archive_gap_index == 0 ? Json() : Json(details.archive_gap_index)}};
   }
   return result;

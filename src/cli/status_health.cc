@@ -108,9 +108,11 @@ Json check_archive(const Json& report, Warnings& warnings) {
   Json archive = replicas.front()["archive"];
   for (const Json& node : replicas) {
     const Json& other = node["archive"];
+    const bool has_both_lags = !archive["lag_ratio"].is_null() && !other["lag_ratio"].is_null();
+    const auto [min_lag, max_lag] = std::minmax({archive["lag_ratio"], other["lag_ratio"]});  // Null is the lowest.
     archive = {{"index", std::max(archive["index"], other["index"])},
                {"report_age_s", std::min(archive["report_age_s"], other["report_age_s"])},
-               {"lag_ratio", std::min(archive["lag_ratio"], other["lag_ratio"])},
+               {"lag_ratio", has_both_lags ? min_lag : max_lag},
                {"gap_index", std::max(archive["gap_index"], other["gap_index"])}};
   }
   if (!archive["gap_index"].is_null()) {
@@ -239,8 +241,11 @@ std::string describe_declines(const Json& declines) {
 
 std::string describe_archive(const Json& archive) {
   if (archive.is_null()) return "no archiver has reported";
-  return fmt::format("synced to index {}, {:.0f}% of the log behind, reported {} s ago", archive["index"].dump(),
-                     100 * archive["lag_ratio"].get<double>(), archive["report_age_s"].dump());
+  const Json& ratio = archive["lag_ratio"];
+  const std::string lag =
+      ratio.is_null() ? "lag unknown" : fmt::format("{:.0f}% of the log behind", 100 * ratio.get<double>());
+  return fmt::format("synced to index {}, {}, reported {} s ago", archive["index"].dump(), lag,
+                     archive["report_age_s"].dump());
 }
 
 std::string describe_certificates(const Json& report) {

@@ -41,6 +41,9 @@ struct ArchiveStatus {
   Nanoseconds report_age_ns = 0;        // Since the last report, or since the process started.
   std::uint64_t lag_segment_count = 0;  // Segments that start above next_index; all, once that entry is recycled.
   std::uint64_t segment_count = 0;
+
+  // False if the node is not current, or has had no report since its start.
+  [[nodiscard]] bool has_lag() const { return segment_count != 0; }
 };
 
 inline constexpr Nanoseconds kMaxWallClockOffsetNs = 5 * kSecond;

@@ -27,17 +27,24 @@ class ArchiveMonitor {
     } else if (now_ns >= gap_expiry_ns_) {
       report_.gap_index = 0;
     }
-    report_.status.next_index = std::max(report_.status.next_index, std::min(request.first_index, commit_index + 1));
+    // An archive whose files were lost continues from a lower index.
+    const Index next_index = std::min(request.first_index, commit_index + 1);
+    if (next_index >= report_.status.next_index || now_ns >= index_expiry_ns_) {
+      report_.status.next_index = next_index;
+      index_expiry_ns_ = now_ns + kGapRetentionNs;
+    }
     report_.time_ns = now_ns;
     next_update_ns_ = now_ns;
-    update_lag(now_ns);
+    update_lag(now_ns, is_current_);
   }
 
-  void update_lag(Nanoseconds now_ns) {
+  // A node that is not current does not know how long the log is, and reports no lag.
+  void update_lag(Nanoseconds now_ns, bool is_current) {
+    is_current_ = is_current;
     ArchiveStatus& status = report_.status;
     if (status.next_index == 0 || now_ns < next_update_ns_) return;
     next_update_ns_ = now_ns + kUpdateIntervalNs;
-    const SegmentCounts counts = storage_.count_segments_above(status.next_index);
+    const SegmentCounts counts = is_current ? storage_.count_segments_above(status.next_index) : SegmentCounts();
     const bool is_retained = status.next_index >= storage_.get_statistics().first_retained_index;
     status.lag_segment_count = is_retained ? counts.above_count : counts.total_count;
     status.segment_count = counts.total_count;
@@ -55,7 +62,7 @@ class ArchiveMonitor {
 
  private:
   static constexpr Nanoseconds kUpdateIntervalNs = 100 * kMillisecond;
-  // Above the report interval, so that one archiver's report does not clear the gap of another.
+  // Above the report interval, so that one archiver's report does not clear the gap or the index of another.
   static constexpr Nanoseconds kGapRetentionNs = 3 * kSecond;
 
   struct Report {
@@ -68,6 +75,8 @@ class ArchiveMonitor {
   Report report_;
   Nanoseconds next_update_ns_ = 0;
   Nanoseconds gap_expiry_ns_ = 0;
+  Nanoseconds index_expiry_ns_ = 0;
+  bool is_current_ = false;
   Seqlock<Report> published_report_;
 };
 

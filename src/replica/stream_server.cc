@@ -162,7 +162,7 @@ class LiveTask final : public ConsumerTask {
       if (is_full) consumer.finish_with_error(round, DisconnectReason::kTooManySubscribers);
     }
     offer_connection(round);
-    shared_.archive.update_lag(round.now_ns);
+    shared_.archive.update_lag(round.now_ns, StreamTiming(config).is_current(round.staleness_ns));
     limit_finished_consumers(config.max_subscribers + max_node_count);
   }
 

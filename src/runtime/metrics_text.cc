@@ -232,6 +232,7 @@ void add_archive_metrics(MetricsWriter& writer, const StatusDetails& details) {
   writer.add_gauge("archive_index", archive.next_index - 1, "The last entry that an archiver has synced.");
   writer.add_gauge("archive_gap_index", details.archive_gap_index,
                    "The first index of an archive's unacknowledged gap, or 0.");
+  if (!archive.has_lag()) return;
   writer.add_gauge(
       "archive_lag_ratio", compute_archive_lag_ratio(archive),
       "The share of the log that is newer than the archive, in whole segments. At 1, the archive has a gap.");

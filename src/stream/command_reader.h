@@ -26,13 +26,16 @@ class CommandReader {
   Index load_snapshot();
   [[nodiscard]] const StateMachine& get_state_machine() const;
   [[nodiscard]] const EntryStream& get_stream() const { return stream_; }
+  [[nodiscard]] Index get_next_index() const { return undelivered_index_.value_or(stream_.get_next_index()); }
+  [[nodiscard]] bool is_finished() const { return !undelivered_index_ && stream_.is_finished(); }
 
  private:
   void check_state_is_complete() const;
 
   EntryStream stream_;
   std::unique_ptr<LocalState> local_state_;
-  bool is_state_incomplete_ = false;  // An exception interrupted a change of local_state_.
+  bool is_state_incomplete_ = false;        // An exception interrupted a change of local_state_.
+  std::optional<Index> undelivered_index_;  // The first of a batch that an exception interrupted.
   std::vector<CommittedCommand> commands_;
 };
 

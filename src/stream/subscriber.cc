@@ -36,9 +36,9 @@ std::span<const CommittedCommand> Subscriber::read_commands(Nanoseconds timeout_
   return implementation_->reader.read_commands(timeout_ns);
 }
 
-bool Subscriber::is_finished() const { return implementation_->reader.get_stream().is_finished(); }
+bool Subscriber::is_finished() const { return implementation_->reader.is_finished(); }
 
-Index Subscriber::get_next_index() const { return implementation_->reader.get_stream().get_next_index(); }
+Index Subscriber::get_next_index() const { return implementation_->reader.get_next_index(); }
 
 Index Subscriber::get_commit_index() const { return implementation_->reader.get_stream().get_commit_index(); }
 

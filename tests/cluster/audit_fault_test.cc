@@ -104,5 +104,40 @@ TEST(AuditFaultTest, ClusterSuppliesTheGapBetweenTwoDirectories) {
   EXPECT_EQ(std::ranges::count(result.output, '\n'), deposit_count);
 }
 
+TEST(AuditFaultTest, AuditTakesTheLastSubscriberSlot) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"max_subscribers=1"}});
+  cluster.start_cluster();
+  cluster.run_request({"admin", "snapshot"});
+  const std::string index = cluster.deposit_amount(1, 5).at("index").dump();
+  EXPECT_EQ(cluster.run_request({"tail", "--results", "--from", index, "--to", index}).at("available"), 5);
+  EXPECT_THAT(cluster.run_command({"ledger", "list"}), Succeeds());
+}
+
+TEST(AuditFaultTest, ArchiveOfARestoredClusterHasNoGapAndContinuesTheRestoredIndex) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  const std::string archive = directory.get_path() / "archive";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const Index restored_index = cluster.deposit_amount(1, 5).at("index");
+  run_archive_to(cluster, backup, restored_index);
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  restored.get_nodes().start_nodes();
+  const Index last_index = restored.deposit_amount(1, 2).at("index");
+  restored.run_request({"admin", "snapshot"});
+
+  run_archive_to(restored, archive, last_index);
+  EXPECT_TRUE(list_archive_files(archive, ArchiveFileType::kGap).empty());
+  const std::string first = fmt::to_string(restored_index + 1);
+  const std::string last = fmt::to_string(last_index);
+  for (const CommandResult& result :
+       {restored.run_command({"tail", "--results", "--archive", archive, "--from", first, "--to", last}),
+        run_flatlog({"read-archive", "--results", "--directory", archive, "--from", first})}) {
+    ASSERT_THAT(result, Succeeds());
+    EXPECT_EQ(result.parse_json().at("available"), 7);
+  }
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test

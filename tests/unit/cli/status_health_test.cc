@@ -89,6 +89,14 @@ TEST_F(StatusHealthTest, ArchiveWarnsOnlyIfEveryReplicaAgrees) {
   EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("for 31 s"), HasSubstr("75% of the log behind")));
 }
 
+TEST_F(StatusHealthTest, ReplicaWithoutALagDoesNotHideThatOfTheOthers) {
+  get_details(1).archive = get_details(3).archive = {.next_index = 2};
+  get_details(2).archive.lag_segment_count = 6;
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("75% of the log behind")));
+  get_details(2).archive = {.next_index = 2};
+  EXPECT_THAT(get_warnings(), IsEmpty());
+}
+
 TEST_F(StatusHealthTest, CertificatesWarnOnceEach) {
   for (ReplicaId id = 1; id <= 3; ++id) get_details(id).host.certificates.authority_expiry_s = kNowS + 29 * kDayS;
   get_details(2).host.certificates.node_expiry_s = kNowS - 1;

@@ -98,5 +98,15 @@ TEST_F(CommandReaderTest, StateMachineCannotSkipEntries) {
   EXPECT_THROW(reader.seek_to_index(2), Error);
 }
 
+TEST_F(CommandReaderTest, FailedReadDoesNotAdvanceTheNextIndex) {
+  commit_commands(1);
+  const ClusterSettings unknown_settings{.state_machine_id = 1};
+  commit_entry({.timestamp_ns = kSecond, .type = EntryType::kSettings}, view_bytes(unknown_settings));
+  CommandReader reader(open_stream({2}, {.last_index = ids.back().index}), config, &type);
+  EXPECT_THROW(reader.read_commands(kSecond), Error);
+  EXPECT_EQ(reader.get_next_index(), 1);
+  EXPECT_FALSE(reader.is_finished());
+}
+
 }  // namespace
 }  // namespace flatlog

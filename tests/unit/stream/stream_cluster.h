@@ -57,7 +57,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   void restore_deleted_files() override {}
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
-  [[nodiscard]] SegmentCounts count_segments_above(Index /*index*/) const override { return {}; }
+  [[nodiscard]] SegmentCounts count_segments_above(Index /*index*/) const override { return {.total_count = 8}; }
   std::unique_ptr<LogReader> create_log_reader(ReadMode /*mode*/) override {
     return std::make_unique<MemoryLogReader>(*this);
   }

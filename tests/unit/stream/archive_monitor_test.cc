@@ -1,0 +1,47 @@
+#include <gtest/gtest.h>
+
+#include "stream_cluster.h"
+
+namespace flatlog {
+namespace {
+
+class ArchiveMonitorTest : public ::testing::Test, public StreamCluster {
+ protected:
+  void send_report(ReplicaId id, Index next_index, Index gap_index = kMaxIndex) {
+    StreamConnection connection(client, clock, get_sources({id}).front(),
+                                {.type = StreamFrameType::kReportArchive,
+                                 .first_index = next_index,
+                                 .last_index = gap_index,
+                                 .silence_timeout_ns = kSecond});
+    ASSERT_TRUE(connection.read_frame(kSecond).has_value());
+    scheduler.sleep_for(kSecond);
+  }
+
+  StatusDetails get_details(ReplicaId id) {
+    StatusDetails details;
+    nodes[id]->server.fill_details(details, clock.get_monotonic_ns());
+    return details;
+  }
+};
+
+TEST_F(ArchiveMonitorTest, CutOffReplicaReportsNoLag) {
+  commit_entries(10);
+  send_report(3, 5);
+  EXPECT_TRUE(get_details(3).archive.has_lag());
+  nodes[3]->set_leader(0);
+  send_report(3, 5);
+  EXPECT_FALSE(get_details(3).archive.has_lag());
+}
+
+TEST_F(ArchiveMonitorTest, IndexFallsOnceNoArchiverReportsIt) {
+  commit_entries(10);
+  send_report(3, 9);
+  send_report(3, 5);
+  EXPECT_EQ(get_details(3).archive.next_index, 9);
+  scheduler.sleep_for(2 * kSecond);
+  send_report(3, 5);
+  EXPECT_EQ(get_details(3).archive.next_index, 5);
+}
+
+}  // namespace
+}  // namespace flatlog
