@@ -140,10 +140,7 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
     case RequestType::kCloseSession:
       return admit_session_request(record, payload);
     case RequestType::kQuery:
-      if (!replies_.defer_query(requester, payload, raft_.request_read_round(), log_.get_commit_index())) {
-        replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
-      }
-      return;
+      return admit_query(requester, payload);
     case RequestType::kRegisterSession:
       return admit_registration(requester, record.identity, load_struct<RegisterRequest>(payload));
     case RequestType::kCheckpoint:
@@ -153,6 +150,21 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
       return admit_wall_clock_request(requester, load_struct<WallClockRequest>(payload));
     default:
       return admit_member_request(requester, load_struct<MemberRequest>(payload));
+  }
+}
+
+void Admission::admit_query(const Requester& requester, Bytes payload) {
+  Index index = log_.get_commit_index();
+  // A query sees the time of the last applied entry. So after a deadline, it waits for an entry with the present time.
+  if (const Nanoseconds time_ns = raft_.get_log_time_ns(); state_.get_state_machine().get_next_deadline() <= time_ns) {
+    if (log_.get_last_timestamp_ns() < time_ns) {
+      if (!reserve_space(requester, 0)) return;
+      raft_.append_entry(EntryType::kNoOp);
+    }
+    index = log_.get_last_index();
+  }
+  if (!replies_.defer_query(requester, payload, raft_.request_read_round(), index)) {
+    replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
   }
 }
 

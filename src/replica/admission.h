@@ -43,6 +43,7 @@ class Admission {
   void admit_datagram_request(Bytes record);
   void admit_record(const RequestRecord& record, Bytes payload);
   void admit_request(const RequestRecord& record, Bytes payload);
+  void admit_query(const Requester& requester, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
   [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;

@@ -98,6 +98,25 @@ TEST_F(DiskErrorScenario, FullSnapshotVolumesCauseBusyRepliesAndNoExit) {
   converge_cluster();
 }
 
+TEST_F(DiskErrorScenario, QueryAfterADeadlineNeedsALaterEntry) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.state_machine_options["timer_interval_ns"] = 50 * kMillisecond;
+  start_cluster(options);
+  RawClient client(get_cluster(), 1);
+  stall_disks(kAllIds, 80 * kMillisecond);
+  advance_time(55 * kMillisecond);
+  client.send_request(RequestType::kQuery, {});
+  EXPECT_FALSE(client.try_receive_reply(10 * kMillisecond));
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
+
+  set_snapshot_volumes_full(kAllIds, true);
+  ASSERT_EQ(fill_log(1).reason, Reason::kLogFull);
+  advance_time(10 * kSecond);
+  RawClient leader_client(get_cluster(), wait_for_leader(), 301);
+  leader_client.send_request(RequestType::kQuery, {});
+  EXPECT_EQ(leader_client.receive_reply().header.reason, Reason::kLogFull);
+}
+
 TEST_F(DiskErrorScenario, DownloadToAFullSnapshotVolumeIsRetried) {
   start_cluster({.replica_count = 3});
   crash_nodes({3});
