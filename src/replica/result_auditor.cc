@@ -47,7 +47,11 @@ void ResultAuditor::run_timers(bool has_log_space) {
                            state_.get_result_checksum() != state_.get_result_checker().get_recorded_checksum();
   if (is_auditing) return run_leader(has_log_space);
   wait_start_ns_ = raft_.get_running_time_ns();
-  if (raft_.get_result_state() == ResultState::kDisputed) change_state(ResultState::kConsistent);
+  // A dispute outlasts the leadership, or this replica would answer after each new election.
+  const ResultChecker& checker = state_.get_result_checker();
+  const bool is_confirmed = checker.get_last_matching_index() >= disputed_index_ ||
+                            state_.get_result_checksum() == checker.get_recorded_checksum();
+  if (raft_.get_result_state() == ResultState::kDisputed && is_confirmed) change_state(ResultState::kConsistent);
 }
 
 void ResultAuditor::run_leader(bool has_log_space) {
@@ -101,9 +105,17 @@ bool ResultAuditor::count_votes(const ResultProbe& probe) {
   // The other reports get a record interval to arrive.
   const Nanoseconds wait_ns = raft_.get_running_time_ns() - wait_start_ns_;
   if (!is_confirmed && wait_ns < replica_.config.election_timeout_ns / kRecordIntervalDivisor) return false;
-  const ResultState state = is_confirmed || dissent_count == 0 ? ResultState::kConsistent : ResultState::kDisputed;
+  // The checksum is chained, so a voter that contradicted an earlier probe contradicts this one too, until it reports.
+  const auto is_awaited = [&](const Peer& peer) {
+    return has_vote(peer) && peer.id != replica_.id && raft_.get_report(peer).probe.index != probe.index &&
+           raft_.get_running_time_ns() - peer.last_message_ns < replica_.config.recovery_timeout_ns;
+  };
+  const bool has_dissent = dissent_count > 0 || (raft_.get_result_state() == ResultState::kDisputed &&
+                                                 raft_.get_peers().count_voters(is_awaited) > 0);
+  const ResultState state = has_dissent && !is_confirmed ? ResultState::kDisputed : ResultState::kConsistent;
   if (state == raft_.get_result_state()) return is_confirmed;
   if (state == ResultState::kDisputed) {
+    disputed_index_ = probe.index;
     log_message(LogLevel::kError,
                 "replica {} stops answering: {} of {} voters have other results before index {}, and too few have "
                 "reported to tell which are right; start the missing voters",

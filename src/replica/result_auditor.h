@@ -38,6 +38,7 @@ class ResultAuditor {
   const ReplicatedLog& log_;
   const ReplicatedState& state_;
   ReplyRouter& replies_;
+  Index disputed_index_ = 0;        // Of the probe that started the last dispute.
   EntryId record_id_;               // Of the last record appended, without its checksum.
   Nanoseconds record_time_ns_ = 0;  // When it was appended.
   Nanoseconds wait_start_ns_ = 0;   // Since when the leader has needed the votes on the last probe.

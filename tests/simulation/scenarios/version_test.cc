@@ -304,6 +304,21 @@ TEST_F(DivergenceScenario, LeaderAnswersNothingWhileNoMajorityDecides) {
   EXPECT_EQ(get_result_state(2), ResultState::kDiverged);
 }
 
+TEST_F(DivergenceScenario, DisputeOutlastsLateReportsAndAnElection) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  PaymentBuild& build = restart_node(1, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(3).crash_process();
+  build.version_1_limit = 0;
+  pay_amount(2000);
+  const auto is_undisputed = [&] { return get_result_state(1) != ResultState::kDisputed; };
+  for (const Nanoseconds pause_ms : {40, 40, 40, 40, 40, 40, 40, 40, 40, 40, 500}) {
+    get_node(2).pause_process(pause_ms * kMillisecond);
+    ASSERT_FALSE(get_cluster().wait_until(is_undisputed, (pause_ms + 2) * kMillisecond));
+  }
+}
+
 TEST_F(DivergenceScenario, NoReplicaServesIfAllResultsDiffer) {
   start_cluster(kVersion1);
   allow_divergence();
