@@ -5,6 +5,7 @@
 
 #include "backup/archive_writer.h"
 #include "backup/incomplete_backup.h"
+#include "backup/log_salvage.h"
 #include "config/config_file.h"
 #include "os/private_directory.h"
 #include "os/scoped_directory.h"
@@ -39,8 +40,8 @@ void check_logs_are_complete(const Config& config, const LogEndSet& logs, const 
       logs.has_refusal ? "" : "\nTo accept the loss of what cannot be read from them, list them in --lost-replicas");
 }
 
-BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::vector<LogEnd>& log_ends,
-                          Index min_snapshot_index) {
+BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs, Index min_snapshot_index) {
+  const std::vector<LogEnd>& log_ends = logs.log_ends;
   ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
                        ArchiveOptions().file_size_bytes);
   EntryStream stream = log.open_stream({.first_index = min_snapshot_index, .expects_entries = true});
@@ -65,6 +66,11 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const std::
 
   // A follower learns of a commit after the client does, so without a leader these may be acknowledged commands.
   Bytes entries = select_uncommitted_entries(log_ends, writer.get_last_id());
+  std::vector<std::byte> salvaged_tail;
+  if (!logs.has_majority(log.get_config()) && std::ranges::any_of(log_ends, &LogEnd::is_damaged)) {
+    salvaged_tail = salvage_entries(log, log_ends, writer);
+    entries = salvaged_tail;
+  }
   writer.store_uncommitted_entries(entries);
   result.last_index = result.commit_index = writer.get_last_id().index;
   while (take_entry(entries)) ++result.last_index;
@@ -89,7 +95,7 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
         throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
       }
       const ScopedDirectory temporary(temporary_path);
-      BackupResult result = write_backup(log, temporary.get_path(), logs.log_ends, min_snapshot_index);
+      BackupResult result = write_backup(log, temporary.get_path(), logs, min_snapshot_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());
       return result;

@@ -48,11 +48,12 @@ void check_majority_is_lost(const NodeStatuses& nodes) {
   throw_error("survivor {} does not answer, and may hold acknowledged commands; run `flatlog serve` for it", id);
 }
 
-void check_survivors_have_entries(const NodeStatuses& nodes, const std::vector<ReplicaId>& survivor_ids) {
+void check_survivors_have_entries(const NodeStatuses& nodes, const RecoverArguments& arguments) {
   for (const NodeStatus& node : nodes) {
-    if (std::ranges::count(survivor_ids, node.id) == 0) continue;
+    if (std::ranges::count(arguments.survivor_ids, node.id) == 0) continue;
     if (!has_answered(node)) throw_unreachable_survivor(node.id);
-    if (node.status.last_index > 0) continue;
+    if (node.status.last_index > 0 || std::ranges::count(arguments.backup_options.lost_replica_ids, node.id) > 0)
+      continue;
     throw_error(
         "survivor {} has no entries; wait until it has read its disk, or restart it with all its volumes mounted",
         node.id);
@@ -146,7 +147,7 @@ void run_recover(const RecoverArguments& arguments) {
     if (std::ranges::count(nodes, id, &NodeStatus::id) == 0) std::ignore = old_config.get_node(id);
   }
   check_majority_is_lost(nodes);
-  check_survivors_have_entries(nodes, arguments.survivor_ids);
+  check_survivors_have_entries(nodes, arguments);
   const fs::path created_path = create_new_directory(directory);
   try {
     save_restore_intent(created_path / kConfigFileName);

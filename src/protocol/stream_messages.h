@@ -22,6 +22,9 @@ enum class StreamFrameType : std::uint16_t {
   // StreamRequest, whose indexes are ignored. The leader has dialed a member that fetches, which may send its own
   // request on this connection. Versions before 0.3 answer kInvalidRequest.
   kOfferConnection = 5,
+  // StreamRequest. A damaged node answers with kEntries frames from Storage::create_salvage_reader, which are neither
+  // consecutive nor known to be committed. Every node ends with kNotRetained.
+  kSalvageEntries = 6,
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
@@ -91,7 +94,7 @@ static_assert(sizeof(StreamError) == 16);
 inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
   return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
-         type <= StreamFrameType::kOfferConnection && request.first_index >= 1 &&
+         type <= StreamFrameType::kSalvageEntries && request.first_index >= 1 &&
          (request.first_index <= request.last_index || type == StreamFrameType::kReportArchive) &&
          request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
 }

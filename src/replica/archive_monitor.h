@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "base/seqlock.h"
 #include "protocol/status_details.h"
 #include "protocol/stream_messages.h"
@@ -41,6 +42,7 @@ class ArchiveMonitor {
   // A node that is not current does not know how long the log is, and reports no lag.
   void update_lag(Nanoseconds now_ns, bool is_current) {
     is_current_ = is_current;
+    if (!std::exchange(is_started_, true)) publish_recovered_report();
     ArchiveStatus& status = report_.status;
     if (status.next_index == 0 || now_ns < next_update_ns_) return;
     next_update_ns_ = now_ns + kUpdateIntervalNs;
@@ -49,6 +51,29 @@ class ArchiveMonitor {
     status.lag_segment_count = is_retained ? counts.above_count : counts.total_count;
     status.segment_count = counts.total_count;
     published_report_.store(report_);
+  }
+
+  // ---- One other Task, which may block ----
+
+  // Saves the first report and each change of its gap at once, so that a restart hides neither a gap nor an archiver
+  // that has stopped.
+  void save_report(Nanoseconds now_ns) {
+    const Report report = published_report_.load();
+    const ArchiveReport current{report.status.next_index, report.gap_index};
+    const ArchiveReport saved = saved_report_.value_or(storage_.get_recovered_archive_report());
+    const bool is_urgent = saved.next_index == 0 || current.gap_index != saved.gap_index;
+    if (current.next_index == 0 || storage_.is_read_only() || (!is_urgent && current.next_index == saved.next_index))
+      return;
+    if (now_ns < next_save_ns_ && (!is_urgent || has_save_failed_)) return;
+    next_save_ns_ = now_ns + kSaveIntervalNs;
+    try {
+      storage_.save_archive_report(current);
+      saved_report_ = current;
+      has_save_failed_ = false;
+    } catch (const Error& error) {
+      has_save_failed_ = true;
+      log_message(LogLevel::kWarning, "cannot save the archiver's report: {}", error.what());
+    }
   }
 
   // ---- Any thread ----
@@ -64,6 +89,7 @@ class ArchiveMonitor {
   static constexpr Nanoseconds kUpdateIntervalNs = 100 * kMillisecond;
   // Above the report interval, so that one archiver's report does not clear the gap or the index of another.
   static constexpr Nanoseconds kGapRetentionNs = 3 * kSecond;
+  static constexpr Nanoseconds kSaveIntervalNs = 600 * kSecond;  // Each save syncs on the log's disk.
 
   struct Report {
     ArchiveStatus status;
@@ -71,13 +97,25 @@ class ArchiveMonitor {
     Index gap_index = 0;
   };
 
-  const Storage& storage_;
+  // Its index may be outdated, so it has no lag.
+  void publish_recovered_report() {
+    const ArchiveReport recovered = storage_.get_recovered_archive_report();
+    published_report_.store({{.next_index = recovered.next_index}, report_.time_ns, recovered.gap_index});
+  }
+
+  Storage& storage_;
   Report report_;
   Nanoseconds next_update_ns_ = 0;
   Nanoseconds gap_expiry_ns_ = 0;
   Nanoseconds index_expiry_ns_ = 0;
   bool is_current_ = false;
+  bool is_started_ = false;
   Seqlock<Report> published_report_;
+
+  // For save_report.
+  std::optional<ArchiveReport> saved_report_;
+  Nanoseconds next_save_ns_ = 0;
+  bool has_save_failed_ = false;
 };
 
 }  // namespace flatlog

@@ -80,6 +80,9 @@ class Consumer {
     return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kOfferConnection;
   }
   [[nodiscard]] bool is_snapshot_download() const;
+  [[nodiscard]] bool is_salvage() const {
+    return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kSalvageEntries;
+  }
   [[nodiscard]] bool reads_uncommitted_entries() const {
     return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kReadUncommitted;
   }

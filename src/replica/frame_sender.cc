@@ -84,18 +84,45 @@ void FrameSender::send_uncommitted_entries(const StreamRound& round, Consumer& c
 }
 
 void FrameSender::send_from_log(const StreamRound& round, Consumer& consumer) {
+  if (consumer.get_cursor().log_entries.empty() && !read_log(round, consumer)) return;
+  const EntryRing::Copy copy = take_log_entries(consumer);
+  CHECK(copy.last_index <= round.commit_index);
+  send_entries(round, consumer, copy);
+}
+
+void FrameSender::send_salvaged_entries(const StreamRound& round, Consumer& consumer) {
   ConsumerCursor& cursor = consumer.get_cursor();
-  if (cursor.log_entries.empty() && !read_log(round, consumer)) return;
+  if (!cursor.log_reader) cursor.log_reader = replica_.storage.create_salvage_reader();
+  if (cursor.log_entries.empty()) {
+    const StreamRequest& request = consumer.get_request();
+    const LogReader::Result result = cursor.log_reader
+                                         ? cursor.log_reader->read_entries(request.first_index, request.last_index)
+                                         : LogReader::Result{.status = ReadStatus::kNotRetained};
+    if (result.status != ReadStatus::kOk) {
+      consumer.finish_with_error(round, DisconnectReason::kNotRetained);
+      return;
+    }
+    cursor.log_entries = result.entries;
+  }
+  if (cursor.log_entries.empty()) {
+    consumer.send_heartbeat_if_due(round);
+  } else {
+    send_buffer(round, consumer, StreamFrameType::kEntries, take_log_entries(consumer).size_bytes);
+  }
+}
+
+EntryRing::Copy FrameSender::take_log_entries(Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
   const MutableBytes payload = get_payload_buffer(consumer);
   EntryRing::Copy copy;
   for (Bytes remaining = cursor.log_entries.first(std::min(payload.size(), cursor.log_entries.size()));
        const std::optional<Entry> entry = take_entry(remaining);) {
     copy = {copy.size_bytes + get_entry_size(entry->payload.size()), entry->header.index};
   }
-  CHECK(copy.size_bytes > 0 && copy.last_index <= round.commit_index);
+  CHECK(copy.size_bytes > 0);
   copy_bytes(payload, cursor.log_entries.first(copy.size_bytes));
   cursor.log_entries = cursor.log_entries.subspan(copy.size_bytes);
-  send_entries(round, consumer, copy);
+  return copy;
 }
 
 bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {

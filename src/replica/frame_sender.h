@@ -21,6 +21,7 @@ class FrameSender {
   void send_from_log(const StreamRound& round, Consumer& consumer);
   void send_uncommitted_entries(const StreamRound& round, Consumer& consumer);
   void send_from_snapshot(const StreamRound& round, Consumer& consumer);
+  void send_salvaged_entries(const StreamRound& round, Consumer& consumer);
 
  private:
   // The entries in buffer_.
@@ -33,6 +34,8 @@ class FrameSender {
   MutableBytes get_payload_buffer(const Consumer& consumer);
   void send_buffer(const StreamRound& round, Consumer& consumer, StreamFrameType type, std::size_t payload_size_bytes);
   void send_entries(const StreamRound& round, Consumer& consumer, const EntryRing::Copy& copy);
+  // Moves as many of the cursor's log_entries as fit into the payload buffer.
+  EntryRing::Copy take_log_entries(Consumer& consumer);
   bool read_log(const StreamRound& round, Consumer& consumer);
   void open_snapshot(const StreamRound& round, Consumer& consumer);
 

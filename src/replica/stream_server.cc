@@ -197,7 +197,7 @@ class LiveTask final : public ConsumerTask {
 
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
-    if (consumer.is_snapshot_download()) return Outcome::kNeedsOtherTask;
+    if (consumer.is_snapshot_download() || consumer.is_salvage()) return Outcome::kNeedsOtherTask;
     if (consumer.is_offer()) {
       accept_offer(round, consumer);
       return Outcome::kWaiting;
@@ -234,13 +234,19 @@ class LiveTask final : public ConsumerTask {
 class HistoryTask final : public ConsumerTask {
  public:
   HistoryTask(const ReplicaView& replica, SharedState& shared)
-      : ConsumerTask(replica, shared.history_queue, shared.live_queue) {}
+      : ConsumerTask(replica, shared.history_queue, shared.live_queue), archive_(shared.archive) {}
 
  private:
+  void prepare_round(const StreamRound& round) override { archive_.save_report(round.now_ns); }
+
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return consumer.is_finished() ? Outcome::kNeedsOtherTask : Outcome::kWaiting;
     if (consumer.is_snapshot_download()) {
       get_sender().send_from_snapshot(round, consumer);
+      return Outcome::kHasBacklog;
+    }
+    if (consumer.is_salvage()) {
+      get_sender().send_salvaged_entries(round, consumer);
       return Outcome::kHasBacklog;
     }
     ConsumerCursor& cursor = consumer.get_cursor();
@@ -258,6 +264,8 @@ class HistoryTask final : public ConsumerTask {
     get_sender().send_from_log(round, consumer);
     return Outcome::kHasBacklog;
   }
+
+  ArchiveMonitor& archive_;
 };
 
 }  // namespace

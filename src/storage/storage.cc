@@ -6,9 +6,12 @@
 
 #include "base/logging.h"
 #include "protocol/incarnation_table.h"
+#include "storage/archive_record.h"
 #include "storage/directory.h"
 #include "storage/directory_verdict.h"
+#include "storage/files.h"
 #include "storage/host_record.h"
+#include "storage/salvage_reader.h"
 #include "storage/segment_log_reader.h"
 #include "storage/segment_log_writer.h"
 #include "storage/snapshot_slots.h"
@@ -38,6 +41,8 @@ class DirectoryStorage final : public Storage {
     CHECK(directory_ == nullptr);
     directory_ = std::make_unique<Directory>(options_, devices_);
     const MetadataFile& metadata = directory_->metadata;
+    if (metadata.has_file()) recovered_identity_ = metadata.get_identity();
+    archive_report_ = read_archive_report();
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
@@ -112,7 +117,30 @@ class DirectoryStorage final : public Storage {
                                               options_.transfer_size_bytes, mode);
   }
 
+  std::unique_ptr<LogReader> create_salvage_reader() override {
+    if (!is_read_only() || !recovered_identity_) return nullptr;
+    return std::make_unique<SalvageReader>(devices_.log_disk, *recovered_identity_, options_);
+  }
+
+  [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return archive_report_; }
+
+  void save_archive_report(const ArchiveReport& report) override {
+    Disk& disk = devices_.log_disk;
+    check_directory_path(disk);
+    write_record(*disk.open_file(kArchiveFileName), 0, get_slot_size_bytes(disk), ArchiveRecord{.report = report},
+                 directory_->metadata.get_identity().salt);
+    disk.sync_directory();
+  }
+
  private:
+  [[nodiscard]] ArchiveReport read_archive_report() const {
+    const std::unique_ptr<File> file = open_existing_file(devices_.log_disk, kArchiveFileName);
+    if (file == nullptr) return {};
+    const AlignedBuffer buffer(get_slot_size_bytes(devices_.log_disk));
+    const std::uint64_t salt = directory_->metadata.get_identity().salt;
+    return decode_record<ArchiveRecord>(buffer.read_file(*file, 0), salt).value_or(ArchiveRecord()).report;
+  }
+
   // Syncs first, because a killed process may have left writes that are readable but not durable.
   LogScan replay_directory(RecoveryTarget& target) {
     SegmentSet& segments = directory_->segments;
@@ -194,6 +222,8 @@ class DirectoryStorage final : public Storage {
   StorageOptions options_;
   StorageDevices devices_;
   std::unique_ptr<Directory> directory_;
+  std::optional<DirectoryIdentity> recovered_identity_;  // A copy, for threads that run beside begin_repair.
+  ArchiveReport archive_report_;
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   MetadataRecord record_;                          // The one that start_writing saves.
   bool replaces_directory_ = false;

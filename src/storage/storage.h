@@ -183,6 +183,11 @@ struct SegmentCounts {
   std::size_t total_count = 0;
 };
 
+struct ArchiveReport {
+  Index next_index = 0;  // 0 if no archiver has reported.
+  Index gap_index = 0;
+};
+
 class Storage {
  public:
   virtual ~Storage() = default;
@@ -206,6 +211,14 @@ class Storage {
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;
   virtual std::unique_ptr<LogReader> create_log_reader(ReadMode mode) = 0;
+  // Returns null unless is_read_only. The reader makes one pass over all segments, also beyond their damage. Each call
+  // returns some of the stored entries in its range, or none, until kNotRetained. They may have gaps, may have been
+  // replaced, and have unverified headers.
+  virtual std::unique_ptr<LogReader> create_salvage_reader() = 0;
+  // Returns the report that recovery found. For any thread, after recover.
+  [[nodiscard]] virtual ArchiveReport get_recovered_archive_report() const = 0;
+  // Blocks. Precondition: !is_read_only.
+  virtual void save_archive_report(const ArchiveReport& report) = 0;
   [[nodiscard]] virtual const StorageStatistics& get_statistics() const = 0;
   // Counts the segments whose first entry is above `index`. For any thread, after recover.
   [[nodiscard]] virtual SegmentCounts count_segments_above(Index index) const = 0;

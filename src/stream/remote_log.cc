@@ -10,12 +10,12 @@ constexpr Nanoseconds kMaxQueryIntervalNs = 25 * kMillisecond;
 
 }  // namespace
 
-StreamConnection RemoteLog::connect_to_node(const NodeConfig& node, StreamFrameType type) {
+StreamConnection RemoteLog::connect_to_node(const NodeConfig& node, StreamFrameType type, Index first_index) {
   return {*network_,
           clock_,
           {.id = node.id, .address = node.address, .avoids_leader = false},
           {.type = type,
-           .first_index = kMaxIndex,
+           .first_index = first_index,
            .max_payload_bytes = EntryStreamOptions().max_batch_bytes,
            .silence_timeout_ns = StreamTiming(config_).probe_interval_ns}};
 }
@@ -70,6 +70,15 @@ Index RemoteLog::query_commit_index(Nanoseconds timeout_ns, Index sufficient_ind
               : "the commit index is unknown, because no majority with a leader answers, and " + missing_logs);
     }
     clock_.sleep_for(std::min(StreamTiming(config_).heartbeat_interval_ns, kMaxQueryIntervalNs));
+  }
+}
+
+void RemoteLog::read_stored_entries(ReplicaId id, Index first_index, const std::function<void(Bytes)>& on_entries) {
+  StreamConnection connection = connect_to_node(config_.get_node(id), StreamFrameType::kSalvageEntries, first_index);
+  try {
+    for (;;) on_entries(connection.wait_for_frame(StreamFrameType::kEntries).payload);
+  } catch (const StreamFailure& failure) {
+    if (failure.get_reason() != DisconnectReason::kNotRetained) throw;
   }
 }
 

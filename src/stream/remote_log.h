@@ -50,6 +50,9 @@ class RemoteLog {
   // It stops at a node that has committed `sufficient_index`.
   LogEndSet read_log_ends(Index sufficient_index = kMaxIndex);
 
+  // Passes what the damaged node `id` stores from `first_index` on to `on_entries`, unverified. Throws StreamFailure.
+  void read_stored_entries(ReplicaId id, Index first_index, const std::function<void(Bytes)>& on_entries);
+
   // Adds the members that get_config() lacks to its nodes.
   void add_members(const Membership& membership);
 
@@ -58,7 +61,7 @@ class RemoteLog {
   [[nodiscard]] const Config& get_config() const { return config_; }
 
  private:
-  StreamConnection connect_to_node(const NodeConfig& node, StreamFrameType type);
+  StreamConnection connect_to_node(const NodeConfig& node, StreamFrameType type, Index first_index = kMaxIndex);
   LogEnd query_node(const NodeConfig& node);
   void read_node(const NodeConfig& node, LogEndSet& result);
 

@@ -7,6 +7,7 @@
 #include "cluster/survivors.h"
 #include "cluster/test_cluster.h"
 #include "flatlog/subscriber.h"
+#include "storage/archive_record.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -241,12 +242,21 @@ TEST(DisasterTest, ArchiveGapIsReportedAcrossRestartsUntilItsFileIsDeleted) {
   ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--allow-gap", "--to", last_index}), Succeeds());
   cluster.restart_node(1);
 
-  const FlatlogProcess archiver({"archive", "--config", cluster.get_config_path(), "--directory", archive});
+  const Arguments arguments = {"archive", "--config", cluster.get_config_path(), "--directory", archive};
+  std::optional<FlatlogProcess> archiver(std::in_place, arguments);
   const auto has_warning = [&] {
     return cluster.get_status().at("warnings").dump().find(fmt::format("gap from index {}.", early_index + 1)) !=
            std::string::npos;
   };
   wait_until("the warning", has_warning);
+  wait_until("the saved report", [&] {
+    const std::string record = read_file(cluster.get_node(1).data_directory / kArchiveFileName);
+    return !record.empty() && load_struct<ArchiveRecord>(std::as_bytes(std::span(record))).report.gap_index != 0;
+  });
+  archiver.reset();
+  cluster.restart_node(1);
+  wait_until("the warning without an archiver", has_warning);
+  archiver.emplace(arguments);
   ASSERT_TRUE(std::filesystem::remove(fmt::format("{}/{:020}.gap", archive, early_index + 1)));
   wait_until("the end of the warning", std::not_fn(has_warning));
 }

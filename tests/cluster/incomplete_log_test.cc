@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <map>
 
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
@@ -32,7 +33,7 @@ TEST(IncompleteLogTest, DamagedSurvivorNeedsConsent) {
   cluster.run_request({"submit", "--text", "first-corrupt-command"});
   cluster.wait_for_convergence();
   cluster.get_nodes().kill_node(3);
-  cluster.deposit_amount(1, 100);
+  const Index index = cluster.deposit_amount(1, 100).at("index");
   restart_only(cluster, {});
   corrupt_command(cluster, 2, "first-corrupt-command");
   restart_only(cluster, {2, 3});
@@ -43,8 +44,41 @@ TEST(IncompleteLogTest, DamagedSurvivorNeedsConsent) {
     EXPECT_THAT(cluster.run_command(arguments), FailsWith("node 2 is damaged"));
     EXPECT_FALSE(fs::exists(output_directory));
     arguments.back() = "1,2";
-    EXPECT_THAT(cluster.run_command(arguments), Succeeds());
+    const CommandResult result = cluster.run_command(arguments);
+    ASSERT_THAT(result, Succeeds());
+    EXPECT_GE(result.parse_json().at("last_index"), index);
   }
+}
+
+TEST(IncompleteLogTest, DamagedLogsFillEachOthersHoles) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.overrides = {"segment_size_mib=16"}});
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(3);
+  std::uint64_t deposit_count = 0;
+  const std::map<std::string, ReplicaId> corruptions = {{"corrupt-a", 1}, {"corrupt-b", 2}, {"corrupt-c", 1}};
+  for (const auto& [text, id] : corruptions) {
+    DepositLoad load(cluster, /*window_size=*/4);
+    load.wait_for_acknowledgements(100);
+    deposit_count += load.finish_load();
+    cluster.run_request({"submit", "--text", text});
+  }
+  deposit_count += run_deposits(cluster, 100);
+  restart_only(cluster, {});
+  for (const auto& [text, id] : corruptions) corrupt_command(cluster, id, text);
+
+  restart_only(cluster, {1});
+  const CommandResult partial =
+      cluster.run_command({"backup", "--directory", backup + "-partial", "--lost-replicas", "1,2,3"});
+  EXPECT_THAT(partial, Succeeds());
+  EXPECT_THAT(partial.error, testing::HasSubstr("no intact one follows entry"));
+  restart_only(cluster, {1, 2});
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup, "--lost-replicas", "1,2,3"}), Succeeds());
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
 }
 
 TEST(IncompleteLogTest, MembersThatTheConfigurationLacksAreRead) {

@@ -53,6 +53,9 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
   [[nodiscard]] bool is_read_only() const override { return false; }
   void begin_repair() override {}
+  std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
+  [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
+  void save_archive_report(const ArchiveReport& /*report*/) override {}
   [[nodiscard]] std::string find_deleted_file() const override { return {}; }
   void restore_deleted_files() override {}
   LogWriter& get_log_writer() override { return *this; }
