@@ -6,10 +6,11 @@ Found by an independent model tester of the client libraries.
 
 **Cause.** It remembered the highest term that had a leader, and took every leader of a lower term for deposed.
 
-**Fix.** A new notice of a serving replica counts unless a connected replica reports a later term. Safety never depended
-on the client's choice.
+**Fix.** It accepts the lower term once a majority of the voters is connected and no replica reports a later one. Its
+sessions then count as expired, because the cluster may grant their ids again. A first version needed no majority and
+kept the sessions, so it could not tell a rollback from a deposed leader.
 
-**Cost.** A client that reaches only a deposed leader may send to it until it steps down, and then get `outcome_unknown`
-instead of `not_leader`.
+**Cost.** None. A rollback that lowers no term stays invisible to a client, and the Python client does not compare
+terms.
 
 **Test.** `ClientFailoverTest.LeaderOfALowerTermIsUsedAfterARollbackOfAllReplicas`.

@@ -132,6 +132,9 @@ bool ClientSession::prepare_connection() {
   if (!leader) return false;
   // A deposed leader may be paused or partitioned, so its replies are not waited for.
   if (is_awaiting_replies()) abandon_connection();
+  // After a rollback, the cluster may grant the session's id to another client.
+  const std::uint32_t rollback_count = context_.tracker.get_rollback_count();
+  if (std::exchange(rollback_count_, rollback_count) != rollback_count && session_id_ != 0) handle_session_expiry();
   datagrams_.close_channel();
   resume_time_ns_ = 0;
   if (!transport_.activate_connection(*leader)) return false;

@@ -79,7 +79,8 @@ class ClientSession : public ListNode, public TimerNode {
   Lifecycle lifecycle_ = Lifecycle::kOpen;
   SessionTransport transport_;
 
-  SessionId session_id_ = 0;  // 0 until registered, and again after expiry.
+  SessionId session_id_ = 0;          // 0 until registered, and again after expiry.
+  std::uint32_t rollback_count_ = 0;  // The tracker's, at the last change of the connection.
   // Registration, keep-alives and closing use one request at a time.
   bool is_control_request_pending_ = false;
   bool is_probe_pending_ = false;

@@ -52,10 +52,9 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
   next_deadline_ns_ = now_ns;
 
   const LeaderNotice* notice = watch.get_notice();
-  // After a rollback of all disks, no replica has the later term any more. A deposed leader can only refuse or time
-  // out.
-  if (notice != nullptr && notice->is_serving != 0 && notice->term < leader_term_ && !has_notice_above(notice->term)) {
+  if (notice != nullptr && is_rolled_back(*notice)) {
     leader_term_ = notice->term;
+    ++rollback_count_;
   }
   if (notice != nullptr && notice->term >= leader_term_) {
     const bool is_serving = notice->is_serving != 0;
@@ -79,10 +78,16 @@ void LeaderTracker::report_not_leader(std::size_t slot_index, Nanoseconds now_ns
   select_leader();
 }
 
-bool LeaderTracker::has_notice_above(Term term) const {
-  return std::ranges::any_of(watches_, [term](const ReplicaWatch& watch) {
-    return watch.get_notice() != nullptr && watch.get_notice()->term > term;
-  });
+// A majority voted in leader_term_, so a majority in an earlier term has returned to earlier disks.
+bool LeaderTracker::is_rolled_back(const LeaderNotice& notice) const {
+  if (notice.is_serving == 0 || notice.term >= leader_term_) return false;
+  std::size_t voter_count = 0;
+  for (const ReplicaWatch& watch : watches_) {
+    if (watch.get_notice() == nullptr) continue;
+    if (watch.get_notice()->term > notice.term) return false;
+    if (notice.membership.has_voter(watch.get_id())) ++voter_count;
+  }
+  return voter_count >= notice.membership.get_quorum_size();
 }
 
 void LeaderTracker::select_leader() {

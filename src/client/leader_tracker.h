@@ -29,6 +29,8 @@ class LeaderTracker {
   // Indexed by slot. The size never changes.
   [[nodiscard]] std::span<const ReplicaWatch> get_watches() const { return watches_; }
   [[nodiscard]] const std::optional<Leader>& get_leader() const { return leader_; }
+  // How often the cluster was seen to return to an earlier state.
+  [[nodiscard]] std::uint32_t get_rollback_count() const { return rollback_count_; }
   [[nodiscard]] ClusterState get_cluster_state() const;
   [[nodiscard]] std::string describe_replicas() const;
 
@@ -46,7 +48,7 @@ class LeaderTracker {
   bool take_member_removal() { return std::exchange(has_removed_member_, false); }
 
  private:
-  [[nodiscard]] bool has_notice_above(Term term) const;
+  [[nodiscard]] bool is_rolled_back(const LeaderNotice& notice) const;
   void select_leader();
   void remove_former_members(const Membership& membership);
   void add_new_members(std::span<const Member> members);
@@ -58,6 +60,7 @@ class LeaderTracker {
   bool has_leader_changed_ = false;
   bool has_removed_member_ = false;
   Term leader_term_ = 0;  // The highest term known to have a leader. Earlier leaders are deposed.
+  std::uint32_t rollback_count_ = 0;
   Nanoseconds next_deadline_ns_ = 0;
 };
 

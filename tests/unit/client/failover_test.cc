@@ -140,8 +140,10 @@ TEST_F(ClientFailoverTest, LeaderOfALowerTermIsUsedAfterARollbackOfAllReplicas) 
   for (ReplicaId id = 1; id <= 3; ++id) start_replica(id);
   term_ = 2;
   elect_leader(2);
+  collect_completions(kSecond);
   submit_command("a");
   EXPECT_EQ(wait_for_completion().status, Status::kOk);
+  EXPECT_THAT(get_replica(2).get_requests(RequestType::kRegisterSession), SizeIs(1));
 }
 
 TEST_F(ClientFailoverTest, SilentSessionConnectionIsReplacedAfterTheRetransmissionTimeout) {
