@@ -14,6 +14,7 @@
 #include "net/udp_sockets.h"
 #include "os/cpu_set.h"
 #include "os/linux_clock.h"
+#include "tls/openssl_cleanup.h"
 #include "tls/packet_protection.h"
 
 namespace flatlog {
@@ -44,6 +45,7 @@ class NetworkThread final : public EventHandler {
   }
   ~NetworkThread() override {
     is_stopping_.store(true);
+    is_stopping_.notify_one();
     wake_thread();
     thread_.join();
   }
@@ -68,17 +70,27 @@ class NetworkThread final : public EventHandler {
       const Nanoseconds now_ns = read_monotonic_ns();
       signal_.finish_wait(now_ns);
       if (is_stopping_.load()) return;
-      if (reload_at_ns_ <= now_ns) {
-        state_.tls->reload_changed_files();
-        reload_at_ns_ = now_ns + kReloadIntervalNs;
-      }
-      const Nanoseconds next_ns = std::min({connector_.run_due_work(now_ns), acceptor_.run_due_work(now_ns),
-                                            closer_.run_due_work(now_ns), reload_at_ns_});
+      const Nanoseconds next_ns = run_due_work(now_ns);
       epoll_event event{};
       if (epoll_.wait_events({&event, 1}, signal_.start_wait(next_ns - now_ns)) == 1) {
+        const OpensslCleanupGuard guard;
+        if (guard.has_cleanup_started()) break;
         static_cast<EventHandler*>(event.data.ptr)->handle_event();
       }
     }
+    is_stopping_.wait(false);  // The end of a thread also calls OpenSSL.
+  }
+
+  // Returns the time of the next work.
+  Nanoseconds run_due_work(Nanoseconds now_ns) {
+    const OpensslCleanupGuard guard;
+    if (guard.has_cleanup_started()) return kNoDeadline;
+    if (reload_at_ns_ <= now_ns) {
+      state_.tls->reload_changed_files();
+      reload_at_ns_ = now_ns + kReloadIntervalNs;
+    }
+    return std::min(
+        {connector_.run_due_work(now_ns), acceptor_.run_due_work(now_ns), closer_.run_due_work(now_ns), reload_at_ns_});
   }
 
   NetworkState& state_;

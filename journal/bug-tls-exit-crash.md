@@ -1,0 +1,17 @@
+# A program with a TLS client crashed at exit
+
+Found by an independent model tester of the client libraries.
+
+**Symptom.** SIGSEGV in 55 of 400 exits with an open client, and also with a close in an exit handler.
+
+**Cause.** OpenSSL's exit handler freed its global state while network threads ran handshakes, and before exit handlers
+that were registered earlier.
+
+**Fix.** Loading the library initializes OpenSSL with `OPENSSL_INIT_NO_ATEXIT`. Doing so at the first open would be too
+late for a program that uses OpenSSL itself. If the library is loaded after such a use, the cleanup still runs, but
+first waits for the network threads, which then no longer call OpenSSL.
+
+**Cost.** OpenSSL is initialized before `main`, so `CRYPTO_set_mem_functions` comes too late there. After such a late
+load, a client must not be used or closed once OpenSSL's cleanup has run.
+
+**Test.** The first two tests of tests/clients/test_lifecycle.py.

@@ -1,0 +1,22 @@
+// OpenSSL's exit handler frees its global state, although other threads and later exit handlers still need it. Loading
+// this file's object disables that handler, unless the process has used OpenSSL before, as it may have before a dlopen.
+#pragma once
+
+namespace flatlog {
+
+// Held by a background thread while it may call OpenSSL. A cleanup that runs nevertheless waits for it.
+class OpensslCleanupGuard {
+ public:
+  OpensslCleanupGuard();
+  ~OpensslCleanupGuard();
+  OpensslCleanupGuard(const OpensslCleanupGuard&) = delete;
+  OpensslCleanupGuard& operator=(const OpensslCleanupGuard&) = delete;
+
+  // If true, the thread must not call OpenSSL again.
+  [[nodiscard]] bool has_cleanup_started() const { return has_cleanup_started_; }
+
+ private:
+  bool has_cleanup_started_;
+};
+
+}  // namespace flatlog
