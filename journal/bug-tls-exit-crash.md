@@ -11,6 +11,9 @@ that were registered earlier.
 late for a program that uses OpenSSL itself. If the library is loaded after such a use, the cleanup still runs, but
 first waits for the network threads, which then no longer call OpenSSL.
 
+The test then showed that an open in an exit handler read the destroyed table of configuration keys. That table and
+the ledger's type are now never destroyed.
+
 **Cost.** OpenSSL is initialized before `main`, so `CRYPTO_set_mem_functions` comes too late there. After such a late
 load, a client must not be used or closed once OpenSSL's cleanup has run.
 

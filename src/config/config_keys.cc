@@ -299,14 +299,15 @@ void refuse_cluster_key(std::string_view name) {
 
 }  // namespace
 
+// The tables are never destroyed, because an exit handler or another thread may open a client during the exit.
 std::span<const Key<Config>> get_cluster_keys() {
-  static const std::vector<Key<Config>> keys = make_cluster_keys();
-  return keys;
+  static const auto* const keys = new std::vector<Key<Config>>(make_cluster_keys());
+  return *keys;
 }
 
 std::span<const Key<NodeConfig>> get_node_keys() {
-  static const std::vector<Key<NodeConfig>> keys = make_node_keys();
-  return keys;
+  static const auto* const keys = new std::vector<Key<NodeConfig>>(make_node_keys());
+  return *keys;
 }
 
 const Key<Config>* find_cluster_key(std::string_view name) { return find_key(get_cluster_keys(), name); }

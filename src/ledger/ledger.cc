@@ -138,6 +138,7 @@ void visit_open_holds(const StateMachine& machine, const std::function<void(cons
 }  // namespace flatlog::ledger
 
 const flatlog::StateMachineType& flatlog::get_ledger_type() {
-  static const StateMachineType type = ledger::make_observed_type({});
-  return type;
+  // Never destroyed, because a reader's thread may use it during the exit.
+  static const auto* const type = new StateMachineType(ledger::make_observed_type({}));
+  return *type;
 }
