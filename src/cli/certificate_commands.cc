@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/check.h"
@@ -24,12 +25,16 @@ void run_issue_certificate(const Config& config, const CertificateArguments& arg
   CertificateRequest request = arguments.request;
   request.cluster_id = config.cluster_id;
   if (arguments.id != 0) {
-    request.name = get_node_certificate_name(arguments.id);
+    // Only its table tells whether the node is an observer.
+    request.name = get_node_certificate_name(config.get_node(arguments.id).id);
     request.role = CertificateRole::kPeer;
   }
   for (const std::string& name :
        arguments.renews_all ? list_certificate_names(config.tls.directory) : std::vector{request.name}) {
     request.name = name;
+    request.is_observer = std::ranges::any_of(config.nodes, [&](const NodeConfig& node) {
+      return node.is_observer && get_node_certificate_name(node.id) == name;
+    });
     const std::string roles = fmt::to_string(fmt::join(issue_certificate(config.tls.directory, request), ","));
     const TlsFiles files = get_tls_files(config.tls.directory, name);
     if (arguments.is_json) {
@@ -46,13 +51,13 @@ void print_authority_result(const Config& config, const CertificateArguments& ar
   if (arguments.is_json) {
     print_json({{"ca", path}});
   } else {
-    fmt::print("{} {}. Copy that file to every machine.\n", action, path.string());
+    fmt::print("{} {}. Copy ca.pem to every machine.\n", action, path.string());
   }
 }
 
 void run_add_authority(const Config& config, const CertificateArguments& arguments) {
   add_certificate_authority(config.tls.directory, config.cluster_id);
-  print_authority_result(config, arguments, "Added a CA to");
+  print_authority_result(config, arguments, "Replaced ca.key with the key of a new CA, and added that CA to");
 }
 
 void run_remove_authorities(const Config& config, const CertificateArguments& arguments) {

@@ -103,6 +103,10 @@ void check_cpus(const Config& config, std::size_t index) {
 class HostResources {
  public:
   explicit HostResources(const ThreadConfig& threads) {
+    // A packet number, which is the nonce, has 8 bits for the worker.
+    if (threads.leader_cpus.size() > 256) {
+      refuse_key({"leader_cpus"}, "leader_cpus has {} elements; list at most 256", threads.leader_cpus.size());
+    }
     claim_cpus(threads.leader_cpus, {"leader_cpus"}, "leader_cpus");
     claim_cpus(threads.background_cpus, {"background_cpus"}, "background_cpus");
     claim_cpus(threads.generator_cpus, {"generator_cpus"}, "generator_cpus");

@@ -1,9 +1,12 @@
 #include "net/handshake.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "os/socket.h"
+#include "os/socket_owner.h"
 
 namespace flatlog {
 namespace {
@@ -70,9 +73,22 @@ std::string check_permission(const Hello& request, const CertificateSubject& sub
   }
   if (request.channel == Channel::kClient) return subject.check_role(cluster_id, CertificateRole::kClient);
   if (request.channel == Channel::kAdmin) return subject.check_role(cluster_id, CertificateRole::kAdmin);
+  if (request.channel == Channel::kPeer && subject.is_observer()) return "an observer cannot use the peer channel";
   if (subject.check_role(cluster_id, CertificateRole::kPeer).empty()) return {};
   return subject.check_role(
       cluster_id, request.channel == Channel::kStream ? CertificateRole::kSubscriber : CertificateRole::kPeer);
+}
+
+// In plaintext, a node trusts only the users who can read its files anyway. The remote side must have accepted or
+// opened `connection`.
+std::string check_remote_user(const NetworkState& state, const LinuxConnection& connection) {
+  if (state.tls != nullptr || state.options.insecure || state.options.node_id == 0) return {};
+  const std::optional<uid_t> user_id = find_remote_user_id(connection.get_socket());
+  if (user_id && (*user_id == 0 || *user_id == geteuid())) return {};
+  if (!user_id && has_input_ended(connection.get_socket())) throw Error(describe_closure(connection).error);
+  return fmt::format(
+      "without TLS, node {} talks only to user {} and root, not to user {}; configure TLS, or set insecure = true",
+      state.options.node_id, geteuid(), user_id ? std::to_string(*user_id) : "unknown");
 }
 
 }  // namespace
@@ -147,6 +163,7 @@ HandshakeResult DialingHandshake::read_answer(LinuxConnection& connection) {
     cause = fmt::format("node {} answered instead of node {}", answer.sender_id, request_.recipient_id);
   }
   if (cause.empty() && subject) cause = subject->check_node(request_.cluster_id, answer.sender_id);
+  if (cause.empty()) cause = check_remote_user(state_, connection);
   if (!cause.empty()) return reject_handshake(std::move(cause));
   connection.set_info({request_.channel, answer.sender_id, subject ? subject->compute_identity() : 0});
   return {DialStatus::kConnected};
@@ -187,6 +204,7 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
     return reject_handshake(cause);
   }
   std::string cause = check_request(request, subject);
+  if (cause.empty()) cause = check_remote_user(state_, connection);
   // A refusal would tell the other side not to retry.
   if (state_.listeners.is_closing()) return {DialStatus::kFailed, "the node is shutting down"};
   const Hello answer{.channel = request.channel,
@@ -196,6 +214,7 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
   const bool is_sent = send_hello(connection, answer, cause);
   if (!cause.empty()) return reject_handshake(std::move(cause));
   if (!is_sent) return describe_closure(connection);
+  if (tls_) connection.get_tls()->set_certificate_use(state_.tls->record_client_certificate(tls_->get_ssl()));
   // The stream server has its own timeout, and must be able to tell a stalled consumer the reason.
   if (request.channel == Channel::kStream) allow_stalled_reader(connection.get_socket());
   connection.set_info({request.channel, request.sender_id, subject ? subject->compute_identity() : 0});

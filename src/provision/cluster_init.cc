@@ -197,8 +197,10 @@ Config make_config(const ClusterInitOptions& options, const Overrides& overrides
 void create_certificates(const Config& config) {
   create_certificate_authority(config.tls.directory, config.cluster_id);
   for (const NodeConfig& node : config.nodes) {
-    issue_certificate(config.tls.directory,
-                      {config.cluster_id, CertificateRole::kPeer, get_node_certificate_name(node.id)});
+    issue_certificate(config.tls.directory, {.cluster_id = config.cluster_id,
+                                             .role = CertificateRole::kPeer,
+                                             .name = get_node_certificate_name(node.id),
+                                             .is_observer = node.is_observer});
   }
   for (const auto role : {CertificateRole::kClient, CertificateRole::kSubscriber, CertificateRole::kAdmin}) {
     issue_certificate(config.tls.directory, {config.cluster_id, role, get_name(role)});

@@ -6,10 +6,8 @@ namespace flatlog {
 namespace {
 
 constexpr std::int64_t kSecondsPerDay = std::int64_t{24} * 60 * 60;
-// Only the CA can create names. Above this many, the certificates that expire last are forgotten.
+// Only the CA can create names. Above this many, the certificate that expires last is forgotten.
 constexpr std::size_t kMaxClientCount = 4096;
-
-using ClientExpiry = std::pair<const std::string, std::int64_t>;
 
 }  // namespace
 
@@ -18,22 +16,27 @@ void CertificateExpiries::set_local_expiries(std::int64_t node_expiry_s, std::in
   local_ = {.node_expiry_s = node_expiry_s, .authority_expiry_s = authority_expiry_s};
 }
 
-void CertificateExpiries::record_client_expiry(const std::string& name, std::int64_t expiry_s) {
+std::shared_ptr<const void> CertificateExpiries::record_client_expiry(const std::string& name, std::int64_t expiry_s) {
   const std::scoped_lock lock(mutex_);
-  client_expiries_s_[name] = expiry_s;
-  if (client_expiries_s_.size() > kMaxClientCount) {
-    client_expiries_s_.erase(std::ranges::max_element(client_expiries_s_, {}, &ClientExpiry::second));
+  std::weak_ptr<const void>& known_use = client_uses_[{expiry_s, name}];
+  std::shared_ptr<const void> use = known_use.lock();
+  if (use == nullptr) known_use = use = std::make_shared<std::byte>();
+  latest_uses_[name] = use;
+  if (client_uses_.size() > kMaxClientCount) {
+    latest_uses_.erase(client_uses_.extract(std::prev(client_uses_.end())).key().second);
   }
+  return use;
 }
 
 CertificateStatus CertificateExpiries::get_status(std::int64_t now_s) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(client_expiries_s_, [&](const ClientExpiry& client) { return client.second < now_s - kSecondsPerDay; });
+  std::erase_if(client_uses_,
+                [&](const auto& use) { return use.second.expired() || use.first.first < now_s - kSecondsPerDay; });
   CertificateStatus status = local_;
-  const auto earliest = std::ranges::min_element(client_expiries_s_, {}, &ClientExpiry::second);
-  if (earliest != client_expiries_s_.end()) {
-    status.client_expiry_s = earliest->second;
-    earliest->first.copy(status.client_name.data(), status.client_name.size());
+  if (!client_uses_.empty()) {
+    const auto& [expiry_s, name] = client_uses_.begin()->first;
+    status.client_expiry_s = expiry_s;
+    name.copy(status.client_name.data(), status.client_name.size());
   }
   return status;
 }

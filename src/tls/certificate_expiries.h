@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 
@@ -14,8 +15,8 @@ class CertificateExpiries {
  public:
   // For the certificates in use, which may be older than their files.
   void set_local_expiries(std::int64_t node_expiry_s, std::int64_t authority_expiry_s);
-  // The latest handshake of each name counts, so a renewal takes effect when its holder reconnects.
-  void record_client_expiry(const std::string& name, std::int64_t expiry_s);
+  // The certificate counts while the result exists, and until another one with that name is recorded.
+  std::shared_ptr<const void> record_client_expiry(const std::string& name, std::int64_t expiry_s);
 
   // Forgets the client certificates that expired over a day before `now_s`.
   CertificateStatus get_status(std::int64_t now_s);
@@ -23,7 +24,9 @@ class CertificateExpiries {
  private:
   std::mutex mutex_;
   CertificateStatus local_;
-  std::map<std::string, std::int64_t> client_expiries_s_;
+  // By expiry and name.
+  std::map<std::pair<std::int64_t, std::string>, std::weak_ptr<const void>> client_uses_;
+  std::map<std::string, std::shared_ptr<const void>> latest_uses_;
 };
 
 }  // namespace flatlog

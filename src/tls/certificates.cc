@@ -1,18 +1,17 @@
 #include "tls/certificates.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <span>
 
 #include "os/private_directory.h"
+#include "os/small_file.h"
 #include "tls/openssl.h"
 
 namespace flatlog {
@@ -43,17 +42,11 @@ Pointer read_pem_file(const std::filesystem::path& path, Reader read_object) {
 // Replaces `path` atomically, so that a running node never loads half a file. The mode is 0600.
 template <typename Writer>
 void write_pem_file(const std::filesystem::path& path, Writer write_object) {
-  std::string temporary_path = path.native() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.is_open()) throw_system_error("cannot create {}", path.native());
-  const BioPointer output(BIO_new_fd(file.get(), BIO_NOCLOSE));
-  if (output == nullptr || !write_object(output.get()) || fsync(file.get()) != 0 ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
-    const std::string cause = describe_errno(errno);
-    unlink(temporary_path.c_str());
-    throw_error("cannot write {}: {}", path.native(), cause);
-  }
-  sync_directory_entries(std::filesystem::absolute(path).parent_path());
+  const BioPointer output(BIO_new(BIO_s_secmem()));
+  check_openssl(output != nullptr && write_object(output.get()), "encode " + path.native());
+  char* text = nullptr;
+  const auto size_bytes = static_cast<std::size_t>(BIO_get_mem_data(output.get(), &text));
+  replace_file(path, std::as_bytes(std::span(text, size_bytes)));
 }
 
 void write_key(const std::filesystem::path& path, const EVP_PKEY& key) {
@@ -154,9 +147,22 @@ void validate_name(const CertificateRequest& request) {
   }
 }
 
-Authority create_authority(ClusterId cluster_id) {
+bool is_older(const X509& first, const X509& second) {
+  return ASN1_TIME_compare(X509_get0_notBefore(&first), X509_get0_notBefore(&second)) < 0;
+}
+
+// The result is newer than each of `previous` that is already valid.
+Authority create_authority(ClusterId cluster_id, std::span<const CertificatePointer> previous = {}) {
   KeyPointer key = generate_key();
   CertificatePointer certificate = create_certificate(*key, cluster_id, kAuthorityValidityDays);
+  for (const CertificatePointer& other : previous) {
+    const ASN1_TIME* start = X509_get0_notBefore(other.get());
+    if (is_older(*other, *certificate) || X509_cmp_current_time(start) > 0) continue;
+    std::tm time{};
+    check_openssl(ASN1_TIME_to_tm(start, &time) == 1 &&
+                      ASN1_TIME_set(X509_getm_notBefore(certificate.get()), timegm(&time) + 1) != nullptr,
+                  "set the start of the CA's validity");
+  }
   // Two CAs in one file need different subjects, since some verifiers try only the first with a matching one.
   std::uint64_t serial_number = 0;
   ASN1_INTEGER_get_uint64(&serial_number, X509_get0_serialNumber(certificate.get()));
@@ -217,7 +223,7 @@ void create_certificate_authority(const std::filesystem::path& directory, Cluste
 void add_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id) {
   const TlsFiles files = get_tls_files(directory, kAuthorityName);
   std::vector<CertificatePointer> certificates = read_certificates(files.ca_path);
-  Authority authority = create_authority(cluster_id);
+  Authority authority = create_authority(cluster_id, certificates);
   certificates.push_back(std::move(authority.certificate));
   // In this order, ca.key has its certificate in ca.pem at every instant.
   write_certificates(files.ca_path, certificates);
@@ -226,6 +232,14 @@ void add_certificate_authority(const std::filesystem::path& directory, ClusterId
 
 std::size_t remove_old_certificate_authorities(const std::filesystem::path& directory) {
   const Authority authority = read_authority(directory);
+  const std::filesystem::path ca_path = get_tls_files(directory, kAuthorityName).ca_path;
+  const std::vector<CertificatePointer> authorities = read_certificates(ca_path);
+  if (std::ranges::any_of(authorities, [&](const auto& other) { return is_older(*authority.certificate, *other); })) {
+    throw_error(
+        "ca.key is not the key of the newest CA in {}, so nothing would be revoked; run `flatlog admin add-ca` again, "
+        "and keep the ca.key that it writes",
+        ca_path.native());
+  }
   std::vector<std::string> names = list_certificate_names(directory);
   std::erase_if(names, [&](const std::string& name) {
     const auto path = get_tls_files(directory, name).certificate_path;
@@ -237,10 +251,8 @@ std::size_t remove_old_certificate_authorities(const std::filesystem::path& dire
         "delete them from {}",
         fmt::join(names, ", "), directory.native());
   }
-  const std::filesystem::path path = get_tls_files(directory, kAuthorityName).ca_path;
-  const std::size_t old_count = read_certificates(path).size() - 1;
-  write_certificates(path, std::span(&authority.certificate, 1));
-  return old_count;
+  write_certificates(ca_path, std::span(&authority.certificate, 1));
+  return authorities.size() - 1;
 }
 
 std::vector<std::string> list_certificate_names(const std::filesystem::path& directory) {
@@ -261,6 +273,9 @@ std::vector<std::string> issue_certificate(const std::filesystem::path& director
   const KeyPointer key = generate_key();
   const CertificatePointer certificate = create_certificate(*key, request.cluster_id, request.validity_days);
   set_subject(*certificate, files.certificate_path, request);
+  if (request.is_observer && !CertificateSubject(*certificate).is_observer()) {
+    add_subject_field(*certificate, NID_organizationalUnitName, kObserverRoleName);
+  }
   std::vector<std::string> roles = CertificateSubject(*certificate).get_roles();
   const bool is_peer = std::ranges::count(roles, get_name(CertificateRole::kPeer)) > 0;
   X509& issuer = *authority.certificate;

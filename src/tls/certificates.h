@@ -15,6 +15,9 @@ namespace flatlog {
 
 enum class CertificateRole : std::uint8_t { kPeer, kClient, kSubscriber, kAdmin };
 
+// Beside the role peer, it withholds the peer channel.
+inline constexpr const char* kObserverRoleName = "observer";
+
 // Returns "peer", "client", "subscriber" or "admin".
 const char* get_name(CertificateRole role) noexcept;
 
@@ -52,6 +55,7 @@ struct CertificateRequest {
   std::optional<CertificateRole> role;
   std::string name;  // 1 to 64 letters, digits, '-', '_' and '.'. For kPeer, get_node_certificate_name.
   int validity_days = 825;
+  bool is_observer = false;  // Adds kObserverRoleName, also to a subject that is kept.
 };
 
 // Writes <name>.pem and a new <name>.key with mode 0600, signed with ca.key in `directory`. Returns its roles.

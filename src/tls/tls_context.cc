@@ -30,22 +30,12 @@ std::int64_t get_chain_expiry_s(const STACK_OF(X509) & chain, int first_index) {
   return expiry_s;
 }
 
-// Replaces OpenSSL's verification of a remote chain, with the same outcome. `expiries` may be null.
-// Other nodes report their own expiries.
-int verify_and_record_expiry(X509_STORE_CTX* verifier, void* expiries) {
+// Replaces OpenSSL's verification of a remote chain, with the same outcome.
+int verify_and_limit_session(X509_STORE_CTX* verifier, void* /*context*/) {
   const int result = X509_verify_cert(verifier);
   if (result != 1) return 0;
   limit_session_lifetime(*static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verifier, SSL_get_ex_data_X509_STORE_CTX_idx())),
                          get_chain_expiry_s(*X509_STORE_CTX_get0_chain(verifier), 0));
-  if (expiries == nullptr) return 1;
-  const X509& certificate = *X509_STORE_CTX_get0_cert(verifier);
-  std::array<char, 65> buffer{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, buffer.data(), buffer.size());
-  std::string name = buffer.data();
-  std::ranges::replace_if(name, [](char character) { return character < ' ' || character > '~'; }, '?');
-  if (!name.starts_with("node-")) {
-    static_cast<CertificateExpiries*>(expiries)->record_client_expiry(name, get_expiry_s(certificate));
-  }
   return 1;
 }
 
@@ -103,14 +93,36 @@ void TlsContext::store_session(const SSL& ssl, ReplicaId recipient_id) {
   if (session != nullptr) sessions_[recipient_id] = std::move(session);
 }
 
+std::shared_ptr<const void> TlsContext::record_client_certificate(const SSL& ssl) const {
+  const X509& certificate = *SSL_get0_peer_certificate(&ssl);
+  std::array<char, 65> buffer{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, buffer.data(), buffer.size());
+  std::string name = buffer.data();
+  // Other nodes report their own expiries.
+  if (expiries_ == nullptr || name.starts_with("node-")) return nullptr;
+  std::ranges::replace_if(name, [](char character) { return character < ' ' || character > '~'; }, '?');
+  std::int64_t expiry_s = get_expiry_s(certificate);
+  // A resumed session has no verified chain. An intermediate that has already expired was not part of it.
+  const STACK_OF(X509)* intermediates = SSL_get_peer_cert_chain(&ssl);
+  for (int index = 0; index < sk_X509_num(intermediates); ++index) {
+    const std::int64_t intermediate_expiry_s = get_expiry_s(*sk_X509_value(intermediates, index));
+    if (intermediate_expiry_s > std::time(nullptr)) expiry_s = std::min(expiry_s, intermediate_expiry_s);
+  }
+  return expiries_->record_client_expiry(name, expiry_s);
+}
+
 void TlsContext::reload_changed_files() {
   std::string file_versions = read_file_versions();
   if (file_versions == file_versions_) return;
   try {
     ContextPointer context = load_context();
     // load_context checks this only for a node.
-    if (X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context.get()))) > 0) {
+    const X509* certificate = SSL_CTX_get0_certificate(context.get());
+    if (X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) {
       throw_error("{} is not yet valid", files_.certificate_path.native());
+    }
+    if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) {
+      throw_error("{} has expired", files_.certificate_path.native());
     }
     const std::scoped_lock lock(mutex_);
     context_.swap(context);
@@ -130,7 +142,7 @@ TlsContext::ContextPointer TlsContext::load_context() const {
   ContextPointer context(SSL_CTX_new(TLS_method()));
   configure_protocol(context.get());
   (node_id_ != 0 ? enable_ticket_issuing : enable_ticket_requests)(*context);
-  SSL_CTX_set_cert_verify_callback(context.get(), verify_and_record_expiry, expiries_);
+  SSL_CTX_set_cert_verify_callback(context.get(), verify_and_limit_session, nullptr);
   check_openssl(SSL_CTX_load_verify_file(context.get(), files_.ca_path.c_str()) == 1,
                 "load CA certificate " + files_.ca_path.native());
   check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), files_.certificate_path.c_str()) == 1,

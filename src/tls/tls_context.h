@@ -24,6 +24,8 @@ class TlsContext {
   SslPointer create_dialing_ssl(ReplicaId recipient_id);
   // Keeps the session of `ssl`, whose handshake is complete, if it received a ticket.
   void store_session(const SSL& ssl, ReplicaId recipient_id);
+  // Calls CertificateExpiries::record_client_expiry for `ssl`, whose handshake is complete.
+  [[nodiscard]] std::shared_ptr<const void> record_client_certificate(const SSL& ssl) const;
 
   // Loads the files again if they differ from those in use. If they are invalid, logs why and keeps the previous ones
   // until a later call, since time alone can make a certificate valid. Established connections are not affected.

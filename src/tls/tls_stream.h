@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -49,6 +50,8 @@ class TlsStream {
   // Allocates buffers of several records, so that a bulk transfer needs fewer system calls.
   void enlarge_buffers();
   void send_close_notification();
+  // Keeps the result of CertificateExpiries::record_client_expiry for the life of the stream.
+  void set_certificate_use(std::shared_ptr<const void> use) { certificate_use_ = std::move(use); }
 
  private:
   // Returns whether process_record can proceed: the first record of input_ is complete, or too long.
@@ -91,6 +94,7 @@ class TlsStream {
   TlsTrafficKey read_key_;
   TlsTrafficKey write_key_;
   DatagramSecret datagram_secret_;
+  std::shared_ptr<const void> certificate_use_;
 };
 
 }  // namespace flatlog

@@ -2,6 +2,7 @@
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
 #include "io/frame_connection.h"
+#include "net/linux_network.h"
 #include "protocol/client_messages.h"
 
 namespace flatlog::cluster_test {
@@ -50,6 +51,21 @@ TEST_F(TlsClusterTest, CertificateNeedsTheRoleOfItsChannel) {
       cluster.run_command({"ledger", "deposit", "--account", "1", "--amount", "1", "--certificate", "subscriber"}),
       FailsWith("role"));
   EXPECT_THAT(cluster.run_command({"ledger", "balance", "--account", "1"}), FailsWith("unknown_account"));
+}
+
+TEST(ObserverCertificateTest, CertificateWithOnlyThePeerRoleGetsNoPeerConnection) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--tls", "--observers=1"}});
+  cluster.start_cluster();
+  const Config& config = cluster.get_nodes().get_config();
+  issue_certificate(config.tls.directory, {config.cluster_id, CertificateRole::kPeer, "node-2"});
+  const std::unique_ptr<Network> network = create_linux_network(
+      {.cluster_id = config.cluster_id, .node_id = 2, .tls = get_tls_files(config.tls.directory, "node-2")});
+  const std::unique_ptr<Dialer> dialer = network->create_dialer();
+  dialer->start_dial(cluster.get_node(1).address, Channel::kPeer, 1);
+  ConnectionPointer connection;
+  wait_until("the connection", [&] { return (connection = dialer->poll_dial().connection) != nullptr; });
+  std::array<std::byte, 64> buffer{};
+  EXPECT_NO_THROW(wait_until("its closure", [&] { return connection->read_bytes(buffer).is_closed; }));
 }
 
 TEST_F(TlsClusterTest, CertificateOfAnotherCaIsRefused) {

@@ -1,8 +1,10 @@
 #include "config/config_file.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <ranges>
 #include <regex>
 #include <sstream>
 
@@ -151,6 +153,8 @@ INSTANTIATE_TEST_SUITE_P(
         {"ShortElectionTimeout", make_text("election_timeout_ms = 10"), 2, "at least 15"},
         {"EmulationOnDisk", make_text("emulated_write_latency_us = 20"), 2, "allow_volatile_storage"},
         {"RepeatedCpu", make_text("leader_cpus = [1, 1]"), 2, "distinct"},
+        {"TooManyWorkers", make_text(fmt::format("leader_cpus = [{}]", fmt::join(std::views::iota(0, 257), ","))), 2,
+         "at most 256"},
         {"OneOwnCpu", make_text("", "cpus = [1]"), 7, "two CPUs"},
         {"SharedCpu", make_text("leader_cpus = [1, 2]\nbackground_cpus = [0]", "cpus = [2, 3]"), 8, "both use CPU 2"},
         {"MissingPort", make_text("", kSecondReplica), 7, "node 2 has no port"},

@@ -56,6 +56,41 @@ TEST_F(TlsTest, EachRoleOpensOnlyItsChannels) {
   }
 }
 
+TEST_F(TlsTest, ObserverOpensOnlyTheStreamChannel) {
+  start_server();
+  LinuxNetworkOptions options = make_dialer_options(Role::kPeer);
+  options.tls =
+      issue_files({.cluster_id = kClusterId, .name = get_node_certificate_name(options.node_id), .is_observer = true});
+  expect_rejection(options, Channel::kPeer, "an observer cannot", "an observer cannot");
+  EXPECT_EQ(dial_server(add_network(options), Channel::kStream).status, DialStatus::kConnected);
+}
+
+TEST_F(TlsTest, ClientKeepsItsCertificateIfTheNewOneHasExpired) {
+  TlsContext context(issue_files({kClusterId, Role::kClient, "client"}), kClusterId, 0);
+  static_cast<void>(issue_files({kClusterId, Role::kClient, "client", -1}));
+  context.reload_changed_files();
+  EXPECT_GT(X509_cmp_current_time(X509_get0_notAfter(SSL_get_certificate(context.create_ssl().get()))), 0);
+  EXPECT_EQ(count_log_lines("client.pem has expired"), 1);
+}
+
+TEST_F(TlsTest, RenewalHidesNoCertificateThatIsStillInUse) {
+  static CertificateExpiries expiries;  // It must outlive the server.
+  server_options_.certificate_expiries = &expiries;
+  start_server();
+  const auto connect_with_validity = [&](int validity_days) {
+    return connect_pair(add_network(make_options(issue_files({kClusterId, Role::kClient, "client", validity_days}))));
+  };
+  const auto expires_within_a_week = [] {
+    const std::int64_t now_s = std::time(nullptr);
+    return expiries.get_status(now_s).client_expiry_s - now_s < std::int64_t{7} * 24 * 3600;
+  };
+  auto old_pair = connect_with_validity(2);
+  const auto renewed_pair = connect_with_validity(825);
+  EXPECT_TRUE(expires_within_a_week());
+  old_pair = {};
+  EXPECT_TRUE(wait_until([&] { return !expires_within_a_week(); }));
+}
+
 TEST_F(TlsTest, WrongRoleOrClusterIsNamedOnBothSides) {
   start_server();
   expect_rejection(make_dialer_options(), Channel::kAdmin, "OU=admin", "OU=admin");

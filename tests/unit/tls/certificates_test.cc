@@ -1,0 +1,46 @@
+#include "tls/certificates.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "support/io_test_support.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CertificatesTest : public testing::Test {
+ protected:
+  static constexpr ClusterId kClusterId = 7;
+
+  CertificatesTest() { create_certificate_authority(path_, kClusterId); }
+
+  TestDirectory directory_;
+  fs::path path_ = directory_.get_path();
+};
+
+TEST_F(CertificatesTest, KeyOfAnOldCaRemovesNoNewerCa) {
+  fs::rename(path_ / "ca.key", path_ / "offline");
+  add_certificate_authority(path_, kClusterId);
+  fs::rename(path_ / "offline", path_ / "ca.key");
+  EXPECT_THAT([&] { remove_old_certificate_authorities(path_); }, match_error("not the key of the newest CA"));
+  add_certificate_authority(path_, kClusterId);
+  EXPECT_EQ(remove_old_certificate_authorities(path_), 2);
+}
+
+TEST_F(CertificatesTest, RenewalByRootKeepsTheOwner) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing an owner needs root";
+  constexpr uid_t kServiceUserId = 4321;
+  const CertificateRequest request{kClusterId, CertificateRole::kPeer, "node-1"};
+  const fs::path key_path = get_tls_files(path_, request.name).key_path;
+  issue_certificate(path_, request);
+  ASSERT_EQ(chown(key_path.c_str(), kServiceUserId, kServiceUserId), 0);
+  issue_certificate(path_, request);
+  struct stat status{};
+  ASSERT_EQ(stat(key_path.c_str(), &status), 0);
+  EXPECT_EQ(status.st_uid, kServiceUserId);
+}
+
+}  // namespace
+}  // namespace flatlog
