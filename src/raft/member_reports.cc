@@ -12,6 +12,11 @@ constexpr int kReportLifetimeFactor = 3;
 
 void MemberReports::record_report(const Peer& peer, const SettingsReport& report) {
   const Nanoseconds monotonic_ns = context_.host.get_monotonic_ns();
+  if (const Report& previous = get_report(peer);
+      previous.settings != report.settings ||
+      previous.member.max_state_machine_version != report.member.max_state_machine_version) {
+    last_change_ns_ = context_.now_ns;
+  }
   reports_[context_.peers.get_slot_index(peer)] = {report.settings, report.member, context_.now_ns,
                                                    clamp_time_ns(report.member.wall_time_ns) - monotonic_ns,
                                                    monotonic_ns - clamp_time_ns(report.member.monotonic_ns)};
@@ -22,9 +27,17 @@ bool MemberReports::has_current_report(const Peer& peer) const {
   return arrival_ns != 0 && context_.now_ns - arrival_ns < kReportLifetimeFactor * context_.options.election_timeout_ns;
 }
 
+// A member that has stopped may come back with an earlier executable or file.
+bool MemberReports::are_reports_simultaneous() const {
+  return std::ranges::all_of(context_.peers.get_others(), [&](const Peer* peer) {
+    return has_current_report(*peer) && get_report(*peer).arrival_ns >= last_change_ns_;
+  });
+}
+
 // A capacity never exceeds what a member has reserved, and never shrinks below what the log may already use.
 std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSettings& current) const {
   const bool is_first = current.state_machine_id == 0;
+  if (!is_first && !are_reports_simultaneous()) return std::nullopt;
   const ClusterSettings& local = context_.options.local_settings;
   ClusterSettings settings = local;
   auto& capacities = settings.state_machine.capacities;
@@ -38,8 +51,9 @@ std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSet
     settings.max_sessions = std::min(settings.max_sessions, reported.max_sessions);
     settings.max_window_slots = std::min(settings.max_window_slots, reported.max_window_slots);
     std::ranges::transform(capacities, reported.state_machine.capacities, capacities.begin(), std::ranges::min);
-    if (!is_first && reported.state_machine.parameters != local.state_machine.parameters) {
-      settings.state_machine.parameters = current.state_machine.parameters;
+    for (std::size_t index = 0; !is_first && index < local.state_machine.parameters.size(); ++index) {
+      if (reported.state_machine.parameters[index] == local.state_machine.parameters[index]) continue;
+      settings.state_machine.parameters[index] = current.state_machine.parameters[index];
     }
   }
   settings.max_sessions = std::max(settings.max_sessions, current.max_sessions);
@@ -55,8 +69,6 @@ std::uint64_t MemberReports::select_state_machine_id(std::uint64_t current_id) c
   const std::uint64_t name_id = options.local_settings.state_machine_id;
   std::uint64_t version = options.max_state_machine_version;
   for (const Peer* peer : context_.peers.get_others()) {
-    // A member that has stopped may come back with an earlier executable.
-    if (current_id != 0 && !has_current_report(*peer)) return current_id;
     const Report& report = get_report(*peer);
     if (report.settings.state_machine_id == name_id)
       version = std::min(version, report.member.max_state_machine_version);

@@ -29,11 +29,14 @@ class MemberReports {
   [[nodiscard]] std::optional<ClusterSettings> find_new_settings(const ClusterSettings& current) const;
 
  private:
+  // Returns whether all members were running with their reported settings at one recent time.
+  [[nodiscard]] bool are_reports_simultaneous() const;
   // Returns the id of the state machine in the version that should follow `current_id`.
   [[nodiscard]] std::uint64_t select_state_machine_id(std::uint64_t current_id) const;
 
   const RaftContext& context_;
   PerPeer<Report> reports_{};
+  Nanoseconds last_change_ns_ = 0;  // Of any member's settings or highest version.
 };
 
 }  // namespace flatlog

@@ -14,6 +14,8 @@ struct PaymentBuild {
   StateMachineVersion min_version = 1;
   StateMachineVersion max_version = 1;
   std::uint64_t version_1_limit = 10'000;  // Another value is a change without a new version.
+  StateMachineSettings settings;
+  std::uint64_t executable_id = 0;  // With equal ids, a difference stands for one that no executable shows.
 };
 
 struct PaymentResult {
@@ -42,6 +44,7 @@ class PaymentStateMachine final : public StateMachine {
     return sizeof(state_);
   }
 
+  [[nodiscard]] StateMachineSettings get_local_settings() const override { return build_.settings; }
   void advance_time(Nanoseconds timestamp_ns) override { state_.log_time_ns = timestamp_ns; }
   void apply_version(StateMachineVersion version) override { state_.version = version; }
 

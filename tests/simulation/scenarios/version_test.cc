@@ -30,6 +30,7 @@ class PaymentScenario : public testing::Test {
   SimulatedNode& get_node(ReplicaId id) { return cluster_->get_node(id); }
   StateMachineVersion get_version(ReplicaId id) { return get_node(id).get_details().state_machine_version; }
   ResultState get_result_state(ReplicaId id) { return get_node(id).get_details().result_state; }
+  StateMachineSettings get_settings(ReplicaId id) { return get_node(id).get_status().settings.state_machine; }
   void allow_divergence() { cluster_->get_history().exceed_fault_bound(); }
 
   void wait_until(std::string_view goal, const std::function<bool()>& condition) {
@@ -202,6 +203,28 @@ TEST_F(VersionScenario, MemberThatIsStoppedForARollbackHoldsTheVersionBack) {
   restart_node(5, kVersion2);
   restart_node(4, kVersion1);
   EXPECT_EQ(pay_amount(1).version, 1);
+}
+
+TEST_F(VersionScenario, MemberThatIsStoppedForARollbackHoldsACapacityBack) {
+  constexpr PaymentBuild kLarger{.settings = {.capacities = {5}}};
+  for (const Nanoseconds downtime_ns : {kMillisecond, kSecond}) {
+    start_cluster(kVersion1, {.replica_count = 5});
+    restart_nodes({1, 2, 3, 4}, kLarger);
+    ASSERT_TRUE(transfer_leadership(1));
+    get_node(4).crash_process();
+    get_cluster().advance_time(downtime_ns);
+    restart_node(5, kLarger);
+    EXPECT_EQ(get_settings(1).capacities[0], 0);
+    restart_node(4, kLarger);
+    EXPECT_EQ(get_settings(1).capacities[0], 5);
+  }
+}
+
+TEST_F(VersionScenario, ParameterTakesEffectWhileAnotherOneDiffers) {
+  start_cluster(kVersion1);
+  pay_amount(1);
+  for (const ReplicaId id : {1, 2, 3}) restart_node(id, {.settings = {.parameters = {7, id}}});
+  EXPECT_THAT(get_settings(1).parameters, testing::ElementsAre(7, 0, 0, 0, 0, 0));
 }
 
 TEST_F(VersionScenario, ExecutableThatLacksTheVersionExits) {
