@@ -12,6 +12,7 @@ constexpr Nanoseconds kPollIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxBurstNs = 2 * kMillisecond;
 constexpr Nanoseconds kLogIntervalNs = kSecond;
 constexpr Nanoseconds kDiskFullRetryIntervalNs = kSecond;
+constexpr Nanoseconds kParallelFetchRetryIntervalNs = 20 * kSecond;
 constexpr double kLogTimeSpeedup = 2.5;
 constexpr std::size_t kMaxRateDoublingCount = 4;
 
@@ -49,11 +50,14 @@ void Fetcher::run_step() {
     stream_.reset();
   }
   if (!stream_) {
+    parallel_fetch_.reset();
     replica_.clock.sleep_for(kPollIntervalNs);
     return;
   }
   try {
     if (is_probing_) return probe_sources();
+    if (needs_first_snapshot_) fetch_snapshot();
+    needs_first_snapshot_ = false;
     try {
       fetch_entries();
     } catch (const IndexNotRetained&) {
@@ -64,7 +68,8 @@ void Fetcher::run_step() {
   } catch (const IndexBeyondLog&) {
     throw_other_history(is_observer_, replica_.published.commit_index);
   } catch (const ClusterUnavailable&) {
-    return;  // log_disconnect has reported the causes, and the stream delays its next pass.
+    // log_disconnect has reported the causes, and the stream delays its next pass for entries.
+    if (needs_first_snapshot_) replica_.clock.sleep_for(replica_.config.election_timeout_ns / 2);
   } catch (const FetchInterrupted&) {
     stream_.reset();
   } catch (const DiskFull& error) {
@@ -86,6 +91,7 @@ void Fetcher::open_stream() {
   }
   is_probing_ = is_read_only;
   stream_.reset();
+  parallel_fetch_.reset();
   stream_membership_ = notice.membership;
   unknown_leader_id_ = unknown_leader_id;
   open_time_ns_ = replica_.clock.get_monotonic_ns();
@@ -93,19 +99,25 @@ void Fetcher::open_stream() {
   // Its address is in the entries to fetch, so only its offer can connect them.
   if (unknown_leader_id != 0) sources.push_back({.id = unknown_leader_id, .rank = sources.size()});
   if (sources.empty()) return;
-  const std::size_t max_batch_bytes = std::max(replica_.config.transfer_size_bytes, kMaxEntryBytes);
-  stream_.emplace(replica_.config, replica_.network, replica_.clock,
-                  EntryStreamOptions{.sources = std::move(sources),
-                                     .first_index = kMaxIndex,
-                                     .max_batch_bytes = std::min(max_batch_bytes, target_.get_max_submit_bytes()),
-                                     .unavailable_timeout_ns = 0,
-                                     .retention_timeout_ns = 0,
-                                     .expects_entries = !is_observer_ && !is_probing_,
-                                     .is_fetcher = !is_probing_,
-                                     .local_id = replica_.id,
-                                     .offers = &offers_,
-                                     .on_disconnect = [this](const Disconnect& event) { log_disconnect(event); }});
+  EntryStreamOptions options = get_stream_options(std::move(sources));
+  options.first_index = kMaxIndex;
+  options.unavailable_timeout_ns = 0;
+  options.expects_entries = !is_observer_ && !is_probing_;
+  options.is_fetcher = !is_probing_;
+  stream_.emplace(replica_.config, replica_.network, replica_.clock, std::move(options));
   if (!is_probing_) stream_->seek_after_entry(target_.wait_for_committed_id());
+  // This executable may be unable to reproduce the results of the oldest entries.
+  needs_first_snapshot_ = stream_->get_next_index() == 1;
+}
+
+EntryStreamOptions Fetcher::get_stream_options(SourceList sources) {
+  const std::size_t max_batch_bytes = std::max(replica_.config.transfer_size_bytes, kMaxEntryBytes);
+  return {.sources = std::move(sources),
+          .max_batch_bytes = std::min(max_batch_bytes, target_.get_max_submit_bytes()),
+          .retention_timeout_ns = 0,
+          .local_id = replica_.id,
+          .offers = &offers_,
+          .on_disconnect = [this](const Disconnect& event) { log_disconnect(event); }};
 }
 
 // An observer has no leader to allow its repair. It waits for a source that follows one long after this start, since a
@@ -120,9 +132,10 @@ void Fetcher::probe_sources() {
 
 void Fetcher::fetch_entries() {
   stream_->raise_commit_index(replica_.published.freshness.load().leader_commit_index);
-  const EntryBatch batch = stream_->read_entries(is_observer_ ? 5 * kPollIntervalNs : kPollIntervalNs);
+  const EntryBatch batch = read_entries();
   if (is_partitioned()) throw FetchInterrupted();
   if (!target_.submit_entries(batch.term, batch.entries)) {
+    parallel_fetch_.reset();
     const ReplicaId source_id = stream_->get_source_id();
     stream_->seek_after_entry(target_.wait_for_committed_id());
     stream_->skip_source(source_id);
@@ -140,6 +153,40 @@ void Fetcher::fetch_entries() {
   }
   pace_work(std::min(get_transfer_duration_ns(batch.entries.size(), replica_.config.catch_up_bytes_per_s),
                      static_cast<Nanoseconds>(static_cast<double>(log_duration_ns) / kLogTimeSpeedup)));
+}
+
+EntryBatch Fetcher::read_entries() {
+  if (parallel_fetch_) return read_parallel_entries();
+  const Index first_index = stream_->get_next_index();
+  const EntryBatch batch = stream_->read_entries(is_observer_ ? 5 * kPollIntervalNs : kPollIntervalNs);
+  const double limited_bytes_per_s = batch.entries.empty() ? 0 : stream_->take_limited_rate();
+  if (limited_bytes_per_s > 0 && replica_.clock.get_monotonic_ns() >= next_parallel_fetch_ns_) {
+    const StreamSource source = stream_->get_source();
+    EntryStreamOptions options =
+        get_stream_options({{.id = source.id, .address = source.address, .avoids_leader = false}});
+    options.first_index = stream_->get_next_index();
+    const std::size_t entry_size_bytes = batch.entries.size() / (options.first_index - first_index);
+    parallel_fetch_ = std::make_unique<ParallelFetch>(replica_.config, replica_.network, replica_.clock,
+                                                      std::move(options), limited_bytes_per_s, entry_size_bytes);
+  }
+  return batch;
+}
+
+EntryBatch Fetcher::read_parallel_entries() {
+  bool has_failed = parallel_fetch_->is_ineffective();
+  try {
+    const EntryBatch batch = has_failed ? EntryBatch() : parallel_fetch_->read_entries(stream_->get_commit_index());
+    if (!batch.entries.empty()) return batch;
+  } catch (const Error&) {
+    has_failed = true;  // stream_ meets the same cause, and has other sources.
+  }
+  if (has_failed) next_parallel_fetch_ns_ = replica_.clock.get_monotonic_ns() + kParallelFetchRetryIntervalNs;
+  if (has_failed || parallel_fetch_->is_finished()) {
+    parallel_fetch_.reset();
+    stream_->seek_after_entry(target_.wait_for_committed_id());
+  }
+  replica_.clock.sleep_for(kPollIntervalNs);
+  return {};
 }
 
 // The submitted entries may wait in the queue for as long as the ring is full.
@@ -183,7 +230,7 @@ void Fetcher::pace_work(Nanoseconds duration_ns) {
 
 void Fetcher::log_disconnect(const Disconnect& disconnect) {
   const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
-  if (now_ns < log_time_ns_) return;
+  if (now_ns < log_time_ns_ || (needs_first_snapshot_ && disconnect.reason == DisconnectReason::kNoSnapshot)) return;
   log_time_ns_ = now_ns + kLogIntervalNs;
   log_message(LogLevel::kWarning, "replica {} cannot fetch from {}", replica_.id, disconnect.message);
 }

@@ -5,12 +5,12 @@
 #include "base/agent.h"
 #include "replica/freshness_tracker.h"
 #include "replica/replica_view.h"
-#include "stream/entry_stream.h"
+#include "stream/parallel_fetch.h"
 
 namespace flatlog {
 
 // While FetchTarget::is_fetch_needed, copies committed entries from other nodes into the target, or a
-// snapshot if none retains them. It is paced, because the disk may be shared with the majority.
+// snapshot if it is empty or none retains them. It is paced, because the disk may be shared with the majority.
 class Fetcher final : public Task {
  public:
   // Does no I/O.
@@ -24,7 +24,10 @@ class Fetcher final : public Task {
   [[nodiscard]] bool is_partitioned() const { return replica_.published.faults.load().is_partitioned != 0; }
   void open_stream();
   void probe_sources();
+  [[nodiscard]] EntryStreamOptions get_stream_options(SourceList sources);
   void fetch_entries();
+  EntryBatch read_entries();
+  EntryBatch read_parallel_entries();
   void publish_up_to_date_time();
   void fetch_snapshot();
   void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);
@@ -40,8 +43,11 @@ class Fetcher final : public Task {
   Nanoseconds open_time_ns_ = 0;     // Of stream_.
   ReplicaId unknown_leader_id_ = 0;  // A source of stream_ whose address is unknown, or 0.
   FreshnessTracker freshness_;
-  Membership stream_membership_;  // From which stream_ took its sources.
-  bool is_probing_ = false;       // stream_ carries only heartbeats, because the storage is read-only.
+  Membership stream_membership_;       // From which stream_ took its sources.
+  bool is_probing_ = false;            // stream_ carries only heartbeats, because the storage is read-only.
+  bool needs_first_snapshot_ = false;  // The node is empty, and has not asked the sources for a snapshot yet.
+  std::unique_ptr<ParallelFetch> parallel_fetch_;  // While it is set, stream_ is not read.
+  Nanoseconds next_parallel_fetch_ns_ = 0;
   Nanoseconds paced_time_ns_ = 0;
   Nanoseconds last_timestamp_ns_ = 0;
   std::size_t snapshot_attempt_count_ = 0;  // Since the replica last caught up.

@@ -43,6 +43,7 @@ void EntryStream::restart_pass(ReplicaId first_id, ReplicaId last_id) {
   rate_meter_.discard_interval();
   is_source_healthy_ = false;
   is_source_stale_ = false;
+  limited_bytes_per_s_ = 0;
 }
 
 bool EntryStream::start_next_attempt() {
@@ -170,12 +171,13 @@ void EntryStream::switch_source(ReplicaId id, std::string_view cause) {
 void EntryStream::leave_slow_source() {
   if (previous_.index >= commit_index_ && !connection_->has_buffered_input()) return rate_meter_.discard_interval();
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const std::optional<SlowRate> rate = rate_meter_.find_slow_rate(*connection_, last_timestamp_ns_, now_ns);
   // A subscriber that gains on the log stays, so that its replay does not move to the replicas' disks.
-  const std::optional<double> bytes_per_s =
-      rate_meter_.find_slow_rate(*connection_, options_.expects_entries ? 0 : last_timestamp_ns_, now_ns);
-  if (!bytes_per_s) return;
-  const ReplicaId id = source_rates_.select_source(options_.sources, leader_id_, get_source_id(), *bytes_per_s, now_ns);
-  if (id != get_source_id()) switch_source(id, fmt::format("it sends only {:.0f} bytes/s", *bytes_per_s));
+  if (!rate || (rate->gains_on_log && !options_.expects_entries)) return;
+  const ReplicaId id =
+      source_rates_.select_source(options_.sources, leader_id_, get_source_id(), rate->bytes_per_s, now_ns);
+  if (id != get_source_id()) return switch_source(id, fmt::format("it sends only {:.0f} bytes/s", rate->bytes_per_s));
+  if (!rate->gains_on_log) limited_bytes_per_s_ = rate->bytes_per_s;
 }
 
 // A probe is a second connection that asks for heartbeats only, so that the stream is not interrupted for a source that

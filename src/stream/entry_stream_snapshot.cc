@@ -37,13 +37,12 @@ class MonitoredDownload final : public SnapshotInput {
 
   void check_rate() {
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    const std::optional<double> bytes_per_s = meter_.find_slow_rate(connection_, 0, now_ns);
+    const std::optional<SlowRate> rate = meter_.find_slow_rate(connection_, 0, now_ns);
     const double elapsed_s = static_cast<double>(now_ns - start_time_ns_) / kSecond;
-    if (!bytes_per_s || static_cast<double>(remaining_bytes_) < kMinRemainingTimeFactor * elapsed_s * *bytes_per_s) {
+    if (!rate || static_cast<double>(remaining_bytes_) < kMinRemainingTimeFactor * elapsed_s * rate->bytes_per_s)
       return;
-    }
-    slow_bytes_per_s_ = *bytes_per_s;
-    connection_.throw_failure(DisconnectReason::kStale, fmt::format("it sends only {:.0f} bytes/s", *bytes_per_s));
+    slow_bytes_per_s_ = rate->bytes_per_s;
+    connection_.throw_failure(DisconnectReason::kStale, fmt::format("it sends only {:.0f} bytes/s", slow_bytes_per_s_));
   }
 
   SnapshotDownload& download_;

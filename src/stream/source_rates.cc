@@ -4,8 +4,8 @@
 
 namespace flatlog {
 
-std::optional<double> RateMeter::find_slow_rate(const StreamConnection& connection, Nanoseconds log_time_ns,
-                                                Nanoseconds now_ns) {
+std::optional<SlowRate> RateMeter::find_slow_rate(const StreamConnection& connection, Nanoseconds log_time_ns,
+                                                  Nanoseconds now_ns) {
   const Sample end{now_ns, log_time_ns, connection.get_wait_duration_ns(), connection.get_received_bytes()};
   if (!start_) start_ = end;
   const Sample start = *start_;
@@ -14,9 +14,10 @@ std::optional<double> RateMeter::find_slow_rate(const StreamConnection& connecti
   start_ = end;
   const double bytes_per_s =
       static_cast<double>(end.received_bytes - start.received_bytes) * kSecond / static_cast<double>(duration_ns);
-  const bool is_slow = 2 * (end.wait_duration_ns - start.wait_duration_ns) > duration_ns &&
-                       bytes_per_s < min_bytes_per_s_ && log_time_ns / 2 - start.log_time_ns / 2 < duration_ns;
-  return is_slow ? std::optional(std::max(bytes_per_s, 1.0)) : std::nullopt;
+  if (2 * (end.wait_duration_ns - start.wait_duration_ns) <= duration_ns || bytes_per_s >= min_bytes_per_s_) {
+    return std::nullopt;
+  }
+  return SlowRate{std::max(bytes_per_s, 1.0), log_time_ns / 2 - start.log_time_ns / 2 >= duration_ns};
 }
 
 ReplicaId SourceRates::select_source(SourceList sources, ReplicaId leader_id, ReplicaId current_id, double bytes_per_s,

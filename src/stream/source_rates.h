@@ -9,6 +9,11 @@
 
 namespace flatlog {
 
+struct SlowRate {
+  double bytes_per_s = 0;
+  bool gains_on_log = false;  // Log time advanced at least twice as fast as the real time.
+};
+
 // Measures one connection over successive intervals in which the consumer has a backlog.
 class RateMeter {
  public:
@@ -18,9 +23,10 @@ class RateMeter {
 
   // Call it when the connection changes, and whenever there is no backlog.
   void discard_interval() { start_.reset(); }
-  // Returns the bytes per second of an interval that ends now, if it was slow: the consumer mostly waited for input,
-  // got less than half of catch_up_bytes_per_s, and `log_time_ns` advanced at less than twice the real time.
-  std::optional<double> find_slow_rate(const StreamConnection& connection, Nanoseconds log_time_ns, Nanoseconds now_ns);
+  // Returns the rate of an interval that ends now, if it was slow: the consumer mostly waited for input, and got less
+  // than half of catch_up_bytes_per_s. `log_time_ns` is the timestamp of the last entry.
+  std::optional<SlowRate> find_slow_rate(const StreamConnection& connection, Nanoseconds log_time_ns,
+                                         Nanoseconds now_ns);
 
  private:
   struct Sample {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "replica/committed_entry_reader.h"
 #include "stream_cluster.h"
 
 namespace flatlog {
@@ -136,6 +137,41 @@ TEST_F(FailoverTest, FollowerLeavesSourceWithASlowLink) {
   nodes[3]->needs_fetch = true;
   commit_entries(10'000);
   EXPECT_TRUE(wait_for_catch_up(3, 2 * kSecond));
+}
+
+TEST_F(FailoverTest, FollowerCatchesUpAlthoughEachConnectionIsSlowerThanTheLog) {
+  for (const HostId id : {1, 2}) network.set_host_delay(id, 120 * kMillisecond);
+  commit_entries(1);
+  nodes[3]->needs_fetch = true;
+  commit_entries(30'000, kMillisecond);
+  run_load(15 * kSecond);
+  EXPECT_GT(nodes[3]->ring.get_last_index(), 40'000);
+}
+
+TEST_F(FailoverTest, EmptyNodeStartsFromASnapshot) {
+  nodes[3]->needs_fetch = true;
+  commit_entries(100);
+  nodes[2]->storage.compact_log(ids[50], ByteVector(100));
+  recycle_entries(2, 1);
+  ASSERT_TRUE(wait_for_catch_up(3, kSecond));
+  EXPECT_EQ(nodes[3]->storage.log.begin()->first, 51);
+}
+
+TEST_F(FailoverTest, CorruptReplicaWaitsForEveryMemberBeforeItFails) {
+  commit_entries(1000);
+  nodes[3]->published.leader_notice.store({.term = 1, .leader_id = 1, .membership = config.get_founding_membership()});
+  nodes[3]->storage.is_unreadable = true;
+  recycle_entries(1, 500);
+  recycle_entries(2, 500);
+  CommittedEntryReader reader(nodes[3]->view);
+  const auto read_for = [&](Nanoseconds duration_ns) {
+    const Nanoseconds deadline_ns = clock.get_monotonic_ns() + duration_ns;
+    while (clock.get_monotonic_ns() < deadline_ns) reader.read_entries(ids[10], 1000);
+  };
+  network.block_link(1, 3);
+  EXPECT_NO_THROW(read_for(30 * kSecond));
+  network.unblock_all_links();
+  EXPECT_THAT([&] { read_for(10 * kSecond); }, ThrowsMessage<Error>(HasSubstr("no other node retains")));
 }
 
 TEST_F(FailoverTest, SlowConsumerKeepsItsSource) {
