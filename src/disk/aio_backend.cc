@@ -8,6 +8,7 @@
 
 #include "disk/write_backend.h"
 #include "os/file_descriptor.h"
+#include "os/write_submission_scope.h"
 
 namespace flatlog {
 namespace {
@@ -61,6 +62,7 @@ class AioBackend final : public WriteBackend {
       control_block.aio_resfd = static_cast<std::uint32_t>(semaphore_->get_descriptor());
     }
     iocb* control_blocks = &control_block;
+    const WriteSubmissionScope scope;
     if (syscall(SYS_io_submit, context_, 1, &control_blocks) != 1) return -errno;
     return std::nullopt;
   }

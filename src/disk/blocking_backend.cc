@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "disk/write_backend.h"
+#include "os/write_submission_scope.h"
 
 namespace flatlog {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 class BlockingBackend final : public WriteBackend {
  public:
   std::optional<std::int64_t> start_write(const WriteRequest& request) override {
+    const WriteSubmissionScope scope;
     if (request.operation == WriteOperation::kSync) return fdatasync(request.descriptor) == 0 ? 0 : -errno;
     const int flags = request.operation == WriteOperation::kDurableWrite ? RWF_DSYNC : 0;
     const iovec vector{const_cast<std::byte*>(request.bytes.data()), request.bytes.size()};

@@ -6,6 +6,7 @@
 #include "disk/write_backend.h"
 #include "os/cpu_set.h"
 #include "os/file_descriptor.h"
+#include "os/write_submission_scope.h"
 
 namespace flatlog {
 namespace {
@@ -74,6 +75,7 @@ class IoUringBackend final : public WriteBackend {
   }
 
   void submit_entry() {
+    const WriteSubmissionScope scope;
     int result = io_uring_submit(&ring_);
     // The entry stays queued while the kernel lacks memory for it, which counts as a stalled disk.
     while (result == -EAGAIN || result == -EINTR) result = io_uring_submit(&ring_);

@@ -6,6 +6,7 @@
 #include "base/allocation_counter.h"
 #include "os/cpu_set.h"
 #include "os/linux_clock.h"
+#include "os/write_submission_scope.h"
 
 namespace flatlog {
 namespace {
@@ -19,19 +20,14 @@ constexpr std::size_t kStackBytes = 256 * kKibibyte;
   for (std::size_t offset = 0; offset < stack.size(); offset += kKibibyte) stack[offset] = std::byte{0};
 }
 
-Activation get_state(const Replica& replica) {
-  if (replica.is_leader()) return Activation::kWhileLeader;
-  return replica.is_loaded_follower() ? Activation::kWhileLoadedFollower : Activation::kWhileUnloadedFollower;
-}
-
 bool includes_state(Activation activation, Activation state) {
   return (static_cast<unsigned>(activation) & static_cast<unsigned>(state)) != 0;
 }
 
 }  // namespace
 
-PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessStatistics& statistics)
-    : plan_(std::move(plan)), replica_(replica), statistics_(statistics) {
+PollingThread::PollingThread(ThreadPlan plan, std::function<Activation()> get_state, ProcessStatistics& statistics)
+    : plan_(std::move(plan)), get_state_(std::move(get_state)), statistics_(statistics) {
   descriptors_.push_back({.fd = wake_semaphore_.get_descriptor(), .events = POLLIN});
   for (const Duty& duty : plan_.duties) {
     const int descriptor = duty.agent->get_agent().get_wait_descriptor();
@@ -42,7 +38,7 @@ PollingThread::PollingThread(ThreadPlan plan, const Replica& replica, ProcessSta
 }
 
 bool PollingThread::is_active() const {
-  return !is_stop_requested_.load(std::memory_order_relaxed) && includes_state(plan_.activation, get_state(replica_));
+  return !is_stop_requested_.load(std::memory_order_relaxed) && includes_state(plan_.activation, get_state_());
 }
 
 void PollingThread::run_loop() {
@@ -52,10 +48,12 @@ void PollingThread::run_loop() {
   now_ns_ = read_monotonic_ns();
   if (plan_.is_hot_path) count_thread_allocations(&statistics_.hot_path_allocations);
   while (!is_stop_requested_) {
+    is_inactive_ = true;
     is_sleeping_ = true;
     std::atomic_thread_fence(std::memory_order_seq_cst);
     if (!is_active() && !is_stop_requested_) sleep_until_woken(std::span(descriptors_).first(1), kInactiveTimeoutNs);
     is_sleeping_ = false;
+    is_inactive_ = false;
     if (is_active()) run_active_period();
     if (plan_.is_leader_only()) move_thread(0, inherited_cpus);
   }
@@ -119,7 +117,7 @@ std::size_t PollingThread::run_duty(const Duty& duty, Activation state) {
 
 std::size_t PollingThread::poll_agents() {
   read_clock();
-  const Activation state = get_state(replica_);
+  const Activation state = get_state_();
   std::size_t work_count = 0;
   for (const Duty& duty : plan_.duties) work_count += run_duty(duty, state);
   if (!plan_.rotating_duties.empty()) {
@@ -128,10 +126,8 @@ std::size_t PollingThread::poll_agents() {
   if (work_count > 0) {
     for (PollingThread* consumer : work_consumers_) consumer->wake_up();
   }
-  if (!role_consumers_.empty() && was_leader_ != replica_.is_leader()) {
-    was_leader_ = !was_leader_;
-    for (PollingThread* consumer : role_consumers_) consumer->handle_role_change();
-  }
+  // Compares states, and not changes of them, because other threads change the role while this one is stalled.
+  for (PollingThread* consumer : role_consumers_) consumer->activate_if_needed(state);
   return work_count;
 }
 
@@ -148,7 +144,8 @@ void PollingThread::wake_up() {
 }
 
 // Pins the thread before it wakes, so that it does not wait for a background CPU first.
-void PollingThread::handle_role_change() {
+void PollingThread::activate_if_needed(Activation state) {
+  if (!includes_state(plan_.activation, state) || !is_inactive_.load(std::memory_order_relaxed)) return;
   if (plan_.is_leader_only() && is_active() && is_sleeping_) move_thread(thread_id_, plan_.cpus);
   wake_up();
 }
@@ -161,7 +158,8 @@ void PollingThread::request_stop() {
 PollingThread::Usage PollingThread::read_usage() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
-  return {static_cast<std::uint64_t>(usage.ru_minflt + usage.ru_majflt), static_cast<std::uint64_t>(usage.ru_nvcsw)};
+  return {static_cast<std::uint64_t>(usage.ru_minflt + usage.ru_majflt),
+          static_cast<std::uint64_t>(usage.ru_nvcsw) - WriteSubmissionScope::get_switch_count()};
 }
 
 void PollingThread::record_usage() {
@@ -170,7 +168,7 @@ void PollingThread::record_usage() {
   if (usage_.page_faults != previous.page_faults) {
     statistics_.hot_path_page_faults += usage_.page_faults - previous.page_faults;
   }
-  if (usage_.blocking_switches != previous.blocking_switches && plan_.idle_timeout_ns == 0 && !plan_.may_block) {
+  if (usage_.blocking_switches != previous.blocking_switches && plan_.idle_timeout_ns == 0) {
     statistics_.hot_path_blocking_switches += usage_.blocking_switches - previous.blocking_switches;
   }
 }

@@ -50,17 +50,17 @@ struct ThreadPlan {
   bool checks_for_work = false;     // Locks an agent only if it has work, because other threads stand by for it.
   Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
   bool is_hot_path = true;          // Its allocations and page faults are counted.
-  bool may_block = false;           // In disk submissions, so its context switches are not counted.
 };
 
 // Runs one ThreadPlan.
 class PollingThread {
  public:
-  PollingThread(ThreadPlan plan, const Replica& replica, ProcessStatistics& statistics);
+  // `get_state` returns the replica's state, on any thread.
+  PollingThread(ThreadPlan plan, std::function<Activation()> get_state, ProcessStatistics& statistics);
 
   // `other` sleeps, and needs a wake-up after this thread did work.
   void wake_after_work(PollingThread& other) { work_consumers_.push_back(&other); }
-  // `other` needs a wake-up when this thread sees the leadership change.
+  // `other` needs a wake-up when this thread finds it inactive in a state in which it should run.
   void wake_after_role_change(PollingThread& other) { role_consumers_.push_back(&other); }
 
   // Before the thread starts, for duties that name another thread.
@@ -87,12 +87,12 @@ class PollingThread {
   std::size_t run_duty(const Duty& duty, Activation state);
   Nanoseconds read_clock();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
-  void handle_role_change();
+  void activate_if_needed(Activation state);
   static Usage read_usage();
   void record_usage();
 
   ThreadPlan plan_;
-  const Replica& replica_;
+  std::function<Activation()> get_state_;
   ProcessStatistics& statistics_;
   std::vector<PollingThread*> work_consumers_;
   std::vector<PollingThread*> role_consumers_;
@@ -101,10 +101,10 @@ class PollingThread {
   std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
   Usage usage_;
   Nanoseconds now_ns_ = 0;
-  bool was_leader_ = false;
   std::atomic<pid_t> thread_id_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
   alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
+  std::atomic<bool> is_inactive_ = false;  // It waits for another state of the replica.
   Heartbeat heartbeat_;
 };
 

@@ -21,6 +21,11 @@ constexpr std::size_t kManyConnectionCount = 1024;
 constexpr std::size_t kPipelinedWorkerCount = 3;
 constexpr int kBatchNiceValue = 5;
 
+Activation get_state(const Replica& replica) {
+  if (replica.is_leader()) return Activation::kWhileLeader;
+  return replica.is_loaded_follower() ? Activation::kWhileLoadedFollower : Activation::kWhileUnloadedFollower;
+}
+
 void append_duties(std::vector<Duty>& duties, const std::vector<Duty>& more) {
   duties.insert(duties.end(), more.begin(), more.end());
 }
@@ -77,7 +82,7 @@ std::vector<Duty> ThreadRuntime::create_duties(const std::vector<Agent*>& agents
 }
 
 PollingThread& ThreadRuntime::add_poller(ThreadPlan plan) {
-  return pollers_.emplace_back(std::move(plan), replica_, statistics_);
+  return pollers_.emplace_back(std::move(plan), [&replica = replica_] { return get_state(replica); }, statistics_);
 }
 
 // A follower spins on its own two CPUs, and a background thread redirects its clients. One thread does the peer I/O.
@@ -90,10 +95,8 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   const std::vector<Duty> peers = create_duties(agents.peer_agents);
   SharedAgent* sequencer = create_duties({agents.sequencer}).front().agent;
   PollingThread& main = add_poller({.name = "hot-sequencer", .cpus = {cpu_map.own_cpus[0]}, .checks_for_work = true});
-  PollingThread& writer = add_poller({.name = "disk-log",
-                                      .cpus = {cpu_map.own_cpus[1]},
-                                      .duties = create_duties({agents.log_writer}),
-                                      .may_block = true});
+  PollingThread& writer =
+      add_poller({.name = "disk-log", .cpus = {cpu_map.own_cpus[1]}, .duties = create_duties({agents.log_writer})});
   for (const Duty& peer : peers) {
     main.add_duty({peer.agent, Activation::kUnlessLoadedFollower});
     writer.add_duty({peer.agent, Activation::kWhileLoadedFollower});
@@ -103,13 +106,18 @@ void ThreadRuntime::plan_dedicated(const CpuMap& cpu_map) {
   writer.add_duty({sequencer, Activation::kWhileUnloadedFollower});
   for (std::size_t index = 0; index < peers.size(); ++index) {
     writer.add_rotating_duty({peers[index].agent, Activation::kWhileUnloadedFollower, &main.get_heartbeat()});
-    main.wake_after_role_change(add_poller({.name = fmt::format("hot-peer-{}", index),
-                                            .cpus = {cpu_map.leader_cpus[index]},
-                                            .duties = {peers[index]},
-                                            .activation = Activation::kWhileLeader,
-                                            .keeps_locks = true}));
+    add_poller({.name = fmt::format("hot-peer-{}", index),
+                .cpus = {cpu_map.leader_cpus[index]},
+                .duties = {peers[index]},
+                .activation = Activation::kWhileLeader,
+                .keeps_locks = true});
   }
   plan_workers(std::span(cpu_map.leader_cpus).subspan(peers.size()), main, *sequencer);
+  for (PollingThread& thread : pollers_) {
+    if (thread.get_plan().activation == Activation::kAlways) continue;
+    main.wake_after_role_change(thread);
+    writer.wake_after_role_change(thread);
+  }
 }
 
 // Each worker thread has one datagram worker and one client agent. It stands by for the sequencer and for the other
@@ -126,7 +134,6 @@ void ThreadRuntime::plan_workers(std::span<const int> cpus, PollingThread& main,
                                    .duties = duties,
                                    .activation = Activation::kWhileLeader,
                                    .checks_for_work = true}));
-    main.wake_after_role_change(*threads.back());
   }
   for (std::size_t index = 0; index < threads.size(); ++index) {
     threads[index]->add_duty({&sequencer, Activation::kAlways, &main.get_heartbeat()});
@@ -137,11 +144,11 @@ void ThreadRuntime::plan_workers(std::span<const int> cpus, PollingThread& main,
     }
   }
   append_duties(clients, workers);
-  main.wake_after_role_change(add_poller({.name = "standby-client",
-                                          .duties = clients,
-                                          .activation = Activation::kWhileNotLeader,
-                                          .idle_timeout_ns = config_.heartbeat_interval_ns,
-                                          .is_hot_path = false}));
+  add_poller({.name = "standby-client",
+              .duties = clients,
+              .activation = Activation::kWhileNotLeader,
+              .idle_timeout_ns = config_.heartbeat_interval_ns,
+              .is_hot_path = false});
 }
 
 // The log writer has a thread of its own even here, so that heartbeats never wait for the disk.

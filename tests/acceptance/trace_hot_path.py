@@ -3,7 +3,7 @@
 It starts a cluster in dedicated mode, so it needs 16 idle CPUs, and root for `perf`. Page faults and voluntary
 context switches come from /proc. Hardware breakpoints count the calls of the allocator's entry points. The other
 threads are the positive control: each counter must be above zero for them. A `disk-log` thread may block in a write
-submission, so only its other two counters must be zero.
+submission, so its switches come from perf, without those whose kernel stack shows one.
 """
 
 import argparse
@@ -19,6 +19,7 @@ from local_cluster import LocalCluster, create_cluster
 
 # The executable's other allocation functions call these. A thread has four breakpoint registers.
 ALLOCATOR_SYMBOLS = ("__libc_malloc", "__libc_calloc", "__libc_realloc", "__libc_memalign")
+SUBMISSION_SYMBOLS = ("io_submit_sqes", "sys_io_submit")
 COUNTER_NAMES = ("allocations", "page_faults", "blocking_switches")
 
 
@@ -46,11 +47,29 @@ def start_allocation_counter(process_id: int, duration_s: int) -> subprocess.Pop
     return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
 
 
+def start_switch_recorder(process_id: int, duration_s: int, output_path: Path) -> subprocess.Popen[bytes]:
+    """Records the context switches of the `disk-log` thread, with their stacks."""
+    tasks = Path(f"/proc/{process_id}/task").iterdir()
+    thread_id = next(task.name for task in tasks if (task / "comm").read_text() == "disk-log\n")
+    options = ["-qg", "--event=context-switches", "--count=1", "--switch-events", f"--output={output_path}"]
+    return subprocess.Popen(["perf", "record", *options, f"--tid={thread_id}", "--", "sleep", str(duration_s)])
+
+
+def count_switches_outside_submissions(record_path: Path) -> int:
+    command = ["perf", "script", f"--input={record_path}", "--show-switch-events", "--fields=tid,ip,sym"]
+    output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    parts = re.split(r"PERF_RECORD_SWITCH (OUT preempt|OUT|IN)", output)
+    stacks = [stack for stack, kind in zip(parts[::2], parts[1::2]) if kind == "OUT"]
+    return sum(not any(symbol in stack for symbol in SUBMISSION_SYMBOLS) for stack in stacks)
+
+
 def measure_threads(cluster: LocalCluster, duration_s: int) -> dict[str, Counter[str]]:
     """Returns the counters of each hot thread, and their sum for all "other threads"."""
     process_ids = {node_id: process.pid for node_id, process in cluster.processes.items()}
     initial_counters = {node_id: read_thread_counters(process_id) for node_id, process_id in process_ids.items()}
     perf_processes = {node_id: start_allocation_counter(each, duration_s) for node_id, each in process_ids.items()}
+    paths = {node_id: cluster.file.path.with_name(f"switches-{node_id}.data") for node_id in process_ids}
+    recorders = {node_id: start_switch_recorder(process_ids[node_id], duration_s, paths[node_id]) for node_id in paths}
     cluster.wait_for_commits(100_000)
     leader_id = cluster.wait_for_leader().node_id
     results: dict[str, Counter[str]] = {}
@@ -58,6 +77,8 @@ def measure_threads(cluster: LocalCluster, duration_s: int) -> dict[str, Counter
         output = perf_processes[node_id].communicate()[1]
         if perf_processes[node_id].returncode or "<not supported>" in output:
             raise RuntimeError(f"perf stat failed: {output}")
+        if recorders[node_id].wait():
+            raise RuntimeError(f"perf record failed for node_id={node_id}")
         counters = read_thread_counters(process_id)
         counters.subtract(initial_counters[node_id])
         for thread_id, count in re.findall(r"^.*-(\d+),(\d+),", output, re.MULTILINE):
@@ -68,6 +89,7 @@ def measure_threads(cluster: LocalCluster, duration_s: int) -> dict[str, Counter
             is_hot = name.startswith("hot-") if node_id == leader_id else name == "hot-sequencer"
             label = f"replica {node_id} {name}" if is_hot or name == "disk-log" else "other threads"
             results.setdefault(label, Counter())[counter_name] += count
+        results[f"replica {node_id} disk-log"]["blocking_switches"] = count_switches_outside_submissions(paths[node_id])
     return results
 
 
@@ -108,9 +130,6 @@ def main() -> None:
     control = results.pop("other threads")
     if not results or not all(control[name] for name in COUNTER_NAMES):
         sys.exit("no hot thread was found, or a counter of the other threads is 0, so the measurement proves nothing")
-    for label, counters in results.items():
-        if label.endswith("disk-log"):
-            del counters["blocking_switches"]
     if any(counters.total() for counters in results.values()):
         sys.exit("a hot thread allocated, faulted or blocked")
 

@@ -1,0 +1,14 @@
+# Blocking in a follower's sequencer was not counted
+
+Found by a model's review of the loosened tests. Since 5ffb08d a follower's sequencer runs on `disk-log`, none of whose
+context switches were counted, by the node or by `trace_hot_path.py`.
+
+**Cause.** The exemption was meant for the submission of a write, and covered the whole thread.
+
+**Fix.** The back ends enclose that system call in a `WriteSubmissionScope`, and the node subtracts only the switches
+inside it. `trace_hot_path.py` makes the same distinction from the kernel's stacks. The sequencer stays on that thread:
+it is unlocked during a submission, so `hot-sequencer` takes it over after 24 µs.
+
+**Cost.** Two `getrusage` calls per write.
+
+**Tests.** `PollingThreadTest.BlockingIsCountedOutsideAWriteSubmission` and `BlockingIsNotCountedInsideAWriteSubmission`.
