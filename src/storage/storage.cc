@@ -95,7 +95,7 @@ class DirectoryStorage final : public Storage {
     start_writing();
   }
 
-  [[nodiscard]] std::string find_deleted_file() const override {
+  [[nodiscard]] std::string find_deleted_file() override {
     std::string path = writer_.get_file_monitor().check_all_files();
     if (path.empty()) return snapshots_.find_deleted_file();
     // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
@@ -155,7 +155,7 @@ class DirectoryStorage final : public Storage {
                     options_.transfer_size_bytes, [&](const Entry& entry) { target.replay_entry(entry); });
   }
 
-  void save_directory_record() const {
+  void save_directory_record() {
     DirectoryRecordStore* store = devices_.directory_record_store;
     if (store == nullptr) return;
     store->save_record({.salt_hash = compute_salt_hash(directory_->metadata.get_identity()),
@@ -165,7 +165,7 @@ class DirectoryStorage final : public Storage {
   }
 
   // For a directory that the saved record, if there is one, already accepts.
-  void refresh_directory_record() const {
+  void refresh_directory_record() {
     try {
       save_directory_record();
     } catch (const Error& error) {
@@ -227,11 +227,11 @@ class DirectoryStorage final : public Storage {
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   MetadataRecord record_;                          // The one that start_writing saves.
   bool replaces_directory_ = false;
-  mutable bool has_refresh_failed_ = false;
-  mutable LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.
+  bool has_refresh_failed_ = false;
+  LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.
   LogState log_state_;
   SnapshotSlots snapshots_;
-  mutable SegmentLogWriter writer_;
+  SegmentLogWriter writer_;
 };
 
 }  // namespace

@@ -61,7 +61,7 @@ class LogWriter : public Agent {
   [[nodiscard]] virtual Index get_durable_index() const = 0;
   // Whether the next start may not find what is durable, because a segment or the metadata file was deleted, replaced
   // or truncated. A false result holds for the durable index that was loaded before this call.
-  [[nodiscard]] virtual bool has_deleted_file() const { return false; }
+  [[nodiscard]] virtual bool has_deleted_file() const = 0;
 
   // Sets the durable index and continues from index + 1, after a truncation or a snapshot install.
   // Precondition: the durable index had reached the ring's published index, so no write is in flight.
@@ -206,7 +206,7 @@ class Storage {
   virtual void begin_repair() = 0;
   // Returns the path of an open file that was deleted, replaced or truncated, or an empty string. Its content ends with
   // the process. Blocks; for one Task. Precondition: !is_read_only.
-  [[nodiscard]] virtual std::string find_deleted_file() const = 0;
+  [[nodiscard]] virtual std::string find_deleted_file() = 0;
 
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;

@@ -56,7 +56,8 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
   void save_archive_report(const ArchiveReport& /*report*/) override {}
-  [[nodiscard]] std::string find_deleted_file() const override { return {}; }
+  [[nodiscard]] std::string find_deleted_file() override { return {}; }
+  [[nodiscard]] bool has_deleted_file() const override { return false; }
   void restore_deleted_files() override {}
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
