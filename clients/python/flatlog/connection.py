@@ -17,7 +17,9 @@ from .protocol import HELLO, Channel, decode_hello, encode_hello
 from .tls_context import TlsContextLoader
 
 # After one of these the connection is unusable, and another node may work.
-CONNECTION_ERRORS = (TransportError, ProtocolError, HandshakeError)
+NODE_ERRORS = (TransportError, ProtocolError, HandshakeError)
+# For tools that drive a Connection themselves. The package must not catch it: a signal handler may raise an OSError.
+CONNECTION_ERRORS = (*NODE_ERRORS, OSError)
 
 _WOULD_BLOCK_ERRORS = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _TLS_DISCONNECT_ERRORS = (ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError)
@@ -122,7 +124,7 @@ class Connector:
         self._tls_loader = TlsContextLoader(config.tls_directory, identity) if config.tls_directory else None
 
     def connect(self, node: Node, deadline_s: float) -> Connection:
-        """Returns a connection after its handshake. Raises one of CONNECTION_ERRORS.
+        """Returns a connection after its handshake. Raises one of NODE_ERRORS.
 
         Each address of the node gets an equal share of the remaining time. The one that last worked comes first.
         """
@@ -135,7 +137,7 @@ class Connector:
             timeout_s = (deadline_s - now_s) / (len(addresses) - address_index)
             try:
                 connection = self._connect_host(node, address, now_s + timeout_s)
-            except CONNECTION_ERRORS as error:
+            except NODE_ERRORS as error:
                 errors.append(error)
             else:
                 self._working_addresses[node] = address

@@ -5,7 +5,7 @@ import time
 
 from .background_call import BackgroundCall
 from .config import Node
-from .connection import CONNECTION_ERRORS, Connection, Connector
+from .connection import NODE_ERRORS, Connection, Connector
 from .errors import HandshakeError, ProtocolError, TransportTimeoutError
 from .protocol import Reply, RequestType, decode_leadership, decode_members, decode_replies, encode_request
 
@@ -67,7 +67,7 @@ class LeaderLink:
                 self.follow_redirect(leader_id)
         except DeadlineError:
             return None
-        except CONNECTION_ERRORS as error:
+        except NODE_ERRORS as error:
             # A later failure does not hide a rejection.
             if self.connection is None and not isinstance(self._connect_errors.get(self._node), HandshakeError):
                 self._connect_errors[self._node] = error
@@ -79,7 +79,7 @@ class LeaderLink:
         return self.connection
 
     def receive_replies(self, connection: Connection, deadline_s: float, *, may_probe: bool = False) -> list[Reply]:
-        """Waits for input, and returns the replies that it completes. Raises DeadlineError or CONNECTION_ERRORS.
+        """Waits for input, and returns the replies that it completes. Raises DeadlineError or NODE_ERRORS.
 
         With `may_probe`, a replica counts as silent only if it does not answer a request for a notice either.
         """

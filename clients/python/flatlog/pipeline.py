@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import cast
 
 from .completion import Completion
-from .connection import CONNECTION_ERRORS, Connection
+from .connection import NODE_ERRORS, Connection
 from .errors import HandshakeError, ProtocolError
 from .leader_link import RETRY_PAUSE_S, DeadlineError, LeaderLink
 from .protocol import Reason, Reply, RequestType, Status, encode_request
@@ -86,7 +86,7 @@ class Pipeline:
             self._link.abandoned_requests |= {
                 (self._request_type, self._session.id, self._first_sequence + position) for position in self._in_flight
             }
-        except CONNECTION_ERRORS as error:
+        except NODE_ERRORS as error:
             self._link.report_failure(error)
         else:
             if self._redirect_id is not None:

@@ -6,7 +6,7 @@ from collections import deque
 from typing import Self
 
 from .config import ConfigSource, resolve_config
-from .connection import CONNECTION_ERRORS, Connection, Connector
+from .connection import NODE_ERRORS, Connection, Connector
 from .errors import ChecksumError, NotRetainedError, ProtocolError, TransportError, TransportTimeoutError
 from .protocol import Channel, check_range, decode_members
 from .source_selector import NodeBehindError, SourceSelector, StreamEndedError, UnverifiableEntriesError
@@ -120,7 +120,7 @@ class Subscription:
                 try:
                     if self._read_frame(self._connection, deadline_s):
                         continue
-                except CONNECTION_ERRORS as error:
+                except NODE_ERRORS as error:
                     self._handle_failure(error)
             if time.monotonic() >= deadline_s:
                 return
@@ -141,7 +141,7 @@ class Subscription:
             self._connection.send(
                 encode_subscribe(self._next_index, self._last_index, attempt.avoids_leader, includes_notices=True))
             self._silence_deadline_s = time.monotonic() + self._selector.silence_timeout_s
-        except CONNECTION_ERRORS as error:
+        except NODE_ERRORS as error:
             self._handle_failure(error)
 
     def _read_frame(self, connection: Connection, deadline_s: float) -> bool:
