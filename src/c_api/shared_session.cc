@@ -86,7 +86,7 @@ std::int32_t SharedSession::poll_completions(std::span<flatlog_completion> compl
   const Nanoseconds start_ns = timeout_ns > 0 ? read_monotonic_ns() : 0;
   std::unique_lock lock = acquire_mutex();
   for (;;) {
-    if (std::exchange(is_flush_due_, false)) loop_->flush_requests();
+    if (std::exchange(is_flush_due_, false) || !untaken_.empty()) loop_->flush_requests();
     if (untaken_.empty()) untaken_ = loop_->poll(0);
     if (!untaken_.empty()) return take_completions(completions);
     if (is_shut_down_ && unfinished_count_ == 0) return FLATLOG_SHUT_DOWN;

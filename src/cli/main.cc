@@ -3,12 +3,29 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <exception>
+#include <string>
+#include <vector>
 
 #include "cli/commands.h"
 #include "cli/standard_output.h"
 
 namespace flatlog {
 namespace {
+
+// Returns the arguments last to first, as CLI11 takes them. It would use the argument after `--name=` as the value.
+std::vector<std::string> split_empty_values(int argument_count, char** arguments) {
+  std::vector<std::string> result;
+  for (int index = argument_count - 1; index > 0; --index) {
+    std::string_view argument = arguments[index];
+    const bool is_free_text = std::string_view(arguments[index - 1]) == "--text";
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1 && !is_free_text) {
+      result.emplace_back();
+      argument.remove_suffix(1);
+    }
+    result.emplace_back(argument);
+  }
+  return result;
+}
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("A replicated command log with flat tail latency.", "flatlog");
@@ -33,7 +50,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_bench_command(app);
   add_doctor_command(app);
   try {
-    app.parse(argument_count, arguments);
+    app.parse(split_empty_values(argument_count, arguments));
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   }

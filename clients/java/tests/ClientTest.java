@@ -56,6 +56,7 @@ public final class ClientTest {
       testSubscriptionDeliversResultsAndExpiries(client);
       testSubscriptionBeyondTheLog();
       testEventLoopAllocatesNothing();
+      testPollSendsQueuedCommandsInTheMiddleOfABatch(new Ledger(client));
       testCloseFinishesTheRequestsInProgress();
       testLeaderKill(client);
     }
@@ -146,6 +147,31 @@ public final class ClientTest {
         allocatingCount += threads.getCurrentThreadAllocatedBytes() == startBytes ? 0 : 1;
       }
       expectEqual(Math.max(allocatingCount, 20), 20);
+    }
+  }
+
+  private static void testPollSendsQueuedCommandsInTheMiddleOfABatch(Ledger ledger) throws Exception {
+    byte[] deposit = LedgerRequest.deposit(NO_ID, 77, 1).encode();
+    try (EventLoop loop = EventLoop.open(CONFIG_PATH, OPTIONS)) {
+      for (int count = 0; count < 100; count++) {
+        loop.queueCommand(count, deposit, 0, deposit.length);
+      }
+      loop.submitQuery(0, deposit, 0, 0); // Sends them without a poll.
+      waitForBalance(ledger, 77, 100);
+      loop.poll(Long.MAX_VALUE);
+      Thread.sleep(1);
+      for (int count = 0; count < 100; count++) {
+        loop.queueCommand(count, deposit, 0, deposit.length);
+      }
+      loop.poll(0);
+      waitForBalance(ledger, 77, 200);
+    }
+  }
+
+  private static void waitForBalance(Ledger ledger, long accountId, long expectedBalance) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (ledger.execute(LedgerRequest.getBalance(accountId)).available() != expectedBalance) {
+      expectEqual(Instant.now().isBefore(deadline), true);
     }
   }
 

@@ -15,6 +15,8 @@ import java.util.concurrent.locks.StampedLock;
  */
 public final class EventLoop implements AutoCloseable {
   private static final int BATCH_SIZE = 256;
+  // Without it, a caller that queues one command for each completion would make one write for each.
+  private static final long MIN_FLUSH_INTERVAL_NANOS = 100_000;
 
   private final long timeoutNanos;
   // Native calls hold the read lock, so that close() cannot free the handle during one.
@@ -28,6 +30,7 @@ public final class EventLoop implements AutoCloseable {
   private final Completion[] batch = new Completion[BATCH_SIZE];
   private int batchCount;
   private int nextBatchIndex;
+  private long flushTimeNanos;
 
   private EventLoop(long handle, long timeoutNanos) {
     this.handle = handle;
@@ -52,7 +55,7 @@ public final class EventLoop implements AutoCloseable {
     return submitRequest(token, command, offset, length, 0);
   }
 
-  /** Sends a command at the next poll, in one write with the others. */
+  /** Sends a command at the next poll, in one write with the others. Polls within 100 us of a write may skip that. */
   public Reason queueCommand(long token, byte[] command, int offset, int length) {
     return submitRequest(token, command, offset, length, Native.SUBMIT_DEFERRED);
   }
@@ -65,13 +68,10 @@ public final class EventLoop implements AutoCloseable {
   /** Returns the next completion, which is valid until the next call, or null if none arrived in time. */
   public synchronized Completion poll(long maxWaitNanos) {
     if (nextBatchIndex >= batchCount) {
-      long stamp = handleLock.readLock();
-      try {
-        batchCount = Native.pollCompletions(getHandle(), batchBuffer, BATCH_SIZE, maxWaitNanos);
-      } finally {
-        handleLock.unlockRead(stamp);
-      }
+      batchCount = pollBatch(BATCH_SIZE, maxWaitNanos);
       nextBatchIndex = 0;
+    } else if (System.nanoTime() - flushTimeNanos >= MIN_FLUSH_INTERVAL_NANOS) {
+      pollBatch(0, 0); // Sends queued commands, retries and keep-alives while the batch is consumed slowly.
     }
     return nextBatchIndex < batchCount ? batch[nextBatchIndex++] : null;
   }
@@ -124,6 +124,16 @@ public final class EventLoop implements AutoCloseable {
       return Reason.decode((byte) reason);
     } finally {
       handleLock.unlockRead(stamp);
+    }
+  }
+
+  private int pollBatch(int capacity, long maxWaitNanos) {
+    long stamp = handleLock.readLock();
+    try {
+      return Native.pollCompletions(getHandle(), batchBuffer, capacity, maxWaitNanos);
+    } finally {
+      handleLock.unlockRead(stamp);
+      flushTimeNanos = System.nanoTime();
     }
   }
 
