@@ -13,7 +13,32 @@ bool is_of_expected_generation(const BatchHeader& header, const MetadataRecord& 
   return header.position < record.generation_position || header.write_generation == record.write_generation;
 }
 
-// Returns the newest intact first batch that leaves no entry above the snapshot in an older segment.
+// Returns the first intact batch from `position` to the end of its segment, if that starts at or below the snapshot's
+// index + 1. The log needs nothing that precedes such a batch.
+std::optional<Batch> skip_covered_corruption(const SegmentSet& segments, const MetadataRecord& record,
+                                             Index snapshot_index, LogPosition position, BatchReader& reader) {
+  const LogPosition end_position = round_up(position + 1, segments.get_segment_size_bytes());
+  while (const std::optional<BatchHeader> header = reader.find_header(position, end_position)) {
+    if (header->first_index > snapshot_index + 1 || !is_of_expected_generation(*header, record)) break;
+    if (auto batch = reader.read_batch(header->position)) return batch;
+    position = header->get_end_position();
+  }
+  return std::nullopt;
+}
+
+// Returns the batch that continues the log after `previous`.
+std::optional<Batch> read_next_batch(const SegmentSet& segments, const MetadataRecord& record, Index snapshot_index,
+                                     const BatchHeader& previous, BatchReader& reader) {
+  const std::optional<Batch> batch = reader.read_batch(previous.get_end_position());
+  if (!batch && previous.last_index < snapshot_index) {
+    return skip_covered_corruption(segments, record, snapshot_index, previous.get_end_position(), reader);
+  }
+  const bool is_chained = batch && batch->header.previous_checksum == previous.prefix.checksum &&
+                          is_of_expected_generation(batch->header, record);
+  return is_chained ? batch : std::nullopt;
+}
+
+// Returns the first intact batch of the newest segment that leaves no entry above the snapshot in an older one.
 std::optional<Batch> read_start_batch(const SegmentSet& segments, const MetadataRecord& record, Index snapshot_index,
                                       BatchReader& reader) {
   std::vector<LogPosition> positions;
@@ -24,7 +49,7 @@ std::optional<Batch> read_start_batch(const SegmentSet& segments, const Metadata
   }
   std::ranges::sort(positions, std::greater{});
   for (const LogPosition position : positions) {
-    if (auto batch = reader.read_batch(position)) return batch;
+    if (auto batch = skip_covered_corruption(segments, record, snapshot_index, position, reader)) return batch;
   }
   return std::nullopt;
 }
@@ -50,9 +75,8 @@ void replay_batches(const SegmentSet& segments, const MetadataRecord& record, In
       break;
     }
     scan.last_batch = batch->header;
-    batch = reader.read_batch(scan.last_batch.get_end_position());
-  } while (batch && batch->header.previous_checksum == scan.last_batch.prefix.checksum &&
-           is_of_expected_generation(batch->header, record));
+    batch = read_next_batch(segments, record, snapshot_index, scan.last_batch, reader);
+  } while (batch);
   if (scan.last_batch.size_bytes == 0) return;
 
   set_segment_range(segments, start_header.position, scan);

@@ -86,7 +86,11 @@ std::string SnapshotSlots::verify_slot(std::size_t slot) const {
 }
 
 void SnapshotSlots::select_intact_snapshot() {
-  const std::size_t newer_slot = headers_[0].sequence > headers_[1].sequence ? 0 : 1;
+  // The sequence numbers restart after a start at which neither header was readable.
+  const auto get_order = [](const SnapshotHeader& header) {
+    return std::pair(header.info.last_id.index, header.sequence);
+  };
+  const std::size_t newer_slot = get_order(headers_[0]) > get_order(headers_[1]) ? 0 : 1;
   for (const std::size_t slot : {newer_slot, 1 - newer_slot}) {
     if (headers_[slot].sequence == 0) continue;
     const std::string failure = verify_slot(slot);
