@@ -12,7 +12,7 @@ namespace flatlog {
 std::optional<std::string> get_version(const NodeStatus& node);
 
 // Returns a node's `version`, `settings`, `results`, `certificates`, `disks` and `archive`, which are null if it has
-// no details. `type` is null unless the state machine is built in.
+// no details. `type` supplies the names, and may be null.
 Json make_details_json(const NodeStatus& node, const StateMachineType* type);
 
 }  // namespace flatlog

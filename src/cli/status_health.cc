@@ -82,6 +82,28 @@ Json check_settings(const Json& report, Warnings& warnings) {
   return effective_values;
 }
 
+// The leader raises no version or capacity above that of a running observer.
+void check_observers(const Json& report, Warnings& warnings) {
+  const Nodes replicas = select_nodes(report, {"replicas"}, "settings");
+  const Json tables = report.value("tables", Json::object());
+  std::map<std::string, Json::json_pointer> limits = {
+      {"max_version", Json::json_pointer("/state_machine/max_version")}};
+  for (const auto& table : tables.items())
+    limits[table.key()] = Json::json_pointer("/settings") / table.key() / "configured";
+  for (const Json& observer : select_nodes(report, {"observers"}, "settings")) {
+    for (const auto& [key, pointer] : limits) {
+      const auto is_higher = [&](const Json& node) {
+        return node.value(pointer, Json()) > observer.value(pointer, Json());
+      };
+      if (std::ranges::none_of(replicas, is_higher)) continue;
+      warnings.push_back(fmt::format(
+          "observer {} has a lower {} than a replica, and holds the cluster back while it runs. Restart it with the "
+          "executable and the capacities of the members",
+          observer["id"].dump(), key));
+    }
+  }
+}
+
 // Each node counts the same commands, but since its own start, so the highest count is the most complete.
 Json check_declines(const Json& report, Warnings& warnings) {
   Json declines = Json::object();
@@ -278,6 +300,7 @@ void add_health_json(Json& report, std::int64_t now_s) {
     warnings.push_back(fmt::format("the versions differ: {}. Finish the upgrade", describe_values(versions)));
   }
   report["settings"] = check_settings(report, warnings);
+  check_observers(report, warnings);
   report["declines"] = check_declines(report, warnings);
   report["archive"] = check_archive(report, warnings);
   check_certificates(report, now_s, warnings);

@@ -48,6 +48,9 @@ struct ArchiveStatus {
 
 inline constexpr Nanoseconds kMaxWallClockOffsetNs = 5 * kSecond;
 
+// A type's capacity_names, parameter_names and result_names, each followed by a zero byte.
+using EncodedNames = std::array<char, 2048>;
+
 // Fields are only appended, and zero must mean "unknown": that is what a reader gets from an older node.
 struct StatusDetails {
   std::array<char, 16> version{};  // Of the node's executable, padded with zeros.
@@ -69,6 +72,7 @@ struct StatusDetails {
   std::uint64_t log_written_bytes = 0;   // Both since the process started.
   std::uint64_t snapshot_written_bytes = 0;
   Index archive_gap_index = 0;  // The first index of a gap that an archiver reports.
+  EncodedNames names{};
 
   [[nodiscard]] bool has_clock_disagreement() const {
     return wall_clock_offset_ns > kMaxWallClockOffsetNs || wall_clock_offset_ns < -kMaxWallClockOffsetNs;

@@ -46,7 +46,7 @@ struct StreamRequest {
   std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
   std::uint8_t includes_notices = 0;    // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
   std::uint8_t reserved = 0;
-  std::uint8_t includes_node_state = 0;  // 1: a kLogEnd frame ends with a LogEndState. Version 0.2 ignores it.
+  std::uint8_t includes_node_state = 0;  // 1: a kLogEnd frame includes a LogEndState. Version 0.2 ignores it.
 };
 static_assert(sizeof(StreamRequest) == 32);
 
@@ -83,6 +83,8 @@ struct LogEndState {
   Membership membership;  // The newest in the node's log.
 };
 static_assert(sizeof(LogEndState) == 1248);
+// NodeLimits follow it in the payload.
+inline constexpr std::size_t kNodeLimitsOffset = sizeof(Index) + sizeof(LogEndState);
 
 struct StreamError {
   Index first_available_index = 0;  // With kNotRetained; otherwise 0.

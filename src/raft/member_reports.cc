@@ -1,5 +1,6 @@
 #include "raft/member_reports.h"
 
+#include "protocol/capacities.h"
 #include "protocol/state_machine_id.h"
 
 namespace flatlog {
@@ -40,7 +41,6 @@ std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSet
   if (!is_first && !are_reports_simultaneous()) return std::nullopt;
   const ClusterSettings& local = context_.options.local_settings;
   ClusterSettings settings = local;
-  auto& capacities = settings.state_machine.capacities;
   for (const Peer* peer : context_.peers.get_others()) {
     const ClusterSettings& reported = get_report(*peer).settings;
     if (reported.state_machine_id != settings.state_machine_id) {
@@ -48,17 +48,13 @@ std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSet
       if (is_first && (reported.state_machine_id != 0 || !context_.is_answering(*peer))) continue;
       return std::nullopt;
     }
-    settings.max_sessions = std::min(settings.max_sessions, reported.max_sessions);
-    settings.max_window_slots = std::min(settings.max_window_slots, reported.max_window_slots);
-    std::ranges::transform(capacities, reported.state_machine.capacities, capacities.begin(), std::ranges::min);
+    combine_capacities(settings, reported, std::ranges::min);
     for (std::size_t index = 0; !is_first && index < local.state_machine.parameters.size(); ++index) {
       if (reported.state_machine.parameters[index] == local.state_machine.parameters[index]) continue;
       settings.state_machine.parameters[index] = current.state_machine.parameters[index];
     }
   }
-  settings.max_sessions = std::max(settings.max_sessions, current.max_sessions);
-  settings.max_window_slots = std::max(settings.max_window_slots, current.max_window_slots);
-  std::ranges::transform(capacities, current.state_machine.capacities, capacities.begin(), std::ranges::max);
+  combine_capacities(settings, current, std::ranges::max);
   settings.state_machine_id = select_state_machine_id(current.state_machine_id);
   if (settings == current) return std::nullopt;
   return settings;

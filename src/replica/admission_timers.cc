@@ -1,5 +1,6 @@
 // The entries that a leader appends without a request.
 #include "replica/admission.h"
+#include "replica/observer_monitor.h"
 
 namespace flatlog {
 
@@ -19,9 +20,23 @@ void Admission::update_settings() {
       (settings_id_.term == term && settings_id_.index > state_.get_applied_id().index)) {
     return;
   }
-  if (const std::optional<ClusterSettings> settings = raft_.find_new_settings(state_.get_settings())) {
-    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(*settings)), term};
+  const ClusterSettings& current = state_.get_settings();
+  ClusterSettings settings = raft_.find_new_settings(current).value_or(current);
+  if (settings != current && current.state_machine_id != 0) {
+    const std::optional<NodeLimits> limits = ObserverMonitor::request_limits(replica_, now_ns_);
+    settings = limits ? limit_settings(settings, current, *limits) : current;
   }
+  if (settings != current) {
+    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(settings)), term};
+  } else if (needs_session_counter()) {
+    settings_id_ = {raft_.append_entry(encode_session_counter_record(), {}), term};
+  }
+}
+
+bool Admission::needs_session_counter() const {
+  constexpr std::uint8_t kMinFeatureLevel = 2;
+  return state_.is_session_counter_due() && raft_.has_cluster_feature_level(kMinFeatureLevel) &&
+         ObserverMonitor::request_limits(replica_, now_ns_).value_or(NodeLimits()).feature_level >= kMinFeatureLevel;
 }
 
 // Visits the whole table about eight times per timeout.
@@ -34,8 +49,10 @@ void Admission::expire_sessions() {
     Session& session = table[expiry_cursor_++ % table.size()];
     if (session.replicated.id == 0) continue;
     adopt_idle_session(session);
+    // A leader that does not serve, as in a dispute, refuses keep-alives.
+    const Nanoseconds idle_start_ns = std::max(session.last_request_ns, not_serving_time_ns_);
     if (session.admitted_mark != Session::kClosingMark &&
-        raft_.get_running_time_ns() - session.last_request_ns > config.session_timeout_ns) {
+        raft_.get_running_time_ns() - idle_start_ns > config.session_timeout_ns) {
       close_session(session);
     }
   }

@@ -69,7 +69,9 @@ void FrameSender::send_uncommitted_entries(const StreamRound& round, Consumer& c
   if (cursor.last_uncommitted_index == 0) {
     // The state is sampled first, so that the log is at least as complete as the state says.
     store_struct(payload.subspan(sizeof(Index)), sample_log_end_state(replica_));
-    const std::size_t state_size_bytes = consumer.get_request().includes_node_state != 0 ? sizeof(LogEndState) : 0;
+    store_struct(payload.subspan(kNodeLimitsOffset), replica_.published.local_limits);
+    const std::size_t state_size_bytes =
+        consumer.get_request().includes_node_state != 0 ? sizeof(LogEndState) + sizeof(NodeLimits) : 0;
     cursor.next_index = round.commit_index + 1;
     cursor.last_uncommitted_index = std::max(replica_.ring.get_published_index(), round.commit_index);
     store_struct(payload, cursor.last_uncommitted_index);

@@ -1,9 +1,11 @@
 #include "replica/replica.h"
 
 #include "base/random.h"
+#include "protocol/type_names.h"
 #include "replica/client_service.h"
 #include "replica/fetch_receiver.h"
 #include "replica/fetcher.h"
+#include "replica/observer_monitor.h"
 #include "replica/peer_agent.h"
 #include "replica/sequencer.h"
 #include "replica/stream_server.h"
@@ -62,6 +64,7 @@ StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std
 struct Replica::Parts final : StatusSource {
   Parts(const Config& config, ReplicaId id, const StateMachineType& type, const ReplicaEnvironment& environment)
       : process(environment.process),
+        names(encode_names(type)),
         random(environment.random_seed),
         ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
         storage(create_storage(get_paced_storage_options(config, id, random(), environment), environment.devices, ring,
@@ -90,6 +93,8 @@ struct Replica::Parts final : StatusSource {
     agents.tasks = {{"snapshotter", &snapshotter, true},
                     {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
+    environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
+    if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
   }
 
   void create_peer_agents(const ReplicaEnvironment& environment) {
@@ -114,6 +119,7 @@ struct Replica::Parts final : StatusSource {
     const Config& config = view.config;
     const Nanoseconds now_ns = view.clock.get_monotonic_ns();
     result.version = {FLATLOG_VERSION};
+    result.names = names;
     result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
                             config.election_timeout_ns};
     result.result_counts = snapshotter.get_result_counter().get_counts(result.log_time_ns, now_ns);
@@ -127,6 +133,7 @@ struct Replica::Parts final : StatusSource {
   }
 
   const ProcessStatistics& process;
+  const EncodedNames names;
   Random random;
   EntryRing ring;
   std::unique_ptr<Storage> storage;
@@ -141,6 +148,7 @@ struct Replica::Parts final : StatusSource {
   FetchReceiver fetch_receiver;
   Fetcher fetcher;
   StreamServer stream_server;
+  ObserverMonitor observer_monitor{view};
   ClientService clients;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;
   std::unique_ptr<Sequencer> sequencer;

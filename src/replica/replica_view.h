@@ -10,6 +10,7 @@
 #include "io/network.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
+#include "protocol/node_limits.h"
 #include "replica/term_starts.h"
 #include "storage/storage.h"
 
@@ -23,6 +24,11 @@ struct LogFreshness {
   Nanoseconds follower_time_ns = 0;
   // A quorum has confirmed that this replica led at this time, so its log has every command acknowledged before.
   Nanoseconds confirmed_time_ns = 0;
+};
+
+struct ObserverPoll {
+  NodeLimits limits;        // The lowest of this replica and of the observers that answered.
+  Nanoseconds time_ns = 0;  // Monotonic; 0 before the first poll.
 };
 
 // The sequencer stores these; any thread loads them.
@@ -42,6 +48,11 @@ struct PublishedState {
   std::atomic<RecoveryState> recovery_state = RecoveryState::kUnverified;
   // Of the snapshot with which `restore` created the directory, or 0.
   std::atomic<Index> restored_index = 0;
+  NodeLimits local_limits;  // Constant once the threads run.
+
+  // The sequencer requests a poll, and the ObserverMonitor stores it.
+  mutable std::atomic<bool> is_observer_poll_requested = false;
+  mutable Seqlock<ObserverPoll> observer_poll;
 
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.
   mutable WakeSignal commit_signal;

@@ -60,10 +60,9 @@ class Nemesis:
         self.cluster.wait_for_commits(100)
 
     def upgrade_nodes(self, executable: Path) -> None:
-        """Restarts one node at a time with `executable`, observers first. At each step, each version leads."""
+        """Restarts one node at a time with `executable`. At each step, a node of each version leads."""
         self.cluster.executable = executable
         node_ids = self.random.sample(sorted(self.cluster.processes), len(self.cluster.processes))
-        node_ids.sort(key=lambda node_id: node_id not in self.cluster.file.observer_ids)
         for upgraded_count, node_id in enumerate(node_ids, 1):
             self.cluster.stop_nodes([node_id], signal.SIGTERM)
             self.cluster.wait_for_commits(self.random.choice((100, 5000)))

@@ -227,12 +227,26 @@ TEST_F(VersionScenario, ParameterTakesEffectWhileAnotherOneDiffers) {
   EXPECT_THAT(get_settings(1).parameters, testing::ElementsAre(7, 0, 0, 0, 0, 0));
 }
 
+TEST_F(VersionScenario, RunningObserverHoldsTheVersionAndCapacitiesBack) {
+  constexpr PaymentBuild kUpgrade{.max_version = 2, .settings = {.capacities = {5}, .parameters = {7}}};
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_amount(1);
+  restart_nodes({1, 2, 3}, kUpgrade);
+  EXPECT_EQ(pay_amount(1).version, 1);
+  EXPECT_EQ(get_settings(4), StateMachineSettings{.parameters = {7}});
+  restart_node(4, {.max_version = 2, .settings = {.capacities = {3}}});
+  EXPECT_EQ(pay_amount(1).version, 2);
+  EXPECT_EQ(get_settings(4).capacities[0], 3);
+  restart_node(4, kUpgrade);
+  EXPECT_EQ(get_settings(4), kUpgrade.settings);
+}
+
 TEST_F(VersionScenario, ExecutableThatLacksTheVersionExits) {
   start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
   pay_2400();
-  get_node(4).allow_error_exit("has version 2");
+  get_node(4).crash_process();
   restart_nodes({1, 2, 3}, kVersion2);
-  EXPECT_FALSE(get_node(4).is_running());
+  expect_refusal(4, kVersion1, "has version 2");
   expect_refusal(1, kVersion1, "this executable implements versions 1 to 1; run one that implements version 2");
   expect_refusal(1, kOnlyVersion2, "`flatlog admin snapshot`");
   restart_node(1, kVersion2);
@@ -340,6 +354,25 @@ TEST_F(DivergenceScenario, DisputeOutlastsLateReportsAndAnElection) {
     get_node(2).pause_process(pause_ms * kMillisecond);
     ASSERT_FALSE(get_cluster().wait_until(is_undisputed, (pause_ms + 2) * kMillisecond));
   }
+}
+
+TEST_F(DivergenceScenario, SessionOutlastsALongDispute) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  restart_node(2, kUnversionedChange);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(3).crash_process();
+  RawClient client(get_cluster(), 1, 301);
+  const SessionId session_id = client.register_session();
+  pay_amount(2000);
+  const Nanoseconds timeout_ns = get_cluster().get_config().session_timeout_ns;
+  get_cluster().advance_time(2 * timeout_ns);
+  get_node(3).start_process();
+  ASSERT_EQ(wait_for_leader(), 1);
+  get_cluster().advance_time(timeout_ns / 2);
+  RawClient later_client(get_cluster(), 1);
+  later_client.send_request(RequestType::kKeepAlive, {.session_id = session_id});
+  EXPECT_EQ(later_client.receive_reply().header.status, Status::kOk);
 }
 
 TEST_F(DivergenceScenario, NoReplicaServesIfAllResultsDiffer) {
