@@ -30,6 +30,8 @@ FilePointer open_file(const fs::path& path, const char* mode) {
 const char* get_extension(ArchiveFileType type) {
   if (type == ArchiveFileType::kUncommitted) return ".uncommitted";
   if (type == ArchiveFileType::kGap) return ".gap";
+  if (type == ArchiveFileType::kPendingSnapshot) return ".pending";
+  if (type == ArchiveFileType::kConflict) return ".conflict";
   return type == ArchiveFileType::kEntries ? ".entries" : ".snapshot";
 }
 

@@ -25,6 +25,10 @@ enum class ArchiveFileType : std::uint32_t {
   kUncommitted = 3,
   // Has no content. The entries after base_id were skipped, which is reported until an operator deletes this file.
   kGap = 4,
+  // Has no content. The archive still needs a snapshot at or above base_id, which has only an index.
+  kPendingSnapshot = 5,
+  // Has no content. The cluster's log did not continue base_id.
+  kConflict = 6,
 };
 
 // The cluster that a file came from.

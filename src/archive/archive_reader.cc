@@ -52,6 +52,31 @@ std::optional<Entry> EntryFileReader::read_entry() {
     return entry;
   }
   if (verified_bytes_ >= file_.get_header().synced_size_bytes) return std::nullopt;
+  throw_corruption();
+}
+
+void EntryFileReader::skip_damage(const EntryId& previous) {
+  const std::uint64_t synced_size_bytes = file_.get_header().synced_size_bytes;
+  std::vector<std::byte> content(synced_size_bytes - std::min(verified_bytes_, synced_size_bytes));
+  file_.seek_to_position(verified_bytes_);
+  content.resize(file_.read_bytes(content));
+  last_id_ = previous;
+  for (std::size_t offset = 0; offset < content.size(); offset += sizeof(std::uint64_t)) {
+    Bytes remaining = Bytes(content).subspan(offset);
+    const std::optional<Entry> entry = take_entry(remaining);
+    if (!entry) continue;
+    const bool is_last = remaining.empty() && verified_bytes_ + content.size() == synced_size_bytes &&
+                         entry->header.index <= previous.index &&
+                         entry->header.payload_checksum == compute_payload_checksum(entry->payload);
+    if (!is_last && !verify_entry(*entry, previous)) continue;
+    verified_bytes_ += is_last ? content.size() : offset;
+    file_.seek_to_position(verified_bytes_);
+    return;
+  }
+  throw_corruption();
+}
+
+void EntryFileReader::throw_corruption() const {
   throw_error("{} is corrupt or truncated at entry {}; replace it with an intact copy, or stop at index {}",
               file_.get_path().string(), last_id_.index + 1, last_id_.index);
 }
@@ -68,6 +93,7 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories)
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
     if (entry_files_.empty()) origin_ = ArchiveFile(names[0], ArchiveFile::Access::kRead).get_header().origin;
     const Index backup_last_index = open_file(names[0]).get_header().get_backup_last_index();
+    directory_files_.push_back(names);
     for (std::size_t index = 0; index < names.size(); ++index) {
       entry_files_.push_back({names[index], index + 1 < names.size() ? names[index + 1].base_index : kMaxIndex});
     }
@@ -112,6 +138,35 @@ void ArchiveReader::verify_snapshots(Index first_index, Index last_index) const 
               first.path.parent_path().string(), first.path.filename().string());
 }
 
+EntryId ArchiveReader::find_last_id(std::span<const ArchiveFileName> names, Index max_index) const {
+  const auto end = std::ranges::upper_bound(names, max_index, {}, &ArchiveFileName::base_index);
+  EntryId id;
+  if (end == names.begin()) return id;
+  try {
+    ArchiveFile file = open_file(*std::prev(end));
+    EntryFileReader reader(file);
+    if (!is_index_only(reader.get_last_id())) id = reader.get_last_id();
+    while (reader.get_last_id().index < max_index && reader.read_entry()) id = reader.get_last_id();
+  } catch (const Error&) {
+    return id;  // A read that needs the damaged entry reports it.
+  }
+  return id;
+}
+
+void ArchiveReader::check_one_history(Index last_index) const {
+  if (directory_files_.size() < 2) return;
+  for (const std::vector<ArchiveFileName>& names : directory_files_) {
+    const EntryId id = find_last_id(names, last_index);
+    for (const std::vector<ArchiveFileName>& other_names : directory_files_) {
+      if (&other_names == &names) continue;
+      const EntryId other_id = find_last_id(other_names, id.index);
+      if (other_id.index != id.index || other_id == id) continue;
+      throw_error("entry {} in {} differs from that in {}; use the files of one history", id.index,
+                  names.front().path.parent_path().string(), other_names.front().path.parent_path().string());
+    }
+  }
+}
+
 void ArchiveReader::check_backups_are_complete(Index last_index) const {
   const auto& [required_index, directory] = required_end_;
   if (last_index >= required_index) return;
@@ -141,6 +196,7 @@ const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& com
 
 Index ArchiveReader::read_entries(Index first_index, Index last_index, std::optional<EntryId> previous,
                                   const std::function<void(const Entry&)>& visit_entry) const {
+  check_one_history(last_index);
   Index next_index = first_index;
   for (ArchiveCursor cursor(*this, first_index, previous); next_index <= last_index; ++next_index) {
     const std::optional<Entry> entry = cursor.read_entry();
@@ -160,7 +216,7 @@ std::optional<Entry> ArchiveCursor::read_entry() {
                   file_->get_path().string());
     }
     if (reader_->get_last_id().index > highest_id_.index) highest_id_ = reader_->get_last_id();
-    const std::optional<Entry> entry = reader_->read_entry();
+    const std::optional<Entry> entry = read_file_entry();
     if (!entry) {
       reader_.reset();
     } else if (entry->header.index == next_index_) {
@@ -170,7 +226,21 @@ std::optional<Entry> ArchiveCursor::read_entry() {
     }
   }
   archive_.check_backups_are_complete(highest_id_.index);
+  if (highest_id_.index + 1 < next_index_) {
+    throw_error("index {} was requested, but the files end before index {}", next_index_, highest_id_.index + 1);
+  }
   return std::nullopt;
+}
+
+std::optional<Entry> ArchiveCursor::read_file_entry() {
+  CHECK(reader_.has_value());
+  try {
+    return reader_->read_entry();
+  } catch (const Error&) {
+    if (!previous_ || reader_->get_last_id().index >= previous_->index) throw;
+    reader_->skip_damage(*previous_);
+    return reader_->read_entry();
+  }
 }
 
 bool ArchiveCursor::open_next_file() {

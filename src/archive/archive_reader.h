@@ -29,6 +29,10 @@ class EntryFileReader {
   // gap that entry is unknown, so read_entry then verifies that the first one follows `id`.
   bool match_last_id(const EntryId& id);
 
+  // After read_entry has failed below `previous`, continues with the entry that follows it, or at the end of the file
+  // if its last entry is not above `previous`. Throws if neither is found.
+  void skip_damage(const EntryId& previous);
+
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   // Returns `entry`, the last one read, in wire format.
   [[nodiscard]] Bytes get_entry_bytes(const Entry& entry) const {
@@ -37,6 +41,8 @@ class EntryFileReader {
   [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
 
  private:
+  [[noreturn]] void throw_corruption() const;
+
   ArchiveFile& file_;
   EntryId last_id_;
   std::uint64_t verified_bytes_ = 0;
@@ -74,6 +80,9 @@ class ArchiveReader {
   // Verifies the snapshots from `first_index` - 1 to `last_index`. If the files start with a backup, it must have one.
   void verify_snapshots(Index first_index, Index last_index) const;
 
+  // Throws if two directories have different entries at or below `last_index`, also where no read would compare them.
+  void check_one_history(Index last_index) const;
+
   // Calls `visit_entry` for the entries from `first_index` to `last_index`, or to the end if that is
   // kMaxIndex. They must follow `previous`, if given. Returns the last index visited, or first_index - 1.
   // The entries end with those of the .uncommitted file with the highest TailRank that continues the committed ones.
@@ -89,6 +98,8 @@ class ArchiveReader {
   };
 
   [[nodiscard]] ArchiveFile open_file(const ArchiveFileName& name) const;
+  // Returns the last intact entry at or below `max_index` in the file of `names` that would hold that index, or zeros.
+  [[nodiscard]] EntryId find_last_id(std::span<const ArchiveFileName> names, Index max_index) const;
   // Returns null if no file continues `committed_id`.
   [[nodiscard]] const ArchiveFileName* select_uncommitted_file(const EntryId& committed_id) const;
 
@@ -98,7 +109,8 @@ class ArchiveReader {
   ArchiveOrigin origin_;
   // The highest index that a backup's .entries files must reach, and that backup.
   std::pair<Index, std::filesystem::path> required_end_;
-  std::vector<EntryFile> entry_files_;  // By base index.
+  std::vector<EntryFile> entry_files_;                         // By base index.
+  std::vector<std::vector<ArchiveFileName>> directory_files_;  // The same, for each directory.
   std::vector<ArchiveFileName> snapshot_files_;
   std::vector<ArchiveFileName> uncommitted_files_;
 };
@@ -121,6 +133,8 @@ class ArchiveCursor {
  private:
   // Returns false if no further file can have the next entry.
   bool open_next_file();
+  // Reads from the open file, and skips damage that the checksum chain proves to be below next_index_.
+  std::optional<Entry> read_file_entry();
 
   const ArchiveReader& archive_;
   Index next_index_;

@@ -75,6 +75,7 @@ GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSett
     : state(type, make_options(type, capacities.state_machine), {capacities.max_sessions, capacities.max_window_slots},
             arena) {
   state.throw_on_divergence();
+  arena.shrink_address_space();
 }
 
 GrowingState::GrowingState(const StateMachineType& type)

@@ -49,8 +49,10 @@ LogReplay::LogReplay(AuditSource source, const StateMachineType& type) : source_
 void LogReplay::set_range(Index start_index, Index last_index) {
   start_index_ = start_index;
   last_index_ = last_index;
+  if (archive_) archive_->check_one_history(last_index);
   if (!log_) return;
-  stream_.emplace(open_stream({.last_index = last_index, .on_disconnect = source_.on_disconnect}));
+  stream_.emplace(
+      open_stream({.last_index = last_index, .is_subscriber = true, .on_disconnect = source_.on_disconnect}));
 }
 
 EntryStream LogReplay::open_stream(EntryStreamOptions options) {
@@ -121,8 +123,10 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
       skip_to_snapshot(snapshot_index);
       return {};
     }
-    if (entries.empty() && last_index_ != kMaxIndex) {
-      throw_error("index {} was requested, but the files end before index {}", last_index_, get_applied_index() + 1);
+    const bool is_before_start = start_index_ != kMaxIndex && get_applied_index() < start_index_;
+    if (entries.empty() && (last_index_ != kMaxIndex || is_before_start)) {
+      throw_error("index {} was requested, but the files end before index {}",
+                  last_index_ != kMaxIndex ? last_index_ : start_index_ + 1, get_applied_index() + 1);
     }
     is_archive_exhausted_ = entries.empty();
     return entries;

@@ -87,6 +87,12 @@ void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const 
     stream.seek_to_index(available_index);
     return;
   }
+  if (writer.has_conflict()) {
+    throw_error(
+        "an earlier run found that the cluster's log does not continue entry {}, and the log has wrapped since; use a "
+        "new directory",
+        next_index - 1);
+  }
   if (!options.allows_gap) {
     throw_error(
         "the archive needs index {}, but the first index that the cluster retains is {}; to continue there, "
@@ -160,6 +166,12 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
         if (previous_index == next_index && decidable_index == next_index)
           skip_gap(log, stream, writer, options, error);
       }
+    } catch (const LogConflict&) {
+      writer.record_conflict();
+      throw;
+    } catch (const IndexBeyondLog&) {
+      writer.record_conflict();
+      throw;
     } catch (const ClusterUnavailable& error) {
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());

@@ -1,6 +1,7 @@
 #include "backup/archive_writer.h"
 
 #include "archive/archive_reader.h"
+#include "base/logging.h"
 #include "os/private_directory.h"
 #include "protocol/entry_chain.h"
 
@@ -9,12 +10,20 @@ namespace {
 
 Index find_missing_snapshot_index(const std::filesystem::path& directory, std::span<const ArchiveFileName> names) {
   const std::vector<ArchiveFileName> snapshots = list_archive_files(directory, ArchiveFileType::kSnapshot);
-  Index index = 0;
+  const std::vector<ArchiveFileName> pending = list_archive_files(directory, ArchiveFileType::kPendingSnapshot);
+  const Index snapshot_index = snapshots.empty() ? 0 : snapshots.back().base_index;
+  Index index = pending.empty() ? 0 : pending.back().base_index;
+  // Releases before 0.3 recorded it only in the first file after the gap.
   for (const ArchiveFileName& name : names) {
-    if (!snapshots.empty() && name.base_index <= snapshots.back().base_index) continue;
-    if (is_index_only(ArchiveFile(name, ArchiveFile::Access::kRead).get_header().base_id)) index = name.base_index;
+    if (name.base_index <= std::max(index, snapshot_index)) continue;
+    try {
+      if (is_index_only(ArchiveFile(name, ArchiveFile::Access::kRead).get_header().base_id)) index = name.base_index;
+    } catch (const Error& error) {
+      // Damage to a final file must not also cost the entries that are still to be archived.
+      log_message(LogLevel::kWarning, "{}", error.what());
+    }
   }
-  return index;
+  return index > snapshot_index ? index : 0;
 }
 
 }  // namespace
@@ -83,14 +92,18 @@ void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& cont
     file.append_bytes(buffer);
   }
   file.publish_file();
-  if (info.last_id.index >= missing_snapshot_index_) missing_snapshot_index_ = 0;
+  if (info.last_id.index < missing_snapshot_index_) return;
+  missing_snapshot_index_ = 0;
+  for (const ArchiveFileName& name : list_archive_files(directory_, ArchiveFileType::kPendingSnapshot)) {
+    std::filesystem::remove(name.path);
+  }
 }
 
 void ArchiveWriter::skip_to_index(Index index) {
   CHECK(index > last_id_.index + 1);
   sync_entries();
   file_.reset();
-  ArchiveFile(directory_, {.type = ArchiveFileType::kGap, .origin = origin_, .base_id = last_id_}).publish_file();
+  publish_empty_file(ArchiveFileType::kGap);
   gap_names_ = list_archive_files(directory_, ArchiveFileType::kGap);
   start_at_index(index);
 }
@@ -98,6 +111,20 @@ void ArchiveWriter::skip_to_index(Index index) {
 void ArchiveWriter::start_at_index(Index index) {
   last_id_ = {.index = index - 1};
   missing_snapshot_index_ = last_id_.index;
+}
+
+void ArchiveWriter::record_conflict() {
+  sync_entries();
+  publish_empty_file(ArchiveFileType::kConflict);
+}
+
+bool ArchiveWriter::has_conflict() const {
+  return std::ranges::count(list_archive_files(directory_, ArchiveFileType::kConflict), last_id_.index,
+                            &ArchiveFileName::base_index) > 0;
+}
+
+void ArchiveWriter::publish_empty_file(ArchiveFileType type) const {
+  ArchiveFile(directory_, {.type = type, .origin = origin_, .base_id = last_id_}).publish_file();
 }
 
 void ArchiveWriter::store_uncommitted_entries(Bytes entries) {
@@ -127,6 +154,7 @@ void ArchiveWriter::start_file(Bytes entries) {
   sync_entries();
   ArchiveHeader header{.type = ArchiveFileType::kEntries, .origin = origin_, .base_id = last_id_};
   if (is_index_only(last_id_)) {
+    if (missing_snapshot_index_ != 0) publish_empty_file(ArchiveFileType::kPendingSnapshot);
     header.version = kArchiveVersionAfterGap;
     header.content_checksum = compute_checksum(entries.first(sizeof(EntryHeader)));
   }

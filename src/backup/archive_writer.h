@@ -33,6 +33,9 @@ class ArchiveWriter {
   void skip_to_index(Index index);
   // Begins an empty archive at `index`, the first of a restored cluster's log.
   void start_at_index(Index index);
+  // Durably records that the cluster's log does not continue get_last_id(). A further entry makes that obsolete.
+  void record_conflict();
+  [[nodiscard]] bool has_conflict() const;
   // Stores verified entries that follow get_last_id() and are not known to be committed.
   void store_uncommitted_entries(Bytes entries);
   // Also fails if the newest file is no longer in the directory.
@@ -42,6 +45,7 @@ class ArchiveWriter {
 
  private:
   void start_file(Bytes entries);
+  void publish_empty_file(ArchiveFileType type) const;
 
   std::filesystem::path directory_;
   FileDescriptor lock_;

@@ -13,6 +13,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kHugePageBytes = 2 * kMebibyte;
+constexpr std::size_t kMinHalvedBytes = 64 * kGibibyte;
 #ifdef __SANITIZE_THREAD__
 constexpr std::size_t kMaxAddressSpaceBytes = 64 * kGibibyte;  // ThreadSanitizer leaves only 1.5 TiB for mappings.
 #else
@@ -28,7 +29,12 @@ constexpr std::size_t kMaxAddressSpaceBytes = SIZE_MAX;
 
 Arena::Arena(std::size_t address_space_bytes)
     : address_space_bytes_(round_up(std::min(address_space_bytes, kMaxAddressSpaceBytes), kHugePageBytes)) {
-  void* mapping = mmap(nullptr, address_space_bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* mapping = nullptr;
+  // Arenas that were shrunk leave holes just below their original size.
+  for (;; address_space_bytes_ = round_up(address_space_bytes_ / 2, kHugePageBytes)) {
+    mapping = mmap(nullptr, address_space_bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (mapping != MAP_FAILED || address_space_bytes_ <= kMinHalvedBytes) break;
+  }
   if (mapping == MAP_FAILED) {
     throw_error("cannot reserve {} GiB of address space, which uses no memory: {}; remove the limit of `ulimit -v`",
                 address_space_bytes_ / kGibibyte, std::generic_category().message(errno));
@@ -39,6 +45,14 @@ Arena::Arena(std::size_t address_space_bytes)
 Arena::~Arena() { munmap(base_, address_space_bytes_); }
 
 void Arena::request_huge_pages() { madvise(base_, address_space_bytes_, MADV_HUGEPAGE); }
+
+void Arena::shrink_address_space() {
+  constexpr std::size_t kSpareBytes = 16 * kGibibyte;
+  const std::size_t size_bytes = accessible_bytes_ + kSpareBytes;
+  if (size_bytes < address_space_bytes_ && munmap(base_ + size_bytes, address_space_bytes_ - size_bytes) == 0) {
+    address_space_bytes_ = size_bytes;
+  }
+}
 
 bool Arena::commit_memory() {
   if (madvise(base_, accessible_bytes_, MADV_POPULATE_WRITE) != 0) {

@@ -37,6 +37,9 @@ class Arena final : public std::pmr::memory_resource {
   // Asks for huge pages. Call before the first allocation.
   void request_huge_pages();
 
+  // Keeps only some GiB of the unused address space, so that one process can hold many arenas.
+  void shrink_address_space();
+
   // Pre-touches all allocated memory. Returns whether the resource limits allowed locking it too.
   bool commit_memory();
 

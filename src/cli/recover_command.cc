@@ -12,6 +12,7 @@
 #include "config/config_keys.h"
 #include "flatlog/backup.h"
 #include "os/mount_table.h"
+#include "provision/peak_sizing.h"
 #include "provision/restore_intent.h"
 
 namespace flatlog {
@@ -61,17 +62,24 @@ void check_survivors_have_entries(const NodeStatuses& nodes, const RecoverArgume
 }
 
 // Returns the settings of `config` as --set arguments, except those that describe its identity or its hosts.
-std::vector<std::string> get_inherited_settings(const Config& config) {
-  const std::set<std::string_view> excluded_keys = {"cluster_id",      "tls",           "tls_directory", "leader_cpus",
-                                                    "background_cpus", "generator_cpus"};
+// A `peak_rate` other than 0 raises the tables, and leaves the size of the log to `init`.
+std::vector<std::string> get_inherited_settings(const Config& config, std::uint64_t peak_rate) {
+  std::set<std::string_view> excluded_keys = {"cluster_id",      "tls",           "tls_directory", "leader_cpus",
+                                              "background_cpus", "generator_cpus"};
+  Config sized_config = config;
+  if (peak_rate > 0) {
+    size_tables(sized_config, peak_rate);
+    excluded_keys.insert("segment_count");
+  }
   std::vector<std::string> settings;
   for (const Key<Config>& key : get_cluster_keys()) {
-    const std::string value = key.codec.format_value(config);
+    const std::string value = key.codec.format_value(sized_config);
     if (excluded_keys.contains(key.name) || value == key.codec.format_value(Config())) continue;
     settings.push_back(fmt::format("{}={}", key.name, value));
   }
   for (const auto& [name, value] : config.state_machine_options) {
-    settings.push_back(fmt::format("{}.{}={}", config.state_machine, name, value));
+    settings.push_back(fmt::format("{}.{}={}", config.state_machine, name,
+                                   std::max(value, sized_config.state_machine_options.at(name))));
   }
   return settings;
 }
@@ -105,7 +113,7 @@ void print_result(const RecoverArguments& arguments, const fs::path& config_path
 void create_cluster(const RecoverArguments& arguments, const Config& old_config) {
   const StateMachineType& type = get_built_in_type(old_config);
   ClusterInitOptions init_options = arguments.init_options;
-  const std::vector<std::string> settings = get_inherited_settings(old_config);
+  const std::vector<std::string> settings = get_inherited_settings(old_config, init_options.peak_rate);
   init_options.overrides.insert(init_options.overrides.begin(), settings.begin(), settings.end());
   init_options.use_tls |= old_config.tls.is_enabled;
   const fs::path config_path = run_init(init_options);

@@ -61,7 +61,8 @@ class ArchiveMonitor {
     const Report report = published_report_.load();
     const ArchiveReport current{report.status.next_index, report.gap_index};
     const ArchiveReport saved = saved_report_.value_or(storage_.get_recovered_archive_report());
-    const bool is_urgent = saved.next_index == 0 || current.gap_index != saved.gap_index;
+    const bool is_final = now_ns - report.time_ns > kSilenceNs && current.next_index != saved.next_index;
+    const bool is_urgent = is_final || saved.next_index == 0 || current.gap_index != saved.gap_index;
     if (current.next_index == 0 || storage_.is_read_only() || (!is_urgent && current.next_index == saved.next_index))
       return;
     if (now_ns < next_save_ns_ && (!is_urgent || has_save_failed_)) return;
@@ -90,6 +91,7 @@ class ArchiveMonitor {
   // Above the report interval, so that one archiver's report does not clear the gap or the index of another.
   static constexpr Nanoseconds kGapRetentionNs = 3 * kSecond;
   static constexpr Nanoseconds kSaveIntervalNs = 600 * kSecond;  // Each save syncs on the log's disk.
+  static constexpr Nanoseconds kSilenceNs = 10 * kSecond;        // After it, a report is probably the archiver's last.
 
   struct Report {
     ArchiveStatus status;

@@ -11,6 +11,7 @@ struct LocalState {
   LocalState(const Config& config, const StateMachineType& type)
       : state(type, get_state_machine_options(config, type), {config.max_sessions, config.max_window_slots}, arena) {
     state.throw_on_divergence();
+    arena.shrink_address_space();
   }
 
   Arena arena;

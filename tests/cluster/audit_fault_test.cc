@@ -1,6 +1,8 @@
 // Audit readers at gaps, and when the cluster or the reader fails.
 #include <fmt/format.h>
 
+#include <list>
+
 #include "archive/archive_reader.h"
 #include "backup/archive_writer.h"
 #include "cluster/deposit_load.h"
@@ -137,6 +139,13 @@ TEST(AuditFaultTest, ArchiveOfARestoredClusterHasNoGapAndContinuesTheRestoredInd
     ASSERT_THAT(result, Succeeds());
     EXPECT_EQ(result.parse_json().at("available"), 7);
   }
+}
+
+TEST(AuditFaultTest, OneProcessHoldsManyReaders) {
+  const TestCluster cluster;
+  std::list<AuditReader> readers;
+  while (readers.size() < 40)
+    ASSERT_NO_THROW(readers.emplace_back(AuditSource{.config_path = cluster.get_config_path()}));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
 #include "cluster/test_cluster.h"
+#include "flatlog/audit.h"
 #include "flatlog/subscriber.h"
 #include "storage/archive_record.h"
 
@@ -294,6 +295,8 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   const Index archived_index = cluster.deposit_amount(1, 1).at("index");
   ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", std::to_string(archived_index)}),
               Succeeds());
+  AuditReader audit({.config_path = cluster.get_config_path()});
+  while (audit.get_next_index() <= archived_index) audit.read_events(kSecond);
 
   cluster.reboot_node(1);
   std::filesystem::remove_all(data_directory);
@@ -304,6 +307,10 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("beyond the end of the log"));
   while (cluster.deposit_amount(1, 1).at("index") <= archived_index) run_deposits(cluster, 100);
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("was rolled back"));
+  EXPECT_THAT([&] { audit.read_events(kTimeoutNs); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("was rolled back")));
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("the log has wrapped since"));
 }
 
 TEST(DisasterTest, AllowGapWaitsForReplicasThatHaveNotStartedYet) {

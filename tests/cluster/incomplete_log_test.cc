@@ -7,6 +7,7 @@
 
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
+#include "config/config_file.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -26,12 +27,15 @@ void corrupt_command(const TestCluster& cluster, ReplicaId id, const std::string
   FAIL() << "node " << id << " lacks the command " << text;
 }
 
+void wait_for_write(const TestCluster& cluster, ReplicaId id, Index index) {
+  wait_until("the write", [&] { return cluster.get_node_status(id).at("durable_index") >= index; });
+}
+
 TEST(IncompleteLogTest, DamagedSurvivorNeedsConsent) {
   const TemporaryDirectory directory;
   TestCluster cluster({.overrides = {"segment_size_mib=16"}});
   cluster.start_cluster();
-  cluster.run_request({"submit", "--text", "first-corrupt-command"});
-  cluster.wait_for_convergence();
+  wait_for_write(cluster, 3, cluster.run_request({"submit", "--text", "first-corrupt-command"}).at("index"));
   cluster.get_nodes().kill_node(3);
   const Index index = cluster.deposit_amount(1, 100).at("index");
   restart_only(cluster, {});
@@ -91,13 +95,10 @@ TEST(IncompleteLogTest, MembersThatTheConfigurationLacksAreRead) {
   cluster.run_request({"admin", "add-learner", "--replica", "4"});
   cluster.get_nodes().start_node(4);
   cluster.wait_for_convergence();
-  const auto wait_for_write = [&](ReplicaId id, Index index) {
-    wait_until("the write", [&] { return cluster.get_node_status(id).at("durable_index") >= index; });
-  };
-  wait_for_write(3, cluster.deposit_amount(1, 1).at("index"));
+  wait_for_write(cluster, 3, cluster.deposit_amount(1, 1).at("index"));
   cluster.get_nodes().kill_node(3);
   const Index index = cluster.deposit_amount(1, 100).at("index");
-  wait_for_write(4, index);
+  wait_for_write(cluster, 4, index);
 
   const Arguments arguments = {
       "backup",          "--config", old_config, "--directory", directory.get_path() / "backup",
@@ -114,7 +115,7 @@ TEST(IncompleteLogTest, LaggingReplicaListsOnlyAnExplicitIndex) {
   TestCluster cluster;
   cluster.start_cluster();
   const Index index = cluster.deposit_amount(1, 100).at("index");
-  wait_until("the next write", [&] { return cluster.get_node_status(3).at("durable_index") > index; });
+  wait_for_write(cluster, 3, cluster.deposit_amount(1, 0).at("index"));
   cluster.get_nodes().kill_node(3);
   cluster.deposit_amount(1, 900);
   restart_only(cluster, {3});
@@ -129,6 +130,7 @@ TEST(IncompleteLogTest, FailedRecoverKeepsADirectoryThatItDidNotCreate) {
   const TemporaryDirectory directory;
   TestCluster cluster;
   cluster.start_cluster();
+  wait_for_write(cluster, 3, 1);
   restart_only(cluster, {3});
   Arguments arguments = {
       "recover",     "--survivors", "3",           "--lost-replicas",           "1,2", "--replicas", "1",
@@ -157,6 +159,21 @@ TEST(IncompleteLogTest, UnfinishedRecoverOrRestoreCannotBeFormatted) {
   const TestCluster restored({.replica_count = 1});
   EXPECT_THAT(restored.run_command({"restore", "--from", new_directory / "backup"}), FailsWith("cannot list"));
   EXPECT_THAT(restored.run_command({"format", "--replica", "1"}), FailsWith("has not finished"));
+}
+
+TEST(IncompleteLogTest, RecoverSizesTheTablesForItsPeakRate) {
+  const TemporaryDirectory directory;
+  TestCluster cluster;
+  cluster.start_cluster();
+  wait_for_write(cluster, 3, 1);
+  restart_only(cluster, {3});
+  const CommandResult result =
+      cluster.run_command({"recover", "--survivors", "3", "--lost-replicas", "1,2", "--hosts", "127.0.0.1",
+                           "--peak-rate", "10000", "--directory", directory.get_path() / "new"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GT(
+      load_config(result.parse_json().at("config").get<std::string>()).state_machine_options.at("max_remembered_ids"),
+      1'000'000);
 }
 
 }  // namespace

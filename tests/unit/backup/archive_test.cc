@@ -271,5 +271,54 @@ TEST_F(ArchiveTest, UncommittedCommandOutranksLongerTailOfNoOps) {
   EXPECT_EQ(read_archive({directory, other_directory}), 6);
 }
 
+TEST_F(ArchiveTest, ShorterDirectoryOfAnotherHistoryIsRefused) {
+  write_archive(directory, 9);
+  write_archive(other_directory, 3);
+  write_archive(other_directory, 6, /*history=*/1);
+  EXPECT_THAT([&] { read_archive({directory, other_directory}); }, throws_error("use the files of one history"));
+  EXPECT_EQ(read_archive({directory, other_directory}, 1, 3), 3);
+}
+
+TEST_F(ArchiveTest, FirstIndexBeyondTheEndIsRefused) {
+  write_archive(directory, 5);
+  EXPECT_EQ(read_archive({directory}, 6), 5);
+  EXPECT_THAT([&] { read_archive({directory}, 7); }, throws_error("the files end before index 6"));
+}
+
+TEST_F(ArchiveTest, DamageBelowAKnownEntryIsSkipped) {
+  const auto read_after = [&](const EntryId& id) {
+    return ArchiveReader(std::vector{directory}).read_entries(id.index + 1, kMaxIndex, id, [](const Entry&) {});
+  };
+  const EntryId middle_id = write_archive(directory, 5);
+  const EntryId last_id = write_archive(directory, 9);
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + kEntryBytes);
+  EXPECT_EQ(read_after(middle_id), 9);
+  EXPECT_EQ(read_after(last_id), 9);
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (5 * kEntryBytes));
+  EXPECT_THAT([&] { read_after(middle_id); }, throws_error("stop at index 5"));
+}
+
+TEST_F(ArchiveTest, MissingSnapshotIsRememberedWithoutTheFirstFileAfterTheGap) {
+  const EntryId gap_end_id = write_archive(other_directory, 50);
+  {
+    ArchiveWriter writer = open_writer(directory);
+    writer.skip_to_index(51);
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), gap_end_id));
+    append_entries(writer, 65);
+    writer.sync_entries();
+  }
+  fs::remove(get_file_path(51));
+  EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 50);
+  write_snapshot(directory, write_archive(other_directory, 70));
+  EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 0);
+  EXPECT_TRUE(list_archive_files(directory, ArchiveFileType::kPendingSnapshot).empty());
+}
+
+TEST_F(ArchiveTest, CorruptFinalFileDoesNotStopTheWriter) {
+  write_archive(directory, 25);
+  flip_bit(get_file_path(11), offsetof(ArchiveHeader, base_id));
+  EXPECT_EQ(write_archive(directory, 30).index, 30);
+}
+
 }  // namespace
 }  // namespace flatlog
