@@ -97,7 +97,11 @@ void ClientSession::abandon_all_attempts() {
 
 void ClientSession::send_requests() {
   if (lifecycle_ == Lifecycle::kClosing) advance_closing();
-  if (lifecycle_ == Lifecycle::kClosed || !prepare_connection()) return;
+  if (lifecycle_ == Lifecycle::kClosed) return;
+  if (!prepare_connection()) {
+    if (transport_.is_refused_by_leader()) refuse_waiting_requests();
+    return;
+  }
   if (!is_awaiting_replies()) is_draining_ = false;
   if (datagrams_.is_exhausted() && !datagrams_.is_awaiting_replies()) reset_datagram_channel(0);
   const bool is_delayed = context_.now_ns < resume_time_ns_;
@@ -116,6 +120,15 @@ void ClientSession::send_requests() {
       return;
     }
   }
+}
+
+// The next dial may be seconds away. A command with an unknown outcome still waits for it.
+void ClientSession::refuse_waiting_requests() {
+  requests_.visit_elements([this](Request& request) {
+    if (is_outcome_unknown(request)) return;
+    record_reply(request, {.status = Status::kBusy, .reason = Reason::kSessionsFull}, {});
+    finish_request(request);
+  });
 }
 
 // On an idle connection, buffering would start the retransmission timeout before the write.

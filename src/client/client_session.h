@@ -68,6 +68,7 @@ class ClientSession : public ListNode, public TimerNode {
 
   void queue_attempt(Request& request);
   void retry_or_finish(Request& request);
+  void refuse_waiting_requests();
   void finish_request(Request& request);
   void advance_closing();
   void postpone_control_request(Nanoseconds delay_ns);

@@ -51,7 +51,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
       request_notice(now_ns);
     }
   }
-  if (connection_.has_output() && !connection_.write_output()) close_connection("connection closed", now_ns);
+  if (connection_.has_output() && !connection_.write_output()) handle_remote_close(now_ns);
   if (connection_.is_open()) return connection_.has_output() ? now_ns + 100 * kMicrosecond : silence_deadline_ns_;
 
   if (id_ == 0) return dial_.get_poll_deadline(now_ns);
@@ -62,7 +62,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
 void ReplicaWatch::read_notices(Nanoseconds now_ns) {
   if (!connection_.is_open()) return;
   if (!connection_.read_input()) {
-    close_connection("connection closed", now_ns);
+    handle_remote_close(now_ns);
     return;
   }
   for (;;) {
@@ -74,6 +74,7 @@ void ReplicaWatch::read_notices(Nanoseconds now_ns) {
     }
     notice_ = load_struct<LeaderNotice>(frame.subspan(sizeof(ReplyHeader)));
     has_notice_ = true;
+    is_notice_inherited_ = false;
     is_awaiting_notice_ = false;
     silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
   }
@@ -81,7 +82,7 @@ void ReplicaWatch::read_notices(Nanoseconds now_ns) {
 
 void ReplicaWatch::invalidate_notice(Nanoseconds now_ns) {
   notice_.is_serving = 0;
-  request_notice(now_ns);
+  if (connection_.is_open()) request_notice(now_ns);
 }
 
 void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
@@ -89,6 +90,7 @@ void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
   if (dial_.is_pending() || dial_.get_recipient_id() != id_) return;
   dial_status_ = result.status;
   if (result.status != DialStatus::kConnected) {
+    has_notice_ = false;
     store_error(result.error);
     next_dial_time_ns_ =
         now_ns + (result.status == DialStatus::kRejected ? kRejectedRedialIntervalNs : kRedialIntervalNs);
@@ -112,6 +114,13 @@ void ReplicaWatch::close_connection(std::string_view error, Nanoseconds now_ns) 
   store_error(error);
   next_dial_time_ns_ = has_notice_ ? now_ns : now_ns + kRedialIntervalNs;
   has_notice_ = false;
+}
+
+// A leader at max_connections may close the watch and go on serving the sessions. If it has exited, the dial fails.
+void ReplicaWatch::handle_remote_close(Nanoseconds now_ns) {
+  is_notice_inherited_ = has_notice_ && notice_.is_serving != 0 && !is_notice_inherited_;
+  close_connection("connection closed", now_ns);
+  has_notice_ = is_notice_inherited_;
 }
 
 void ReplicaWatch::store_error(std::string_view error) { error_size_bytes_ = error.copy(error_.data(), error_.size()); }

@@ -25,7 +25,7 @@ class ReplicaWatch {
 
   [[nodiscard]] ReplicaId get_id() const { return id_; }
   [[nodiscard]] const Address& get_address() const { return address_; }
-  // Null unless the current connection has delivered one.
+  // Null unless the current connection has delivered one, or the previous one while its first replacement is made.
   [[nodiscard]] const LeaderNotice* get_notice() const { return has_notice_ ? &notice_ : nullptr; }
   // The result of the last finished dial, or kIdle.
   [[nodiscard]] DialStatus get_dial_status() const { return dial_status_; }
@@ -42,6 +42,7 @@ class ReplicaWatch {
   void finish_dial(Nanoseconds now_ns);
   void request_notice(Nanoseconds now_ns);
   void close_connection(std::string_view error, Nanoseconds now_ns);
+  void handle_remote_close(Nanoseconds now_ns);
   void store_error(std::string_view error);
 
   Poller& poller_;
@@ -56,6 +57,7 @@ class ReplicaWatch {
   bool is_awaiting_notice_ = false;
   Nanoseconds silence_deadline_ns_ = 0;
   bool has_notice_ = false;
+  bool is_notice_inherited_ = false;  // From the previous connection.
   LeaderNotice notice_;
   std::array<char, 400> error_{};
   std::size_t error_size_bytes_ = 0;

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxStandbyDialsPerReplica = kMaxDialsPerReplica / 2;
 constexpr Nanoseconds kRetryIntervalNs = 20 * kMillisecond;
 // A dial to the leader that takes longer than this may hang, and then the standby connections are needed soon.
 constexpr Nanoseconds kLeaderPriorityNs = 100 * kMillisecond;
+constexpr Nanoseconds kReleaseIntervalNs = kMillisecond;
 constexpr Nanoseconds kStandbyDeferralNs = 5 * kMillisecond;
 
 }  // namespace
@@ -32,8 +33,29 @@ void SessionDialer::reserve_dialers(std::size_t session_count) {
 }
 
 void SessionDialer::request_connection(std::size_t slot_index, SessionLink& link) {
+  link.unlink();
+  link.is_deferred = false;
   slots_[slot_index].waiting_links.push_back(link);
   next_deadline_ns_ = 0;
+}
+
+void SessionDialer::defer_connection(std::size_t slot_index, SessionLink& link, Nanoseconds now_ns) {
+  Slot& slot = slots_[slot_index];
+  link.unlink();
+  link.is_deferred = true;
+  slot.deferred_links.push_back(link);
+  slot.release_time_ns = now_ns + kRetryIntervalNs;
+  next_deadline_ns_ = std::min(next_deadline_ns_, slot.release_time_ns);
+}
+
+void SessionDialer::release_deferred_link(Slot& slot, Nanoseconds now_ns) {
+  if (now_ns >= slot.release_time_ns) {
+    SessionLink& link = *slot.deferred_links.pop_front();
+    link.is_deferred = false;
+    slot.waiting_links.push_back(link);
+    slot.release_time_ns = now_ns + kReleaseIntervalNs;
+  }
+  next_deadline_ns_ = std::min(next_deadline_ns_, slot.release_time_ns);
 }
 
 void SessionDialer::delay_dials(std::size_t slot_index, Nanoseconds now_ns) {
@@ -45,6 +67,7 @@ std::span<const std::uint64_t> SessionDialer::advance_time(Nanoseconds now_ns) {
   next_deadline_ns_ = kNoDeadline;
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].pending_count > 0) finish_dials(index, now_ns);
+    if (!slots_[index].deferred_links.is_empty()) release_deferred_link(slots_[index], now_ns);
   }
   // The leader's slot is first, so that the others see its dials.
   const std::size_t first_index = tracker_.get_leader() ? tracker_.get_leader()->slot_index : 0;

@@ -12,6 +12,7 @@ namespace flatlog {
 struct SessionLink : ListNode {
   std::uint64_t token = 0;       // For the Poller.
   ReplicaId replica_id = 0;      // Of the connection. The slot may since have been assigned to another replica.
+  bool is_deferred = false;      // It was queued by defer_connection, and no dial has been allowed for it yet.
   ConnectionPointer connection;  // Null while it is awaited, and while the session uses it.
 };
 
@@ -27,6 +28,9 @@ class SessionDialer {
 
   // Queues `link` until it gets a connection or is unlinked.
   void request_connection(std::size_t slot_index, SessionLink& link);
+  // As request_connection, after the replica closed the link's connection. A replica at max_connections closes one
+  // for each that it accepts, so such links are dialed one at a time, and slowly while the closes go on.
+  void defer_connection(std::size_t slot_index, SessionLink& link, Nanoseconds now_ns);
   // The replica did not accept or keep a connection.
   void delay_dials(std::size_t slot_index, Nanoseconds now_ns);
 
@@ -39,6 +43,8 @@ class SessionDialer {
  private:
   struct Slot {
     IntrusiveList<SessionLink> waiting_links;
+    IntrusiveList<SessionLink> deferred_links;
+    Nanoseconds release_time_ns = 0;  // When the first deferred link starts to wait for a dial.
     std::vector<DialAttempt> dials;
     std::size_t pending_count = 0;
     Nanoseconds retry_time_ns = 0;
@@ -46,6 +52,7 @@ class SessionDialer {
     Nanoseconds last_dial_time_ns = 0;
   };
 
+  void release_deferred_link(Slot& slot, Nanoseconds now_ns);
   void finish_dials(std::size_t slot_index, Nanoseconds now_ns);
   [[nodiscard]] bool must_defer_standby_dials(Nanoseconds now_ns) const;
   void start_dials(std::size_t slot_index, Nanoseconds now_ns);

@@ -44,6 +44,8 @@ bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) 
   drop_connection();
 
   SessionLink& link = links_[leader.slot_index];
+  if (link.connection != nullptr || refusing_leader_ != leader) refusing_leader_.reset();
+  if (link.is_deferred && !refusing_leader_) replace_link(leader.slot_index);
   if (link.connection == nullptr) return false;
   connection_.replace_connection(std::move(link.connection));
   active_ = leader;
@@ -55,7 +57,11 @@ void SessionTransport::drop_connection() {
   if (!active_) return;
   connection_.replace_connection(nullptr);
   unanswered_count_ = 0;
-  replace_link(active_->slot_index);
+  if (refusing_leader_) {
+    defer_link(active_->slot_index);
+  } else {
+    replace_link(active_->slot_index);
+  }
   active_.reset();
 }
 
@@ -86,7 +92,7 @@ void SessionTransport::check_standby_connection(std::size_t slot_index) {
   if (connection == nullptr) return;
   std::array<std::byte, 1> buffer{};
   const TransferResult result = connection->read_bytes(buffer);
-  if (result.is_closed || result.size_bytes > 0) replace_link(slot_index);
+  if (result.is_closed || result.size_bytes > 0) defer_link(slot_index);
 }
 
 std::optional<MutableBytes> SessionTransport::append_request(const RequestHeader& header) {
@@ -103,8 +109,14 @@ FrameResult SessionTransport::take_reply() {
   if (!is_awaiting_replies()) return {FrameStatus::kMalformed};
   --unanswered_count_;
   has_answered_ = true;
+  refusing_leader_ = load_struct<ReplyHeader>(result.frame).reason == Reason::kSessionsFull ? active_ : std::nullopt;
   progress_time_ns_ = context_.now_ns;
   return result;
+}
+
+void SessionTransport::defer_link(std::size_t slot_index) {
+  links_[slot_index].connection.reset();
+  context_.dialer.defer_connection(slot_index, links_[slot_index], context_.now_ns);
 }
 
 void SessionTransport::replace_link(std::size_t slot_index) {

@@ -18,6 +18,10 @@ class SessionTransport {
     return active_ && active_->slot_index == slot_index;
   }
   [[nodiscard]] bool has_all_standby_connections() const;
+  // Whether the leader has answered kSessionsFull, and has no connection with the session since it closed that one.
+  [[nodiscard]] bool is_refused_by_leader() const {
+    return !active_ && refusing_leader_ && refusing_leader_ == context_.tracker.get_leader();
+  }
   [[nodiscard]] bool is_awaiting_replies() const { return unanswered_count_ > 0; }
   // When the active connection counts as dead, or kNoDeadline if it owes no reply.
   [[nodiscard]] Nanoseconds get_silence_deadline() const;
@@ -46,9 +50,11 @@ class SessionTransport {
 
  private:
   void replace_link(std::size_t slot_index);
+  void defer_link(std::size_t slot_index);
 
   LoopContext& context_;
   std::optional<LeaderTracker::Leader> active_;
+  std::optional<LeaderTracker::Leader> refusing_leader_;  // Set if the last reply was kSessionsFull.
   FrameConnection connection_;
   bool has_answered_ = false;
   std::size_t unanswered_count_ = 0;

@@ -49,6 +49,12 @@ class ScriptedReplica {
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void set_closes_new_connections(bool closes) { closes_new_connections_ = closes; }
   void script_reply(RequestType type, const ScriptedReply& reply) { scripts_[type].push_back(reply); }
+  void close_watches() {
+    std::erase_if(clients_, [](const auto& client) { return client.second.is_watching; });
+  }
+  void close_session_connections() {
+    std::erase_if(clients_, [](const auto& client) { return !client.second.is_watching; });
+  }
   // Writes `bytes` to each connection that is not a watch.
   void inject_bytes(Bytes bytes);
 
