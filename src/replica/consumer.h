@@ -64,6 +64,8 @@ class Consumer {
   // Ends a consumer that is_offer(), and returns its connection.
   ConnectionPointer take_connection();
 
+  // Closes the connection if the other side has. Precondition: the request was read.
+  void discard_input();
   void finish_stream();
   void finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index = 0);
 
@@ -99,7 +101,6 @@ class Consumer {
   void send_struct(const StreamRound& round, StreamFrameType type, const Payload& payload);
   void read_request(const StreamRound& round);
   void reject_request(const StreamRound& round);
-  void discard_input();
   void flush_output(const StreamRound& round);
   std::size_t write_bytes(const StreamRound& round, Bytes bytes);
   void close_connection();

@@ -117,7 +117,13 @@ EntryStreamOptions Fetcher::get_stream_options(SourceList sources) {
           .retention_timeout_ns = 0,
           .local_id = replica_.id,
           .offers = &offers_,
-          .on_disconnect = [this](const Disconnect& event) { log_disconnect(event); }};
+          .on_disconnect = [this](const Disconnect& event) {
+            // If no copy of the snapshot is intact, the entries from index 1 may still be.
+            if (event.reason == DisconnectReason::kUnreadable || event.reason == DisconnectReason::kCorrupt) {
+              needs_first_snapshot_ = false;
+            }
+            log_disconnect(event);
+          }};
 }
 
 // An observer has no leader to allow its repair. It waits for a source that follows one long after this start, since a

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <list>
 #include <mutex>
 
@@ -34,6 +35,13 @@ class ConsumerQueue {
   void pop_consumers(ConsumerList& destination) {
     const std::scoped_lock lock(mutex_);
     destination.splice(destination.end(), consumers_);
+  }
+
+  // The Task that pops them may be blocked in a disk read, and their slots must not wait for it.
+  void remove_closed_consumers() {
+    const std::scoped_lock lock(mutex_);
+    for (Consumer& consumer : consumers_) consumer.discard_input();
+    consumers_.remove_if(std::mem_fn(&Consumer::is_closed));
   }
 
  private:
@@ -162,6 +170,10 @@ class LiveTask final : public ConsumerTask {
       if (is_full) consumer.finish_with_error(round, DisconnectReason::kTooManySubscribers);
     }
     offer_connection(round);
+    if (round.now_ns >= queue_check_time_ns_) {
+      queue_check_time_ns_ = round.now_ns + config.election_timeout_ns;
+      shared_.history_queue.remove_closed_consumers();
+    }
     shared_.archive.update_lag(round.now_ns, StreamTiming(config).is_current(round.staleness_ns));
     limit_finished_consumers(config.max_subscribers + max_node_count);
   }
@@ -227,6 +239,7 @@ class LiveTask final : public ConsumerTask {
 
   SharedState& shared_;
   OfferSender offer_sender_;
+  Nanoseconds queue_check_time_ns_ = 0;
   std::unique_ptr<Listener> listener_;
 };
 

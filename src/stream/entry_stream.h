@@ -33,6 +33,7 @@ struct EntryStreamOptions {
   std::size_t max_batch_bytes = 128 * kKibibyte;  // At least kMaxEntryBytes.
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
   // How long a node must have been silent before the stream concludes without it that an entry or a snapshot is absent.
+  // With 0, it does not wait for a node that is full either.
   Nanoseconds retention_timeout_ns = 5 * kSecond;
   // The caller knows that the next entry is committed, so a source that stays without it is stale.
   bool expects_entries = false;

@@ -122,7 +122,7 @@ bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& di
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   return std::ranges::any_of(disconnects, [&](const auto& pair) {
     const auto& [id, disconnect] = pair;
-    if (lacks_next_entry(id)) return false;
+    if (lacks_next_entry(id) || options_.retention_timeout_ns == 0) return false;
     if (disconnect.reason == DisconnectReason::kClosed) return outage_.pass_count < kMinConflictPassCount;
     return disconnect.reason == DisconnectReason::kTooManySubscribers ||
            (disconnect.reason == DisconnectReason::kTimeout &&

@@ -77,7 +77,8 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
       download_timeout_ns_ = std::min(2 * download_timeout_ns_, timing_.max_silence_timeout_ns / 2);
       is_decided &= now_ns - start_time_ns + download_timeout_ns_ > options_.retention_timeout_ns;
     }
-    if (is_decided && count_reason(disconnects, kNoSnapshot) > 0) return std::nullopt;
+    if ((is_decided || options_.retention_timeout_ns == 0) && count_reason(disconnects, kNoSnapshot) > 0)
+      return std::nullopt;
     if (now_ns - *failure_time_ns >= options_.unavailable_timeout_ns ||
         count_reason(disconnects, kRejected) == options_.sources.size()) {
       throw_unavailable(disconnects);

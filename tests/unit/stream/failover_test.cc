@@ -157,6 +157,17 @@ TEST_F(FailoverTest, EmptyNodeStartsFromASnapshot) {
   EXPECT_EQ(nodes[3]->storage.log.begin()->first, 51);
 }
 
+TEST_F(FailoverTest, EmptyNodeStartsFromTheFirstEntryIfNoSnapshotIsIntact) {
+  nodes[3]->needs_fetch = true;
+  commit_entries(100);
+  for (const ReplicaId id : {1, 2}) {
+    nodes[id]->storage.compact_log(ids[50], ByteVector(100));
+    nodes[id]->storage.snapshot[0] = std::byte{1};
+    recycle_entries(id, 1);
+  }
+  EXPECT_TRUE(wait_for_catch_up(3, kSecond));
+}
+
 TEST_F(FailoverTest, CorruptReplicaWaitsForEveryMemberBeforeItFails) {
   commit_entries(1000);
   nodes[3]->published.leader_notice.store({.term = 1, .leader_id = 1, .membership = config.get_founding_membership()});
@@ -193,6 +204,23 @@ TEST_F(FailoverTest, SnapshotDownloadLeavesSourceWithASlowLink) {
   network.set_host_delay(3, 100 * kMillisecond);
   stream.seek_to_index(1);
   EXPECT_TRUE(download_snapshot(stream));
+}
+
+TEST_F(FailoverTest, ConsumersThatLeaveDuringAHungDiskReadReturnTheirSlots) {
+  commit_entries(1000);
+  nodes[2]->storage.read_latency_ns = 1000 * kSecond;
+  for (int count = 0; count < 10; ++count) open_stream({2}).read_entries(100 * kMillisecond);
+  scheduler.sleep_for(200 * kMillisecond);
+  EXPECT_EQ(nodes[2]->server.get_subscriber_count(), 1);
+}
+
+TEST_F(FailoverTest, FullNodeDoesNotDelayACallerThatCanUseASnapshot) {
+  commit_entries(1000);
+  recycle_entries(2, 500);
+  config.max_subscribers = 1;
+  const ConnectionPointer connection = dial_node(3);
+  EntryStream stream = open_stream({2, 3}, {.retention_timeout_ns = 0});
+  EXPECT_THROW(stream.read_entries(kSecond), IndexNotRetained);
 }
 
 TEST_F(FailoverTest, SnapshotDownloadWaitsForAFullNode) {
