@@ -63,6 +63,7 @@ bool Arena::commit_memory() {
 }
 
 void* Arena::do_allocate(std::size_t size_bytes, std::size_t alignment) {
+  const std::scoped_lock lock(allocation_mutex_);
   const std::size_t offset = round_up(used_bytes_, alignment);
   if (offset > address_space_bytes_ || size_bytes > address_space_bytes_ - offset) {
     throw_error("{} needs {} MiB, above the arena's limit of {} MiB; lower its capacity in the configuration",

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <map>
 #include <memory_resource>
+#include <mutex>
 #include <span>
 #include <string>
 #include <type_traits>
@@ -14,7 +15,7 @@ namespace flatlog {
 
 // A bump allocator over reserved address space. Memory is zero-filled, never freed before the arena,
 // and not touched until commit_memory, so that the budget is known before any of it is used.
-// Not thread-safe: allocate at startup.
+// Only allocation is thread-safe: both instances of a state machine may allocate while they load a snapshot.
 class Arena final : public std::pmr::memory_resource {
  public:
   explicit Arena(std::size_t address_space_bytes = 4096 * kGibibyte);
@@ -48,6 +49,7 @@ class Arena final : public std::pmr::memory_resource {
   void do_deallocate(void* /*pointer*/, std::size_t /*size_bytes*/, std::size_t /*alignment*/) override {}
   [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
+  std::mutex allocation_mutex_;
   std::byte* base_;
   std::size_t address_space_bytes_;
   std::size_t used_bytes_ = 0;
