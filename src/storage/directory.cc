@@ -105,11 +105,10 @@ std::uint64_t derive_random_id(const StorageOptions& options, std::uint64_t inpu
 }
 
 EntryId read_restored_id(Disk& log_disk, const DirectoryIdentity& identity) {
-  const std::unique_ptr<File> file = open_existing_file(log_disk, kRestoreFileName);
-  if (file == nullptr) return {};
-  const AlignedBuffer buffer(get_slot_size_bytes(log_disk));
   // A rebuilt directory has a new salt, which invalidates the record.
-  return decode_record<RestoreRecord>(buffer.read_file(*file, 0), identity.salt).value_or(RestoreRecord()).restored_id;
+  return read_record_file<RestoreRecord>(log_disk, kRestoreFileName, identity.salt)
+      .value_or(RestoreRecord())
+      .restored_id;
 }
 
 void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,

@@ -18,10 +18,7 @@ struct HostRecord {
 }  // namespace
 
 std::optional<HostIdentity> read_host_record(Disk& log_disk, std::uint64_t salt) {
-  const std::unique_ptr<File> file = open_existing_file(log_disk, kHostFileName);
-  if (file == nullptr) return std::nullopt;
-  const AlignedBuffer buffer(get_slot_size_bytes(log_disk));
-  const std::optional<HostRecord> record = decode_record<HostRecord>(buffer.read_file(*file, 0), salt);
+  const std::optional<HostRecord> record = read_record_file<HostRecord>(log_disk, kHostFileName, salt);
   return record ? std::optional(record->host) : std::nullopt;
 }
 

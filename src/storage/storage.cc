@@ -134,11 +134,8 @@ class DirectoryStorage final : public Storage {
 
  private:
   [[nodiscard]] ArchiveReport read_archive_report() const {
-    const std::unique_ptr<File> file = open_existing_file(devices_.log_disk, kArchiveFileName);
-    if (file == nullptr) return {};
-    const AlignedBuffer buffer(get_slot_size_bytes(devices_.log_disk));
     const std::uint64_t salt = directory_->metadata.get_identity().salt;
-    return decode_record<ArchiveRecord>(buffer.read_file(*file, 0), salt).value_or(ArchiveRecord()).report;
+    return read_record_file<ArchiveRecord>(devices_.log_disk, kArchiveFileName, salt).value_or(ArchiveRecord()).report;
   }
 
   // Syncs first, because a killed process may have left writes that are readable but not durable.
