@@ -24,6 +24,7 @@ constexpr Nanoseconds kLoadedIdleReadIntervalNs = 500 * kMicrosecond;
 // waits for it.
 constexpr std::uint64_t kMinDatagramRunLength = 16;
 constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
+constexpr Nanoseconds kWarningIntervalNs = 10 * kSecond;
 
 // Under load a batch has a request for every one or two entries, and their headers would take a quarter of it.
 // If `next`, which follows `previous` in memory, continues it, makes `previous` carry both and returns true.
@@ -90,6 +91,7 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
     work_count += maintain_link(link);
     if (link.target.id == 0) continue;
     for (Stream* stream : {&link.dialed, &link.accepted}) {
+      if (stream->is_notice_due && stream->unsent.empty()) send_process_notice(link, *stream);
       const std::size_t send_count = send_frames(link, *stream->queue, select_connected_stream(link, *stream));
       work_count += send_count;
       if (now_ns < stream->active_until_ns || stream->datagrams->has_unsent_copies())
@@ -143,14 +145,22 @@ std::size_t PeerAgent::maintain_link(Link& link) {
     link.target_version = version;
     const PeerTarget target = channel.target.load();
     close_stream(link, link.dialed);
-    if (target.id != link.target.id) close_stream(link, link.accepted);
+    if (target.id != link.target.id) {
+      close_stream(link, link.accepted);
+      link.pending = {};
+    }
     link.target = target;
   }
   std::size_t work_count = 0;
   if (accepted != nullptr && accepted->get_info().remote_id == link.target.id) {
-    attach_connection(link, link.accepted, std::move(accepted));
+    link.pending = {std::move(accepted)};
     link.next_dial_ns = now_ns_;
     ++work_count;
+  }
+  if (link.pending.connection != nullptr) work_count += check_pending_connection(link);
+  if (link.accepted.remote_process_id != 0 && link.dialed.remote_process_id != 0 &&
+      link.accepted.remote_process_id != link.dialed.remote_process_id) {
+    close_stream(link, link.accepted);
   }
   // After a long partition, a new connection works sooner than TCP's next retransmission.
   if (link.dialed.first_unanswered_ns != 0 &&
@@ -176,6 +186,7 @@ std::size_t PeerAgent::finish_dial(Link& link) {
   if (std::exchange(link.dialed_id, 0) != link.target.id) return 1;
   if (result.status == DialStatus::kConnected) {
     attach_connection(link, link.dialed, std::move(result.connection));
+    link.dialed.is_notice_due = true;
     link.dial_interval_ns = 0;
   } else if (result.status != link.last_dial_status) {
     log_message(result.status == DialStatus::kRejected ? LogLevel::kError : LogLevel::kInfo,
@@ -186,6 +197,54 @@ std::size_t PeerAgent::finish_dial(Link& link) {
   if (result.status == DialStatus::kRefused && link.accepted.connection == nullptr)
     report_event(link, InboundRecord::Event::kExit);
   return 1;
+}
+
+// A connection from another process stays pending, rather than being closed, so that it is not redialed at once.
+std::size_t PeerAgent::check_pending_connection(Link& link) {
+  PendingConnection& pending = link.pending;
+  if (link.dialed.remote_process_id != 0) {
+    if (pending.input_size_bytes < pending.input.size()) {
+      const TransferResult result =
+          pending.connection->read_bytes(std::span(pending.input).subspan(pending.input_size_bytes));
+      pending.input_size_bytes += result.size_bytes;
+      if (result.is_closed) pending = {};
+      if (pending.input_size_bytes < pending.input.size()) return 0;
+      // If the peer's host has rebooted, this resets the dialed connection.
+      link.dialed.is_notice_due = true;
+      if (link.dialed.first_unanswered_ns == 0) link.dialed.first_unanswered_ns = now_ns_;
+    }
+    const auto notice = load_struct<ProcessNotice>(pending.input);
+    if (notice.frame.type != ProcessNotice::kType || notice.process_id != link.dialed.remote_process_id) return 0;
+  }
+  attach_connection(link, link.accepted, std::move(pending.connection));
+  copy_bytes(link.accepted.input, pending.input);
+  link.accepted.input_size_bytes = std::exchange(pending.input_size_bytes, 0);
+  receive_frames(link, link.accepted);
+  return 1;
+}
+
+// An earlier version does not answer, so this starts no timeout.
+void PeerAgent::send_process_notice(Link& link, Stream& stream) {
+  stream.is_notice_due = false;
+  store_struct(stream.output, ProcessNotice{.process_id = process_id_});
+  const Bytes frame = stream.output.first(sizeof(ProcessNotice));
+  if (stream.datagrams->try_send_frames(frame, now_ns_)) return;
+  const TransferResult result = stream.connection->write_bytes(frame);
+  stream.unsent = frame.subspan(result.size_bytes);
+  if (result.is_closed) handle_remote_close(link, stream);
+}
+
+void PeerAgent::handle_process_notice(Link& link, Stream& stream, const ProcessNotice& notice) const {
+  stream.remote_process_id = notice.process_id;
+  if (&stream == &link.accepted) {
+    stream.is_notice_due = true;
+  } else if (link.pending.input_size_bytes == sizeof(ProcessNotice) && now_ns_ >= link.next_warning_ns) {
+    link.next_warning_ns = now_ns_ + kWarningIntervalNs;
+    log_message(LogLevel::kError,
+                "replica {} ignores a second process of replica {}, which is not the one at {}:{}; stop it, and delete "
+                "its data",
+                replica_.id, link.target.id, link.target.address.get_host(), link.target.address.port);
+  }
 }
 
 // If the queue is full, the event is lost, and the next refusal reports the exit.
@@ -269,7 +328,9 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
   // The entries were evicted, or replaced after this replica stopped leading.
   if (copy.last_index != outbound.last_index || replica_.ring.get_generation() != outbound.ring_generation) return 0;
   const std::size_t size_bytes = frame.size() + copy.size_bytes;
-  store_struct(output, make_frame_header(PeerMessageType::kAppendRequest, size_bytes));
+  auto header = load_struct<FrameHeader>(frame);
+  header.size_bytes = size_bytes;
+  store_struct(output, header);
   return size_bytes;
 }
 
@@ -295,7 +356,7 @@ std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
   FrameResult next{FrameStatus::kComplete};
   for (; deliver_datagram_frames(link, stream, frame_count); ++frame_count) {
     next = peek_frame(input, sizeof(PeerHeader), kMaxPeerFrameBytes);
-    if (next.status != FrameStatus::kComplete || !deliver_frame(link, next.frame)) break;
+    if (next.status != FrameStatus::kComplete || !deliver_frame(link, stream, next.frame)) break;
     stream.datagrams->record_connection_frame(next.frame);
     stream.datagram_run_length = 0;
     input = input.subspan(next.frame.size());
@@ -308,10 +369,10 @@ std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
   return frame_count;
 }
 
-bool PeerAgent::deliver_datagram_frames(const Link& link, Stream& stream, std::size_t& frame_count) {
+bool PeerAgent::deliver_datagram_frames(Link& link, Stream& stream, std::size_t& frame_count) {
   PeerDatagramPath& path = *stream.datagrams;
   for (Bytes frame; !(frame = path.peek_frame(stream.may_have_datagrams, now_ns_)).empty(); ++frame_count) {
-    if (!deliver_frame(link, frame)) return false;
+    if (!deliver_frame(link, stream, frame)) return false;
     path.pop_frame(frame);
     ++stream.datagram_run_length;
     inbound_.publish_records();
@@ -322,7 +383,11 @@ bool PeerAgent::deliver_datagram_frames(const Link& link, Stream& stream, std::s
   return true;
 }
 
-bool PeerAgent::deliver_frame(const Link& link, Bytes frame) {
+bool PeerAgent::deliver_frame(Link& link, Stream& stream, Bytes frame) {
+  if (load_struct<FrameHeader>(frame).type == ProcessNotice::kType) {
+    handle_process_notice(link, stream, load_struct<ProcessNotice>(frame));
+    return true;
+  }
   return faults_.is_partitioned != 0 || inbound_.push_record(InboundRecord{link.target.id}, frame);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/agent.h"
 #include "base/random.h"
+#include "protocol/process_notice.h"
 #include "replica/channels.h"
 #include "replica/peer_datagram_path.h"
 #include "replica/replica_view.h"
@@ -16,6 +17,8 @@ namespace flatlog {
 
 // Moves frames between the sequencer and some of the peers. It keeps their connections up, copies
 // entries out of the ring, and drops whatever cannot be delivered.
+//
+// Of two processes with one replica id, it hears the one at the member's address, which is the one that it has dialed.
 class PeerAgent final : public Agent {
  public:
   // With `is_spinning`, it reads its sockets directly, which is faster than a Poller, has no wait descriptor,
@@ -52,6 +55,15 @@ class PeerAgent final : public Agent {
     Nanoseconds active_until_ns = 0;
     Nanoseconds next_connection_read_ns = 0;
     std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
+    std::uint64_t remote_process_id = 0;    // 0 until a ProcessNotice arrives.
+    bool is_notice_due = false;
+  };
+
+  // An accepted connection that is not known to come from the dialed process. Only its first bytes are read.
+  struct PendingConnection {
+    ConnectionPointer connection;
+    std::array<std::byte, sizeof(ProcessNotice)> input{};
+    std::size_t input_size_bytes = 0;
   };
 
   struct Link {
@@ -65,10 +77,15 @@ class PeerAgent final : public Agent {
     DialStatus last_dial_status = DialStatus::kIdle;
     Stream dialed;    // Sends requests.
     Stream accepted;  // Sends responses.
+    PendingConnection pending;
+    Nanoseconds next_warning_ns = 0;
   };
 
   std::size_t maintain_link(Link& link);
   std::size_t finish_dial(Link& link);
+  std::size_t check_pending_connection(Link& link);
+  void send_process_notice(Link& link, Stream& stream);
+  void handle_process_notice(Link& link, Stream& stream, const ProcessNotice& notice) const;
   void attach_connection(Link& link, Stream& stream, ConnectionPointer connection);
   void report_event(const Link& link, InboundRecord::Event event);
   void close_stream(Link& link, Stream& stream) const;
@@ -82,8 +99,8 @@ class PeerAgent final : public Agent {
   std::size_t receive_frames(Link& link, Stream& stream);
   std::size_t deliver_frames(Link& link, Stream& stream);
   // Returns false if the inbound queue is full.
-  bool deliver_datagram_frames(const Link& link, Stream& stream, std::size_t& frame_count);
-  bool deliver_frame(const Link& link, Bytes frame);
+  bool deliver_datagram_frames(Link& link, Stream& stream, std::size_t& frame_count);
+  bool deliver_frame(Link& link, Stream& stream, Bytes frame);
 
   ReplicaView replica_;
   RecordQueue inbound_;
@@ -92,6 +109,7 @@ class PeerAgent final : public Agent {
   std::deque<PeerDatagramPath> datagram_paths_;
   std::vector<Link> links_;
   Random random_;
+  std::uint64_t process_id_ = random_() | 1U;
   FaultSettings faults_;
   std::uint64_t faults_version_ = 0;
   Nanoseconds now_ns_ = 0;
