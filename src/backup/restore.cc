@@ -68,6 +68,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   }
   const std::vector<ReplicaId> ids = select_replicas(config, options);
   for (const ReplicaId id : ids) check_directories_are_empty(config.get_node(id));
+  for (const ReplicaId id : ids) check_replica_is_new(config_path, config, id);
   save_restore_intent(config_path);
 
   LocalState local(config, type);

@@ -14,23 +14,38 @@ namespace {
 
 constexpr std::uint32_t kMillion = 1'000'000;
 
+struct BareMajorityArguments {
+  std::uint32_t duration_ms = 60'000;
+  bool are_previous_hosts_erased = false;
+};
+
+void allow_bare_majority(AdminSession& session, const BareMajorityArguments& arguments) {
+  std::vector<ReplicaId> ids;
+  for (const NodeConfig& node : session.get_config().nodes) {
+    if (!node.is_observer) ids.push_back(node.id);
+  }
+  const BareMajorityRequest request{arguments.duration_ms * kMillisecond};
+  ids = session.send_to_nodes(ids, RequestType::kAllowBareMajority, request);
+  if (arguments.are_previous_hosts_erased) {
+    // Versions before 0.3 do not know this request, and need only the first one.
+    ids = session.send_to_nodes(ids, RequestType::kAllowMovedReplicas, request, Reason::kMalformedFrame);
+  }
+  session.print_result(
+      {{"replicas", ids}, {"duration_ms", arguments.duration_ms}},
+      fmt::format("Replicas {} accept a bare majority for {} ms. Repeat this for a replica that starts later.",
+                  fmt::join(ids, ", "), arguments.duration_ms));
+}
+
 void add_bare_majority_subcommand(CLI::App& admin) {
-  auto duration_ms = std::make_shared<std::uint32_t>(60'000);
-  const auto allow_bare_majority = [duration_ms](AdminSession& session) {
-    std::vector<ReplicaId> ids;
-    for (const NodeConfig& node : session.get_config().nodes) {
-      if (!node.is_observer) ids.push_back(node.id);
-    }
-    ids = session.send_to_nodes(ids, RequestType::kAllowBareMajority, BareMajorityRequest{*duration_ms * kMillisecond});
-    session.print_result(
-        {{"replicas", ids}, {"duration_ms", *duration_ms}},
-        fmt::format("Replicas {} accept a bare majority for {} ms.", fmt::join(ids, ", "), *duration_ms));
-  };
-  CLI::App* command = add_admin_subcommand(
-      admin, "allow-bare-majority",
-      "Recover with exactly a majority; this asserts that none of their disks was rolled back", allow_bare_majority);
-  add_decimal_option(*command, "--duration-ms", *duration_ms, "How long the permission lasts", 1)
+  auto arguments = std::make_shared<BareMajorityArguments>();
+  CLI::App* command =
+      add_admin_subcommand(admin, "allow-bare-majority",
+                           "Recover with exactly a majority; this asserts that none of their disks was rolled back",
+                           [arguments](AdminSession& session) { allow_bare_majority(session, *arguments); });
+  add_decimal_option(*command, "--duration-ms", arguments->duration_ms, "How long the permission lasts", 1)
       ->capture_default_str();
+  command->add_flag("--previous-hosts-erased", arguments->are_previous_hosts_erased,
+                    "Also count moved replicas; this asserts that no host that they left has their marker or data");
 }
 
 void adopt_wall_clocks(AdminSession& session, bool is_cancellation) {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "client/endpoint.h"
+#include "client/recovery_advice.h"
 
 namespace flatlog {
 namespace {
@@ -27,7 +27,9 @@ const char* find_remedy(Status status, Reason reason) {
       {Reason::kReplicaIdUsed, "a new member needs an id above every id that the cluster has used"},
       {Reason::kReplicaNotCaughtUp,
        "a replica that the change needs is not running, not verified or behind; see `flatlog status` and retry"},
-      {Reason::kMemberCountOutOfRange, "a cluster has 1 to 8 voters, and at most 9 members"},
+      {Reason::kMemberCountOutOfRange,
+       "a cluster has 1 to 8 voters, and at most 9 members; a fixed membership has 1 or 2 voters and no learner, and "
+       "never changes"},
   };
   if (reason_remedies.contains(reason)) return reason_remedies.at(reason);
   if (status == Status::kNotLeader)
@@ -66,16 +68,7 @@ std::string explain_missing_leader(const NodeStatuses& nodes) {
     return fmt::format("no node answers ({}); check that `flatlog serve` runs with this configuration",
                        nodes.front().error);
   }
-  std::set<WaitReason> reasons;
-  for (const NodeStatus& node : nodes) {
-    if (has_answered(node) && node.status.wait_reason != WaitReason::kNone) reasons.insert(node.status.wait_reason);
-  }
-  // The voters' reasons say what to do.
-  if (reasons.size() > 1) reasons.erase(WaitReason::kAwaitingRepair);
-  if (reasons.empty()) return "the leader does not answer this client, or has not started to serve";
-  std::vector<std::string_view> explanations;
-  std::ranges::transform(reasons, std::back_inserter(explanations), get_explanation);
-  return fmt::to_string(fmt::join(explanations, "; "));
+  return advise_on_recovery(nodes);
 }
 
 std::string explain_refusal(Status status, Reason reason) {

@@ -6,7 +6,6 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
-#include "disk/linux_disk.h"
 #include "provision/format_record.h"
 #include "provision/format_replica.h"
 #include "provision/restore_intent.h"
@@ -23,22 +22,14 @@ struct FormatArguments {
   bool is_json = false;
 };
 
-// A formatted directory claims to have forgotten nothing, so a member that lost its disk must not get one.
 void check_cluster_is_new(const Config& config, ReplicaId id) {
-  constexpr std::string_view kRemedy =
-      "if it lost its disk, run `flatlog serve`, which rebuilds it from its peers; for a new cluster, run `flatlog "
-      "init`";
-  const std::filesystem::path marker_path = get_marker_path(config.marker_directory, config.cluster_id, id);
-  if (std::filesystem::exists(marker_path)) {
-    throw_error("replica {} has already run on this host ({} exists); {}", id, marker_path.string(), kRemedy);
-  }
   // Asking the other nodes needs the client role.
   if (config.tls.is_enabled && !std::filesystem::exists(get_tls_files(config.tls.directory, "client").key_path)) return;
   ClusterConnection connection(config, "client", Channel::kClient);
   for (const NodeStatus& node : connection.get_client().get_statuses(kPeerTimeoutNs)) {
     if (!has_answered(node) || node.status.commit_index == 0) continue;
     throw_error("replica {} belongs to a running cluster (node {} has commit index {}); {}", id, node.id,
-                node.status.commit_index, kRemedy);
+                node.status.commit_index, kUsedReplicaRemedy);
   }
 }
 
@@ -50,7 +41,10 @@ void run_format(const FormatArguments& arguments) {
   }
   check_no_restore_intent(arguments.config_path);
   // format_replica refuses a directory that is already formatted.
-  if (!is_formatted(node)) check_cluster_is_new(config, node.id);
+  if (!is_formatted(node)) {
+    check_replica_is_new(arguments.config_path, config, node.id);
+    check_cluster_is_new(config, node.id);
+  }
 
   const std::size_t log_size_bytes = config.segment_count * config.segment_size_bytes;
   fmt::print(stderr, "Formatting replica {}: {} MiB of log in {}\n", node.id, log_size_bytes / kMebibyte,

@@ -52,6 +52,11 @@ void remove_member(AdminSession& session, ReplicaId id) {
   change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
 }
 
+void fix_membership(AdminSession& session) {
+  const Index index = session.send_to_leader(RequestType::kFixMembership, MemberRequest()).index;
+  session.print_result({{"index", index}}, "The membership is fixed. The cluster recovers from a reboot by itself.");
+}
+
 }  // namespace
 
 void add_member_subcommands(CLI::App& admin) {
@@ -66,6 +71,10 @@ void add_member_subcommands(CLI::App& admin) {
   add_subcommand("add-learner", "Add a configured replica as a non-voting member", add_learner)->required();
   add_subcommand("promote", "Make a verified learner a voter", promote_learner)->required();
   add_subcommand("remove", "Remove a voter or learner", remove_member)->required();
+  add_admin_subcommand(
+      admin, "fix-membership",
+      "Forbid all membership changes for good, so that one or two voters recover from a reboot by themselves",
+      fix_membership);
 }
 
 }  // namespace flatlog

@@ -90,6 +90,12 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
     for (const Member& member : node.status.membership.get_members()) {
       report[member.is_voter != 0 ? "voters" : "learners"].push_back(member.id);
     }
+    report["has_fixed_membership"] = node.status.membership.is_fixed();
+    report["members_without_records"] = Json::array();
+    for (const PeerStatus& peer : node.status.peers) {
+      if (peer.id != 0 && (peer.flags & PeerStatus::kRecordsFlag) == 0)
+        report["members_without_records"].push_back(peer.id);
+    }
     report["tables"] = make_tables_json(type, node.status);
   }
   if (leader_id == 0) report["explanation"] = explain_missing_leader(nodes);
@@ -124,6 +130,10 @@ std::string format_leader(const Json& report) {
   if (report["leader_id"].is_null()) return fmt::format("\nNo leader: {}.\n", report["explanation"].get<std::string>());
   std::string text = fmt::format("\nLeader: {}. Voters: {}. Learners: {}.\n", report["leader_id"].dump(),
                                  report["voters"].dump(), report["learners"].dump());
+  if (report["has_fixed_membership"].get<bool>()) text += "The membership is fixed.\n";
+  if (!report["members_without_records"].empty()) {
+    text += fmt::format("Not known to hold all incarnation records: {}.\n", report["members_without_records"].dump());
+  }
   for (const auto& table : report["tables"].items()) {
     text += fmt::format("{:<27} {:>12} of {}\n", table.key(), table.value()["used"].dump(),
                         table.value()["capacity"].dump());

@@ -33,11 +33,14 @@ enum class RecoveryState : std::uint8_t {
 // Why a replica knows no leader.
 enum class WaitReason : std::uint8_t {
   kNone,
-  kElection,        // An election can succeed with the replicas that answer.
-  kNoMajority,      // Fewer than a majority of undamaged voters answer.
-  kBareMajority,    // Exactly a majority of undamaged voters answer, and not all are verified.
-  kFirstElection,   // A new cluster needs all founding members.
-  kAwaitingRepair,  // This replica is damaged or not a voter, and waits for a leader.
+  kElection,         // An election can succeed with the replicas that answer.
+  kNoMajority,       // Fewer than a majority of undamaged voters answer.
+  kBareMajority,     // Exactly a majority of undamaged voters answer, and not all are verified.
+  kFirstElection,    // A new cluster needs all founding members.
+  kAwaitingRepair,   // This replica is damaged or not a voter, and waits for a leader.
+  kMovedReplica,     // A majority answers only with a voter that has arrived on another host.
+  kReturnedReplica,  // The same, and a voter is on a host that it had left.
+  kLaterLog,         // A replica that cannot be elected has a later log.
 };
 
 const char* get_name(Role role) noexcept;
@@ -71,11 +74,14 @@ struct FaultSettings {
 
 // What a replica last heard from another member.
 struct PeerStatus {
+  static constexpr std::uint8_t kMovedFlag = 1;    // It is undamaged, and not at the location that the log records.
+  static constexpr std::uint8_t kRecordsFlag = 2;  // Leader only: it has an incarnation record, and stores all of them.
+
   ReplicaId id = 0;
   RecoveryState recovery_state = RecoveryState::kUnverified;
   std::uint8_t is_answering = 0;
   std::uint8_t is_catching_up = 0;  // Leader only: the peer fetches committed entries in the background.
-  std::uint8_t reserved = 0;
+  std::uint8_t flags = 0;
   Index match_index = 0;  // Leader only.
 };
 

@@ -30,6 +30,8 @@ enum class RequestType : std::uint16_t {
   kAllowBareMajority = 37,   // Payload: BareMajorityRequest. Send it to each reachable replica.
   kSetFaults = 38,           // Payload: FaultSettings. Affects the replica that receives it.
   kAdoptWallClocks = 39,     // Payload: WallClockRequest. kOk: an entry with the new log time is committed.
+  kFixMembership = 40,       // Payload: MemberRequest, which is ignored. kOk: committed.
+  kAllowMovedReplicas = 41,  // As kAllowBareMajority, and asserts that the replica's previous hosts are erased.
 };
 
 struct RequestHeader {

@@ -12,6 +12,9 @@ namespace flatlog {
 
 inline constexpr std::size_t kMaxMembers = 9;               // Voters and learners; observers are not members.
 inline constexpr std::size_t kMaxVoters = kMaxMembers - 1;  // Leaves a slot for the learner that replaces one.
+inline constexpr std::size_t kMaxFixedVoters = 2;
+// The highest_used_id of a fixed membership. It exceeds every replica id, so no version adds a member to it.
+inline constexpr ReplicaId kFixedMembershipId = UINT32_MAX;
 
 struct Address {
   std::array<char, 126> host{};  // A name or an IP address, padded with zeros.
@@ -58,6 +61,8 @@ struct Membership {
   }
 
   [[nodiscard]] std::size_t get_quorum_size() const { return count_voters() / 2 + 1; }
+  // A fixed membership has at most kMaxFixedVoters voters and no learner, and never changes.
+  [[nodiscard]] bool is_fixed() const { return highest_used_id == kFixedMembershipId; }
 
   // Precondition: member_count < kMaxMembers.
   void add_member(const Member& member);

@@ -48,20 +48,40 @@ const char* get_recovery_state_name(const ReplicaStatus& status) noexcept {
 }
 
 const char* get_name(WaitReason reason) noexcept {
-  return find_name(reason,
-                   std::array{"none", "election", "no_majority", "bare_majority", "first_election", "awaiting_repair"});
+  return find_name(reason, std::array{"none", "election", "no_majority", "bare_majority", "first_election",
+                                      "awaiting_repair", "moved_replica", "returned_replica", "later_log"});
 }
 
 const char* get_explanation(WaitReason reason) noexcept {
-  return find_name(
-      reason,
-      std::array{"", "an election is in progress",
-                 "fewer than a majority of voters are reachable and undamaged; start or reconnect the others",
-                 "only a bare majority is reachable and undamaged, and some of it restarted without its marker; start "
-                 "one more voter, or, if no reachable replica has an old disk, run `flatlog admin allow-bare-majority`",
-                 "the first election needs every founding member; run `flatlog format` and `flatlog serve` for each",
-                 "this replica is damaged or not a voter, and waits for a leader that the other replicas elect; if "
-                 "most are damaged, check that their volumes are mounted"});
+  switch (reason) {
+    case WaitReason::kNone:
+      return "";
+    case WaitReason::kElection:
+      return "an election is in progress, which takes recovery_timeout_ms if most hosts have rebooted";
+    case WaitReason::kNoMajority:
+      return "fewer than a majority of voters are reachable and undamaged; start or reconnect the others";
+    case WaitReason::kBareMajority:
+      return "only a bare majority is reachable and undamaged, and some of it restarted without its marker; start any "
+             "other voter, or, if no reachable replica has an old disk, run `flatlog admin allow-bare-majority`";
+    case WaitReason::kFirstElection:
+      return "the first election needs every founding member, undamaged; run `flatlog serve` for each. Only if the "
+             "cluster has never served, first run `flatlog format` or `restore` for each, or do without one by "
+             "`flatlog admin allow-bare-majority`";
+    case WaitReason::kAwaitingRepair:
+      return "this replica is damaged or not a voter, and waits for a leader that the other replicas elect; if most "
+             "are damaged, check that their volumes are mounted";
+    case WaitReason::kMovedReplica:
+      return "too few reachable voters are known to be on their last host; start any other voter. Or, if none has an "
+             "old disk or runs twice, delete their markers and data on all previous hosts, and run `flatlog admin "
+             "allow-bare-majority --previous-hosts-erased`";
+    case WaitReason::kReturnedReplica:
+      return "a voter seems to be on a host or directory that it had left, with an old disk; stop it there, and run "
+             "`flatlog serve` where it last ran, or start the other voters. See \"Moved replica\" in docs/runbook.md";
+    case WaitReason::kLaterLog:
+      return "the replica with the latest log cannot be elected; repair its disk if that is stalled, and start or "
+             "reconnect the voters that it lists. See \"Later log\" in docs/runbook.md";
+  }
+  return "unknown";
 }
 
 }  // namespace flatlog

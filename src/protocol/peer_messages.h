@@ -32,8 +32,17 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
   return static_cast<PeerMessageType>(static_cast<std::uint16_t>(request_type) + 1);
 }
 
-// Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2.
-inline constexpr std::uint8_t kFeatureLevel = 1;
+// Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2, 2 for 0.3.
+inline constexpr std::uint8_t kFeatureLevel = 2;
+
+// The bits of FrameHeader::reserved, from feature level 2. Each describes the sending process.
+inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
+inline constexpr std::uint16_t kErasedHostsFlag = 2;   // An operator asserts that it cannot run on a previous host.
+inline constexpr std::uint16_t kIsolatedFlag = 4;      // It reaches at most a majority of undamaged voters.
+inline constexpr std::uint16_t kLaterLogFlag = 8;      // In a response: it knows a later log than the recipient's.
+inline constexpr std::uint16_t kFirstStartFlag = 16;   // It started before its first vote, with a FormatMarker.
+inline constexpr std::uint16_t kFoundingLogFlag = 32;  // It has no entry after its formatted or restored state.
+inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less than the recovery timeout.
 
 // A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.
 inline constexpr std::uint8_t kLogHasDeletedFile = 2;
@@ -49,6 +58,8 @@ struct PeerHeader {
   ResultState result_state = ResultState::kConsistent;
   std::uint8_t ring_size_log2 = 0;        // Of the sender's entry ring in bytes. 0 below feature level 1.
   std::uint16_t restore_fingerprint = 0;  // A hash of the state that the sender was restored from. 0 if it was not.
+
+  [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (frame.reserved & flag) != 0; }
 };
 static_assert(sizeof(PeerHeader) == 32);
 

@@ -3,12 +3,38 @@
 #include <random>
 
 #include "disk/linux_disk.h"
+#include "provision/format_record.h"
 #include "replica/replica.h"
+#include "storage/marker.h"
 
 namespace flatlog {
 
+void check_replica_is_new(const std::filesystem::path& config_path, const Config& config, ReplicaId id) {
+  const std::filesystem::path marker_path = get_marker_path(config.marker_directory, config.cluster_id, id);
+  if (std::filesystem::exists(marker_path) &&
+      Marker(*open_marker_page(config.marker_directory, config.cluster_id, id)).load_state()) {
+    throw_error("replica {} has already run on this host ({} exists); {}", id, marker_path.string(),
+                kUsedReplicaRemedy);
+  }
+  const std::filesystem::path record_path = get_format_record_path(config_path, config.cluster_id, id);
+  if (std::filesystem::exists(record_path)) {
+    throw_error(
+        "replica {} was already formatted or restored ({} exists); mount its volume, or, {}. Delete that file only if "
+        "the cluster has never served",
+        id, record_path.string(), kUsedReplicaRemedy);
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (node.is_observer || node.is_founding_member) continue;
+    throw_error(
+        "replica {} belongs to a cluster that has already run, because replica {} has founding_member = false; {}, and "
+        "add that table after formatting",
+        id, node.id, kUsedReplicaRemedy);
+  }
+}
+
 void format_replica(const Config& config, ReplicaId id, const std::optional<InitialSnapshot>& snapshot) {
   const NodeConfig& node = config.get_node(id);
+  const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
   const LinuxDiskOptions options{.backend = config.disk_backend,
                                  .allow_volatile_storage = config.allow_volatile_storage};
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, options);
@@ -17,6 +43,7 @@ void format_replica(const Config& config, ReplicaId id, const std::optional<Init
   std::random_device device;
   format_storage(get_storage_options(config, id, std::uniform_int_distribution<std::uint64_t>()(device)), *log_disk,
                  snapshot_disk ? *snapshot_disk : *log_disk, config.get_founding_membership(), snapshot);
+  FormatMarker(*marker).store_state(1);
 }
 
 }  // namespace flatlog

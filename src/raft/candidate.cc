@@ -31,6 +31,13 @@ bool Ballot::send_due_requests(std::uint64_t is_transfer) {
   return true;
 }
 
+// Without an anchor of its own, this replica cannot tell how much of its pause a response has waited.
+bool Ballot::is_interrupted(Nanoseconds monotonic_ns) const {
+  const Nanoseconds pause_ns = monotonic_ns - start_monotonic_ns_ - (context_.now_ns - start_ns_);
+  const bool has_anchor = context_.log_clock.is_known() && context_.log_clock.get_anchor().term != 0;
+  return !has_anchor && pause_ns > context_.options.election_timeout_ns;
+}
+
 bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
   // A replica that was rolled back can campaign for one term twice. Only the incarnation id tells the ballots apart.
   if (PeerMessageType{response.header.frame.type} != get_response_type(request_type_) ||
@@ -39,10 +46,7 @@ bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
   }
   const Nanoseconds monotonic_ns = context_.host.get_monotonic_ns();
   const Nanoseconds max_delay_ns = monotonic_ns - start_monotonic_ns_;
-  // Without an anchor of its own, this replica cannot tell how much of its pause the response has waited.
-  const Nanoseconds pause_ns = max_delay_ns - (context_.now_ns - start_ns_);
-  const bool has_anchor = context_.log_clock.is_known() && context_.log_clock.get_anchor().term != 0;
-  if (!has_anchor && pause_ns > context_.options.election_timeout_ns) return false;
+  if (is_interrupted(monotonic_ns)) return false;
   Vote& vote = votes_[context_.peers.get_slot_index(peer)];
   vote.is_refused = response.is_granted == 0 && !vote.is_granted;
   if (response.is_granted == 0) return true;
@@ -99,6 +103,7 @@ bool Candidate::has_won() const {
 }
 
 bool Candidate::is_awaiting_recovery_set() const {
+  if (ballot_.is_interrupted(context_.monotonic_ns)) return false;
   const PeerTable& peers = context_.peers;
   const auto has_granted = [&](const Peer& peer) { return ballot_.get_vote(peer).is_granted; };
   return peers.count_voters(has_granted) >= peers.get_quorum_size() && !recovery_.has_set_changed() &&

@@ -31,6 +31,8 @@ class Ballot {
   bool record_response(const Peer& peer, const VoteResponse& response);
   [[nodiscard]] const Vote& get_vote(const Peer& peer) const { return votes_[context_.peers.get_slot_index(peer)]; }
   [[nodiscard]] bool has_verified_majority() const;
+  // Returns whether a pause of this replica makes the ballot ignore all further responses.
+  [[nodiscard]] bool is_interrupted(Nanoseconds monotonic_ns) const;
 
  private:
   RaftContext& context_;

@@ -1,6 +1,4 @@
 // The transitions from follower to leader, and the rules for granting votes.
-#include <tuple>
-
 #include "base/logging.h"
 #include "raft/raft.h"
 
@@ -26,8 +24,8 @@ void Raft::stop_campaigning() {
   context_.is_stopping = true;
 }
 
-void Raft::allow_bare_majority(Nanoseconds duration_ns) {
-  recovery_.allow_bare_majority(duration_ns);
+void Raft::allow_bare_majority(Nanoseconds duration_ns, Permission permission) {
+  recovery_.allow_bare_majority(duration_ns, permission);
   if (is_leader()) get_leader().request_commit_check();
 }
 
@@ -39,7 +37,7 @@ bool Raft::can_campaign() const {
   // Such a learner, or a diverged replica, hands over leadership once its entries are committed.
   if (local.is_member && outdated_candidate_term_ == context_.state.term) return true;
   // A replica whose removal is not committed may have the only log that can win too (dissertation, section 4.2.2).
-  const bool is_voter = log.get_membership().has_voter(local.id) || log.get_committed_membership().has_voter(local.id);
+  const bool is_voter = log.may_be_voter(local.id);
   return is_voter && (!local.has_diverged() || outdated_candidate_term_ == context_.state.term);
 }
 
@@ -102,14 +100,20 @@ bool Raft::has_live_leader() const {
 
 // Every committed entry is on a majority, so a log that is at least as late as those of a majority holds them all
 // (Raft paper, section 5.4.1).
-bool Raft::is_log_current(const EntryId& last_id) const {
+bool Raft::is_log_current(const VoteRequest& request) const {
   const EntryId& own_id = context_.log.get_last_id();
-  return std::tie(last_id.term, last_id.index) >= std::tie(own_id.term, own_id.index);
+  // A restored state may have any term, and need not belong to this log's history.
+  if (request.header.has_flag(kFoundingLogFlag)) return request.last_id == own_id;
+  return !is_later_log(own_id, request.last_id);
 }
 
 InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& request) {
   if (request.proposed_term > kMaxTerm) return InputStatus::kRejected;
   const PeerMessageType type{request.header.frame.type};
+  // Old disks may have forgotten the sender's term.
+  if (type == PeerMessageType::kPreVoteRequest && !context_.has_never_voted() && !observe_term(request.header.term)) {
+    return InputStatus::kRetry;
+  }
   bool is_granted = false;
   // The leader itself started a transfer.
   if (!has_live_leader() || request.is_transfer != 0) {
@@ -117,19 +121,21 @@ InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& reque
   }
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
   const std::uint64_t grant = timer_.has_leader_exited() ? kGrantedAfterExit : 1;
-  const VoteResponse response{.header = context_.make_header(get_response_type(type), sizeof(VoteResponse)),
-                              .proposed_term = request.proposed_term,
-                              .candidate_incarnation_id = request.header.incarnation_id,
-                              .wall_time_ns = context_.host.get_wall_ns(),
-                              .is_granted = is_granted ? grant : 0,
-                              .clock_anchor = context_.log_clock.export_anchor(context_.monotonic_ns)};
+  VoteResponse response{.header = context_.make_header(get_response_type(type), sizeof(VoteResponse)),
+                        .proposed_term = request.proposed_term,
+                        .candidate_incarnation_id = request.header.incarnation_id,
+                        .wall_time_ns = context_.host.get_wall_ns(),
+                        .is_granted = is_granted ? grant : 0,
+                        .clock_anchor = context_.log_clock.export_anchor(context_.monotonic_ns)};
+  if (!is_log_current(request) || context_.has_heard_later_log(request.last_id))
+    response.header.frame.reserved |= kLaterLogFlag;
   context_.host.send_frame(peer, view_bytes(response));
   return InputStatus::kDone;
 }
 
 bool Raft::grant_pre_vote(const Peer& peer, const VoteRequest& request) {
   const Term term = context_.state.term;
-  if (!is_log_current(request.last_id)) {
+  if (!is_log_current(request)) {
     const bool is_first_in_term = outdated_candidate_term_ != term && deferred_term_ != term;
     if (is_first_in_term && std::holds_alternative<Follower>(role_)) timer_.advance_deadline(peer.id);
     outdated_candidate_term_ = term;
@@ -156,8 +162,7 @@ bool Raft::grant_vote(const VoteRequest& request) {
   observe_term(request.proposed_term);
   VoteState& state = context_.state;
   // A damaged replica is known to have forgotten entries or votes.
-  if (request.proposed_term != state.term || !is_log_current(request.last_id) ||
-      context_.peers.get_local().is_damaged()) {
+  if (request.proposed_term != state.term || !is_log_current(request) || context_.peers.get_local().is_damaged()) {
     return false;
   }
   const std::uint64_t candidate_id = request.header.incarnation_id;

@@ -112,13 +112,14 @@ void Follower::send_response(const Peer& leader, AppendStatus status) {
   CHECK_LE(received_index, context_.log.get_last_index());
   // The leader counts the match index towards a commit, so it covers only what survives a power loss.
   const Index match_index = std::min(received_index, context_.disk.durable_index);
-  const AppendResponse response{
-      .header = context_.make_header(PeerMessageType::kAppendResponse, sizeof(AppendResponse)),
-      .stream_id = stream_id_,
-      .read_round = read_round_,
-      .received_index = received_index,
-      .match_index = match_index,
-      .status = status};
+  AppendResponse response{.header = context_.make_header(PeerMessageType::kAppendResponse, sizeof(AppendResponse)),
+                          .stream_id = stream_id_,
+                          .read_round = read_round_,
+                          .received_index = received_index,
+                          .match_index = match_index,
+                          .status = status};
+  if (context_.has_heard_later_log({.index = UINT64_MAX, .term = context_.state.term}))
+    response.header.frame.reserved |= kLaterLogFlag;
   context_.host.send_frame(leader, view_bytes(response));
   acknowledged_index_ = match_index;
   is_response_due_ = false;

@@ -144,12 +144,11 @@ bool Leader::has_responding_quorum() const {
   const auto has_verified_response = [&](const Peer& peer) {
     return replicator_.get_progress(peer).verified_response_ns >= oldest_ns;
   };
-  const auto can_complete_round = [&](const Peer& peer) {
-    return replicator_.get_progress(peer).last_response_ns >= oldest_ns && !peer.is_damaged() &&
-           context_.is_answering(peer);
+  const auto has_response = [&](const Peer& peer) {
+    return replicator_.get_progress(peer).last_response_ns >= oldest_ns;
   };
   return peers.count_voters(has_verified_response) >= peers.get_quorum_size() ||
-         peers.count_voters(can_complete_round) >= recovery_.get_min_set_size();
+         recovery_.can_complete_round(has_response);
 }
 
 void Leader::update_space_limits() {

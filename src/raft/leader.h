@@ -54,6 +54,7 @@ class Leader {
   Reason add_learner(ReplicaId id, const Address& address);
   Reason promote_learner(ReplicaId id);
   Reason remove_member(ReplicaId id);
+  Reason fix_membership();
 
   // ---- Parts ----
 

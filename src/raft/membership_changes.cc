@@ -22,6 +22,7 @@ Reason Leader::add_learner(ReplicaId id, const Address& address) {
   const Member learner{id, 0, address};
   const Member* existing = membership.find_member(id);
   if (existing != nullptr && *existing == learner) return Reason::kNone;
+  if (membership.is_fixed() || id == kFixedMembershipId) return Reason::kMemberCountOutOfRange;
   // A removed replica that still runs must not pass for the new one.
   if (id <= membership.highest_used_id) return Reason::kReplicaIdUsed;
   if (membership.member_count == kMaxMembers) return Reason::kMemberCountOutOfRange;
@@ -48,11 +49,23 @@ Reason Leader::remove_member(ReplicaId id) {
     return id != 0 && id <= membership.highest_used_id ? Reason::kNone : Reason::kUnknownReplica;
   }
   membership.remove_member(id);
-  if (membership.count_voters() == 0) return Reason::kMemberCountOutOfRange;
+  if (membership.count_voters() == 0 || membership.is_fixed()) return Reason::kMemberCountOutOfRange;
   // Removing a working voter while others are down would stop the cluster.
   const std::size_t working_count = context_.peers.count_voters(
       [&](const Peer& peer) { return peer.id != id && (context_.is_local(peer) || replicator_.is_keeping_up(peer)); });
   if (working_count < membership.get_quorum_size()) return Reason::kReplicaNotCaughtUp;
+  return append_membership(membership);
+}
+
+// An old disk of one or two voters may lack the cluster's growth, unless it shows that the cluster cannot grow.
+Reason Leader::fix_membership() {
+  Membership membership = context_.log.get_membership();
+  if (membership.is_fixed()) return Reason::kNone;
+  if (membership.member_count > std::min(membership.count_voters(), kMaxFixedVoters))
+    return Reason::kMemberCountOutOfRange;
+  // Every later election needs this voter, so the entry is never replaced.
+  if (!membership.has_voter(context_.options.id)) return Reason::kChangeInProgress;
+  membership.highest_used_id = kFixedMembershipId;
   return append_membership(membership);
 }
 

@@ -28,6 +28,12 @@ struct Peer {
   PeerHeader header;
   Nanoseconds last_message_ns = 0;
   Nanoseconds first_unanswered_ns = 0;  // The first request since its last message with a working disk, or 0.
+  Nanoseconds first_response_ns = 0;    // Of its current incarnation, since this replica last followed; or 0.
+  bool knows_later_log = false;         // kLaterLogFlag of its latest response.
+
+  // From its latest pre-vote or vote request.
+  EntryId announced_last_id;
+  Nanoseconds announcement_ns = 0;
 
   [[nodiscard]] bool is_superseded() const {
     return logged_incarnation_id != 0 && logged_incarnation_id != header.incarnation_id;

@@ -31,6 +31,11 @@ std::size_t get_fixed_size(PeerMessageType type) {
   return kMaxPeerFrameBytes + 1;
 }
 
+bool is_vote_request(const PeerHeader& header) {
+  const PeerMessageType type{header.frame.type};
+  return type == PeerMessageType::kPreVoteRequest || type == PeerMessageType::kVoteRequest;
+}
+
 std::uint16_t compute_restore_fingerprint(const EntryId& restored_id) {
   if (restored_id.index == 0) return 0;
   return static_cast<std::uint16_t>(1 + (compute_checksum(view_bytes(restored_id)) % UINT16_MAX));
@@ -45,10 +50,14 @@ void Raft::start(const VoteState& state, const EntryId& restored_id) {
   context_.restored_id = restored_id;
   context_.restore_fingerprint = compute_restore_fingerprint(restored_id);
   context_.now_ns = 2 * std::max(context_.options.election_timeout_ns, context_.options.recovery_timeout_ns);
-  recovery_.record_start();
+  context_.start_ns = context_.now_ns;
   handle_state_saved(state);
   synchronize_with_log();
   timer_.reset_deadline();
+}
+
+void Raft::record_format_marker() {
+  if (context_.has_never_voted()) recovery_.record_first_start();
 }
 
 void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
@@ -58,6 +67,7 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   context_.monotonic_ns += elapsed_ns;
   if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();
   context_.disk = disk;
+  recovery_.update_due_flags();
 }
 
 void Raft::end_cycle() {
@@ -109,7 +119,8 @@ void Raft::retire_superseded_incarnation() {
   log_message(LogLevel::kWarning, "replica {} has run on another host or directory since it was verified, and rejoins",
               context_.options.id);
   state.recovery_state = RecoveryState::kUnverified;
-  state.incarnation_id = context_.random() | 1;
+  state.incarnation_id = make_incarnation_id(context_.random(), state.incarnation_id);
+  recovery_.revoke_permissions();
 }
 
 InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
@@ -121,12 +132,15 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
       header.recovery_state > RecoveryState::kDamaged || header.term > kMaxTerm) {
     return InputStatus::kRejected;
   }
-  if (header.restore_fingerprint != context_.restore_fingerprint && header.restore_fingerprint != 0 &&
-      context_.restore_fingerprint != 0) {
+  if (is_from_other_restore(header, frame)) {
     report_restore_mismatch(sender_id, header);
     return InputStatus::kRejected;
   }
   synchronize_with_log();
+  // Also while a leader is heard, because that one may be recovering from old disks.
+  if (is_vote_request(header) && is_sender_authorized(context_, sender_id, frame, 0)) {
+    record_announcement(context_.peers.get_or_add_peer(sender_id), load_struct<VoteRequest>(frame));
+  }
   if (!is_sender_authorized(context_, sender_id, frame, has_live_leader() ? get_leader_id() : 0)) {
     return InputStatus::kRejected;
   }
@@ -134,6 +148,14 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
   Peer& peer = context_.peers.get_or_add_peer(sender_id);
   record_message(peer, header);
+  if (has_missed_first_election(header, frame)) {
+    log_message(LogLevel::kWarning,
+                "replica {} is damaged: it has never voted, but the cluster has already had a leader",
+                context_.options.id);
+    context_.state.recovery_state = RecoveryState::kDamaged;
+    become_follower(0);
+    return InputStatus::kRetry;
+  }
   if (!context_.disk.is_read_only) return dispatch_frame(peer, header, frame);
   refuse_request(context_, peer, frame);
   if (is_repair_permit(context_, frame)) {
@@ -142,6 +164,14 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
     timer_.reset_deadline();
   }
   return InputStatus::kDone;
+}
+
+// The fingerprint has only 16 bits, but a first election needs every founder, and its requests carry the exact id.
+bool Raft::is_from_other_restore(const PeerHeader& header, Bytes frame) const {
+  if (header.restore_fingerprint == 0 || context_.restore_fingerprint == 0) return false;
+  if (header.restore_fingerprint != context_.restore_fingerprint) return true;
+  return is_vote_request(header) && header.has_flag(kFoundingLogFlag) &&
+         load_struct<VoteRequest>(frame).last_id != context_.restored_id;
 }
 
 // Two restored states share no history, so Raft would take one for a lagging log and overwrite it. A replica that has
@@ -158,12 +188,35 @@ void Raft::report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header
               context_.options.id, sender_id);
 }
 
+// The first leader needed this member's vote, so a directory that lacks it has replaced the one that the member ran on.
+bool Raft::has_missed_first_election(const PeerHeader& header, Bytes frame) const {
+  if (!context_.has_never_voted()) return false;
+  if (PeerMessageType{header.frame.type} == PeerMessageType::kAppendRequest) return true;
+  if (!is_vote_request(header)) return false;
+  const EntryId last_id = load_struct<VoteRequest>(frame).last_id;
+  return last_id.index != 0 && last_id != context_.restored_id;
+}
+
+// An isolated voter counts as unreachable. A later log outside the voters shows that their list is outdated.
+void Raft::record_announcement(Peer& peer, const VoteRequest& request) {
+  const bool is_ignored = request.header.has_flag(kFoundingLogFlag) ||
+                          (request.header.has_flag(kIsolatedFlag) && context_.log.get_membership().has_voter(peer.id));
+  peer.announced_last_id = is_ignored ? EntryId() : request.last_id;
+  peer.announcement_ns = context_.last_announcement_ns = context_.now_ns;
+}
+
 void Raft::record_message(Peer& peer, const PeerHeader& header) {
   const bool is_new_incarnation = header.incarnation_id != peer.header.incarnation_id;
+  if (is_new_incarnation || !context_.is_answering(peer)) peer.first_response_ns = 0;
   peer.header = header;
   peer.last_message_ns = context_.now_ns;
   // A peer that can send but not receive sends only requests, and must leave the recovery set too.
-  if (header.is_disk_stalled == 0 && is_response(header.frame.type)) peer.first_unanswered_ns = 0;
+  if (is_response(header.frame.type) && PeerMessageType{header.frame.type} != PeerMessageType::kSettingsReport) {
+    peer.knows_later_log = header.has_flag(kLaterLogFlag);
+    // A voter with a stalled disk may hold the only copy of its later entries.
+    if (header.is_disk_stalled == 0 || peer.knows_later_log) peer.first_unanswered_ns = 0;
+    if (peer.first_response_ns == 0) peer.first_response_ns = context_.now_ns;
+  }
   if (!is_leader()) return;
   if (is_new_incarnation) get_leader().forget_incarnation(peer);
   get_leader().handle_message(peer);
@@ -172,10 +225,8 @@ void Raft::record_message(Peer& peer, const PeerHeader& header) {
 InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Bytes frame) {
   const PeerMessageType type{header.frame.type};
   // These may be refused without adopting their term.
-  if (type == PeerMessageType::kPreVoteRequest || type == PeerMessageType::kVoteRequest) {
-    return handle_vote_request(peer, load_struct<VoteRequest>(frame));
-  }
-  if (!observe_term(header.term)) return InputStatus::kRetry;
+  if (is_vote_request(header)) return handle_vote_request(peer, load_struct<VoteRequest>(frame));
+  if (!context_.has_never_voted() && !observe_term(header.term)) return InputStatus::kRetry;
   // A message of an earlier term describes another leader's log, and only a pre-vote may be granted from there.
   const bool is_current = header.term == context_.state.term;
   Leader* leader = is_current ? std::get_if<Leader>(&role_) : nullptr;
@@ -233,7 +284,7 @@ Follower& Raft::follow_leader(ReplicaId leader_id) {
     log_message(LogLevel::kInfo, "replica {} follows replica {} in term {}", context_.options.id, leader_id,
                 context_.state.term);
     // Requests from before this leader say nothing about the replicas in the next election.
-    for (Peer* peer : context_.peers.get_others()) peer->first_unanswered_ns = 0;
+    for (Peer* peer : context_.peers.get_others()) peer->first_unanswered_ns = peer->first_response_ns = 0;
     recovery_.forget_rounds();
     deferred_term_ = 0;
     become_follower(leader_id);
@@ -289,6 +340,13 @@ ReplicaId Raft::get_leader_id() const {
   return is_leader() ? context_.options.id : 0;
 }
 
+std::uint8_t Raft::get_status_flags(const Peer& peer, Index match_index) const {
+  if (!peer.is_damaged() && recovery_.has_moved(peer)) return PeerStatus::kMovedFlag;
+  const ReplicatedLog& log = context_.log;
+  const bool holds_records = std::min(match_index, log.get_commit_index()) >= log.get_last_record_index();
+  return holds_records && log.find_incarnation_id(peer.id) != 0 ? PeerStatus::kRecordsFlag : 0;
+}
+
 void Raft::fill_status(ReplicaStatus& status) const {
   const RaftOptions& options = context_.options;
   const Membership& membership = context_.log.get_membership();
@@ -316,6 +374,7 @@ void Raft::fill_status(ReplicaStatus& status) const {
                            .is_answering = context_.is_local(*peer) ||
                                            context_.now_ns - peer->last_message_ns < options.election_timeout_ns,
                            .is_catching_up = progress.is_fetching,
+                           .flags = get_status_flags(*peer, progress.match_index),
                            .match_index = progress.match_index};
   }
 }

@@ -28,6 +28,8 @@ class Raft {
   // Precondition: the log holds the recovered entries, and `state` is durable. `restored_id` is the last entry of
   // the state that this replica was restored from, or zeros.
   void start(const VoteState& state, const EntryId& restored_id = {});
+  // Call after start if this replica's host formatted or restored it, and has not rebooted since.
+  void record_format_marker();
   void begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk);
   // Runs timers, advances the commit index and sends what is due.
   void end_cycle();
@@ -83,7 +85,7 @@ class Raft {
   void handle_peer_exit(ReplicaId id);
   // A leader also stops serving, and starts a transfer in this cycle.
   void stop_campaigning();
-  void allow_bare_majority(Nanoseconds duration_ns);
+  void allow_bare_majority(Nanoseconds duration_ns, Permission permission = Permission::kCurrentDisk);
 
   // ---- Leading. Leader and its parts document these. ----
 
@@ -104,6 +106,7 @@ class Raft {
   Reason add_learner(ReplicaId id, const Address& address) { return get_leader().add_learner(id, address); }
   Reason promote_learner(ReplicaId id) { return get_leader().promote_learner(id); }
   Reason remove_member(ReplicaId id) { return get_leader().remove_member(id); }
+  Reason fix_membership() { return get_leader().fix_membership(); }
   [[nodiscard]] const MemberReport& get_report(const Peer& peer) const {
     return get_leader().get_reports().get_report(peer).member;
   }
@@ -128,7 +131,10 @@ class Raft {
   // raft.cc
   void synchronize_with_log();
   void retire_superseded_incarnation();
+  [[nodiscard]] bool is_from_other_restore(const PeerHeader& header, Bytes frame) const;
   void report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header);
+  [[nodiscard]] bool has_missed_first_election(const PeerHeader& header, Bytes frame) const;
+  void record_announcement(Peer& peer, const VoteRequest& request);
   void record_message(Peer& peer, const PeerHeader& header);
   InputStatus dispatch_frame(const Peer& peer, const PeerHeader& header, Bytes frame);
   InputStatus handle_append_request(const Peer& peer, const AppendRequest& request, Bytes entries);
@@ -138,6 +144,7 @@ class Raft {
   Follower& follow_leader(ReplicaId leader_id);
   void become_follower(ReplicaId leader_id);
   InputStatus prepare_catch_up(Term source_term);
+  [[nodiscard]] std::uint8_t get_status_flags(const Peer& peer, Index match_index) const;
 
   // election.cc
   void run_election();
@@ -149,7 +156,7 @@ class Raft {
   InputStatus handle_vote_request(const Peer& peer, const VoteRequest& request);
   bool grant_pre_vote(const Peer& peer, const VoteRequest& request);
   bool grant_vote(const VoteRequest& request);
-  [[nodiscard]] bool is_log_current(const EntryId& last_id) const;
+  [[nodiscard]] bool is_log_current(const VoteRequest& request) const;
   void handle_vote_response(const Peer& peer, const VoteResponse& response);
 
   RaftContext context_;

@@ -6,6 +6,7 @@ namespace flatlog {
 
 bool RaftContext::is_vote_unsaved() const {
   if (state.incarnation_id != saved_state.incarnation_id) return true;
+  if (state.recovery_state == RecoveryState::kDamaged && !peers.get_local().is_damaged()) return true;
   return state.term != saved_state.term || state.voted_for != saved_state.voted_for;
 }
 
@@ -15,7 +16,10 @@ bool RaftContext::has_cluster_feature_level(std::uint8_t feature_level) const {
 }
 
 PeerHeader RaftContext::make_header(PeerMessageType type, std::size_t size_bytes) const {
-  return {.frame = make_frame_header(type, size_bytes),
+  FrameHeader frame = make_frame_header(type, size_bytes);
+  frame.reserved = header_flags;
+  if (has_founding_log()) frame.reserved |= kFoundingLogFlag;
+  return {.frame = frame,
           .term = state.term,
           .incarnation_id = state.incarnation_id,
           .recovery_state = saved_state.recovery_state,
@@ -30,6 +34,13 @@ PeerHeader RaftContext::make_header(PeerMessageType type, std::size_t size_bytes
 bool RaftContext::is_answering(const Peer& peer) const {
   return is_local(peer) || peer.first_unanswered_ns == 0 ||
          now_ns - peer.first_unanswered_ns < options.recovery_timeout_ns;
+}
+
+bool RaftContext::has_heard_later_log(const EntryId& last_id) const {
+  const Nanoseconds oldest_ns = now_ns - options.recovery_timeout_ns;
+  return last_announcement_ns > oldest_ns && std::ranges::any_of(peers.get_remote_slots(), [&](const Peer& peer) {
+           return peer.announcement_ns > oldest_ns && is_later_log(peer.announced_last_id, last_id);
+         });
 }
 
 // The round's no-op was created after this incarnation started, and a quorum that has forgotten nothing committed it.

@@ -28,6 +28,14 @@ struct RaftContext {
     if (peer.first_unanswered_ns == 0) peer.first_unanswered_ns = now_ns;
   }
   [[nodiscard]] bool is_answering(const Peer& peer) const;
+  // Returns whether any replica has campaigned with a later log than `last_id` within the recovery timeout.
+  [[nodiscard]] bool has_heard_later_log(const EntryId& last_id) const;
+
+  [[nodiscard]] bool has_founding_log() const { return log.get_last_index() <= restored_id.index; }
+  // Such a founding member adopts a term only by voting, so its term shows this across restarts.
+  [[nodiscard]] bool has_never_voted() const {
+    return state.term == restored_id.term && has_founding_log() && state.recovery_state != RecoveryState::kDamaged;
+  }
 
   // Becomes verified if the committed round at `rejoin_index` recorded this incarnation, and `match_index` covers it.
   void verify_incarnation(Index rejoin_index, std::uint64_t recorded_incarnation_id, Index match_index);
@@ -48,13 +56,16 @@ struct RaftContext {
   VoteState saved_state;  // Equal to `state`, or an earlier value of it.
   DiskState disk;         // durable_index is at most the log's last index.
   Nanoseconds monotonic_ns = 0;
-  Nanoseconds now_ns = 0;  // monotonic_ns without this replica's own pauses. 0 is earlier than every timeout.
+  Nanoseconds now_ns = 0;    // monotonic_ns without this replica's own pauses. 0 is earlier than every timeout.
+  Nanoseconds start_ns = 0;  // now_ns at Raft::start.
   LogClock log_clock;
   ResultState result_state = ResultState::kConsistent;
   ResultProbe result_probe;
   Nanoseconds next_automatic_transfer_ns = 0;
   EntryId restored_id;  // Zeros unless a restore created this replica's directory.
   std::uint16_t restore_fingerprint = 0;
+  std::uint16_t header_flags = 0;        // Set by RecoveryQuorum.
+  Nanoseconds last_announcement_ns = 0;  // The latest Peer::announcement_ns.
   bool is_stopping = false;
   bool is_fetch_needed = false;  // From the last leader, so that a fetch continues through an election.
   bool is_installing = false;    // The log is frozen, and the role is follower.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 
 #include "protocol/peer_messages.h"
 #include "raft/peer_table.h"
@@ -11,10 +12,14 @@ namespace flatlog {
 // Elections never reach a higher term, so input with one is corrupt. Adopting it would let the term overflow.
 inline constexpr Term kMaxTerm = Term{1} << 62;
 
+// Compares two logs by their last entries (Raft paper, section 5.4.1).
+inline bool is_later_log(const EntryId& last_id, const EntryId& other_id) {
+  return std::tie(last_id.term, last_id.index) > std::tie(other_id.term, other_id.index);
+}
+
 struct RaftOptions {
   ReplicaId id = 0;
   bool is_observer = false;
-  ReplicaId highest_configured_id = 0;  // Of the replicas in cluster.toml, which need not be members yet.
   Nanoseconds heartbeat_interval_ns = 0;
   Nanoseconds election_timeout_ns = 0;
   Nanoseconds recovery_timeout_ns = 0;

@@ -3,11 +3,45 @@
 #include "base/logging.h"
 
 namespace flatlog {
+namespace {
 
-void RecoveryQuorum::allow_bare_majority(Nanoseconds duration_ns) {
-  bare_majority_deadline_ns_ = context_.now_ns + duration_ns;
+constexpr std::uint16_t kPermissionFlags = kCurrentDiskFlag | kErasedHostsFlag;
+
+// Below this level, a replica sends no flags and has no location id.
+constexpr std::uint8_t kMinFlagFeatureLevel = 2;
+
+}  // namespace
+
+void RecoveryQuorum::allow_bare_majority(Nanoseconds duration_ns, Permission permission) {
+  permission_ = permission;
+  permission_deadline_ns_ = context_.monotonic_ns + duration_ns;
+  update_flags();
   log_message(LogLevel::kWarning, "replica {} accepts a bare majority for {} s", context_.options.id,
               duration_ns / kSecond);
+}
+
+void RecoveryQuorum::revoke_permissions() {
+  permission_deadline_ns_ = 0;
+  is_first_start_ = false;
+  update_flags();
+}
+
+void RecoveryQuorum::update_flags() {
+  next_flag_update_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+  std::uint16_t flags = is_first_start_ ? kFirstStartFlag : 0;
+  if (context_.monotonic_ns < permission_deadline_ns_) flags |= static_cast<std::uint16_t>(permission_);
+  const std::size_t eligible_count = context_.peers.count_voters([&](const Peer& peer) { return is_eligible(peer); });
+  if (eligible_count <= context_.peers.get_quorum_size()) flags |= kIsolatedFlag;
+  if (context_.now_ns - context_.start_ns < context_.options.recovery_timeout_ns) flags |= kRecentStartFlag;
+  context_.header_flags = flags;
+}
+
+std::uint16_t RecoveryQuorum::get_flags(const Peer& peer, std::uint16_t assumed_flags) const {
+  const std::uint16_t own_flags = context_.header_flags | assumed_flags;
+  if (context_.is_local(peer)) return own_flags;
+  if (peer.header.feature_level >= kMinFlagFeatureLevel) return peer.header.frame.reserved | assumed_flags;
+  // An earlier version reports neither its permission nor a move, so only the assertion of both covers it.
+  return (own_flags & kErasedHostsFlag) != 0 ? kPermissionFlags : 0;
 }
 
 void RecoveryQuorum::start_round() {
@@ -44,53 +78,94 @@ bool RecoveryQuorum::is_overdue(const Peer& peer) const {
 }
 
 // Each further member tolerates one more old disk, so a slow voter is waited for. After the recovery timeout it counts
-// as unreachable, even if it answers while it catches up, provided that the others are enough.
+// as unreachable, even if it answers while it catches up, provided that the others are enough. So does an isolated
+// voter, which could refuse every candidate without ever winning itself.
 bool RecoveryQuorum::belongs_in_set(const Peer& peer) const {
   if (!is_eligible(peer)) return false;
-  const auto is_timely = [&](const Peer& voter) { return is_eligible(voter) && !is_overdue(voter); };
-  return !is_overdue(peer) || context_.peers.count_voters(is_timely) < get_min_set_size();
+  const auto is_required = [&](const Peer& voter) {
+    const bool is_isolated = !context_.is_local(voter) && (get_flags(voter) & kIsolatedFlag) != 0;
+    return is_eligible(voter) && !is_overdue(voter) && !is_isolated;
+  };
+  return is_required(peer) || !is_sufficient(select_voters(is_required));
 }
 
-// Such a voter's disk is known to be old, whatever an operator asserts.
-bool RecoveryQuorum::has_returned_voter() const {
-  return context_.peers.count_voters([&](const Peer& peer) {
-    return peer.is_superseded() && peer.header.recovery_state == RecoveryState::kVerified &&
-           context_.is_answering(peer);
-  }) > 0;
+bool RecoveryQuorum::has_moved(const Peer& peer) const {
+  if (peer.is_verified() || peer.header.feature_level < kMinFlagFeatureLevel) return false;
+  return context_.log.has_other_location(peer.id, peer.header.incarnation_id);
 }
 
-// With one or two voters, a majority is all of them, and no larger set exists. That is safe only if no other replica
-// can have become a voter in entries that these disks lack. Two voters both store the addition of a learner, so one
-// intact disk lists it. A single voter's old disk lists nothing, and only cluster.toml shows that the cluster has
-// grown.
-bool RecoveryQuorum::is_bare_majority_allowed() const {
-  if (context_.now_ns < bare_majority_deadline_ns_ && !has_returned_voter()) return true;
-  const Membership& membership = context_.log.get_membership();
-  const std::size_t voter_count = context_.peers.get_voters().size();
-  if (voter_count > 2 || membership.member_count > voter_count) return false;
-  return voter_count == 2 || is_first_start_ || context_.options.highest_configured_id <= membership.highest_used_id;
+// Its directory has run on this host before, and the latest record names another location. So its disk is probably old.
+bool RecoveryQuorum::has_returned(const Peer& peer) const {
+  const std::uint64_t incarnation_id = peer.header.incarnation_id;
+  if (peer.header.recovery_state == RecoveryState::kVerified) return peer.is_superseded();
+  return has_moved(peer) && (incarnation_id & kNewLocationBit) == 0 &&
+         !is_same_location(incarnation_id, context_.log.find_incarnation_id(peer.id));
 }
 
-std::size_t RecoveryQuorum::get_min_set_size() const {
+// Old disks may list too few voters, and a header may be outdated. In this time, each reachable replica that has a
+// later log starts a pre-vote or refuses one.
+bool RecoveryQuorum::has_waited_for(const Peer& peer) const {
+  if (context_.is_local(peer)) return true;
+  return !peer.header.has_flag(kRecentStartFlag) && peer.first_response_ns != 0 &&
+         context_.now_ns - peer.first_response_ns >= context_.options.recovery_timeout_ns;
+}
+
+bool RecoveryQuorum::knows_later_log(VoterSet set) const {
+  if (context_.has_heard_later_log(context_.log.get_last_id())) return true;
+  return (set & select_voters([](const Peer& peer) { return peer.knows_later_log; })).any();
+}
+
+RecoveryQuorum::SetRating RecoveryQuorum::rate_set(VoterSet set, std::uint16_t assumed_flags) const {
+  const auto has_flag = [&](const Peer& peer, std::uint16_t flag) {
+    return (get_flags(peer, assumed_flags) & flag) != 0;
+  };
   const std::size_t quorum_size = context_.peers.get_quorum_size();
-  if (is_bare_majority_allowed()) return quorum_size;
+  const bool has_all_voters = set.count() == context_.peers.get_voters().size();
   // A newly formatted replica cannot tell a new cluster from one that it never heard of.
-  if (context_.log.get_last_index() == 0) return std::max(quorum_size + 1, context_.peers.get_voters().size());
-  return quorum_size + 1;
+  const bool needs_all_voters = context_.has_founding_log() && !has_flag(context_.peers.get_local(), kCurrentDiskFlag);
+  if (needs_all_voters && !has_all_voters) return SetRating::kInsufficient;
+  // Every commit has needed, and will need, each of these voters.
+  if (has_all_voters && context_.log.get_membership().is_fixed()) return SetRating::kSufficient;
+
+  // The host that a replica has left may return as verified. A majority without both must hold the new record.
+  const VoterSet unmoved =
+      set & select_voters([&](const Peer& peer) { return !has_moved(peer) || has_flag(peer, kErasedHostsFlag); });
+  const VoterSet current = select_voters([&](const Peer& peer) {
+    if (peer.header.recovery_state == RecoveryState::kVerified) return !peer.is_superseded();
+    return has_flag(peer, kCurrentDiskFlag) || (has_all_voters && has_flag(peer, kFirstStartFlag));
+  });
+  if ((unmoved & current).count() >= quorum_size) return SetRating::kSufficient;
+  if (unmoved.count() < quorum_size) return SetRating::kInsufficient;
+  return set.count() > quorum_size ? SetRating::kSufficientAfterWait : SetRating::kInsufficient;
+}
+
+bool RecoveryQuorum::is_set_complete(VoterSet set, VoterSet responders) const {
+  if ((set & ~responders).any() || knows_later_log(set)) return false;
+  const SetRating rating = rate_set(set);
+  if (rating != SetRating::kSufficientAfterWait) return rating == SetRating::kSufficient;
+  return (set & ~select_voters([this](const Peer& peer) { return has_waited_for(peer); })).none();
 }
 
 WaitReason RecoveryQuorum::get_wait_reason() const {
   const PeerTable& peers = context_.peers;
-  if (peers.get_local().is_damaged() || !context_.log.get_membership().has_voter(context_.options.id)) {
+  if (peers.get_local().is_damaged() || !context_.log.may_be_voter(context_.options.id))
     return WaitReason::kAwaitingRepair;
+  const VoterSet set = select_voters([this](const Peer& peer) { return is_eligible(peer); });
+  const auto count_members = [&](auto predicate) { return (set & select_voters(predicate)).count(); };
+  if (count_members([](const Peer& peer) { return peer.is_verified(); }) >= peers.get_quorum_size()) {
+    return WaitReason::kElection;
   }
-  const std::size_t set_size = peers.count_voters([&](const Peer& peer) { return is_eligible(peer); });
-  const std::size_t verified_count =
-      peers.count_voters([&](const Peer& peer) { return peer.is_verified() && context_.is_answering(peer); });
-  if (verified_count >= peers.get_quorum_size() || set_size >= get_min_set_size()) return WaitReason::kElection;
-  if (context_.log.get_last_index() == 0) return WaitReason::kFirstElection;
-  return set_size < peers.get_quorum_size() || has_returned_voter() ? WaitReason::kNoMajority
-                                                                    : WaitReason::kBareMajority;
+  const auto prevents_election = [this](const Peer& peer) {
+    return peer.knows_later_log && belongs_in_set(peer) &&
+           (peer.header.is_disk_stalled != 0 || peer.header.has_flag(kIsolatedFlag));
+  };
+  if (is_sufficient(set)) return count_members(prevents_election) > 0 ? WaitReason::kLaterLog : WaitReason::kElection;
+  if (context_.has_heard_later_log(context_.log.get_last_id())) return WaitReason::kLaterLog;
+  if (context_.has_founding_log() && set.count() < peers.get_voters().size()) return WaitReason::kFirstElection;
+  if (set.count() < peers.get_quorum_size()) return WaitReason::kNoMajority;
+  // A permission goes to every reachable replica, so none is advised while one of them seems to have an old disk.
+  if (count_members([this](const Peer& peer) { return has_returned(peer); }) > 0) return WaitReason::kReturnedReplica;
+  return is_sufficient(set, kCurrentDiskFlag) ? WaitReason::kBareMajority : WaitReason::kMovedReplica;
 }
 
 }  // namespace flatlog

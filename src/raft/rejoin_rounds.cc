@@ -52,17 +52,24 @@ void RejoinRounds::complete_round() {
   context_.verify_incarnation(get_committed_index(), context_.state.incarnation_id, context_.disk.durable_index);
 }
 
-// The first incarnation record makes records mandatory, which every member must understand.
+// The first incarnation record makes records mandatory, which every member must understand. A founder that the first
+// leader has never heard has not run an earlier version.
 bool RejoinRounds::needs_first_record() const {
-  return !context_.log.has_incarnation_records() && context_.peers.get_local().is_member &&
-         context_.has_cluster_feature_level(1);
+  if (context_.log.has_incarnation_records() || !context_.peers.get_local().is_member) return false;
+  return std::ranges::all_of(context_.peers.get_others(), [&](const Peer* peer) {
+    const bool is_new =
+        peer->header.incarnation_id == 0 && context_.log.get_commit_index() <= context_.restored_id.index;
+    return is_new || peer->header.feature_level >= 1;
+  });
 }
 
 // An incarnation is recorded only after it has stored a committed round's no-op. So neither a delayed message nor a
 // brief start on the wrong directory supersedes a working one, and a quorum without it is known to be running.
 bool RejoinRounds::needs_record(const Peer& peer) const {
   const ReplicatedLog& log = context_.log;
-  return peer.is_member && peer.header.recovery_state != RecoveryState::kVerified && rejoin_index_ != 0 &&
+  // A verified member may have moved before records started. One that is superseded takes a new id first.
+  if (peer.header.recovery_state == RecoveryState::kVerified && log.find_incarnation_id(peer.id) != 0) return false;
+  return peer.is_member && rejoin_index_ != 0 &&
          std::min(replicator_.get_progress(peer).match_index, log.get_commit_index()) >= rejoin_index_ &&
          log.has_incarnation_records() && log.find_incarnation_id(peer.id) != peer.header.incarnation_id;
 }

@@ -18,6 +18,7 @@ void ReplicatedLog::add_incarnation_record(Index index, const IncarnationRecord&
   for (const RecentRecord& recent : get_recent_records()) {
     if (recent.index <= commit_index_) {
       incarnations_.store_record(recent.record, get_committed_membership());
+      incarnations_index_ = recent.index;
     } else {
       recent_records_[uncommitted_count++] = recent;
     }
@@ -34,6 +35,17 @@ std::uint64_t ReplicatedLog::find_incarnation_id(ReplicaId id) const {
     if (record.replica_id == id) return record.incarnation_id;
   }
   return incarnations_.find_incarnation_id(id);
+}
+
+bool ReplicatedLog::has_other_location(ReplicaId id, std::uint64_t incarnation_id) const {
+  const std::uint64_t committed_id = incarnations_.find_incarnation_id(id);
+  bool has_other = committed_id != 0 && !is_same_location(committed_id, incarnation_id);
+  for (const RecentRecord& recent : get_recent_records()) {
+    if (recent.record.replica_id != id) continue;
+    has_other =
+        !is_same_location(recent.record.incarnation_id, incarnation_id) || (has_other && recent.index > commit_index_);
+  }
+  return has_other;
 }
 
 bool ReplicatedLog::has_uncommitted_incarnation(ReplicaId id) const {
@@ -58,6 +70,7 @@ void ReplicatedLog::reset_to_snapshot(const SnapshotBase& base) {
   commit_index_ = base.last_id.index;
   last_timestamp_ns_ = base.timestamp_ns;
   incarnations_ = base.incarnations;
+  incarnations_index_ = base.last_id.index;
   recent_count_ = 0;
   ++incarnation_version_;
   membership_ = base.membership;

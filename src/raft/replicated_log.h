@@ -40,6 +40,9 @@ class ReplicatedLog {
   [[nodiscard]] const Membership& get_committed_membership() const {
     return has_uncommitted_membership() ? previous_membership_ : membership_;
   }
+  [[nodiscard]] bool may_be_voter(ReplicaId id) const {
+    return membership_.has_voter(id) || get_committed_membership().has_voter(id);
+  }
   [[nodiscard]] bool has_uncommitted_membership() const { return membership_index_ > commit_index_; }
   [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
 
@@ -47,6 +50,12 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t find_incarnation_id(ReplicaId id) const;
   [[nodiscard]] bool has_incarnation_records() const { return recent_count_ > 0 || !incarnations_.is_empty(); }
   [[nodiscard]] bool has_uncommitted_incarnation(ReplicaId id) const;
+  // Returns whether the latest committed record of `id`, or a later one, has another location id.
+  [[nodiscard]] bool has_other_location(ReplicaId id, std::uint64_t incarnation_id) const;
+  // No incarnation record follows this index.
+  [[nodiscard]] Index get_last_record_index() const {
+    return recent_count_ > 0 ? recent_records_[recent_count_ - 1].index : incarnations_index_;
+  }
   // Increases whenever find_incarnation_id may change.
   [[nodiscard]] std::uint64_t get_incarnation_version() const { return incarnation_version_; }
 
@@ -91,6 +100,7 @@ class ReplicatedLog {
   std::uint64_t membership_version_ = 0;
   // A leader appends at most one record per member at a time, and only after all earlier ones are committed.
   IncarnationTable incarnations_;                           // Committed records only.
+  Index incarnations_index_ = 0;                            // None of those has a higher index.
   std::array<RecentRecord, kMaxMembers> recent_records_{};  // The later ones, in index order.
   std::size_t recent_count_ = 0;
   std::uint64_t incarnation_version_ = 0;

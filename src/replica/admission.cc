@@ -124,7 +124,8 @@ void Admission::admit_record(const RequestRecord& record, Bytes payload) {
 
 void Admission::admit_request(const RequestRecord& record, Bytes payload) {
   const Requester& requester = record.requester;
-  if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kSetFaults) {
+  if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kAllowMovedReplicas ||
+      requester.type == RequestType::kSetFaults) {
     return admit_local_request(requester, payload);
   }
   if (requester.type == kDisconnectNotice) {

@@ -54,12 +54,14 @@ RequestRule get_request_rule(RequestType type) {
     case RequestType::kAddLearner:
     case RequestType::kPromoteLearner:
     case RequestType::kRemoveMember:
+    case RequestType::kFixMembership:
       return {.needs_admin = true, .payload_size_bytes = sizeof(MemberRequest)};
     case RequestType::kCheckpoint:
       return {.needs_admin = true, .payload_size_bytes = sizeof(CheckpointRequest)};
     case RequestType::kAdoptWallClocks:
       return {.needs_admin = true, .payload_size_bytes = sizeof(WallClockRequest)};
     case RequestType::kAllowBareMajority:
+    case RequestType::kAllowMovedReplicas:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(BareMajorityRequest)};
     case RequestType::kSetFaults:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(FaultSettings)};

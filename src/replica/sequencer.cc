@@ -24,19 +24,10 @@ constexpr Nanoseconds kMaxPollPauseNs = 8 * kMicrosecond;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 
-ReplicaId find_highest_replica_id(const Config& config) {
-  ReplicaId highest_id = 0;
-  for (const NodeConfig& node : config.nodes) {
-    if (!node.is_observer) highest_id = std::max(highest_id, node.id);
-  }
-  return highest_id;
-}
-
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
   const Config& config = parts.replica.config;
   return {.id = parts.replica.id,
           .is_observer = config.get_node(parts.replica.id).is_observer,
-          .highest_configured_id = find_highest_replica_id(config),
           .heartbeat_interval_ns = config.heartbeat_interval_ns,
           .election_timeout_ns = config.election_timeout_ns,
           .recovery_timeout_ns = config.recovery_timeout_ns,
@@ -102,6 +93,7 @@ void Sequencer::recover() {
   log_.set_founding_membership(recovered.founding_membership);
   parts_.published.restored_index = recovered.restored_id.index;
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
+  if (recovered.has_format_marker) raft_.record_format_marker();
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
   publish_log();
@@ -198,6 +190,7 @@ DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
     disk_.is_read_only = parts_.replica.storage.is_read_only();
   }
   disk_.durable_index = writer_.get_durable_index();
+  disk_.has_deleted_file = writer_.has_deleted_file() || parts_.published.has_deleted_file;
   parts_.ring.release_entries(std::min(applied_index_, disk_.durable_index));
   if (now_ns >= next_timer_ns_) {
     const Nanoseconds write_time_ns = writer_.get_oldest_write_time_ns();

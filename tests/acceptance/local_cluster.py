@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 from pathlib import Path
 from typing import TypeVar
 
@@ -34,8 +35,13 @@ class LocalCluster:
         self.voter_ids = [each for each in self.file.replica_ids if self.file.nodes[each].get("founding_member", True)]
 
     def __enter__(self) -> "LocalCluster":
+        # `format` refuses a file that lists spare replicas.
+        tables = self.file.path.read_text().split("\n[[")
+        founders_path = self.file.path.with_name("founders.toml")
+        founders_path.write_text("\n[[".join(takewhile(lambda table: "\nfounding_member = false" not in table, tables)))
         for node_id in self.voter_ids:
-            self.run_command("format", f"--replica={node_id}").check_returncode()
+            command = [str(self.executable), "format", f"--config={founders_path}", f"--replica={node_id}"]
+            subprocess.run(command, capture_output=True, check=True)
         self.start_stopped_nodes()
         return self
 

@@ -187,7 +187,10 @@ TEST(DisasterTest, ReplicaRestoredFromAnotherBackupStopsAndTheClusterContinues) 
   for (const ReplicaId id : {1, 2, 3, 4}) {
     restore_replica(cluster, id, backup, index);
     nodes.start_node(id);
+    wait_until("the wait reason", [&] { return cluster.get_node_status(id).at("wait_reason") == "first_election"; });
   }
+  EXPECT_THAT(cluster.run_command({"status", "--wait-ms", "1000"}), FailsWith("needs every founding member"));
+  cluster.run_request({"admin", "allow-bare-majority"});
   cluster.deposit_amount(1, 1);
   cluster.wait_for_convergence();
 
@@ -287,6 +290,7 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   const std::filesystem::path old_copy = directory.get_path() / "old";
   TestCluster cluster({.replica_count = 1, .overrides = {"election_timeout_ms=200"}});
   cluster.start_cluster();
+  cluster.run_request({"admin", "fix-membership"});
   const std::filesystem::path data_directory = cluster.get_node(1).data_directory;
   cluster.get_nodes().kill_node(1);
   std::filesystem::copy(data_directory, old_copy);

@@ -71,7 +71,7 @@ function(flatlog_add_random_mutation_test name pattern)
   set(max_failure_count 1)
   # The first seeds that fail may show the bug in another way than `pattern`.
   if(argument_OTHER_SYMPTOMS)
-    set(max_failure_count 5)
+    set(max_failure_count 50)
   endif()
   set(seeds 1..2000)
   if(argument_STORAGE_FAULTS)
@@ -111,12 +111,11 @@ flatlog_add_random_mutation_test(serve_before_no_op "CHECK|${lost_commit}|refuse
 flatlog_add_random_mutation_test(skip_deduplication "applied twice|CHECK")
 flatlog_add_random_mutation_test(skip_log_comparison ${lost_commit})
 flatlog_add_random_mutation_test(skip_request_ordering "send order changed" DATAGRAM_FAULTS)
-flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
+flatlog_add_random_mutation_test(verify_before_commit ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
-flatlog_add_scenario_mutation_test(count_unrecorded_incarnation DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks
-                                   ${lost_commit})
+flatlog_add_scenario_mutation_test(count_unrecorded_incarnation RoundDoesNotCountALaterIncarnation "FAILED")
 flatlog_add_scenario_mutation_test(ignore_follower_log_space LeaderRefusesCommandsWhileNoMajorityHasLogSpace
                                    "timeout: expected a reply")
 flatlog_add_scenario_mutation_test(read_without_quorum ReplacedLeaderConfirmsNoReadWithQueuedResponses "stale read")

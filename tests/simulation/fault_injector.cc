@@ -7,11 +7,6 @@
 #include "protocol/peer_messages.h"
 
 namespace flatlog {
-namespace {
-
-constexpr Nanoseconds kAdminTimeoutNs = 300 * kMillisecond;
-
-}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
                              std::vector<SimulatedSubscriber*> subscribers, FaultSet fault_set)
@@ -19,11 +14,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       clients_(std::move(clients)),
       subscribers_(std::move(subscribers)),
       base_conditions_(cluster.get_network().get_conditions()),
-      founding_count_(cluster.get_config().get_founding_membership().member_count),
+      fault_set_(fault_set),
+      target_voter_count_(cluster.get_config().get_founding_membership().member_count),
       mean_gap_ns_(20 * kMillisecond << draw_uniform(get_random(), 0, 3)),
       max_duration_ns_(mean_gap_ns_ << draw_uniform(get_random(), 1, 4)),
       leader_probability_(0.2 * draw_uniform(get_random(), 0, 3)),
-      targets_new_leaders_(draw_chance(0.5)) {
+      targets_new_leaders_(draw_chance(0.5)),
+      may_lose_majority_(fault_set == FaultSet::kWithRecoveryFaults && draw_chance(0.3)) {
+  for (ReplicaId id = 1; id <= target_voter_count_; ++id) certain_voter_ids_.insert(id);
   const std::vector<Fault> all_faults = {
       {"crash", &FaultInjector::crash_node},
       {"crash at a disk operation", &FaultInjector::crash_at_disk_operation},
@@ -75,6 +73,22 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       if (draw_chance(0.6)) faults_.insert(faults_.end(), draw_uniform(get_random(), 2U, 8U), fault);
     }
   }
+  if (fault_set == FaultSet::kWithRecoveryFaults) {
+    for (const Fault& fault : {Fault{"membership change", &FaultInjector::change_membership},
+                               Fault{"interrupted removal", &FaultInjector::interrupt_removal},
+                               Fault{"fixed membership", &FaultInjector::fix_membership},
+                               Fault{"permission", &FaultInjector::allow_bare_majority},
+                               Fault{"rollback in a bare majority", &FaultInjector::roll_back_majority_member},
+                               Fault{"move during a partition", &FaultInjector::move_during_partition},
+                               Fault{"repeated format", &FaultInjector::format_again},
+                               Fault{"isolated old disk", &FaultInjector::isolate_old_disk},
+                               Fault{"several old disks", &FaultInjector::roll_back_several_disks}}) {
+      if (draw_chance(0.6)) faults_.insert(faults_.end(), draw_uniform(get_random(), 2U, 8U), fault);
+    }
+    // A partition must outlast the recovery timeout to leave a voter out of a recovery set.
+    if (draw_chance(0.5)) max_duration_ns_ = std::max(max_duration_ns_, 3 * cluster_.get_config().recovery_timeout_ns);
+    for (const ReplicaId id : certain_voter_ids_) old_images_[id] = cluster_.get_node(id).get_disk().copy_image();
+  }
   for (SimulatedNode& node : cluster_.get_nodes()) {
     node.set_exit_callback([this, &node] {
       if (!is_stopped_ && draw_chance(0.3)) node.lose_power();
@@ -107,6 +121,10 @@ void FaultInjector::stop_faults() {
   log_message(LogLevel::kInfo, "faults stop");
   is_stopped_ = true;
   admin_fibers_.clear();
+  end_current_faults();
+}
+
+void FaultInjector::end_current_faults() {
   while (!pending_undos_.empty()) run_undo(pending_undos_.begin()->first);
   cluster_.get_network().get_conditions() = base_conditions_;
   for (SimulatedNode& node : cluster_.get_nodes()) {
@@ -117,27 +135,14 @@ void FaultInjector::stop_faults() {
   }
 }
 
-void FaultInjector::allow_bare_majority_if_needed() {
+bool FaultInjector::is_recovery_promised() {
   forget_repaired_disks();
-  ReplicaIds ids;
-  bool is_requested = false;
-  bool is_expected = false;
-  for (const SimulatedNode& node : cluster_.get_nodes()) {
-    const ReplicaStatus status = node.get_status();
+  return 2 * data_losses_.size() < get_min_voter_count();
+}
 
-    const bool is_damaged = status.recovery_state == RecoveryState::kDamaged;
-    const auto loss = data_losses_.find(node.get_id());
-    if (!is_damaged && loss != data_losses_.end() && loss->second.may_be_undetected) return;
-    if (status.id == 0 || status.role == Role::kObserver) continue;
-    is_requested |= status.wait_reason == WaitReason::kBareMajority;
-    is_expected |= is_damaged || status.membership.count_voters() <= 2;
-    ids.push_back(status.id);
-  }
-  if (!is_requested || !is_expected) return;
-  log_message(LogLevel::kInfo, "the operator allows a bare majority");
-  const BareMajorityRequest request{.duration_ns = 10 * kSecond};
-  cluster_.create_admin_client().send_to_nodes(ids, RequestType::kAllowBareMajority, view_bytes(request),
-                                               kAdminTimeoutNs);
+// The safety of a single voter depends on its disk.
+bool FaultInjector::tolerates_losses(std::size_t loss_count, std::size_t voter_count) const {
+  return 2 * loss_count < voter_count || (may_lose_majority_ && voter_count > 1);
 }
 
 bool FaultInjector::may_be_superseded(ReplicaId id) {
@@ -204,10 +209,11 @@ bool FaultInjector::try_record_data_loss(SimulatedNode& node, bool may_be_undete
   std::size_t other_count = 0;
   for (const auto& [id, loss] : data_losses_) {
     if (id == node.get_id()) continue;
-    if (may_be_undetected && loss.may_be_undetected) return false;
+    if (may_be_undetected && loss.may_be_undetected && !has_several_old_disks_) return false;
     ++other_count;
   }
-  if (other_count >= founding_count_ / 2) return false;
+  if (!tolerates_losses(other_count + 1, get_min_voter_count())) return false;
+  relocated_ids_.insert(node.get_id());
   DataLoss& loss = data_losses_[node.get_id()];
   loss = {node.get_start_count(), may_be_undetected, loss.min_durable_index};
   log_message(LogLevel::kInfo, "node {} loses data", node.get_id());
@@ -337,10 +343,11 @@ void FaultInjector::move_between_hosts(SimulatedNode& node) {
     if (return_to_host(target, position->second)) previous_hosts_.erase(position);
     return;
   }
-  if (!try_record_data_loss(node, true)) return;
-  node.crash_process();
-  previous_hosts_.emplace(node.get_id(),
-                          node.move_to_new_host(draw_chance(0.5) ? node.get_disk().copy_image() : DiskImage()));
+  if (draw_chance(0.5)) {
+    move_with_disk(node);
+  } else if (try_record_data_loss(node, false)) {
+    previous_hosts_.emplace(node.get_id(), node.move_to_new_host({}));
+  }
   schedule_restart(node);
 }
 
@@ -359,8 +366,8 @@ bool FaultInjector::return_to_host(SimulatedNode& node, const HostImage& host) {
 // A replica moves, becomes part of the only majority that holds some entries, and returns to join the other replicas.
 void FaultInjector::return_majority_member(SimulatedNode& /*node*/) {
   const ReplicaId leader_id = cluster_.find_leader();
-  if (leader_id == 0 || founding_count_ == 1) return;
-  ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2 + 1);
+  if (leader_id == 0 || get_min_voter_count() == 1) return;
+  ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
   SimulatedNode& node = cluster_.get_node(ids.back());
   if (!try_record_data_loss(node, true)) return;
   node.crash_process();
@@ -421,7 +428,8 @@ void FaultInjector::isolate_node(SimulatedNode& node) {
 }
 
 void FaultInjector::split_network(SimulatedNode& node) {
-  partition_hosts(draw_voters(node.get_id(), draw_uniform<std::size_t>(get_random(), 1, founding_count_ / 2 + 1)));
+  partition_hosts(
+      draw_voters(node.get_id(), draw_uniform<std::size_t>(get_random(), 1, get_min_voter_count() / 2 + 1)));
 }
 
 void FaultInjector::block_random_links(SimulatedNode& /*node*/) {
@@ -477,9 +485,9 @@ void FaultInjector::drop_message_type(SimulatedNode& node) {
 // The leader resumes in a minority, and does not know that its successor has committed entries.
 void FaultInjector::depose_paused_leader(SimulatedNode& /*node*/) {
   const ReplicaId leader_id = cluster_.find_leader();
-  if (leader_id == 0 || founding_count_ == 1) return;
+  if (leader_id == 0 || get_min_voter_count() == 1) return;
   const Nanoseconds pause_ns = draw_uniform(get_random(), 2, 4) * cluster_.get_config().election_timeout_ns;
-  const ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2 + 1);
+  const ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
   const DiskImage image = cluster_.get_node(ids.back()).get_disk().copy_image();
   const ReplicaIds minority_ids(ids.begin(), ids.end() - (ids.size() > 1 ? 1 : 0));
   cluster_.get_node(leader_id).pause_process(pause_ns);
@@ -495,8 +503,8 @@ void FaultInjector::depose_paused_leader(SimulatedNode& /*node*/) {
 // A member of the only majority that holds some entries forgets them, and joins the other replicas.
 void FaultInjector::roll_back_majority_member(SimulatedNode& /*node*/) {
   const ReplicaId leader_id = cluster_.find_leader();
-  if (leader_id == 0 || founding_count_ == 1) return;
-  ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2 + 1);
+  if (leader_id == 0 || get_min_voter_count() == 1) return;
+  ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
   std::ranges::shuffle(ids, get_random());
   SimulatedNode& node = cluster_.get_node(ids.back());
   const DiskImage image = node.get_disk().copy_image();
@@ -531,7 +539,7 @@ void FaultInjector::jump_clock(SimulatedNode& node) {
     other.get_clock().jump_wall_clock(delta_ns);
     if (delta_ns > 0) fast_clock_ids_.insert(other.get_id());
   }
-  if (fast_clock_ids_.size() > founding_count_ / 2) cluster_.get_history().allow_outage_steps();
+  update_history_limits();
 }
 
 // Each node gets the new executable at its next start.
@@ -563,38 +571,6 @@ void FaultInjector::request_checkpoint(SimulatedNode& /*node*/) {
   });
 }
 
-// Adds a learner, promotes it and removes a voter, so that there are never fewer voters than founding
-// members. Each request is repeated until it is acknowledged.
-void FaultInjector::change_membership(SimulatedNode& node) {
-  constexpr std::array kStepTypes = {RequestType::kAddLearner, RequestType::kPromoteLearner,
-                                     RequestType::kRemoveMember};
-  const std::size_t replacement_index = membership_step_ / kStepTypes.size();
-  const RequestType type = kStepTypes[membership_step_ % kStepTypes.size()];
-  auto id = static_cast<ReplicaId>(founding_count_ + 1 + replacement_index);
-  if (id > cluster_.get_nodes().size() || cluster_.get_config().get_node(id).is_observer) return;
-  if (cluster_.get_node(id).get_start_count() == 0) cluster_.get_node(id).start_process();
-  if (type == RequestType::kRemoveMember) {
-    if (removal_targets_.size() == replacement_index) {
-      if (node.get_id() > id || std::ranges::count(removal_targets_, node.get_id()) > 0) return;
-      removal_targets_.push_back(node.get_id());
-      // The cluster may outgrow the capacities of its current process.
-      node.allow_error_exit("but this replica has");
-    }
-    id = removal_targets_.back();
-  }
-  const MemberRequest request{id, cluster_.get_config().get_node(id).address};
-  start_admin_fiber([this, type, request, step = membership_step_](AdminClient& admin) {
-    const LeaderReply reply = admin.send_to_leader(type, view_bytes(request), kAdminTimeoutNs);
-    log_message(LogLevel::kInfo, "membership step {} for node {}: {} {}", step, request.id, get_name(reply.status),
-                get_name(reply.reason));
-    if (reply.status == Status::kOk) membership_step_ = std::max(membership_step_, step + 1);
-    if (draw_chance(0.3)) return;
-    cluster_.get_scheduler().schedule_after(draw_duration_ns() / 4, [this] {
-      if (!is_stopped_) change_membership(draw_node());
-    });
-  });
-}
-
 void FaultInjector::grow_capacities(SimulatedNode& node) {
   // The first settings cannot respect a founding member that is unreachable.
   if (cluster_.get_history().get_applied_commands().empty()) return;
@@ -605,8 +581,7 @@ void FaultInjector::grow_capacities(SimulatedNode& node) {
   if (draw_chance(0.3) && config.segment_count < 12) ++config.segment_count;
   // The cluster waits only for its members, so the operator restarts all other nodes first.
   for (SimulatedNode& other : cluster_.get_nodes()) {
-    const ReplicaId id = other.get_id();
-    const bool is_certain_member = id <= founding_count_ && std::ranges::count(removal_targets_, id) == 0;
+    const bool is_certain_member = certain_voter_ids_.contains(other.get_id());
     if (other.is_running() && (&other == &node || !is_certain_member)) crash_node(other);
   }
 }

@@ -1,5 +1,4 @@
-// Random faults, within the bound under which flatlog promises safety and recovery: at most one
-// replica has an undetected old disk, and at most a minority has lost data.
+// Random faults, within the fault bound of docs/guarantees.md.
 #pragma once
 
 #include <list>
@@ -13,7 +12,8 @@ namespace flatlog {
 
 enum class FaultSet : std::uint8_t {
   kBasic,
-  kWithStorageFaults,  // Adds single slow writes, read errors, full snapshot volumes and missing volumes.
+  kWithStorageFaults,   // Adds single slow writes, read errors, full snapshot volumes and missing volumes.
+  kWithRecoveryFaults,  // Adds growth, shrinkage, permissions, repeated formats and several old disks.
 };
 
 class FaultInjector {
@@ -28,12 +28,21 @@ class FaultInjector {
   void stop_faults();
   // Acts as the operator of a cluster that may need the bare-majority command: sends it if a replica
   // asks for it while another is damaged or while it has at most two voters, and no undamaged replica may have an old
-  // disk.
+  // disk. If too many replicas have moved, it erases their previous hosts and all old disks first.
   void allow_bare_majority_if_needed();
   // Returns whether `id` may be on a previous host, where it reports that it is verified although it is superseded.
   bool may_be_superseded(ReplicaId id);
+  // Returns whether `status` reports moves, and enough voters outside `absent_ids` have moved to justify that.
+  [[nodiscard]] bool is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) const;
+  // Returns false if more than a minority may have lost data, so that only safety is promised.
+  bool is_recovery_promised();
+  [[nodiscard]] bool has_requested_change() const { return has_requested_change_; }
+  // Call before the first election. Blocks.
+  void omit_founder();
 
  private:
+  static constexpr Nanoseconds kAdminTimeoutNs = 300 * kMillisecond;
+
   struct Fault {
     const char* name;
     void (FaultInjector::*inject)(SimulatedNode& node);
@@ -55,6 +64,9 @@ class FaultInjector {
   void run_undo(std::uint64_t undo_id);
   void schedule_restart(SimulatedNode& node);
   void stop_node(SimulatedNode& node);
+  void end_current_faults();
+  [[nodiscard]] std::size_t get_min_voter_count() const { return certain_voter_ids_.size(); }
+  [[nodiscard]] bool tolerates_losses(std::size_t loss_count, std::size_t voter_count) const;
   void forget_repaired_disks();
   bool try_record_data_loss(SimulatedNode& node, bool may_be_undetected);
   void block_links(const std::vector<std::pair<HostId, HostId>>& links);
@@ -102,8 +114,30 @@ class FaultInjector {
   void disturb_consumer(SimulatedNode& node);
   void transfer_leadership(SimulatedNode& node);
   void request_checkpoint(SimulatedNode& node);
-  void change_membership(SimulatedNode& node);
   void grow_capacities(SimulatedNode& node);
+
+  // membership_faults.cc
+  void change_membership(SimulatedNode& node);
+  void interrupt_removal(SimulatedNode& node);
+  void fix_membership(SimulatedNode& node);
+  void request_change(RequestType type, ReplicaId id);
+  // Returns false, and does nothing, if that would exceed the fault bound.
+  bool try_record_removal(SimulatedNode& node);
+  void update_history_limits();
+
+  // recovery_faults.cc
+  void allow_bare_majority(SimulatedNode& node);
+  void move_during_partition(SimulatedNode& node);
+  void format_again(SimulatedNode& node);
+  void isolate_old_disk(SimulatedNode& node);
+  void roll_back_several_disks(SimulatedNode& node);
+  [[nodiscard]] bool may_have_old_disk(ReplicaId id) const;
+  void wipe_old_disk(ReplicaId id);
+  void wipe_old_disks();
+  // Does nothing if a replica may have an old disk. Blocks.
+  void send_permission(RequestType type);
+  bool wait_until_verified(const SimulatedNode& node);
+  void move_with_disk(SimulatedNode& node);
 
   // storage_faults.cc
   void delay_some_writes(SimulatedNode& node);
@@ -117,19 +151,25 @@ class FaultInjector {
   std::vector<SimulatedClient*> clients_;
   std::vector<SimulatedSubscriber*> subscribers_;
   NetworkConditions base_conditions_;
-  std::size_t founding_count_;
+  FaultSet fault_set_;
+  std::size_t target_voter_count_;
   std::vector<Fault> faults_;  // Each enabled fault, repeated by its weight.
   Nanoseconds mean_gap_ns_;
   Nanoseconds max_duration_ns_;
   double leader_probability_;
   bool targets_new_leaders_;
+  bool may_lose_majority_;
+  bool has_several_old_disks_ = false;
+  bool has_requested_change_ = false;
+  bool has_sent_permission_ = false;
   bool is_stopped_ = false;
 
   std::map<ReplicaId, DataLoss> data_losses_;
   std::map<ReplicaId, DiskImage> old_images_;
   std::multimap<ReplicaId, HostImage> previous_hosts_;
-  std::size_t membership_step_ = 0;
-  ReplicaIds removal_targets_;
+  std::set<ReplicaId> certain_voter_ids_;  // Founders and acknowledged promotions, without removal_targets_.
+  std::set<ReplicaId> removal_targets_;
+  std::set<ReplicaId> relocated_ids_;  // May have had more than one location id.
   std::set<ReplicaId> fast_clock_ids_;
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
   std::uint64_t undo_count_ = 0;

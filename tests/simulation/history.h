@@ -90,6 +90,8 @@ class History {
   // `log_bytes` is the content of a log write that is now durable.
   void record_durable_write(ReplicaId replica_id, Bytes log_bytes);
   void record_apply(const CommandContext& context, Bytes payload, const StateDigest& result);
+  // No membership that commits a command from now on has a smaller majority.
+  void set_min_quorum_size(std::size_t quorum_size) { quorum_size_ = quorum_size; }
   void record_log_time(Nanoseconds timestamp_ns);
   void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }
   // A majority of wall clocks are ahead, which may add kMaxOutageStepNs at an election without a known log time.

@@ -61,7 +61,6 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.node.disk.max_latency_ns = 70 * kMicrosecond;
   }
   options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
-  if (options.node.disk.block_size_bytes > 512) options.config.segment_size_bytes *= 2;
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
@@ -134,18 +133,27 @@ class Workload {
 class RandomRun {
  public:
   RandomRun(const ClusterOptions& options, FaultSet fault_set, bool has_datagram_faults)
-      : cluster_(options), workload_(cluster_, has_datagram_faults) {
+      : fault_set_(fault_set), cluster_(options), workload_(cluster_, has_datagram_faults) {
     if (has_datagram_faults) datagram_injector_.emplace(cluster_.get_network());
-    if (cluster_.get_scheduler().draw_chance(0.4)) subscribers_.push_back(&cluster_.add_subscriber());
+    // A subscriber starts at index 1, which a restored cluster lacks.
+    if (!options.node.is_restored && cluster_.get_scheduler().draw_chance(0.4))
+      subscribers_.push_back(&cluster_.add_subscriber());
     injector_ = std::make_unique<FaultInjector>(cluster_, workload_.get_clients(), subscribers_, fault_set);
   }
 
   RunSummary run_phases() {
     Scheduler& scheduler = cluster_.get_scheduler();
+    const bool has_recovery_faults = fault_set_ == FaultSet::kWithRecoveryFaults;
+    if (has_recovery_faults && scheduler.draw_chance(0.25)) injector_->omit_founder();
     if (scheduler.draw_chance(0.8)) cluster_.wait_until([this] { return cluster_.find_leader() != 0; });
-    injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond);
+    injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond * (has_recovery_faults ? 2 : 1));
     datagram_injector_.reset();
     injector_->stop_faults();
+    if (!injector_->is_recovery_promised()) {
+      // Any leader that the remaining replicas elect must still hold every commit.
+      cluster_.advance_time(8 * cluster_.get_config().recovery_timeout_ns);
+      if (!injector_->is_recovery_promised()) return {.event_count = scheduler.get_event_count()};
+    }
     if (scheduler.draw_chance(0.4)) check_recovery_without_minority();
     check_recovery();
     const History& history = cluster_.get_history();
@@ -160,11 +168,7 @@ class RandomRun {
   // A cluster needs no operator if a majority is verified, or more than a majority is undamaged.
   void check_recovery_without_minority() {
     const Membership membership = cluster_.get_config().get_founding_membership();
-    const auto has_joined = [&](const SimulatedNode& node) {
-      return node.get_start_count() > 0 && membership.find_member(node.get_id()) == nullptr &&
-             !cluster_.get_config().get_node(node.get_id()).is_observer;
-    };
-    if (membership.member_count < 3 || std::ranges::any_of(cluster_.get_nodes(), has_joined)) return;
+    if (membership.member_count < 3 || injector_->has_requested_change()) return;
     Random& random = cluster_.get_scheduler().get_random();
     ReplicaIds absent_ids;
     while (absent_ids.size() < membership.member_count - membership.get_quorum_size()) {
@@ -192,7 +196,8 @@ class RandomRun {
       if (std::ranges::count(absent_ids, member.id) > 0) continue;
       const ReplicaStatus status = cluster_.get_node(member.id).get_status();
       if (status.id == 0) return false;
-      if (status.wait_reason == WaitReason::kFirstElection) return true;
+      if (status.wait_reason == WaitReason::kFirstElection || injector_->is_blocked_by_moves(status, absent_ids))
+        return true;
       if (status.recovery_state == RecoveryState::kVerified && !injector_->may_be_superseded(member.id))
         ++verified_count;
       if (status.recovery_state != RecoveryState::kDamaged) ++undamaged_count;
@@ -270,6 +275,7 @@ class RandomRun {
     }
   }
 
+  FaultSet fault_set_;
   SimulatedCluster cluster_;
   Workload workload_;
   std::vector<SimulatedSubscriber*> subscribers_;
@@ -283,6 +289,13 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   Random random(seed);
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
+  if (seed >= kFirstRecoveryFaultSeed) {
+    options.replica_count = draw_one_of(random, {1, 1, 2, 2, 3, 3, 3, 3, 4, 5, 5, 5, 6, 7, 8});
+    options.spare_count = std::min<std::size_t>(draw_one_of(random, {0, 2, 4, 9}), 10 - options.replica_count);
+    options.node.is_restored = draw_one_of(random, {false, false, true});
+    if (draw_one_of(random, {false, true})) options.config.recovery_timeout_ns = 400 * kMillisecond;
+    return RandomRun(options, FaultSet::kWithRecoveryFaults, false).run_phases();
+  }
   const bool has_datagram_faults = seed >= kFirstDatagramFaultSeed;
   const bool has_storage_faults = seed >= kFirstStorageFaultSeed && !has_datagram_faults;
   if (has_datagram_faults) {

@@ -9,6 +9,8 @@ namespace flatlog {
 
 // From this seed on, the runs add datagram faults, and have denser traffic that mostly fits in datagrams.
 inline constexpr std::uint64_t kFirstDatagramFaultSeed = 2'000'000;
+// From this seed on, they instead have 1 to 8 voters, may be restored, and add the faults of recovery.
+inline constexpr std::uint64_t kFirstRecoveryFaultSeed = 3'000'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;

@@ -4,7 +4,10 @@
 #include <list>
 
 #include "base/logging.h"
+#include "session/replicated_state.h"
 #include "simulation/preemptible_agent.h"
+#include "storage/marker.h"
+#include "stream/restored_index.h"
 #include "support/fiber.h"
 
 namespace flatlog {
@@ -32,7 +35,7 @@ struct SimulatedNode::Process {
                  {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
         replica(config, node.id_, *node.type_,
                 {.arena = arena,
-                 .devices = {node.disk_, node.disk_, node.marker_, node.clock_},
+                 .devices = {node.disk_, node.disk_, node.marker_, node.clock_, node.host_identity_},
                  .network = endpoint,
                  .published = published,
                  .process = statistics,
@@ -66,13 +69,7 @@ SimulatedNode::SimulatedNode(ReplicaId id, const NodeEnvironment& environment)
       disk_(disk_clock_, draw_disk_options(environment.options.disk, scheduler_.get_random())),
       poll_timer_(scheduler_, [this] { run_poll_round(); }),
       exit_timer_(scheduler_, [this] { handle_exit(); }) {
-  const Config& config = environment.config;
-  if (config.get_founding_membership().find_member(id) != nullptr) {
-    SimulatedDisk instant_disk(disk_clock_, {.block_size_bytes = disk_.get_block_size_bytes()});
-    format_storage(get_storage_options(config, id, scheduler_.get_random()()), instant_disk, instant_disk,
-                   config.get_founding_membership());
-    disk_.restore_image(instant_disk.copy_image());
-  }
+  if (environment.config.get_founding_membership().find_member(id) != nullptr) format_disk();
   environment_.history.record_log_time_loss(id_);
   clock_.set_max_timer_slack(environment.options.max_timer_slack_ns);
   disk_.set_flush_hook([this](Bytes bytes) { environment_.history.record_durable_write(id_, bytes); });
@@ -232,6 +229,25 @@ void SimulatedNode::fail_disk_writes() {
   disk_.set_write_failure(true);
 }
 
+void SimulatedNode::format_disk() {
+  const Config& config = environment_.config;
+  Arena arena(kAddressSpaceBytes);
+  ReplicatedState state(*type_, config.state_machine_options, {config.max_sessions, config.max_window_slots}, arena);
+  std::optional<InitialSnapshot> snapshot;
+  if (environment_.options.is_restored) {
+    const EntryHeader header{.index = 1, .term = 3, .type = EntryType::kNoOp};
+    state.apply_entry({header, {}});
+    state.skip_to_index(compute_restored_first_index(header.index + 1, config.cluster_id));
+    state.replace_membership(config.get_founding_membership());
+    snapshot = {state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
+  }
+  SimulatedDisk instant_disk(disk_clock_, {.block_size_bytes = disk_.get_block_size_bytes()});
+  format_storage(get_storage_options(config, id_, scheduler_.get_random()()), instant_disk, instant_disk,
+                 config.get_founding_membership(), snapshot);
+  replace_disk(instant_disk.copy_image());
+  FormatMarker(marker_).store_state(1);
+}
+
 void SimulatedNode::replace_disk(const DiskImage& image) {
   crash_process();
   disk_.restore_image(image);
@@ -240,7 +256,9 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
 
 HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
   crash_process();
-  HostImage host{disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_};
+  HostImage host{disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_,
+                 host_identity_};
+  host_identity_.directory_hash = scheduler_.get_random()();
   lose_power();
   replace_disk(disk);
   return host;
@@ -249,6 +267,7 @@ HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
 void SimulatedNode::return_to_host(const HostImage& host) {
   replace_disk(host.disk);
   marker_ = host.marker;
+  host_identity_ = host.identity;
   environment_.history.record_log_time_loss(id_);
   if (environment_.network.is_host_powered_off(id_)) environment_.network.power_on_host(id_);
   clock_.set_monotonic_offset(host.monotonic_offset_ns);

@@ -20,6 +20,7 @@ struct NodeOptions {
   double worker_preemption_probability = 0;           // That a datagram worker stops at a step inside its poll.
   Nanoseconds max_timer_slack_ns = kMillisecond;      // Added to the sleeps of tasks.
   bool is_alone_on_host = false;
+  bool is_restored = false;  // A founding member starts from the snapshot of a cluster without commands.
   SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
 };
 
@@ -38,6 +39,7 @@ struct HostImage {
   SimulatedMarkerPage marker;
   Nanoseconds monotonic_offset_ns = 0;
   Index min_verified_index = 0;
+  HostIdentity identity;
 };
 
 class SimulatedNode {
@@ -74,6 +76,8 @@ class SimulatedNode {
   void stall_disk(Nanoseconds duration_ns);
   // The next write fails, and all writes until the process exits.
   void fail_disk_writes();
+  // Crashes the process, and does what `format` or `restore` does for a founding member.
+  void format_disk();
   // Crashes the process, and replaces all files.
   void replace_disk(const DiskImage& image);
   // Crashes the process, and moves the replica to a new host with `disk`. Returns the host that it leaves.
@@ -125,6 +129,7 @@ class SimulatedNode {
   SimulatedClock disk_clock_;  // Has no timer slack.
   SimulatedDisk disk_;
   SimulatedMarkerPage marker_;
+  HostIdentity host_identity_;
   Timer poll_timer_;
   Timer exit_timer_;
   std::function<void()> exit_callback_;

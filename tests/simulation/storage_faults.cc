@@ -13,8 +13,8 @@ void FaultInjector::delay_some_writes(SimulatedNode& node) {
 // A follower still writes entries of the old leader when those of the new one arrive.
 void FaultInjector::depose_leader_during_slow_write(SimulatedNode& /*node*/) {
   const ReplicaId leader_id = cluster_.find_leader();
-  if (leader_id == 0 || founding_count_ < 3) return;
-  const ReplicaIds ids = draw_voters(leader_id, founding_count_ / 2);
+  if (leader_id == 0 || get_min_voter_count() < 3) return;
+  const ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2);
   const Nanoseconds timeout_ns = cluster_.get_config().election_timeout_ns;
   for (const ReplicaId id : ids) cluster_.get_node(id).get_disk().set_slow_writes(1, 8 * timeout_ns);
   hold_partition(ids, 2 * timeout_ns);

@@ -82,9 +82,15 @@ class GrowthScenario : public Scenario {
   }
 };
 
-TEST_F(GrowthScenario, OneOrTwoVotersRecoverFromARebootWithoutAnOperator) {
+TEST_F(GrowthScenario, FixedMembershipRecoversFromARebootWithoutAnOperator) {
   for (const ReplicaIds& ids : {ReplicaIds{1}, ReplicaIds{1, 2}}) {
     start_cluster({.replica_count = ids.size()});
+    power_off_nodes(ids);
+    start_nodes(ids);
+    expect_no_service();
+    allow_bare_majority(ids);
+    converge_cluster();
+    ASSERT_TRUE(send_member_request(wait_for_leader(), RequestType::kFixMembership, 1).is_ok());
     power_off_nodes(ids);
     start_nodes(ids);
     wait_for_leader();

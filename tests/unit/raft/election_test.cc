@@ -42,9 +42,16 @@ TEST_F(VoterTest, SendsNoVoteBeforeItIsDurable) {
   EXPECT_TRUE(request_vote(2, 2, get_last_id()));
 }
 
+TEST_F(VoterTest, PreVoteRaisesTheTermToThatOfItsSender) {
+  start_replica();
+  EXPECT_TRUE(request_pre_vote(2, 5, get_log().get_last_id()));
+  EXPECT_EQ(get_term(), 4);
+  EXPECT_EQ(get_raft().get_vote_state().voted_for, 0);
+}
+
 TEST_F(VoterTest, PreVoteChangesNoTermOrVote) {
   const VoteState state = get_raft().get_vote_state();
-  EXPECT_TRUE(request_pre_vote(2, 5, get_last_id()));
+  EXPECT_TRUE(request_pre_vote(2, 2, get_last_id()));
   EXPECT_EQ(get_raft().get_vote_state(), state);
 }
 

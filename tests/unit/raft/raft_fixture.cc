@@ -30,7 +30,6 @@ void RaftTest::start_replica(const TestReplicaOptions& options) {
   disk_ = {.durable_index = options.entry_count};
   forget_sent_frames();
   raft_ = std::make_unique<Raft>(RaftOptions{.id = options.id,
-                                             .highest_configured_id = options.highest_configured_id,
                                              .heartbeat_interval_ns = kHeartbeatIntervalNs,
                                              .election_timeout_ns = kElectionTimeoutNs,
                                              .recovery_timeout_ns = kRecoveryTimeoutNs,
@@ -38,13 +37,19 @@ void RaftTest::start_replica(const TestReplicaOptions& options) {
                                              .max_append_bytes = kMaxEntryBytes},
                                  *log_, static_cast<RaftHost&>(*this));
   raft_->start(
-      {.term = 1, .recovery_state = options.recovery_state, .incarnation_id = get_first_incarnation_id(options.id)});
+      {.term = 1, .recovery_state = options.recovery_state, .incarnation_id = get_first_incarnation_id(options.id)},
+      options.is_restored ? log_->get_last_id() : EntryId());
   run_cycle();
 }
 
 void RaftTest::start_leader(const TestReplicaOptions& options) {
   start_replica(options);
   wait_for_pre_vote();
+  while (options.recovery_state != RecoveryState::kVerified && get_role() == Role::kPreCandidate) {
+    ASSERT_LT(monotonic_ns_, 60 * kSecond) << "the wait for later logs did not end";
+    advance_time(kMillisecond);
+    for (ReplicaId id = 2; id <= options.voter_count && get_role() == Role::kPreCandidate; ++id) grant_votes({id});
+  }
   for (const Role role : {Role::kPreCandidate, Role::kCandidate}) {
     for (ReplicaId id = 2; id <= options.voter_count && get_role() == role; ++id) grant_votes({id});
   }
@@ -99,7 +104,7 @@ void RaftTest::sync_log() {
 
 PeerHeader RaftTest::make_header(ReplicaId id, PeerMessageType type, Term term) {
   PeerHeader header = get_peer(id);
-  header.frame = make_frame_header(type, 0);
+  header.frame.type = static_cast<std::uint16_t>(type);
   header.term = term;
   return header;
 }

@@ -30,12 +30,12 @@ inline EntryId get_id(const EntryHeader& header) { return {header.index, header.
 
 struct TestReplicaOptions {
   ReplicaId voter_count = 3;
-  ReplicaId learner_count = 0;  // Their ids follow those of the voters.
-  ReplicaId highest_configured_id = 0;
+  ReplicaId learner_count = 0;                              // Their ids follow those of the voters.
   RecoveryState recovery_state = RecoveryState::kVerified;  // Of all replicas.
   std::uint8_t peer_feature_level = 0;
   Index entry_count = 1;  // Durable, uncommitted entries of term 1, which is the current term.
   ReplicaId id = 1;
+  bool is_restored = false;  // The entries are the restored state.
 };
 
 class RaftTest : public testing::Test, private RaftHost {

@@ -1,15 +1,18 @@
+#include "base/checksum.h"
 #include "raft_fixture.h"
 
 namespace flatlog {
 namespace {
 
 constexpr std::uint64_t kNewIncarnationId = 7;
+constexpr EntryId kOtherRestoredId{.index = 2, .term = 5, .checksum = 1};
 
 // All replicas have rebooted.
 class RecoveryQuorumTest : public RaftTest {
  protected:
   void start_pre_vote(TestReplicaOptions options = {.voter_count = 5}) {
     options.recovery_state = RecoveryState::kUnverified;
+    options.peer_feature_level = kFeatureLevel;
     start_replica(options);
     wait_for_pre_vote();
   }
@@ -19,6 +22,21 @@ class RecoveryQuorumTest : public RaftTest {
       advance_time(kMillisecond, [&] { grant_votes(ids); });
     }
     return get_raft().is_leader();
+  }
+  // The same, while replicas 2 to 4 grant and replica 5 refuses.
+  bool is_elected_despite_refusal(Nanoseconds duration_ns) {
+    for (Nanoseconds elapsed_ns = 0; elapsed_ns < duration_ns; elapsed_ns += kMillisecond) {
+      deliver_frame(5, view_bytes(make_vote_response(5, 0)));
+      if (is_elected_by({2, 3, 4}, kMillisecond)) return true;
+    }
+    return false;
+  }
+  void win_pre_vote() {
+    advance_time(kRecoveryTimeoutNs + kHeartbeatIntervalNs, [&] {
+      for (const ReplicaId id : {2, 3}) {
+        if (get_role() == Role::kPreCandidate) grant_votes({id});
+      }
+    });
   }
 };
 
@@ -37,32 +55,76 @@ TEST_F(RecoveryQuorumTest, OneRefusalPreventsIt) {
   EXPECT_EQ(get_term(), 1);
 }
 
-TEST_F(RecoveryQuorumTest, DamagedVoterIsLeftOutAtOnce) {
+TEST_F(RecoveryQuorumTest, RefusalOfAVoterWithAStalledDiskAndALaterLogPreventsIt) {
   start_pre_vote();
-  get_peer(5).recovery_state = RecoveryState::kDamaged;
-  deliver_frame(5, view_bytes(make_vote_response(5, 0)));
-  EXPECT_TRUE(is_elected_by({2, 3, 4}, kHeartbeatIntervalNs));
+  get_peer(5).is_disk_stalled = 1;
+  get_peer(5).frame.reserved = kLaterLogFlag;
+  EXPECT_FALSE(is_elected_despite_refusal(2 * kRecoveryTimeoutNs));
+  EXPECT_EQ(get_status().wait_reason, WaitReason::kLaterLog);
 }
 
-TEST_F(RecoveryQuorumTest, BareMajorityNeedsAnUnexpiredPermission) {
+TEST_F(RecoveryQuorumTest, DamagedVoterIsLeftOutAlthoughItAnswers) {
   start_pre_vote();
+  get_peer(5).recovery_state = RecoveryState::kDamaged;
+  EXPECT_FALSE(is_elected_despite_refusal(kRecoveryTimeoutNs - kHeartbeatIntervalNs));
+  EXPECT_TRUE(is_elected_despite_refusal(2 * kHeartbeatIntervalNs));
+}
+
+TEST_F(RecoveryQuorumTest, LaterLogThatAMemberHasHeardPreventsIt) {
+  start_pre_vote({});
+  get_peer(3).frame.reserved = kLaterLogFlag;
+  EXPECT_FALSE(is_elected_by({2, 3}));
+}
+
+TEST_F(RecoveryQuorumTest, BareMajorityNeedsAnUnexpiredPermissionOnEachMember) {
+  start_pre_vote();
+  get_peer(2).frame.reserved = get_peer(3).frame.reserved = kCurrentDiskFlag;
   get_raft().allow_bare_majority(kElectionTimeoutNs);
   EXPECT_FALSE(is_elected_by({2, 3}));
   EXPECT_EQ(get_status().wait_reason, WaitReason::kBareMajority);
-  get_raft().allow_bare_majority(kSecond);
+  get_peer(3).frame.reserved = 0;
+  grant_votes({3});
+  get_raft().allow_bare_majority(60 * kSecond);
+  EXPECT_FALSE(is_elected_by({2, 3}));
+  get_peer(3).frame.reserved = kCurrentDiskFlag;
   EXPECT_TRUE(is_elected_by({2, 3}));
 }
 
-TEST_F(RecoveryQuorumTest, TwoVotersAreEnoughUnlessThereIsALearner) {
+TEST_F(RecoveryQuorumTest, PauseDoesNotExtendAPermission) {
   start_pre_vote({.voter_count = 2});
-  EXPECT_TRUE(is_elected_by({2}));
-  start_pre_vote({.voter_count = 2, .learner_count = 1});
+  get_peer(2).frame.reserved = kCurrentDiskFlag;
+  get_raft().allow_bare_majority(60 * kSecond);
+  pause_replica(60 * kSecond);
   EXPECT_FALSE(is_elected_by({2}));
 }
 
-TEST_F(RecoveryQuorumTest, OneVoterWaitsIfTheConfigurationListsAnUnknownReplica) {
-  start_pre_vote({.voter_count = 1, .highest_configured_id = 2});
+TEST_F(RecoveryQuorumTest, EarlierVersionInABareMajorityNeedsBothAssertions) {
+  start_pre_vote({});
+  get_peer(2).feature_level = 1;
+  get_raft().allow_bare_majority(60 * kSecond);
+  EXPECT_FALSE(is_elected_by({2}));
+  EXPECT_EQ(get_status().wait_reason, WaitReason::kMovedReplica);
+  get_raft().allow_bare_majority(kSecond, Permission::kCurrentDiskAndErasedHosts);
+  EXPECT_TRUE(is_elected_by({2}));
+}
+
+TEST_F(RecoveryQuorumTest, OneOrTwoVotersAreABareMajority) {
+  start_pre_vote({.voter_count = 1});
   EXPECT_FALSE(is_elected_by({}));
+  start_pre_vote({.voter_count = 2});
+  EXPECT_FALSE(is_elected_by({2}));
+}
+
+TEST_F(RecoveryQuorumTest, LearnerIsNotElectedByASingleVoterThatRebooted) {
+  start_replica({.voter_count = 1,
+                 .learner_count = 1,
+                 .recovery_state = RecoveryState::kUnverified,
+                 .peer_feature_level = kFeatureLevel,
+                 .id = 2});
+  EXPECT_FALSE(request_pre_vote(1, 2, {}));
+  wait_for_pre_vote();
+  get_raft().allow_bare_majority(60 * kSecond);
+  EXPECT_FALSE(is_elected_by({1}));
 }
 
 TEST_F(RecoveryQuorumTest, FirstElectionNeedsEveryVoter) {
@@ -73,7 +135,8 @@ TEST_F(RecoveryQuorumTest, FirstElectionNeedsEveryVoter) {
 
 TEST_F(RecoveryQuorumTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
   start_pre_vote({});
-  grant_votes({2, 3, 2});
+  win_pre_vote();
+  grant_votes({2});
   get_peer(3).incarnation_id = kNewIncarnationId;
   grant_votes({3});
   EXPECT_EQ(get_role(), Role::kCandidate);
@@ -81,7 +144,8 @@ TEST_F(RecoveryQuorumTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
 
 TEST_F(RecoveryQuorumTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
   start_pre_vote({});
-  grant_votes({2, 3, 2});
+  win_pre_vote();
+  grant_votes({2});
   advance_time(5 * kElectionTimeoutNs);
   EXPECT_FALSE(request_pre_vote(2, 3, get_log().get_last_id()));
   grant_votes({3});
@@ -98,6 +162,24 @@ TEST_F(RecoveryQuorumTest, LeaderIsVerifiedOnceTheWholeSetHasStoredItsNoOp) {
   EXPECT_TRUE(get_raft().can_serve());
 }
 
+TEST_F(RecoveryQuorumTest, PausedCandidateStartsAnotherBallot) {
+  start_pre_vote({});
+  win_pre_vote();
+  grant_votes({2});
+  pause_replica(2 * kElectionTimeoutNs);
+  EXPECT_TRUE(is_elected_by({2, 3}));
+}
+
+TEST_F(RecoveryQuorumTest, RoundDoesNotCountALaterIncarnation) {
+  start_leader({.recovery_state = RecoveryState::kUnverified, .peer_feature_level = kFeatureLevel});
+  sync_log();
+  get_raft().allow_bare_majority(kSecond);
+  get_peer(3).incarnation_id = kNewIncarnationId;
+  get_peer(3).frame.reserved = kCurrentDiskFlag;
+  acknowledge_log({2, 3});
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+}
+
 TEST_F(RecoveryQuorumTest, VoterThatAnswersWithoutCatchingUpIsLeftOut) {
   start_leader({.voter_count = 5, .recovery_state = RecoveryState::kUnverified});
   advance_time(kRecoveryTimeoutNs + kElectionTimeoutNs, [&] {
@@ -106,6 +188,28 @@ TEST_F(RecoveryQuorumTest, VoterThatAnswersWithoutCatchingUpIsLeftOut) {
     acknowledge_log({5}, 0);
   });
   EXPECT_TRUE(get_raft().can_serve());
+}
+
+// The peers were restored from another state, whose fingerprint is the same.
+class RestoredStateTest : public RaftTest {
+ protected:
+  void SetUp() override {
+    start_replica(
+        {.recovery_state = RecoveryState::kUnverified, .peer_feature_level = kFeatureLevel, .is_restored = true});
+    get_peer(2).frame.reserved = kFoundingLogFlag;
+    get_peer(2).restore_fingerprint = 1 + (compute_checksum(view_bytes(get_log().get_last_id())) % UINT16_MAX);
+  }
+};
+
+TEST_F(RestoredStateTest, FirstElectionComparesTheWholeEntryId) {
+  EXPECT_TRUE(request_pre_vote(2, 2, get_log().get_last_id()));
+  EXPECT_THROW(request_pre_vote(2, 6, kOtherRestoredId), Error);
+}
+
+TEST_F(RestoredStateTest, RebuiltReplicaVotesForNoRestoredState) {
+  start_replica({.peer_feature_level = kFeatureLevel});
+  get_peer(2).frame.reserved = kFoundingLogFlag;
+  EXPECT_FALSE(request_vote(2, 6, kOtherRestoredId));
 }
 
 class RejoinTest : public RaftTest {
@@ -206,6 +310,22 @@ TEST_F(RejoinTest, RecordsStartOnceEveryMemberUnderstandsThem) {
   get_peer(4).feature_level = 1;
   advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3, 4}); });
   EXPECT_TRUE(get_log().has_incarnation_records());
+}
+
+TEST_F(RejoinTest, VerifiedMemberWithoutARecordGetsOne) {
+  start_serving_leader({.peer_feature_level = 1});
+  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3}); });
+  EXPECT_EQ(get_log().find_incarnation_id(3), get_first_incarnation_id(3));
+  EXPECT_EQ(get_status().peers[2].flags, PeerStatus::kRecordsFlag);
+}
+
+TEST_F(RejoinTest, FollowerReportsALaterLogFromOutsideItsMembership) {
+  start_replica({.recovery_state = RecoveryState::kUnverified});
+  announce_round(0);
+  get_peer(4).incarnation_id = kNewIncarnationId;
+  EXPECT_FALSE(request_pre_vote(4, 4, {.index = 9, .term = 3}));
+  announce_round(0);
+  EXPECT_TRUE(get_append_response(2).header.has_flag(kLaterLogFlag));
 }
 
 TEST_F(RejoinTest, IncarnationIsRecordedOnlyAfterItHasStoredACommittedRound) {

@@ -1,0 +1,55 @@
+#include "client/recovery_advice.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <tuple>
+#include <vector>
+
+namespace flatlog {
+namespace {
+
+// Of two replicas that know the same commits, the one whose reason is later in this list gives the safer advice.
+constexpr std::array kReasonOrder{WaitReason::kFirstElection, WaitReason::kNoMajority,      WaitReason::kBareMajority,
+                                  WaitReason::kMovedReplica,  WaitReason::kReturnedReplica, WaitReason::kElection};
+
+// A replica with an old disk or an outdated membership may ask for a command that loses what another one holds.
+auto get_rank(const ReplicaStatus* status) {
+  return std::tuple(status->wait_reason != WaitReason::kAwaitingRepair, status->wait_reason != WaitReason::kLaterLog,
+                    status->commit_index, std::ranges::find(kReasonOrder, status->wait_reason));
+}
+
+}  // namespace
+
+std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
+  std::vector<const ReplicaStatus*> statuses;
+  for (const NodeStatus& node : nodes) {
+    if (node.reachability == Reachability::kAnswered && node.status.wait_reason != WaitReason::kNone) {
+      statuses.push_back(&node.status);
+    }
+  }
+  if (statuses.empty()) return "the leader does not answer this client, or has not started to serve";
+  const ReplicaStatus& reference = *std::ranges::max(statuses, {}, get_rank);
+  WaitReason reason = reference.wait_reason;
+  // A replica whose disk is stalled does not know that the others wait for it.
+  if (reason == WaitReason::kElection &&
+      std::ranges::count(statuses, WaitReason::kLaterLog, &ReplicaStatus::wait_reason) > 0) {
+    reason = WaitReason::kLaterLog;
+  }
+  std::string advice = get_explanation(reason);
+  if (reason == WaitReason::kBareMajority && reference.membership.count_voters() <= kMaxFixedVoters) {
+    advice += ". One or two voters need this after every reboot; see \"One or two voters\" in docs/runbook.md";
+  }
+  std::set<ReplicaId> moved_ids;
+  for (const PeerStatus& peer : reference.peers) {
+    if ((peer.flags & PeerStatus::kMovedFlag) != 0) moved_ids.insert(peer.id);
+  }
+  if (!moved_ids.empty() && (reason == WaitReason::kMovedReplica || reason == WaitReason::kReturnedReplica)) {
+    advice += fmt::format(". Replicas on another host or directory: {}", fmt::join(moved_ids, ", "));
+  }
+  return advice;
+}
+
+}  // namespace flatlog

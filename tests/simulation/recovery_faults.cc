@@ -1,0 +1,215 @@
+// The operator, and the faults of FaultSet::kWithRecoveryFaults.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "simulation/fault_injector.h"
+
+namespace flatlog {
+namespace {
+
+// A replica counts as reachable only if it can dial and start a pre-vote within the recovery timeout.
+constexpr Nanoseconds kMinReachabilityTimeoutNs = 400 * kMillisecond;
+
+}  // namespace
+
+void FaultInjector::allow_bare_majority_if_needed() {
+  forget_repaired_disks();
+  bool is_requested = false;
+  bool is_expected = false;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    const ReplicaStatus status = node.get_status();
+    if (status.id == 0 || status.role == Role::kObserver) continue;
+    if (is_blocked_by_moves(status, {})) {
+      wipe_old_disks();
+      return send_permission(RequestType::kAllowMovedReplicas);
+    }
+    is_requested |= status.wait_reason == WaitReason::kBareMajority ||
+                    (status.wait_reason == WaitReason::kFirstElection && has_sent_permission_);
+    is_expected |= status.recovery_state == RecoveryState::kDamaged || status.membership.count_voters() <= 2;
+  }
+  if (!is_requested || !is_expected) return;
+  // No leader repairs a removed replica.
+  for (const ReplicaId id : removal_targets_) wipe_old_disk(id);
+  send_permission(RequestType::kAllowBareMajority);
+}
+
+bool FaultInjector::is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) const {
+  if (status.wait_reason != WaitReason::kMovedReplica && status.wait_reason != WaitReason::kReturnedReplica)
+    return false;
+  const std::size_t unmoved_count = std::ranges::count_if(status.membership.get_members(), [&](const Member& member) {
+    return member.is_voter != 0 && !relocated_ids_.contains(member.id) &&
+           std::ranges::count(absent_ids, member.id) == 0;
+  });
+  return unmoved_count < status.membership.get_quorum_size();
+}
+
+bool FaultInjector::may_have_old_disk(ReplicaId id) const {
+  const auto loss = data_losses_.find(id);
+  return loss != data_losses_.end() && loss->second.may_be_undetected &&
+         cluster_.get_node(id).get_status().recovery_state != RecoveryState::kDamaged;
+}
+
+void FaultInjector::wipe_old_disk(ReplicaId id) {
+  if (!may_have_old_disk(id)) return;
+  log_message(LogLevel::kInfo, "the operator empties the disk of node {}", id);
+  SimulatedNode& node = cluster_.get_node(id);
+  node.replace_disk({});
+  data_losses_[id] = {.start_count = node.get_start_count()};
+  node.start_process();
+}
+
+void FaultInjector::wipe_old_disks() {
+  forget_repaired_disks();
+  for (const SimulatedNode& node : cluster_.get_nodes()) wipe_old_disk(node.get_id());
+}
+
+void FaultInjector::send_permission(RequestType type) {
+  forget_repaired_disks();
+  ReplicaIds ids;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (may_have_old_disk(node.get_id())) return;
+    if (node.is_running() && !cluster_.get_config().get_node(node.get_id()).is_observer) ids.push_back(node.get_id());
+  }
+  if (type == RequestType::kAllowMovedReplicas) previous_hosts_.clear();
+  log_message(LogLevel::kInfo, "the operator sends request {} to nodes {}", static_cast<int>(type), ids);
+  has_sent_permission_ = true;
+  const BareMajorityRequest request{.duration_ns = 10 * kSecond};
+  cluster_.create_admin_client().send_to_nodes(ids, type, view_bytes(request), kAdminTimeoutNs);
+}
+
+// The assertions are true when they are made, but need not stay so while the permission lasts.
+void FaultInjector::allow_bare_majority(SimulatedNode& /*node*/) {
+  // A founder that misses the first election becomes damaged, which only omit_founder accounts for.
+  if (cluster_.get_history().get_log_time_ns() == 0) return;
+  send_permission(draw_chance(0.2) ? RequestType::kAllowMovedReplicas : RequestType::kAllowBareMajority);
+}
+
+// The cluster starts without one founder, and another one moves before that joins.
+void FaultInjector::omit_founder() {
+  if (get_min_voter_count() < 3 || cluster_.get_history().get_leader_count() > 0) return;
+  SimulatedNode& founder = cluster_.get_node(1);
+  founder.crash_process();
+  relocated_ids_.insert(founder.get_id());
+  data_losses_[founder.get_id()] = {.start_count = founder.get_start_count()};
+  cluster_.advance_time(cluster_.get_config().election_timeout_ns);
+  send_permission(RequestType::kAllowBareMajority);
+  SimulatedNode& node = cluster_.get_node(2);
+  if (wait_until_verified(node)) {
+    move_with_disk(node);
+    node.start_process();
+    wait_until_verified(node);
+  }
+  schedule_restart(founder);
+}
+
+bool FaultInjector::wait_until_verified(const SimulatedNode& node) {
+  return cluster_.wait_until([&] { return node.get_status().recovery_state == RecoveryState::kVerified; },
+                             4 * cluster_.get_config().recovery_timeout_ns);
+}
+
+void FaultInjector::move_with_disk(SimulatedNode& node) {
+  log_message(LogLevel::kInfo, "node {} moves with its disk", node.get_id());
+  forget_repaired_disks();
+  relocated_ids_.insert(node.get_id());
+  node.crash_process();
+  const HostImage host = node.move_to_new_host(node.get_disk().copy_image());
+  // A host that a single voter has left is outside the fault bound.
+  if (get_min_voter_count() > 1) previous_hosts_.emplace(node.get_id(), host);
+}
+
+// Up to two replicas move while a minority is cut off. Any replica of the majority then joins it on a previous host.
+void FaultInjector::move_during_partition(SimulatedNode& /*node*/) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  if (leader_id == 0 || get_min_voter_count() == 1) return;
+  ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
+  std::ranges::shuffle(ids, get_random());
+  log_message(LogLevel::kInfo, "nodes {} are partitioned", ids);
+  cluster_.partition_nodes(ids);
+  for (const ReplicaId id : std::span(ids).first(std::min<std::size_t>(ids.size(), get_random()() % 3))) {
+    move_with_disk(cluster_.get_node(id));
+    cluster_.get_node(id).start_process();
+  }
+  cluster_.advance_time(cluster_.get_config().election_timeout_ns);
+  allow_bare_majority(cluster_.get_node(leader_id));
+  wait_until_verified(cluster_.get_node(ids.front()));
+  hold_partition(ids, draw_duration_ns() / 2);
+  const auto returning = std::ranges::find_if(ids, [this](ReplicaId id) { return previous_hosts_.contains(id); });
+  if (returning == ids.end()) return;
+  const auto host = previous_hosts_.extract(*returning);
+  ids.erase(returning);
+  partition_hosts(ids);
+  return_to_host(cluster_.get_node(host.key()), host.mapped());
+}
+
+// Hosts get new disks and repeat their installation. `format` refuses a configuration that lists a later member.
+void FaultInjector::format_again(SimulatedNode& /*node*/) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  if (leader_id == 0 || has_requested_change_) return;
+  ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
+  std::ranges::shuffle(ids, get_random());
+  hold_partition(ids, draw_duration_ns() / 2);
+  while (data_losses_.size() < (get_min_voter_count() - 1) / 2 && ids.size() > 1) {
+    SimulatedNode& node = cluster_.get_node(ids.back());
+    if (!try_record_data_loss(node, false)) break;
+    ids.pop_back();
+    node.lose_power();
+    node.format_disk();
+    node.start_process();
+  }
+  hold_partition(ids, draw_uniform<Nanoseconds>(get_random(), 1, 4 * cluster_.get_config().recovery_timeout_ns));
+}
+
+// A replica reboots, alone, with its earliest saved disk, which may list fewer voters.
+void FaultInjector::isolate_old_disk(SimulatedNode& node) {
+  if (!old_images_.contains(node.get_id())) return;
+  partition_hosts({node.get_id()});
+  reboot_on_image(node, old_images_[node.get_id()]);
+}
+
+// All hosts lose power, and several return with disks from before a partition. The other faults end, because
+// old + damaged + unreachable must not exceed a minority until those disks are repaired.
+void FaultInjector::roll_back_several_disks(SimulatedNode& /*node*/) {
+  const ReplicaId leader_id = cluster_.find_leader();
+  const Nanoseconds timeout_ns = cluster_.get_config().recovery_timeout_ns;
+  if (leader_id == 0 || timeout_ns < kMinReachabilityTimeoutNs) return;
+  end_current_faults();
+  const ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
+  std::map<ReplicaId, DiskImage> images;
+  for (const ReplicaId id : ids) images[id] = cluster_.get_node(id).get_disk().copy_image();
+  cluster_.partition_nodes(ids);
+  target_voter_count_ = std::max<std::size_t>(get_min_voter_count(), 5);
+  for (int count = 0; count < 40 && get_min_voter_count() < 5; ++count) {
+    change_membership(draw_node());
+    cluster_.advance_time(timeout_ns / 16);
+  }
+  hold_partition(ids, draw_duration_ns() / 2);
+  end_current_faults();
+  forget_repaired_disks();
+  if (get_min_voter_count() < 5 ||
+      std::ranges::any_of(data_losses_, [](const auto& item) { return item.second.may_be_undetected; }))
+    return;
+
+  has_several_old_disks_ = true;
+  const std::size_t max_loss_count = (get_min_voter_count() - 1) / 2;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.get_start_count() == 0) continue;
+    node.lose_power();
+    if (images.contains(node.get_id()) && data_losses_.size() < max_loss_count && try_record_data_loss(node, true)) {
+      node.replace_disk(images[node.get_id()]);
+    }
+  }
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.get_start_count() == 0) continue;
+    node.start_process();
+    if (!data_losses_.contains(node.get_id()))
+      node.pause_process(draw_uniform<Nanoseconds>(get_random(), 0, timeout_ns / 4));
+  }
+  if (data_losses_.size() < max_loss_count) cluster_.partition_nodes({draw_node().get_id()});
+  for (const ReplicaId id : ids) wait_until_verified(cluster_.get_node(id));
+  wipe_old_disks();
+  cluster_.get_network().unblock_all_links();
+  has_several_old_disks_ = false;
+}
+
+}  // namespace flatlog
