@@ -52,7 +52,7 @@ std::unique_ptr<ArchiveSource> reload_source(const ArchiveSource& source, const 
 // A rejected certificate or cluster id fails at once. An archiver that follows the log may start before the cluster.
 void check_cluster_access(RemoteLog& log, const ArchiveOptions& options) {
   try {
-    log.query_commit_state();
+    log.check_access();
   } catch (const ClusterUnreachable& error) {
     if (options.last_index != kMaxIndex) throw;
     log_message(LogLevel::kWarning, "{}", error.what());

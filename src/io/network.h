@@ -39,6 +39,9 @@ class Connection {
   // May accept a prefix. The next call must start with the bytes that were not accepted, at any address.
   virtual TransferResult write_bytes(Bytes bytes) = 0;
   [[nodiscard]] virtual const ConnectionInfo& get_info() const = 0;
+  // Returns the time since the other host last acknowledged anything, if retransmissions are unanswered, and otherwise
+  // 0.
+  [[nodiscard]] virtual Nanoseconds get_unacknowledged_duration_ns() const { return 0; }
   // Returns the keys of a client connection's datagram channel, or of a peer connection's key epoch. Zeros without TLS.
   [[nodiscard]] virtual PacketKeys derive_packet_keys(std::uint64_t channel_id) const = 0;
   // Returns a peer connection's one socket, which exchanges datagrams with the other end's only, or null.

@@ -1,5 +1,8 @@
 #include "net/linux_connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <algorithm>
 
 #include "base/logging.h"
@@ -24,6 +27,14 @@ TransferResult LinuxConnection::write_bytes(Bytes bytes) {
 void LinuxConnection::release_connection() {
   if (poller_ != nullptr) poller_->remove_connection(*this);
   release_queue_.push_request(this);
+}
+
+Nanoseconds LinuxConnection::get_unacknowledged_duration_ns() const {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof(info);
+  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0) return 0;
+  // A live host with a full window answers each probe, however rarely they are sent.
+  return info.tcpi_retransmits > 1 || info.tcpi_probes > 1 ? info.tcpi_last_ack_recv * kMillisecond : 0;
 }
 
 void LinuxConnection::set_info(const ConnectionInfo& info) {

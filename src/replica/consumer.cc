@@ -12,6 +12,7 @@ namespace {
 constexpr Nanoseconds kLingerTimeoutFactor = 360;
 // A blocked connection is retried after this fraction of the time for which it has been blocked.
 constexpr Nanoseconds kRetryDelayDivisor = 4;
+constexpr Nanoseconds kLivenessCheckDivisor = 8;  // Of subscriber_timeout_ns.
 constexpr Nanoseconds kDrainingDurationNs = 2 * kMillisecond;
 
 }  // namespace
@@ -36,6 +37,7 @@ void Consumer::send_struct(const StreamRound& round, StreamFrameType type, const
 }
 
 bool Consumer::poll_connection(const StreamRound& round) {
+  if (!is_closed() && round.now_ns >= liveness_check_time_ns_) close_if_dead(round);
   if (is_closed() || round.now_ns < retry_time_ns_) return false;
   if (state_ == State::kAwaitingRequest) {
     read_request(round);
@@ -71,6 +73,13 @@ bool Consumer::poll_connection(const StreamRound& round) {
   }
   retry_time_ns_ = round.now_ns + std::min(blocked_ns / kRetryDelayDivisor, heartbeat_interval_ns_);
   return false;
+}
+
+// The socket accepts heartbeats for minutes after the other host has died, and keepalive waits while they are in
+// flight.
+void Consumer::close_if_dead(const StreamRound& round) {
+  liveness_check_time_ns_ = round.now_ns + (timeout_ns_ / kLivenessCheckDivisor);
+  if (connection_->get_unacknowledged_duration_ns() >= timeout_ns_) close_connection();
 }
 
 void Consumer::read_request(const StreamRound& round) {

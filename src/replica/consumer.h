@@ -32,8 +32,9 @@ struct StreamRound {
 // What remains to be sent to a consumer.
 struct ConsumerCursor {
   Index next_index = 0;
-  std::unique_ptr<LogReader> log_reader;
-  Bytes log_entries;  // From next_index; read by log_reader and not yet sent.
+  std::shared_ptr<LogReader> log_reader;  // The only owner.
+  bool keeps_cache = false;               // log_reader has one of the FrameSender's cache slots.
+  Bytes log_entries;                      // From next_index; read by log_reader and not yet sent.
   std::unique_ptr<SnapshotReader> snapshot_reader;
   std::uint64_t remaining_snapshot_bytes = 0;
   Index last_uncommitted_index = 0;  // 0 until kLogEnd is sent.
@@ -103,6 +104,7 @@ class Consumer {
   void reject_request(const StreamRound& round);
   void flush_output(const StreamRound& round);
   std::size_t write_bytes(const StreamRound& round, Bytes bytes);
+  void close_if_dead(const StreamRound& round);
   void close_connection();
 
   ConnectionPointer connection_;
@@ -120,6 +122,7 @@ class Consumer {
   std::vector<std::byte> output_;
   Nanoseconds progress_time_ns_;  // When bytes were last accepted.
   Nanoseconds retry_time_ns_ = 0;
+  Nanoseconds liveness_check_time_ns_ = 0;
   Nanoseconds heartbeat_time_ns_ = 0;
 };
 

@@ -127,6 +127,30 @@ EntryRing::Copy FrameSender::take_log_entries(Consumer& consumer) {
   return copy;
 }
 
+std::size_t FrameSender::compute_max_heap_bytes(const Config& config) {
+  // Each consumer has an unsent frame and a reader's result. A cache has a batch, and up to 20 transfers around and
+  // after it. One more cache is in use during a read.
+  const std::size_t frame_bytes = std::max(config.transfer_size_bytes, kMaxEntryBytes);
+  const std::size_t batch_bytes =
+      std::min<std::size_t>({config.max_write_bytes, config.segment_size_bytes, config.ring_size_bytes});
+  return ((config.max_subscribers + config.nodes.size()) * 2 * frame_bytes) +
+         ((2 * kCacheSlotCount + 1) * (batch_bytes + 20 * frame_bytes));
+}
+
+void FrameSender::open_log_reader(Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
+  if (cursor.log_reader && cursor.keeps_cache) return;
+  for (std::weak_ptr<LogReader>& slot : consumer.is_node() ? node_slots_ : subscriber_slots_) {
+    if (!slot.expired()) continue;
+    const ReadMode mode = consumer.is_node() ? ReadMode::kSynchronous : ReadMode::kReadAhead;
+    slot = cursor.log_reader = replica_.storage.create_log_reader(mode);
+    cursor.keeps_cache = true;
+    return;
+  }
+  cursor.keeps_cache = false;
+  if (!cursor.log_reader) cursor.log_reader = replica_.storage.create_log_reader(ReadMode::kSynchronous);
+}
+
 bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
   ConsumerCursor& cursor = consumer.get_cursor();
   Storage& storage = replica_.storage;
@@ -134,9 +158,9 @@ bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
       std::min({round.commit_index, storage.get_log_writer().get_durable_index(), consumer.get_request().last_index});
   LogReader::Result result{.status = ReadStatus::kNotRetained};
   if (cursor.next_index <= last_index) {
-    const ReadMode mode = consumer.is_node() ? ReadMode::kSynchronous : ReadMode::kReadAhead;
-    if (!cursor.log_reader) cursor.log_reader = storage.create_log_reader(mode);
+    open_log_reader(consumer);
     result = cursor.log_reader->read_entries(cursor.next_index, last_index);
+    if (!cursor.keeps_cache) cursor.log_reader->release_cache();
   }
   if (result.status == ReadStatus::kCorrupt) {
     log_message(LogLevel::kWarning, "replica {} cannot serve entry {}: its log is corrupt there", replica_.id,

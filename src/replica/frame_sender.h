@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <vector>
 
 #include "replica/consumer.h"
@@ -14,6 +16,9 @@ class FrameSender {
 
   explicit FrameSender(const ReplicaView& replica);
 
+  // Returns the heap memory that the consumers of a node can make it use.
+  static std::size_t compute_max_heap_bytes(const Config& config);
+
   // Does not block. Consumers at the same index in the same round share one copy.
   RingResult send_from_ring(const StreamRound& round, Consumer& consumer);
 
@@ -24,6 +29,10 @@ class FrameSender {
   void send_salvaged_entries(const StreamRound& round, Consumer& consumer);
 
  private:
+  // Only this many subscribers, and as many nodes, keep disk blocks in memory between their frames.
+  static constexpr std::size_t kCacheSlotCount = 4;
+  using CacheSlots = std::array<std::weak_ptr<LogReader>, kCacheSlotCount>;
+
   // The entries in buffer_.
   struct RingCopy {
     Index first_index = 0;
@@ -36,12 +45,15 @@ class FrameSender {
   void send_entries(const StreamRound& round, Consumer& consumer, const EntryRing::Copy& copy);
   // Moves as many of the cursor's log_entries as fit into the payload buffer.
   EntryRing::Copy take_log_entries(Consumer& consumer);
+  void open_log_reader(Consumer& consumer);
   bool read_log(const StreamRound& round, Consumer& consumer);
   void open_snapshot(const StreamRound& round, Consumer& consumer);
 
   ReplicaView replica_;
   std::vector<std::byte> buffer_;
   RingCopy ring_copy_;
+  CacheSlots node_slots_;
+  CacheSlots subscriber_slots_;
 };
 
 }  // namespace flatlog

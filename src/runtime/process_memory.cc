@@ -33,17 +33,20 @@ std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<st
   return available_bytes;
 }
 
-void commit_arena(Arena& arena) {
-  std::string budget = fmt::format("{} MiB", arena.get_used_bytes() / kMebibyte);
+void commit_arena(Arena& arena, std::size_t stream_heap_bytes) {
+  const std::size_t needed_bytes = arena.get_used_bytes() + stream_heap_bytes;
+  std::string budget = fmt::format("{} MiB", needed_bytes / kMebibyte);
   for (const auto& [category, size_bytes] : arena.get_budget()) {
     budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
   }
+  budget += fmt::format(", consumers up to {}", stream_heap_bytes / kMebibyte);
   LinuxClock clock;
   const std::uint64_t available_bytes =
-      wait_for_memory(arena.get_used_bytes(), [] { return read_available_memory_bytes(); }, clock);
-  if (arena.get_used_bytes() > available_bytes) {
+      wait_for_memory(needed_bytes, [] { return read_available_memory_bytes(); }, clock);
+  if (needed_bytes > available_bytes) {
     throw_error(
-        "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots or the "
+        "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots, "
+        "max_subscribers or the "
         "state machine's capacities, or add memory",
         available_bytes / kMebibyte, budget);
   }

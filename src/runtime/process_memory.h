@@ -14,8 +14,9 @@ namespace flatlog {
 std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<std::uint64_t()>& read_available_bytes,
                               Clock& clock);
 
-// Logs the arena's budget, and pre-touches it. Throws Error if it exceeds the available memory.
-void commit_arena(Arena& arena);
+// Logs the arena's budget, and pre-touches it. `stream_heap_bytes` is allocated only on demand. Throws Error if their
+// sum exceeds the available memory.
+void commit_arena(Arena& arena, std::size_t stream_heap_bytes);
 
 // Pre-touches static data, the heap and the other small writable mappings.
 void populate_writable_pages();

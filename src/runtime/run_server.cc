@@ -17,6 +17,7 @@
 #include "os/stop_signals.h"
 #include "os/thread_stall.h"
 #include "provision/directory_record_file.h"
+#include "replica/frame_sender.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
 #include "runtime/log_queue.h"
@@ -131,7 +132,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .is_spinning = cpu_map.is_dedicated});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
-  commit_arena(arena);
+  commit_arena(arena, FrameSender::compute_max_heap_bytes(config));
   replica.recover();
   startup_signal_thread = {};
 

@@ -29,6 +29,12 @@ class BatchReader {
   // Returns the first intact header in [begin, end).
   std::optional<BatchHeader> find_header(LogPosition begin, LogPosition end);
 
+  // Invalidates the last Batch.
+  void release_cache() {
+    window_ = {};
+    buffer_ = AlignedBuffer();
+  }
+
  private:
   // Returns fewer bytes if the segment is absent or the range passes the end position.
   Bytes read_range(LogPosition position, std::size_t size_bytes);

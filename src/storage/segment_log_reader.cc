@@ -1,6 +1,7 @@
 #include "storage/segment_log_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/logging.h"
 
@@ -21,9 +22,12 @@ LogReader::Result SegmentLogReader::read_entries(Index first_index, Index last_i
   const LogTail tail = log_state_.durable_tail.load();
   batch_reader_.set_end_position(tail.end_position);
   output_.clear();
+  output_.reserve(max_output_bytes_);
   const bool is_sequential =
       first_index == next_index_ && first_index <= last_run_index_ && tail.run_position == last_run_position_;
-  if (is_sequential || seek_index(first_index, tail)) copy_entries(std::min(last_index, last_run_index_));
+  const bool needs_batch = std::exchange(is_batch_released_, false);
+  const bool has_cursor = is_sequential && (!needs_batch || load_batch_at_index(batch_position_, first_index));
+  if (has_cursor || seek_index(first_index, tail)) copy_entries(std::min(last_index, last_run_index_));
   if (output_.empty() || first_index < first_retained_index) {
     next_index_ = 0;
     return {.status = classify_failure(first_index)};
@@ -31,6 +35,11 @@ LogReader::Result SegmentLogReader::read_entries(Index first_index, Index last_i
   CHECK_GT(next_index_, first_index);
   CHECK_LE(next_index_ - 1, last_index);
   return {.entries = output_, .last_index = next_index_ - 1};
+}
+
+void SegmentLogReader::release_cache() {
+  is_batch_released_ |= !std::exchange(unread_entries_, {}).empty();
+  batch_reader_.release_cache();
 }
 
 // The entry at `index` is in the newest run that starts at or below it.
@@ -48,7 +57,12 @@ bool SegmentLogReader::seek_index(Index index, const LogTail& tail) {
     begin = run->previous_run_position;
   }
   begin = std::max(begin, segments_.get_oldest_sequence() * segments_.get_segment_size_bytes());
-  if (begin >= end || !load_batch(search_run(index, begin, end))) return false;
+  return begin < end && load_batch_at_index(search_run(index, begin, end), index);
+}
+
+bool SegmentLogReader::load_batch_at_index(LogPosition position, Index index) {
+  next_index_ = 0;
+  if (!load_batch(position)) return false;
   while (next_index_ < index && take_entry(unread_entries_)) ++next_index_;
   return next_index_ == index && !unread_entries_.empty();
 }
@@ -75,6 +89,7 @@ bool SegmentLogReader::load_batch(LogPosition position) {
   if (!batch || (next_index_ != 0 && batch->header.first_index != next_index_)) return false;
   next_index_ = batch->header.first_index;
   unread_entries_ = batch->entries;
+  batch_position_ = position;
   next_position_ = batch->header.get_end_position();
   return true;
 }

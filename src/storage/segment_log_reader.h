@@ -14,10 +14,12 @@ class SegmentLogReader final : public LogReader {
                    std::size_t transfer_size_bytes, ReadMode mode = ReadMode::kSynchronous);
 
   Result read_entries(Index first_index, Index last_index) override;
+  void release_cache() override;
 
  private:
   bool seek_index(Index index, const LogTail& tail);
   LogPosition search_run(Index index, LogPosition begin, LogPosition end);
+  bool load_batch_at_index(LogPosition position, Index index);
   bool load_batch(LogPosition position);
   void copy_entries(Index last_index);
   ReadStatus classify_failure(Index index);
@@ -31,6 +33,8 @@ class SegmentLogReader final : public LogReader {
 
   Index next_index_ = 0;  // 0 if the cursor is invalid.
   Bytes unread_entries_;  // Of the current batch, from next_index_.
+  LogPosition batch_position_ = 0;
+  bool is_batch_released_ = false;  // unread_entries_ must be read again from batch_position_.
   LogPosition next_position_ = 0;
   Index last_run_index_ = 0;           // A later run replaces the entries above it.
   LogPosition last_run_position_ = 0;  // The newest run that last_run_index_ accounts for.

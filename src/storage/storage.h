@@ -114,6 +114,9 @@ class LogReader {
   // Precondition: first_index <= last_index, and last_index is both committed and durable. Sequential
   // calls read each block once.
   virtual Result read_entries(Index first_index, Index last_index) = 0;
+  // Frees the cached blocks of a synchronous reader, whose next call reads one batch again. The last result stays
+  // valid.
+  virtual void release_cache() {}
 };
 
 struct SnapshotInfo {

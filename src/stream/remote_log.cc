@@ -30,22 +30,19 @@ LogEnd RemoteLog::query_node(const NodeConfig& node) {
   }
 }
 
-RemoteLog::CommitState RemoteLog::query_commit_state() {
-  CommitState state;
+void RemoteLog::check_access() {
   bool is_rejected = false;
   std::string causes;
   for (const NodeConfig& node : config_.nodes) {
     if (node.is_observer) continue;
     try {
-      const LogEnd log_end = query_node(node);
-      state = {std::max(state.commit_index, log_end.commit_index), state.replica_count + 1,
-               state.has_leader || log_end.has_leader()};
+      query_node(node);
+      return;
     } catch (const StreamFailure& failure) {
       causes += fmt::format("\n  {}", failure.what());
       is_rejected |= failure.get_reason() == DisconnectReason::kRejected;
     }
   }
-  if (state.replica_count > 0) return state;
   const std::string message = "no replica answers; check that the cluster runs" + causes;
   if (is_rejected) throw ClusterUnavailable(message);
   throw ClusterUnreachable(message);

@@ -30,15 +30,8 @@ class RemoteLog {
     return {config_, *network_, clock_, std::move(options)};
   }
 
-  // Of the replicas that answer.
-  struct CommitState {
-    Index commit_index = 0;  // The highest. It covers every acknowledged command if the leader answers.
-    std::size_t replica_count = 0;
-    bool has_leader = false;
-  };
-
   // Throws ClusterUnavailable or ClusterUnreachable if no replica answers.
-  CommitState query_commit_state();
+  void check_access();
 
   // Returns a committed index that is at least `sufficient_index`, or else covers every command that was acknowledged
   // before the call. Throws ClusterUnavailable if the nodes do not prove one within `timeout_ns`.

@@ -38,6 +38,7 @@ class MemoryConnection final : public Connection {
   TransferResult read_bytes(MutableBytes /*buffer*/) override { return {}; }
   TransferResult write_bytes(Bytes /*bytes*/) override { return {}; }
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info; }
+  [[nodiscard]] Nanoseconds get_unacknowledged_duration_ns() const override { return unacknowledged_duration_ns; }
   [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override {
     PacketKeys keys;
     store_struct(keys.sending.key, std::array{channel_id, side_});
@@ -48,6 +49,7 @@ class MemoryConnection final : public Connection {
   void release_connection() override {}
 
   ConnectionInfo info;
+  Nanoseconds unacknowledged_duration_ns = 0;
   MemoryDatagramSocket socket;
 
  private:

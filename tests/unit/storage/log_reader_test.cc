@@ -37,6 +37,21 @@ TEST_F(LogReaderTest, SequentialReaderNoticesALaterTruncation) {
   EXPECT_EQ(take_entry(entries)->get_id(), appended_ids[5]);
 }
 
+TEST_F(LogReaderTest, ContinuesInsideAndAfterABatchWhenItsCacheWasReleased) {
+  for (int count = 0; count < 4; ++count) {
+    append_entries(5, 600);
+    drain_writer();
+  }
+  const auto reader = storage->create_log_reader(ReadMode::kSynchronous);
+  for (Index index = 1; index <= 20; ++index) {
+    const std::uint64_t read_bytes = disk.get_read_bytes();
+    Bytes entries = reader->read_entries(index, index).entries;
+    reader->release_cache();
+    ASSERT_EQ(take_entry(entries).value().get_id(), appended_ids[index]);
+    EXPECT_GT(disk.get_read_bytes(), read_bytes);
+  }
+}
+
 TEST_F(LogReaderTest, ReaderAtTheTailReadsEachBlockOnce) {
   const auto reader = storage->create_log_reader(ReadMode::kReadAhead);
   const std::uint64_t read_bytes = disk.get_read_bytes();

@@ -185,6 +185,18 @@ TEST_F(FailoverTest, CorruptReplicaWaitsForEveryMemberBeforeItFails) {
   EXPECT_THAT([&] { read_for(10 * kSecond); }, ThrowsMessage<Error>(HasSubstr("no other node retains")));
 }
 
+TEST_F(FailoverTest, ObserverIsRepairedOnlyUnderALeaderThatLasts) {
+  commit_entries(10);
+  add_observers({{2}});
+  nodes[4]->storage.is_damaged = true;
+  scheduler.sleep_for(config.election_timeout_ns);
+  for (const ReplicaId id : {1, 2, 3}) nodes[id]->set_leader(0);
+  const auto is_repair_allowed = [&] { return nodes[4]->published.is_repair_allowed.load(); };
+  EXPECT_FALSE(scheduler.wait_until(is_repair_allowed, 5 * kSecond));
+  for (const ReplicaId id : {1, 2, 3}) nodes[id]->set_leader(1);
+  EXPECT_TRUE(scheduler.wait_until(is_repair_allowed, kSecond));
+}
+
 TEST_F(FailoverTest, SlowConsumerKeepsItsSource) {
   commit_entries(2000);
   EntryStream stream = open_stream({2, 3});
@@ -247,6 +259,15 @@ TEST_F(FailoverTest, ReplayingSubscribersDoNotStarveAFollower) {
   }
   nodes[3]->needs_fetch = true;
   EXPECT_TRUE(wait_for_catch_up(3, 500 * kMillisecond));
+}
+
+TEST_F(FailoverTest, FewReplayingSubscribersKeepDiskBlocksInMemory) {
+  commit_entries(2000);
+  std::list<EntryStream> streams;
+  for (int count = 0; count < 32; ++count) streams.emplace_back(open_stream({2})).read_entries(kSecond);
+  scheduler.sleep_for(100 * kMillisecond);
+  EXPECT_EQ(nodes[2]->storage.cache_token.use_count() - 1, 4);
+  for (EntryStream& stream : streams) EXPECT_TRUE(read_to_end(stream, kSecond));
 }
 
 }  // namespace

@@ -26,12 +26,16 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
       if (storage.is_unreadable) return {.status = ReadStatus::kCorrupt};
       last_index = std::min(last_index, first_index + 99);
       buffer.clear();
+      cache = storage.cache_token;
       for (Index index = first_index; index <= last_index; ++index) append_bytes(buffer, storage.log.at(index));
       return {ReadStatus::kOk, buffer, last_index};
     }
 
+    void release_cache() override { cache.reset(); }
+
     MemoryStorage& storage;
     ByteVector buffer;
+    std::shared_ptr<int> cache;
   };
 
   struct MemorySnapshotReader final : SnapshotReader {
@@ -51,7 +55,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   explicit MemoryStorage(Clock& node_clock) : clock(node_clock) {}
 
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
-  [[nodiscard]] bool is_read_only() const override { return false; }
+  [[nodiscard]] bool is_read_only() const override { return is_damaged; }
   void begin_repair() override {}
   std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
@@ -99,6 +103,8 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   StorageStatistics statistics;
   Nanoseconds read_latency_ns = 100 * kMicrosecond;
   bool is_unreadable = false;
+  bool is_damaged = false;
+  std::shared_ptr<int> cache_token = std::make_shared<int>();  // Shared with each reader that holds a cache.
 };
 
 struct VectorOutput final : SnapshotOutput {

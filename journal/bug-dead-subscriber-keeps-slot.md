@@ -1,0 +1,15 @@
+# A dead host's subscriber kept its slot for minutes
+
+Found by an independent model tester of resource limits.
+
+**Symptom.** On an idle cluster, the slot was free after 404 s.
+
+**Cause.** The socket accepted the heartbeats, which counted as progress. Stream connections have no `TCP_USER_TIMEOUT`,
+because it also closes a live reader's full window.
+
+**Fix.** The node reads `TCP_INFO`, and closes a connection whose retransmissions or probes have had no answer for
+`subscriber_timeout_ms`.
+
+**Cost.** One system call for each consumer every 1.25 s.
+
+**Tests.** `ConsumerTest.HostThatAcknowledgesNothingLosesItsSlot`, `DeadHostTest`.
