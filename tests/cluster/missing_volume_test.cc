@@ -172,6 +172,22 @@ TEST(DeletedFileTest, SingleReplicaRefusesCommandsAndServesABackup) {
   EXPECT_EQ(restored.read_balance(1), 100);
 }
 
+TEST(DeletedFileTest, RenamedDirectoryAcknowledgesNothingUntilItIsBack) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 100);
+  const std::string path = cluster.get_node(1).data_directory;
+  std::filesystem::rename(path, path + ".old");
+  EXPECT_THAT(cluster.run_command({"submit", "--text", "first", "--timeout-ms", "500"}), testing::Not(Succeeds()));
+  expect_refused_deposit(cluster);
+  std::filesystem::rename(path + ".old", path);
+  wait_until("an accepted command",
+             [&] { return cluster.run_command({"submit", "--text", "second"}).exit_status == 0; });
+  cluster.deposit_amount(1, 1);
+  cluster.restart_node(1);
+  EXPECT_EQ(cluster.read_balance(1), 101);
+}
+
 TEST(DeletedFileTest, CommandsNeedAMajorityWithoutDeletedFiles) {
   TestCluster cluster({.replica_count = kReplicaCount});
   const ReplicaId first_leader_id = cluster.start_cluster();

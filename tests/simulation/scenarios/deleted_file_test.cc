@@ -1,0 +1,61 @@
+// Replicas whose files are deleted while they run.
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+class DeletedFileScenario : public Scenario {
+ protected:
+  void SetUp() override { start_cluster({.replica_count = 3}); }
+
+  // Returns a command that reaches the leader before any replica knows of the deletion.
+  CommandId submit_after_deletion(const ReplicaIds& ids) {
+    for (const ReplicaId id : ids) get_node(id).get_disk().delete_file("segment-0000");
+    return get_client().submit_command();
+  }
+
+  void expect_no_acknowledgement(CommandId id) {
+    advance_time(kSecond);
+    EXPECT_NE(get_history().get_outcome(id), Status::kOk);
+  }
+};
+
+TEST_F(DeletedFileScenario, FollowerWithADeletedFileDoesNotCount) {
+  set_partition({3});
+  const CommandId id = submit_after_deletion({2});
+  expect_no_acknowledgement(id);
+  heal_network();
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+}
+
+TEST_F(DeletedFileScenario, LeaderWithADeletedFileDoesNotCount) {
+  set_partition({3});
+  const CommandId id = submit_after_deletion({1});
+  expect_no_acknowledgement(id);
+  heal_network();
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+  wait_for_leader(1);
+}
+
+TEST_F(DeletedFileScenario, ElectionCommitsNoCommandOnDeletedFiles) {
+  const CommandId id = submit_after_deletion({1, 2, 3});
+  expect_no_acknowledgement(id);
+  const Term term = get_status(2).term;
+  get_node(1).pause_process(kSecond);
+  wait_until("an election", [&] { return get_status(2).term > term; });
+  advance_time(kSecond);
+  expect_no_acknowledgement(id);
+}
+
+TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRebuildOfAllReplicas) {
+  expect_no_acknowledgement(submit_after_deletion({1, 2, 3}));
+  for (const ReplicaId id : {1, 2, 3}) {
+    crash_nodes({id});
+    start_nodes({id});
+    wait_until("the rebuild", [&] { return get_status(id).recovery_state == RecoveryState::kVerified; });
+  }
+  converge_cluster();
+}
+
+}  // namespace
+}  // namespace flatlog
