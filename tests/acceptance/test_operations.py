@@ -113,7 +113,9 @@ def test_archive_fails_after_a_rollback_of_all_disks(cluster: LocalCluster, new_
         finally:
             archiver.kill()
     assert archiver.returncode > 0 and re.search("rollback|rolled back|beyond the end of the log", message), message
-    assert {path: path.read_bytes() for path in directory.iterdir()} == contents
+    conflict_path = directory / f"{last_index + 1:020}.conflict"
+    assert conflict_path.exists()
+    assert {path: path.read_bytes() for path in directory.iterdir() if path != conflict_path} == contents
 
 
 def test_running_subscriber_fails_after_a_rollback_of_all_disks(cluster: LocalCluster) -> None:
