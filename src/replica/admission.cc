@@ -16,8 +16,9 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
       replies_(replies),
       storage_statistics_(replica.storage.get_statistics()),
       orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes, queues.repeat_count),
-      evictor_(state.get_sessions(), 2 * replica.config.election_timeout_ns, replica.config.session_timeout_ns, arena) {
-}
+      connections_(queues.connections),
+      evictor_(state.get_sessions(), connections_, 2 * replica.config.election_timeout_ns,
+               replica.config.session_timeout_ns) {}
 
 bool Admission::has_applied_term_start() const {
   return raft_.can_serve() && state_.get_applied_id().index >= raft_.get_term_start_index();
@@ -128,12 +129,6 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
       requester.type == RequestType::kSetFaults) {
     return admit_local_request(requester, payload);
   }
-  if (requester.type == kDisconnectNotice) {
-    Session* session = is_serving() ? state_.get_sessions().find_session(requester.session_id) : nullptr;
-    if (session == nullptr || session->replicated.identity != record.identity) return;
-    adopt_session(*session);
-    return evictor_.record_disconnect(*session);
-  }
   if (!is_serving()) return replies_.send_reply(requester, Status::kNotLeader);
   switch (requester.type) {
     case RequestType::kCommand:
@@ -181,8 +176,7 @@ void Admission::adopt_idle_session(Session& session) {
   if (session.admission_term == raft_.get_vote_state().term) return;
   adopt_session(session);
   if (session.replicated.registration_index > raft_.get_term_start_index()) return;
-  session.last_request_ns = not_serving_time_ns_;
-  evictor_.record_disconnect(session);
+  session.last_request_ns = evictor_.get_not_serving_time();
 }
 
 [[gnu::flatten]] void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
@@ -196,6 +190,7 @@ void Admission::adopt_idle_session(Session& session) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kSessionOfOtherIdentity);
   }
   session->last_request_ns = raft_.get_running_time_ns();
+  evictor_.record_connection(*session, record.connection_token);
   if (requester.type == RequestType::kCommand) {
     admit_command(requester, *session, record.mark, payload);
   } else if (requester.type == RequestType::kKeepAlive) {
@@ -250,11 +245,7 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
       SessionTable::round_window_size(request.window_size) > settings.max_window_slots) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kWindowSizeOutOfRange);
   }
-  const Term term = raft_.get_vote_state().term;
-  if (registrations_.term != term || registrations_.last_index <= state_.get_applied_id().index) {
-    const SessionTable& sessions = state_.get_sessions();
-    registrations_ = {term, 0, sessions.get_session_count(), sessions.get_window_slot_count()};
-  }
+  refresh_registrations();
   const SessionRegistration registration{identity, SessionTable::round_window_size(request.window_size)};
   while (registrations_.session_count >= settings.max_sessions ||
          registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
@@ -283,18 +274,28 @@ bool Admission::evict_session() {
   Session* session = evictor_.find_abandoned_session(raft_.get_running_time_ns(),
                                                      [this](Session& other) { adopt_idle_session(other); });
   if (session == nullptr) return false;
-  registrations_.last_index = close_session(*session);
-  --registrations_.session_count;
-  registrations_.window_slot_count -= session->replicated.window_size;
+  close_session(*session);
   return true;
 }
 
+// Reads the table's occupancy, unless an entry in flight will change it.
+void Admission::refresh_registrations() {
+  const Term term = raft_.get_vote_state().term;
+  if (registrations_.term == term && registrations_.last_index > state_.get_applied_id().index) return;
+  const SessionTable& sessions = state_.get_sessions();
+  registrations_ = {term, 0, sessions.get_session_count(), sessions.get_window_slot_count()};
+}
+
 Index Admission::close_session(Session& session) {
+  refresh_registrations();
+  --registrations_.session_count;
+  registrations_.window_slot_count -= session.replicated.window_size;
   session.admitted_mark = Session::kClosingMark;
-  return raft_.append_entry({.session_id = session.replicated.id,
-                             .payload_checksum = compute_payload_checksum({}),
-                             .type = EntryType::kCloseSession},
-                            {});
+  registrations_.last_index = raft_.append_entry({.session_id = session.replicated.id,
+                                                  .payload_checksum = compute_payload_checksum({}),
+                                                  .type = EntryType::kCloseSession},
+                                                 {});
+  return registrations_.last_index;
 }
 
 }  // namespace flatlog

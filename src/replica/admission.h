@@ -57,10 +57,11 @@ class Admission {
 
   // Starts this leader's view of `session`, which includes a full timeout after an election.
   void adopt_session(Session& session) const;
-  // As adopt_session, without a request. A session of an earlier term counts as disconnected since the election.
+  // As adopt_session, without a request. A session of an earlier term counts as silent since the election.
   void adopt_idle_session(Session& session);
   // Closes one abandoned session to make room for a registration. Returns false if there is none.
   bool evict_session();
+  void refresh_registrations();
   Index close_session(Session& session);
   void expire_sessions();
   void advance_log_time();
@@ -80,16 +81,16 @@ class Admission {
   ReplyRouter& replies_;
   const StorageStatistics& storage_statistics_;
   RequestOrderer orderer_;
+  ConnectionTable& connections_;
   SessionEvictor evictor_;
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;
-  Nanoseconds not_serving_time_ns_ = 0;  // The last running time at which run_timers found this replica not serving.
   Index durable_index_ = 0;
   bool has_deleted_file_ = false;  // A copy, so that admitting a command loads no further shared cache line.
   bool admits_commands_ = false;   // is_serving, which only a request other than a command can end within a group.
   bool has_group_space_ = false;   // Every request of the current group may append an entry.
 
-  // The session table's occupancy once the registrations up to last_index are applied, ignoring closes.
+  // The session table's occupancy once the registrations and closes up to last_index are applied.
   struct Registrations {
     Term term = 0;
     Index last_index = 0;

@@ -6,7 +6,8 @@ namespace flatlog {
 
 void Admission::run_timers() {
   has_deleted_file_ = replica_.published.has_deleted_file;
-  if (!is_serving()) not_serving_time_ns_ = raft_.get_running_time_ns();
+  connections_.set_time(raft_.get_running_time_ns() + replica_.config.heartbeat_interval_ns);  // Of the next call.
+  if (!is_serving()) evictor_.record_not_serving(raft_.get_running_time_ns());
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
@@ -50,7 +51,7 @@ void Admission::expire_sessions() {
     if (session.replicated.id == 0) continue;
     adopt_idle_session(session);
     // A leader that does not serve, as in a dispute, refuses keep-alives.
-    const Nanoseconds idle_start_ns = std::max(session.last_request_ns, not_serving_time_ns_);
+    const Nanoseconds idle_start_ns = std::max(session.last_request_ns, evictor_.get_not_serving_time());
     if (session.admitted_mark != Session::kClosingMark &&
         raft_.get_running_time_ns() - idle_start_ns > config.session_timeout_ns) {
       close_session(session);

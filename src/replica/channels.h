@@ -35,14 +35,12 @@ struct Requester {
   std::uint16_t is_repeat = 0;  // Another copy of this datagram request may have been appended.
 };
 
-// Not a request, and gets no reply: the connection that last carried Requester::session_id has closed.
-inline constexpr RequestType kDisconnectNotice{0};
-
 // Followed by the request's payload, whose size the client agent has validated.
 struct RequestRecord {
   Requester requester;
   std::uint64_t identity = 0;
   Sequence mark = 0;
+  std::uint64_t connection_token = 0;  // For a datagram, of the connection that opened its channel.
 };
 
 // Followed by at most kMaxResultBytes.
@@ -71,12 +69,14 @@ struct ClientChannel {
   RecordQueue replies;
 };
 
+class ConnectionTable;
 class SharedReplyQueue;
 
 // The sequencer's side of the ClientService.
 struct ClientQueues {
   std::vector<ClientChannel*> channels;
   std::vector<RecordQueue*> requests;  // Of the channels and of the datagram workers.
+  ConnectionTable& connections;
   SharedReplyQueue& datagram_replies;
   Counter& repeat_count;               // Further copies of datagram requests.
   std::size_t channel_slot_count = 0;  // Of the DatagramChannelTable.

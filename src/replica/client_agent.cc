@@ -16,10 +16,9 @@ constexpr std::size_t kMaxSendsPerPoll = 8;
 // In an overload a refusal is sent right after its read. Other sends would delay the reads, and gain from batching.
 constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
-// Beyond max_connections, for admin connections and for those that are told why they get no service.
-constexpr std::size_t kExcessSlotCount = 32;
-constexpr std::size_t kSpareSlotCount = 8 + kExcessSlotCount;
-constexpr Nanoseconds kMinExcessLifetimeNs = 50 * kMillisecond;  // Enough to send a request and read its refusal.
+// Opening a datagram channel derives keys, so a connection may do it once per interval, after a burst.
+constexpr Nanoseconds kChannelIntervalNs = kMillisecond;
+constexpr int kChannelBurstCount = 8;
 constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
 constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
 // An agent without input is polled this often, for new connections, leader notices and blocked sends.
@@ -71,20 +70,18 @@ RequestRule get_request_rule(RequestType type) {
 
 }  // namespace
 
-std::size_t ClientAgent::get_slot_count(std::size_t max_connections) { return max_connections + kSpareSlotCount; }
-
-ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, std::size_t max_connections,
+ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, const Limits& limits,
                          std::uint32_t agent_index, Arena& arena)
     : replica_(replica),
       shared_(shared),
-      max_connections_(max_connections),
+      limits_(limits),
+      excess_(limits.excess_count),
       channel_(arena, replica.config.queue_size_bytes, agent_index),
       flow_control_(replica.config, channel_.get_max_outstanding()),
-      output_pool_(arena,
-                   2 * get_slot_count(max_connections) + 2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
+      output_pool_(arena, 2 * limits.get_slot_count() + 2 * replica.config.queue_size_bytes / OutputPool::kChunkBytes),
       listener_(replica.network.create_listener(std::array{Channel::kClient, Channel::kAdmin})),
       poller_(replica.network.create_poller()),
-      slots_(get_slot_count(max_connections)),
+      slots_(limits.get_slot_count()),
       partial_frames_(arena.allocate_array<std::array<std::byte, kMaxRequestBytes>>(slots_.size())),
       free_slots_(arena, slots_.size()),
       ready_slots_(arena, slots_.size()),
@@ -97,6 +94,7 @@ ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, 
 
 std::size_t ClientAgent::poll(Nanoseconds now_ns) {
   if (flow_control_.advance_time(now_ns)) {
+    flow_control_.exchange_active_count(shared_.active_count);
     flow_control_.record_replica_load(shared_.count_datagram_requests(),
                                       is_log_space_low(replica_.storage.get_statistics()));
   }
@@ -117,23 +115,24 @@ bool ClientAgent::has_work(Nanoseconds now_ns) const {
 }
 
 ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
-  Slot& slot = slots_[static_cast<std::uint32_t>(token)];
-  return slot.connection != nullptr && get_token(slot) == token ? &slot : nullptr;
+  Slot& slot = slots_[ConnectionTable::get_slot_index(token) - channel_.index * slots_.size()];
+  return slot.token == token ? &slot : nullptr;
 }
 
 std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
-  ConnectionPointer connection = reserve_excess_slot(now_ns) ? listener_->accept_connection() : nullptr;
+  ConnectionPointer connection = listener_->accept_connection();
   if (connection == nullptr) return 0;
+  make_room_for_connection(now_ns);
   if (free_slots_.empty()) return 1;
   Slot& slot = slots_[free_slots_.pop()];
   slot.identity = connection->get_info().identity;
   slot.is_admin = connection->get_info().channel == Channel::kAdmin;
-  slot.accept_time_ns = now_ns;
+  slot.token = shared_.connections.get_token(get_channel_slot_index(slot));
   slot.connection = std::move(connection);
-  poller_->add_connection(*slot.connection, get_token(slot));
+  poller_->add_connection(*slot.connection, slot.token);
   ++connection_count_;
   if (slot.is_admin) return 1;
-  ++excess_count_;
+  excess_.add_connection(get_index(slot), now_ns);
   if (!admit_connection(slot) && now_ns >= next_warning_ns_) {
     log_message(LogLevel::kWarning, "replica {} answers a new client connection with busy; raise max_connections={}",
                 replica_.id, replica_.config.max_connections);
@@ -143,41 +142,37 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
 }
 
 bool ClientAgent::admit_connection(Slot& slot) {
-  if (get_connection_count() - excess_count_ >= max_connections_ + kSpareSlotCount - kExcessSlotCount) return false;
+  if (get_connection_count() - excess_.get_count() >= limits_.admitted_count + Limits::kAdminCount) return false;
   std::size_t count = shared_.admitted_count.load();
   while (!slot.is_admitted && count < replica_.config.max_connections) {
     slot.is_admitted = shared_.admitted_count.compare_exchange_weak(count, count + 1);
   }
-  if (slot.is_admitted) --excess_count_;
+  if (slot.is_admitted) excess_.remove_connection(get_index(slot));
   return slot.is_admitted;
 }
 
-bool ClientAgent::reserve_excess_slot(Nanoseconds now_ns) {
-  if (excess_count_ < kExcessSlotCount) return true;
-  if (now_ns < next_excess_close_ns_) return false;
-  Slot& oldest = *std::ranges::min_element(slots_, {}, [](const Slot& slot) {
-    return slot.connection == nullptr || slot.is_admin || slot.is_admitted ? kNoDeadline : slot.accept_time_ns;
-  });
-  next_excess_close_ns_ = oldest.accept_time_ns + kMinExcessLifetimeNs;
-  if (now_ns < next_excess_close_ns_) return false;
-  if (!admit_connection(oldest)) close_connection(oldest);
-  return true;
+void ClientAgent::make_room_for_connection(Nanoseconds now_ns) {
+  while ((excess_.get_count() == limits_.excess_count || free_slots_.empty()) && excess_.has_closable_connection()) {
+    Slot& slot = slots_[excess_.select_connection_to_close(now_ns)];
+    if (admit_connection(slot)) continue;
+    // A request that has arrived gets its reply first.
+    read_connection(slot);
+    channel_.requests.publish_records();
+    if (slot.output.size_bytes > 0) send_output(slot);
+    if (slot.connection != nullptr && !slot.is_admitted) close_connection(slot);
+  }
 }
 
 void ClientAgent::close_connection(Slot& slot) {
   if (slot.is_admitted) {
     --shared_.admitted_count;
   } else if (!slot.is_admin) {
-    --excess_count_;
+    excess_.remove_connection(get_index(slot));
   }
-  // If the queue is full, the session only becomes evictable later.
-  if (slot.session_id != 0 && channel_.requests.push_record(RequestRecord{
-                                  {.session_id = slot.session_id, .type = kDisconnectNotice}, slot.identity})) {
-    channel_.requests.publish_records();
-  }
+  shared_.connections.close_connection(get_channel_slot_index(slot));
   if (slot.has_datagram_channel) shared_.datagram_channels->close_channel(get_channel_slot_index(slot));
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
-  slot = {.generation = slot.generation + 1, .is_queued = slot.is_queued};
+  slot = {.is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
   --connection_count_;
 }
@@ -187,14 +182,21 @@ std::size_t ClientAgent::refresh_notice() {
   if (version == notice_version_) return 0;
   notice_version_ = version;
   notice_ = replica_.published.leader_notice.load();
-  read_time_ns_ = replica_.clock.get_monotonic_ns();
   for (Slot& slot : slots_) {
     if (!slot.is_watching) continue;
-    const RequestHeader request{.frame = make_frame_header(RequestType::kWatchLeader, 0),
-                                .sequence = slot.watch_sequence};
-    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+    slot.is_notice_due = true;
+    schedule_send(slot);
   }
   return 1;
+}
+
+// Called right before the send, because the output pool cannot hold a notice for every connection.
+void ClientAgent::queue_notice(Slot& slot) {
+  slot.is_notice_due = false;
+  read_time_ns_ = replica_.clock.get_monotonic_ns();
+  const RequestHeader request{.frame = make_frame_header(RequestType::kWatchLeader, 0),
+                              .sequence = slot.watch_sequence};
+  answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
 }
 
 std::size_t ClientAgent::read_requests() {
@@ -265,8 +267,10 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
   } else if (rule.needs_leader && notice_.is_serving == 0) {
     answer_request(slot, request, Status::kNotLeader, Reason::kNone);
   } else if (rule.needs_leader && !slot.is_admitted && !slot.is_admin && !admit_connection(slot)) {
+    excess_.record_refusal(get_index(slot));
     answer_request(slot, request, Status::kBusy, Reason::kSessionsFull);
   } else if (type == RequestType::kWatchLeader) {
+    if (!slot.is_admitted && !slot.is_admin) excess_.record_watch(get_index(slot));
     slot.is_watching = true;
     slot.watch_sequence = request.sequence;
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
@@ -287,17 +291,21 @@ void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request
   }
   if (!slot.is_admitted && !admit_connection(slot))
     return answer_request(slot, request, Status::kBusy, Reason::kSessionsFull);
-  if (request.session_id != 0) slot.session_id = request.session_id;
+  const Nanoseconds budget_time_ns = std::max(slot.channel_budget_time_ns, read_time_ns_) + kChannelIntervalNs;
+  if (budget_time_ns > read_time_ns_ + kChannelBurstCount * kChannelIntervalNs) {
+    return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  }
+  slot.channel_budget_time_ns = budget_time_ns;
   slot.has_datagram_channel = true;
-  const OpenChannelResult result{shared_.datagram_channels->open_channel(
-      get_channel_slot_index(slot), *slot.connection, load_struct<OpenChannelRequest>(payload).client_token)};
+  const OpenChannelResult result{
+      shared_.datagram_channels->open_channel(get_channel_slot_index(slot), *slot.connection, slot.token,
+                                              load_struct<OpenChannelRequest>(payload).client_token)};
   answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(result));
 }
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
   if (flow_control_.refuse_excess(slot.load)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
-  if (request.session_id != 0) slot.session_id = request.session_id;
-  const RequestRecord record{{.connection_token = get_token(slot),
+  const RequestRecord record{{.connection_token = slot.token,
                               .session_id = request.session_id,
                               .sequence = request.sequence,
                               .read_time_ns = read_time_ns_,
@@ -305,7 +313,8 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
                               .channel_index = channel_.index,
                               .type = RequestType{request.frame.type}},
                              slot.identity,
-                             request.mark};
+                             request.mark,
+                             slot.token};
   if (!flow_control_.is_full() && channel_.requests.push_record(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
@@ -344,13 +353,9 @@ std::size_t ClientAgent::collect_replies() {
     if (slot != nullptr) {
       if (slot->is_paused && flow_control_.may_resume(slot->load)) {
         slot->is_paused = false;
-        poller_->add_connection(*slot->connection, get_token(*slot));
+        poller_->add_connection(*slot->connection, slot->token);
       }
-      const Bytes payload = bytes.subspan(sizeof(record));
-      if (RequestType{record.header.frame.type} == RequestType::kRegisterSession && !payload.empty()) {
-        slot->session_id = load_struct<RegisterResult>(payload).session_id;
-      }
-      queue_reply(*slot, record.header, payload);
+      queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
     }
     channel_.replies.pop_record();
   }
@@ -362,6 +367,11 @@ void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes paylo
   reply_counters_.count_reply(header);
   while (slot.output.size_bytes > kMaxUnsentBytes || !output_pool_.has_room_for(header.frame.size_bytes)) {
     Slot& slowest = *std::ranges::max_element(slots_, {}, [](const Slot& other) { return other.output.size_bytes; });
+    // Its replies may only be waiting for their turn.
+    if (send_output(slowest) || slowest.connection == nullptr) {
+      if (slot.connection == nullptr) return;
+      continue;
+    }
     log_message(LogLevel::kWarning, "replica {} disconnects a client that has not read {} bytes of replies",
                 replica_.id, slowest.output.size_bytes);
     close_connection(slowest);
@@ -369,11 +379,15 @@ void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes paylo
   }
   output_pool_.append_bytes(slot.output, view_bytes(header));
   output_pool_.append_bytes(slot.output, payload);
+  schedule_send(slot);
+}
+
+void ClientAgent::schedule_send(Slot& slot) {
   if (!std::exchange(slot.is_queued, true)) ready_slots_.push(get_index(slot));
 }
 
 std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
-  if (ready_slots_.size() < kMaxSendsPerPoll && !blocked_slots_.empty() && now_ns >= next_retry_ns_) {
+  if (!blocked_slots_.empty() && now_ns >= next_retry_ns_) {
     next_retry_ns_ = now_ns + kSendRetryIntervalNs;
     for (std::size_t count = 0; count < kMaxSendsPerPoll && !blocked_slots_.empty(); ++count) {
       ready_slots_.push(blocked_slots_.pop());
@@ -384,6 +398,7 @@ std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
       std::min(ready_slots_.size(), prefers_reads ? kMaxSendsPerOverloadedPoll : kMaxSendsPerPoll);
   for (std::size_t count = 0; count < send_count; ++count) {
     Slot& slot = slots_[ready_slots_.pop()];
+    if (slot.is_notice_due) queue_notice(slot);
     const bool is_writable = slot.output.size_bytes == 0 || send_output(slot);
     slot.is_queued = slot.output.size_bytes > 0;
     if (slot.is_queued) (is_writable ? ready_slots_ : blocked_slots_).push(get_index(slot));

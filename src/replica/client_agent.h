@@ -10,7 +10,9 @@
 #include "base/counter.h"
 #include "base/fixed_queue.h"
 #include "replica/channels.h"
+#include "replica/connection_table.h"
 #include "replica/datagram_channel_table.h"
+#include "replica/excess_connections.h"
 #include "replica/flow_control.h"
 #include "replica/output_pool.h"
 #include "replica/replica_view.h"
@@ -26,15 +28,25 @@ class ClientAgent final : public Agent {
   // What all client agents of a replica share. It outlives them.
   struct SharedParts {
     const StatusSource& status;
+    ConnectionTable& connections;              // Has Limits::get_slot_count slots for each agent.
     std::atomic<std::size_t>& admitted_count;  // The client connections that count toward Config::max_connections.
-    DatagramChannelTable* datagram_channels = nullptr;  // Has get_slot_count slots for each agent. Null without UDP.
+    std::atomic<std::size_t>& active_count;    // The connections that have just sent a request.
+    DatagramChannelTable* datagram_channels = nullptr;  // Has the same slots. Null without UDP.
     std::function<std::uint64_t()> count_datagram_requests = [] { return 0; };
   };
 
-  static std::size_t get_slot_count(std::size_t max_connections);
+  // The connections of one agent.
+  struct Limits {
+    static constexpr std::size_t kAdminCount = 8;  // Further admin connections take the slots of excess ones.
 
-  ClientAgent(const ReplicaView& replica, const SharedParts& shared, std::size_t max_connections,
-              std::uint32_t agent_index, Arena& arena);
+    [[nodiscard]] std::size_t get_slot_count() const { return admitted_count + excess_count + kAdminCount; }
+
+    std::size_t admitted_count = 0;
+    std::size_t excess_count = 0;
+  };
+
+  ClientAgent(const ReplicaView& replica, const SharedParts& shared, const Limits& limits, std::uint32_t agent_index,
+              Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
@@ -50,24 +62,21 @@ class ClientAgent final : public Agent {
     ConnectionPointer connection;
     std::uint64_t identity = 0;
     OutputPool::Buffer output;
-    std::uint32_t generation = 0;  // Increases at each close, so that a late reply reaches nobody.
+    std::uint64_t token = 0;  // In the ConnectionTable. 0 after the close, so that a late reply reaches nobody.
     std::uint32_t partial_size_bytes = 0;
     ConnectionLoad load;
     bool is_paused = false;  // Not in the poller, because of flow control.
     bool is_admin = false;
     bool is_admitted = false;  // Any other client connection gets kBusy for the requests that need a leader.
-    SessionId session_id = 0;  // The last one that it used.
-    Nanoseconds accept_time_ns = 0;
-    bool is_queued = false;  // In ready_slots_ or blocked_slots_.
+    bool is_queued = false;    // In ready_slots_ or blocked_slots_.
     bool has_datagram_channel = false;
     bool is_watching = false;
+    bool is_notice_due = false;  // The notice has changed since the last one in `output`.
     Sequence watch_sequence = 0;
+    Nanoseconds channel_budget_time_ns = 0;  // When its token bucket for opening datagram channels is full again.
   };
 
   [[nodiscard]] std::uint32_t get_index(const Slot& slot) const { return &slot - slots_.data(); }
-  [[nodiscard]] std::uint64_t get_token(const Slot& slot) const {
-    return std::uint64_t{slot.generation} << 32 | get_index(slot);
-  }
   [[nodiscard]] std::size_t get_channel_slot_index(const Slot& slot) const {
     return channel_.index * slots_.size() + get_index(slot);
   }
@@ -75,10 +84,11 @@ class ClientAgent final : public Agent {
 
   std::size_t accept_connection(Nanoseconds now_ns);
   bool admit_connection(Slot& slot);
-  // Returns whether another connection above max_connections fits, for which it may close the oldest one.
-  bool reserve_excess_slot(Nanoseconds now_ns);
+  // Closes connections above max_connections until a new connection fits.
+  void make_room_for_connection(Nanoseconds now_ns);
   void close_connection(Slot& slot);
   std::size_t refresh_notice();
+  void queue_notice(Slot& slot);
 
   std::size_t read_requests();
   void read_connection(Slot& slot);
@@ -89,16 +99,16 @@ class ClientAgent final : public Agent {
 
   std::size_t collect_replies();
   void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
+  void schedule_send(Slot& slot);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.
   bool send_output(Slot& slot);
 
   ReplicaView replica_;
   SharedParts shared_;
-  const std::size_t max_connections_;
+  const Limits limits_;
   std::atomic<std::size_t> connection_count_ = 0;
-  std::size_t excess_count_ = 0;  // Client connections that are not admitted.
-  Nanoseconds next_excess_close_ns_ = 0;
+  ExcessConnections excess_;  // Client connections that are not admitted.
   ClientChannel channel_;
   FlowControl flow_control_;
   OutputPool output_pool_;

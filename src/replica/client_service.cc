@@ -3,9 +3,15 @@
 namespace flatlog {
 namespace {
 
+// Of all agents. They use the descriptors that a node reserves beyond max_connections.
+constexpr std::size_t kMinExcessCount = 32;
+constexpr std::size_t kMaxExcessCount = 192;
+
 // Connections go to the agents in turn, but do not close in turn, so each has twice its share.
-std::size_t get_connections_per_agent(const Config& config, std::size_t agent_count) {
-  return std::min(config.max_connections, 2 * config.max_connections / agent_count + 1);
+ClientAgent::Limits get_agent_limits(const Config& config, std::size_t agent_count) {
+  const std::size_t excess_count = std::clamp(config.max_connections, kMinExcessCount, kMaxExcessCount);
+  return {.admitted_count = std::min(config.max_connections, 2 * config.max_connections / agent_count + 1),
+          .excess_count = std::max<std::size_t>(excess_count / agent_count, 4)};
 }
 
 }  // namespace
@@ -13,19 +19,23 @@ std::size_t get_connections_per_agent(const Config& config, std::size_t agent_co
 ClientService::ClientService(const ReplicaView& replica, const StatusSource& status, std::size_t worker_count,
                              std::uint64_t random_seed, Arena& arena)
     : sockets_(replica.network.create_node_sockets(worker_count)),
-      channels_(arena,
-                worker_count * ClientAgent::get_slot_count(get_connections_per_agent(replica.config, worker_count)),
-                random_seed),
+      channels_(arena, worker_count * get_agent_limits(replica.config, worker_count).get_slot_count(), random_seed),
       datagram_replies_(arena, replica.config.queue_size_bytes / sizeof(DatagramReply)),
-      queues_{.datagram_replies = datagram_replies_,
+      connections_(arena, channels_.get_slot_count()),
+      queues_{.connections = connections_,
+              .datagram_replies = datagram_replies_,
               .repeat_count = repeat_count_,
               .channel_slot_count = channels_.get_slot_count()} {
-  const ClientAgent::SharedParts shared{status, admitted_connection_count_, sockets_ == nullptr ? nullptr : &channels_,
+  const ClientAgent::SharedParts shared{status,
+                                        connections_,
+                                        admitted_connection_count_,
+                                        active_connection_count_,
+                                        sockets_ == nullptr ? nullptr : &channels_,
                                         [this] { return count_requests().datagram_count; }};
   const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
   for (std::uint32_t index = 0; index < worker_count; ++index) {
-    client_agents_.push_back(std::make_unique<ClientAgent>(
-        replica, shared, get_connections_per_agent(replica.config, worker_count), index, arena));
+    client_agents_.push_back(
+        std::make_unique<ClientAgent>(replica, shared, get_agent_limits(replica.config, worker_count), index, arena));
     ClientChannel& channel = client_agents_.back()->get_channel();
     queues_.channels.push_back(&channel);
     queues_.requests.push_back(&channel.requests);

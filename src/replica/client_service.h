@@ -37,7 +37,9 @@ class ClientService {
   DatagramChannelTable channels_;
   SharedReplyQueue datagram_replies_;
   Counter repeat_count_;
+  ConnectionTable connections_;
   std::atomic<std::size_t> admitted_connection_count_ = 0;
+  std::atomic<std::size_t> active_connection_count_ = 0;
   std::vector<std::unique_ptr<ClientAgent>> client_agents_;
   std::vector<std::unique_ptr<DatagramWorker>> workers_;
   ClientQueues queues_;

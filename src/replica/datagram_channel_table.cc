@@ -18,13 +18,13 @@ DatagramChannelTable::DatagramChannelTable(Arena& arena, std::size_t slot_count,
 }
 
 std::uint64_t DatagramChannelTable::open_channel(std::size_t slot_index, const Connection& connection,
-                                                 std::uint32_t client_token) {
+                                                 std::uint64_t connection_token, std::uint32_t client_token) {
   Slot& slot = slots_[slot_index];
   const std::uint64_t generation = ++slot.generation;
   const std::uint64_t channel_id = generation << kSlotIndexBits | slot_index;
   const ConnectionInfo& info = connection.get_info();
   slot.replay_window = std::bit_cast<std::uint64_t>(ReplayWindow{static_cast<std::uint8_t>(generation), 0, 1});
-  slot.info.store({channel_id, info.identity, client_token, info.remote.host, info.local.host,
+  slot.info.store({channel_id, connection_token, info.identity, client_token, info.remote.host, info.local.host,
                    connection.derive_packet_keys(channel_id)});
   return channel_id;
 }
@@ -46,12 +46,14 @@ std::optional<DatagramChannelInfo> DatagramChannelTable::find_channel(std::uint6
 bool DatagramChannelTable::accept_packet_number(std::uint64_t channel_id, std::uint64_t packet_number) {
   if (packet_number >= kChannelNumberLimit) return false;
   const auto number = static_cast<std::uint32_t>(packet_number);
-  std::atomic<std::uint64_t>& shared = slots_[get_slot_index(channel_id)].replay_window;
+  const std::uint64_t generation = channel_id >> kSlotIndexBits;
+  Slot& slot = slots_[get_slot_index(channel_id)];
+  std::atomic<std::uint64_t>& shared = slot.replay_window;
   prefetch_for_write(&shared);
   for (std::uint64_t expected = shared.load();;) {
     auto window = std::bit_cast<ReplayWindow>(expected);
-    // The channel was replaced while this thread held the packet.
-    if (window.generation != static_cast<std::uint8_t>(channel_id >> kSlotIndexBits)) return false;
+    // The channel was replaced while this thread held the packet. A later replacement fails the exchange.
+    if (slot.generation != generation) return false;
     if (number > window.highest_number) {
       const std::uint32_t distance = number - window.highest_number;
       window.received_bits = distance < kReplayWindowSize ? window.received_bits << distance : 0;

@@ -13,6 +13,7 @@ namespace flatlog {
 // What a worker needs to receive and answer the datagrams of one client connection.
 struct DatagramChannelInfo {
   std::uint64_t channel_id = 0;
+  std::uint64_t connection_token = 0;
   std::uint64_t identity = 0;
   std::uint64_t client_token = 0;
   IpAddress remote_host{};
@@ -32,7 +33,8 @@ class DatagramChannelTable {
   [[nodiscard]] std::size_t get_slot_count() const { return slots_.size(); }
 
   // Replaces the slot's channel, and returns the new id.
-  std::uint64_t open_channel(std::size_t slot_index, const Connection& connection, std::uint32_t client_token);
+  std::uint64_t open_channel(std::size_t slot_index, const Connection& connection, std::uint64_t connection_token,
+                             std::uint32_t client_token);
   void close_channel(std::size_t slot_index);
 
   [[nodiscard]] std::optional<DatagramChannelInfo> find_channel(std::uint64_t channel_id) const;
@@ -51,8 +53,8 @@ class DatagramChannelTable {
 
   struct Slot {
     Seqlock<DatagramChannelInfo> info;
-    std::uint64_t generation = 0;  // Of its latest channel. Successive ones differ in ReplayWindow::generation.
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> replay_window;
+    std::atomic<std::uint64_t> generation;  // Of its latest channel.
   };
 
   std::span<Slot> slots_;

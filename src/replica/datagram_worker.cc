@@ -102,7 +102,8 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
               .remote_port = datagram.remote.port,
               .type = type},
              channel.identity,
-             request.mark};
+             request.mark,
+             channel.connection_token};
 }
 
 std::size_t DatagramWorker::send_replies() {

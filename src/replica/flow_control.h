@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <utility>
 
@@ -21,11 +22,11 @@ struct ConnectionLoad {
 
 // Divides a client agent's capacity among its connections.
 // - A connection that dominates the agent is paused at its limit, so that it cannot crowd out the others.
-// - While many clients are active, it is also read in small quanta at a limited rate, so that no command waits behind
-//   a large batch. While log space is low, the rate is much lower, and the rest of the log is left to the others.
+// - While many clients are active, every connection is read at a limited rate, and a dominant one in small quanta, so
+//   that no command waits behind a large batch. While log space is low, a dominant connection's rate is much lower,
+//   and the rest of the log is left to the others.
 // - No other connection is paused. A general overload therefore fills the replica's queues, not the sockets.
-// - Once the backlog is large or a queue is full, every connection is read at once, and what exceeds its fair share is
-//   refused.
+// - Once the backlog is large or a queue is full, no connection is paused, and what exceeds its fair share is refused.
 class FlowControl {
  public:
   FlowControl(const Config& config, std::size_t max_request_count)
@@ -51,6 +52,12 @@ class FlowControl {
     is_log_space_low_ = is_log_space_low;
   }
 
+  // Call once per period. Adds this agent's active connections to the replica's `total_count`, and reads the others'.
+  void exchange_active_count(std::atomic<std::size_t>& total_count) {
+    const std::size_t increase = previous_active_count_ - std::exchange(published_count_, previous_active_count_);
+    other_agents_active_count_ = (total_count += increase) - published_count_;
+  }
+
   [[nodiscard]] bool is_full() const { return request_count_ >= max_request_count_; }
   [[nodiscard]] bool is_overloaded() const { return now_ns_ < overload_end_ns_; }
   void report_overload() { overload_end_ns_ = now_ns_ + overload_duration_ns_; }
@@ -62,22 +69,21 @@ class FlowControl {
     const std::size_t limit_bytes = get_limit_bytes();
     return load.size_bytes < limit_bytes ? limit_bytes - load.size_bytes : is_dominant(load) ? 0 : limit_bytes;
   }
-  [[nodiscard]] bool is_read_due(const ConnectionLoad& load) const {
-    return now_ns_ >= load.next_read_ns || is_overloaded();
-  }
+  [[nodiscard]] bool is_read_due(const ConnectionLoad& load) const { return now_ns_ >= load.next_read_ns; }
   // Returns the maximum size of a connection's next read, which can complete any request.
   [[nodiscard]] std::size_t get_read_size_bytes(const ConnectionLoad& load) const {
     if (is_overloaded()) return SIZE_MAX;
     const std::size_t size_bytes = get_allowance_bytes(load) + kMaxRequestBytes;
     return now_ns_ < load.pacing_end_ns ? std::min(size_bytes, quantum_bytes_) : size_bytes;
   }
-  // Call after adding the requests that were read. A dominant connection has a token bucket of one quantum.
+  // Call after adding the requests that were read. Each connection has a token bucket of one quantum.
   void record_read(ConnectionLoad& load, std::size_t size_bytes) const {
-    if (is_overloaded() || !is_dominant(load) || count_used_shares() < (is_log_space_low_ ? 2 : kShareCount)) return;
-    const Nanoseconds interval_ns = is_log_space_low_ ? kLowSpaceReadIntervalNs : kReadIntervalNs;
+    const bool saves_log_space = is_log_space_low_ && is_dominant(load) && !is_overloaded();
+    if (count_used_shares() < (saves_log_space ? 2 : kShareCount)) return;
+    const Nanoseconds interval_ns = saves_log_space ? kLowSpaceReadIntervalNs : kReadIntervalNs;
     const auto cost_ns = interval_ns * static_cast<Nanoseconds>(size_bytes) / static_cast<Nanoseconds>(quantum_bytes_);
     load.next_read_ns = std::max(load.next_read_ns, now_ns_ - interval_ns) + cost_ns;
-    if (load.next_read_ns > now_ns_) load.pacing_end_ns = load.next_read_ns + kPacingDurationNs;
+    if (load.next_read_ns > now_ns_ && is_dominant(load)) load.pacing_end_ns = load.next_read_ns + kPacingDurationNs;
   }
   [[nodiscard]] bool must_pause(const ConnectionLoad& load) const { return get_allowance_bytes(load) == 0; }
   [[nodiscard]] bool may_resume(const ConnectionLoad& load) const {
@@ -132,7 +138,7 @@ class FlowControl {
     return std::max({active_count_, previous_active_count_, std::size_t{1}});
   }
   [[nodiscard]] std::size_t count_used_shares() const {
-    return std::min(get_active_count() + datagram_client_count_, kShareCount);
+    return std::min(get_active_count() + other_agents_active_count_ + datagram_client_count_, kShareCount);
   }
   [[nodiscard]] std::size_t get_limit_bytes() const { return max_in_flight_bytes_ * kShareCount / count_used_shares(); }
   [[nodiscard]] bool is_dominant(const ConnectionLoad& load) const {
@@ -150,6 +156,8 @@ class FlowControl {
   std::uint64_t period_number_ = 1;
   std::size_t active_count_ = 0;
   std::size_t previous_active_count_ = 0;
+  std::size_t published_count_ = 0;
+  std::size_t other_agents_active_count_ = 0;
   std::uint64_t datagram_request_count_ = 0;
   std::size_t datagram_client_count_ = 0;
   bool is_log_space_low_ = false;

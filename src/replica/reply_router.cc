@@ -93,8 +93,9 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
     if (slot == nullptr) return send_reply(requester, Status::kResultDiscarded);
     send_result(requester, *slot);
   } else if (requester.type == RequestType::kRegisterSession) {
-    const Session* session = sessions.find_session(registered_id);
+    Session* session = sessions.find_session(registered_id);
     CHECK(session != nullptr);
+    session->connection_tokens = {requester.connection_token};
     const RegisterResult result{registered_id, session->replicated.window_size, session_timeout_ns_};
     send_reply(requester, Status::kOk, Reason::kNone, deferred.index, view_bytes(result));
   } else {

@@ -42,6 +42,10 @@ struct alignas(kCacheLineBytes) Session {
   Sequence admitted_mark = 0;  // kClosingMark once a close entry is appended.
   Nanoseconds last_request_ns = 0;
 
+  // This process's connections that registered the session or carried its requests, the latest first, or 0.
+  std::array<std::uint64_t, 2> connection_tokens{};
+  Nanoseconds disconnect_time_ns = 0;  // The latest close of a connection that is no longer in connection_tokens.
+
   static constexpr Sequence kClosingMark = ~Sequence{0};
 };
 
@@ -83,7 +87,9 @@ class SessionTable {
 
   void prefetch_window_slot(SessionId id, Sequence sequence) const {
     const Session* session = find_session(id);
-    if (session != nullptr) prefetch_for_write(&get_window_slot(*session, sequence));
+    if (session == nullptr) return;
+    prefetch_for_read(&session->connection_tokens);
+    prefetch_for_write(&get_window_slot(*session, sequence));
   }
 
   // Any thread. Loads the session and the window slot of `sequence` into the cache, whether or not `id` exists.

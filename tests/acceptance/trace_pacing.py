@@ -18,7 +18,7 @@ from wire import Channel, ClusterFile, RequestType, encode_request, read_frame
 
 QUERY = encode_request(RequestType.QUERY, 0, 1, 0, encode_operation(Operation.BALANCE).ljust(4096, b"\0"))
 FLOOD_QUERY_COUNT = 50_000
-OTHER_CLIENT_COUNT = 128  # TCP clients count per client agent, so each agent needs 12.
+OTHER_CLIENT_COUNT = 32
 MAX_RATE_BYTES_PER_S = 82_000_000
 
 

@@ -235,18 +235,7 @@ class RandomRun {
       }
       return false;
     };
-    // Sessions whose registration reply was lost may fill the table until they expire.
-    require_progress("a new command commits", submit_until_committed, Operator::kPresent,
-                     cluster_.get_config().session_timeout_ns);
-  }
-
-  // Returns whether the serving leader has no room for a session with the largest window.
-  bool is_session_table_full() {
-    const ReplicaId leader_id = cluster_.find_leader();
-    if (leader_id == 0) return false;
-    const ReplicaStatus status = cluster_.get_node(leader_id).get_status();
-    return status.session_count >= status.settings.max_sessions ||
-           status.window_slot_count + kLargestWindowSize > status.settings.max_window_slots;
+    require_progress("a new command commits", submit_until_committed);
   }
 
   Index commit_checkpoint() {
@@ -259,15 +248,12 @@ class RandomRun {
     return reply.index;
   }
 
-  // Up to `full_table_allowance_ns` with a full session table does not count towards the timeout.
   void require_progress(std::string_view goal, const std::function<bool()>& condition,
-                        Operator presence = Operator::kPresent, Nanoseconds full_table_allowance_ns = 0) {
+                        Operator presence = Operator::kPresent) {
     const Scheduler& scheduler = cluster_.get_scheduler();
     const Nanoseconds interval_ns = 3 * cluster_.get_config().recovery_timeout_ns;
-    Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
-    const Nanoseconds max_deadline_ns = deadline_ns + full_table_allowance_ns;
+    const Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
     while (!cluster_.wait_until(condition, interval_ns)) {
-      if (is_session_table_full()) deadline_ns = std::min(deadline_ns + interval_ns, max_deadline_ns);
       if (scheduler.get_now_ns() >= deadline_ns) {
         throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));
       }

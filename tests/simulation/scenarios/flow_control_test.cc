@@ -1,4 +1,5 @@
 // The limits on unanswered requests.
+#include "protocol/datagram_messages.h"
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -80,6 +81,21 @@ TEST_F(FlowControlScenario, ExcessOfAConnectionIsRefusedDuringOverload) {
   std::map<Reason, Sequence> counts = receive_flood_replies();
   EXPECT_GT(counts[Reason::kNone], 0);
   EXPECT_GT(counts[Reason::kQueueFull], 0);
+}
+
+TEST_F(FlowControlScenario, BurstOfChannelRequestsIsRefused) {
+  const auto count_opened_channels = [this](int request_count) {
+    for (int count = 0; count < request_count; ++count) {
+      other_->send_request(RequestType::kOpenDatagramChannel, {}, view_bytes(OpenChannelRequest{}));
+    }
+    std::map<Status, int> counts;
+    for (int count = 0; count < request_count; ++count) ++counts[other_->receive_reply().header.status];
+    EXPECT_EQ(counts[Status::kOk] + counts[Status::kBusy], request_count);
+    return counts[Status::kOk];
+  };
+  EXPECT_EQ(count_opened_channels(100), 8);
+  advance_time(2 * kMillisecond);
+  EXPECT_EQ(count_opened_channels(1), 1);
 }
 
 using RingLimitScenario = Scenario;

@@ -14,7 +14,7 @@ class DatagramChannelTableTest : public testing::Test {
  protected:
   DatagramChannelTableTest() { connection_.info = {.identity = 42, .remote = {.host = {1}}}; }
 
-  std::uint64_t open_channel(std::size_t slot_index) { return table_.open_channel(slot_index, connection_, 7); }
+  std::uint64_t open_channel(std::size_t slot_index) { return table_.open_channel(slot_index, connection_, 1, 7); }
 
   Arena arena_{kGibibyte};
   MemoryConnection connection_;
@@ -86,6 +86,14 @@ TEST_F(DatagramChannelTableTest, ConcurrentReaderNeverSeesTheKeysOfAnotherChanne
     if (!info) continue;
     ++found_count;
     ASSERT_EQ(info->keys.receiving, connection_.derive_packet_keys(id).receiving);
+  }
+}
+
+TEST_F(DatagramChannelTableTest, PacketIsRejectedAfterAnyNumberOfReplacements) {
+  const std::uint64_t old_id = open_channel(0);
+  for (int count = 1; count <= 600; ++count) {
+    open_channel(0);
+    ASSERT_FALSE(table_.accept_packet_number(old_id, 1000)) << "count=" << count;
   }
 }
 

@@ -141,5 +141,18 @@ TEST_F(FlowControlTest, DominantConnectionDoesNotProlongAnOverload) {
   EXPECT_TRUE(flow_control_.must_pause(loads_[0]));
 }
 
+TEST_F(FlowControlTest, EachOfManyEqualFloodsIsLimited) {
+  offer_on_all_connections(100);
+  std::size_t total_bytes = 0;
+  for (Nanoseconds now_ns = 0; now_ns < 100 * kMillisecond; now_ns += 10 * kMicrosecond) {
+    if (flow_control_.advance_time(now_ns)) offer_on_all_connections(1);
+    if (now_ns == 50 * kMillisecond) flow_control_.report_overload();
+    if (!flow_control_.is_read_due(loads_[0])) continue;
+    flow_control_.record_read(loads_[0], kSocketBytes);
+    total_bytes += kSocketBytes;
+  }
+  EXPECT_NEAR(static_cast<double>(total_bytes) * 10, 82e6, 1e6);
+}
+
 }  // namespace
 }  // namespace flatlog
