@@ -93,6 +93,7 @@ void Sequencer::recover() {
   log_.set_founding_membership(recovered.founding_membership);
   parts_.published.restored_index = recovered.restored_id.index;
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
+  check_recovered_results();
   if (recovered.has_format_marker) raft_.record_format_marker();
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
@@ -102,6 +103,16 @@ void Sequencer::recover() {
   log_message(LogLevel::kInfo, "replica {} starts {} in term {}, with entries up to index {}", parts_.replica.id,
               is_observer_ ? "as an observer" : get_name(hard_state_.recovery_state), hard_state_.term,
               log_.get_last_index());
+}
+
+// The last result record is known to be committed only after an election. A snapshot before that would replace what a
+// correct executable needs.
+void Sequencer::check_recovered_results() {
+  while (applied_index_ < log_.get_commit_index()) apply_entries();
+  for (Index index = applied_index_ + 1; index <= log_.get_last_index(); ++index) {
+    parts_.state.check_unapplied_entry(parts_.ring.get_entry(index).header);
+  }
+  auditor_.check_applied_entries();
 }
 
 void Sequencer::load_snapshot(SnapshotReader& reader) {
@@ -117,8 +128,9 @@ void Sequencer::replay_entry(const Entry& entry) {
   if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
     while (apply_entries() > 0) parts_.ring.release_entries(applied_index_);
   }
-  // An observer stores only committed entries, and no leader limits their commit distance to its ring.
-  while (is_observer_ && parts_.ring.get_free_bytes() < size_bytes) {
+  // No leader limits the commit distance of fetched entries to this ring. An observer stores only committed entries,
+  // and a member's ring has always held all its uncommitted ones.
+  while ((is_observer_ || holds_uncommitted_entries_) && parts_.ring.get_free_bytes() < size_bytes) {
     log_.advance_commit(applied_index_ + 1);
     apply_entries();
     parts_.ring.release_entries(applied_index_);

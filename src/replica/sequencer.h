@@ -57,9 +57,13 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
   void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
+  void set_previous_ring_size(std::size_t size_bytes) override {
+    holds_uncommitted_entries_ = size_bytes <= parts_.ring.get_capacity_bytes();
+  }
   void load_snapshot(SnapshotReader& reader) override;
   void replay_entry(const Entry& entry) override;
 
+  void check_recovered_results();
   DiskState read_disk_state(Nanoseconds now_ns);
   std::size_t synchronize_hard_state();
   void track_leadership();
@@ -89,6 +93,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   DiskState disk_;
   HardState hard_state_;  // Saved, or being saved.
   Index log_start_index_ = 1;
+  bool holds_uncommitted_entries_ = false;  // The ring is at least as large as when the recovered log was written.
   bool is_saving_hard_state_ = false;
   bool is_installing_ = false;  // The fetcher owns the serving state.
   Index applied_index_ = 0;

@@ -126,6 +126,11 @@ void ReplicatedState::apply_command(const Entry& entry) {
   }
 }
 
+void ReplicatedState::check_unapplied_entry(const EntryHeader& header) {
+  if (header.type != EntryType::kNoOp) return;
+  if (const auto record = decode_result_record(header)) result_checker_.check_probe(record->confirmed);
+}
+
 std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
   std::size_t entry_count = 0;
   std::size_t command_count = 0;

@@ -33,6 +33,10 @@ class ReplicatedState {
   // Throws Error if the entry sets a capacity or a version that this instance lacks, or names another state machine.
   SessionId apply_entry(const Entry& entry);
 
+  // Compares the results so far with a later entry, if that is a result record. It need not be committed: it states
+  // what a majority computed for entries that are.
+  void check_unapplied_entry(const EntryHeader& header);
+
   // Prefetches for the first kPrefetchGroupSize of `entries`, and removes them. Returns their count.
   std::size_t prefetch_entries(Bytes& entries) const;
 

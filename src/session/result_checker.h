@@ -20,17 +20,18 @@ class ResultChecker {
  public:
   // `checksum` is the instance's own at `index`, where `record` is.
   void check_record(const ResultRecord& record, Index index, std::uint64_t checksum) {
-    const ResultProbe& expected = record.confirmed;
-    if (expected.index != 0 && (record.is_current || expected.index == probe_.index) && !divergence_) {
-      const std::uint64_t own_checksum = record.is_current ? checksum : probe_.checksum;
-      if (own_checksum == expected.checksum) {
-        last_matching_index_ = expected.index;
-      } else {
-        divergence_ = {expected, own_checksum, last_matching_index_};
-      }
+    if (record.is_current) {
+      compare_checksums(record.confirmed, checksum);
+      recorded_checksum_ = record.confirmed.checksum;
+    } else {
+      check_probe(record.confirmed);
     }
-    if (record.is_current) recorded_checksum_ = expected.checksum;
     probe_ = {index, checksum};
+  }
+
+  // Does nothing unless `expected` has the index of the last record.
+  void check_probe(const ResultProbe& expected) {
+    if (expected.index == probe_.index) compare_checksums(expected, probe_.checksum);
   }
 
   // The probe at the last record.
@@ -41,6 +42,15 @@ class ResultChecker {
   [[nodiscard]] const std::optional<Divergence>& get_divergence() const { return divergence_; }
 
  private:
+  void compare_checksums(const ResultProbe& expected, std::uint64_t own_checksum) {
+    if (expected.index == 0 || divergence_) return;
+    if (own_checksum == expected.checksum) {
+      last_matching_index_ = expected.index;
+    } else {
+      divergence_ = {expected, own_checksum, last_matching_index_};
+    }
+  }
+
   std::optional<Divergence> divergence_;
   ResultProbe probe_;
   std::uint64_t recorded_checksum_ = 0;

@@ -11,6 +11,7 @@
 #include "storage/directory_verdict.h"
 #include "storage/files.h"
 #include "storage/host_record.h"
+#include "storage/ring_record.h"
 #include "storage/salvage_reader.h"
 #include "storage/segment_log_reader.h"
 #include "storage/segment_log_writer.h"
@@ -34,6 +35,7 @@ class DirectoryStorage final : public Storage {
   DirectoryStorage(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring, Arena& arena)
       : options_(options),
         devices_(devices),
+        ring_size_bytes_(ring.get_capacity_bytes()),
         snapshots_(options, devices.snapshot_disk, &log_state_.statistics),
         writer_(options, devices, ring, snapshots_, log_state_, arena) {}
 
@@ -42,7 +44,7 @@ class DirectoryStorage final : public Storage {
     directory_ = std::make_unique<Directory>(options_, devices_);
     const MetadataFile& metadata = directory_->metadata;
     if (metadata.has_file()) recovered_identity_ = metadata.get_identity();
-    archive_report_ = read_archive_report();
+    archive_report_ = read_record_file<ArchiveRecord>(kArchiveFileName).report;
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
@@ -125,17 +127,26 @@ class DirectoryStorage final : public Storage {
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return archive_report_; }
 
   void save_archive_report(const ArchiveReport& report) override {
-    Disk& disk = devices_.log_disk;
-    check_directory_path(disk);
-    write_record(*disk.open_file(kArchiveFileName), 0, get_slot_size_bytes(disk), ArchiveRecord{.report = report},
-                 directory_->metadata.get_identity().salt);
-    disk.sync_directory();
+    check_directory_path(devices_.log_disk);
+    save_record_file(kArchiveFileName, ArchiveRecord{.report = report});
   }
 
  private:
-  [[nodiscard]] ArchiveReport read_archive_report() const {
+  template <typename Record>
+  void save_record_file(const char* name, const Record& record) {
+    Disk& disk = devices_.log_disk;
+    write_record(*disk.open_file(name), 0, get_slot_size_bytes(disk), record, directory_->metadata.get_identity().salt);
+    disk.sync_directory();
+  }
+
+  // Returns zeros if the file has no valid record.
+  template <typename Record>
+  [[nodiscard]] Record read_record_file(const char* name) const {
+    const std::unique_ptr<File> file = open_existing_file(devices_.log_disk, name);
+    if (file == nullptr) return {};
+    const AlignedBuffer buffer(get_slot_size_bytes(devices_.log_disk));
     const std::uint64_t salt = directory_->metadata.get_identity().salt;
-    return read_record_file<ArchiveRecord>(devices_.log_disk, kArchiveFileName, salt).value_or(ArchiveRecord()).report;
+    return decode_record<Record>(buffer.read_file(*file, 0), salt).value_or(Record());
   }
 
   // Syncs first, because a killed process may have left writes that are readable but not durable.
@@ -146,6 +157,10 @@ class DirectoryStorage final : public Storage {
     segments.sync_files();
     directory_->metadata.get_file().sync_data();
 
+    if (const auto ring = read_record_file<RingRecord>(kRingFileName);
+        ring.ring_size_bytes != 0 && ring.write_generation == directory_->metadata.get_record().write_generation) {
+      target.set_previous_ring_size(ring.ring_size_bytes);
+    }
     snapshots_.select_intact_snapshot();
     if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
     return scan_log(segments, directory_->metadata.get_record(), snapshots_.get_newest_info().last_id,
@@ -212,12 +227,15 @@ class DirectoryStorage final : public Storage {
     metadata.save_record(record_);
     // In this order, a crash cannot leave the previous host's location id with this host's record.
     save_host_record(devices_.log_disk, metadata.get_identity().salt, devices_.host);
+    save_record_file(kRingFileName,
+                     RingRecord{.write_generation = record_.write_generation, .ring_size_bytes = ring_size_bytes_});
     refresh_directory_record();
     writer_.start_writing(metadata, state_);
   }
 
   StorageOptions options_;
   StorageDevices devices_;
+  std::size_t ring_size_bytes_;
   std::unique_ptr<Directory> directory_;
   std::optional<DirectoryIdentity> recovered_identity_;  // A copy, for threads that run beside begin_repair.
   ArchiveReport archive_report_;

@@ -167,7 +167,9 @@ class SnapshotStore {
 class RecoveryTarget {
  public:
   virtual ~RecoveryTarget() = default;
-  // Called at most once, first, with a snapshot whose content was already verified.
+  // Called before the others, if the ring size of the last process that wrote the log is known.
+  virtual void set_previous_ring_size(std::size_t /*size_bytes*/) {}
+  // Called at most once, with a snapshot whose content was already verified.
   virtual void load_snapshot(SnapshotReader& reader) = 0;
   // Called with the verified entries above the snapshot, in order. Truncated entries are left out.
   virtual void replay_entry(const Entry& entry) = 0;

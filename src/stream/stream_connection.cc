@@ -20,7 +20,7 @@ std::string describe_error(const StreamError& error) {
     case DisconnectReason::kTooManySubscribers:
       return "it serves max_subscribers consumers; add observers, or raise that setting";
     case DisconnectReason::kUnreadable:
-      return "it could not read its log or snapshot";
+      return "it could not read its log or snapshot, or its results have diverged";
     case DisconnectReason::kNoSnapshot:
       return "it has no snapshot at or above the requested index";
     default:

@@ -15,7 +15,8 @@ struct PaymentBuild {
   StateMachineVersion max_version = 1;
   std::uint64_t version_1_limit = 10'000;  // Another value is a change without a new version.
   StateMachineSettings settings;
-  std::uint64_t executable_id = 0;  // With equal ids, a difference stands for one that no executable shows.
+  std::uint64_t snapshot_error = 0;  // Added to the total that a snapshot stores.
+  std::uint64_t executable_id = 0;   // With equal ids, a difference stands for one that no executable shows.
 };
 
 struct PaymentResult {
@@ -50,7 +51,7 @@ class PaymentStateMachine final : public StateMachine {
 
   void save_snapshot(SnapshotOutput& output) const override {
     if (state_.version > 1) output.write_bytes(view_bytes(state_.log_time_ns));
-    output.write_bytes(view_bytes(state_.total));
+    output.write_bytes(view_bytes(state_.total + build_.snapshot_error));
   }
 
   void load_snapshot(SnapshotInput& input) override {

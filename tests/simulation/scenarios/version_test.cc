@@ -293,6 +293,40 @@ TEST_F(DivergenceScenario, NoReplicaServesIfAllReplayDifferently) {
   }
 }
 
+TEST_F(DivergenceScenario, RestartComparesWithTheLastRecordBeforeAnySnapshot) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  RawClient client(get_cluster(), wait_for_leader());
+  client.send_request(RequestType::kCommand, {.session_id = client.register_session(), .sequence = 1, .mark = 1},
+                      view_bytes(std::uint64_t{2000}));
+  get_cluster().advance_time(5 * get_cluster().get_config().election_timeout_ns);
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.crash_process();
+  restart_node(1, kUnversionedChange);
+  ASSERT_LT(get_node(1).get_status().commit_index, get_node(1).get_status().last_index);
+  EXPECT_EQ(get_result_state(1), ResultState::kDiverged);
+}
+
+TEST_F(DivergenceScenario, RebuildDoesNotCopyTheSnapshotOfADivergedReplica) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  PaymentBuild& build = restart_node(2, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  while (get_node(1).get_status().first_retained_index <= 1 || get_node(2).get_status().first_retained_index <= 1) {
+    pay_amount(0);
+  }
+  build.snapshot_error = 1;
+  save_snapshots();
+  restart_node(2, kVersion1);
+  pay_amount(800);
+  ASSERT_EQ(get_result_state(2), ResultState::kDiverged);
+  for (const ReplicaId id : {3, 2}) {
+    get_node(id).replace_disk({});
+    restart_node(id, kVersion1);
+    ASSERT_TRUE(transfer_leadership(id));
+    EXPECT_EQ(read_total(), 800);
+  }
+}
+
 TEST_F(DivergenceScenario, FollowerAndObserverThatDivergeSaySo) {
   start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
   allow_divergence();

@@ -1,0 +1,57 @@
+// Replica 3 has a much smaller ring than the others.
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+class RingSizeScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    ClusterOptions options{.replica_count = 3};
+    options.config.segment_size_bytes *= 64;
+    start_cluster(options);
+    for (const ReplicaId id : {1, 2}) get_node(id).set_ring_size_factor(32);
+  }
+
+  // Submits more than the small ring holds, after `stop_commits`.
+  void submit_burst(const std::function<void()>& stop_commits) {
+    std::vector<SimulatedClient*> clients;
+    while (clients.size() < 8) clients.push_back(&get_cluster().add_client());
+    advance_time(kSecond);
+    stop_commits();
+    for (std::size_t count = 0; count < 60; ++count, advance_time(kMillisecond / 2)) {
+      clients[count % clients.size()]->submit_command(kMaxCommandBytes);
+    }
+    advance_time(kSecond);
+  }
+
+  void restart_without_replica_3() {
+    crash_nodes({1, 2, 3});
+    start_nodes({1, 2});
+    elect_leader(1);
+  }
+};
+
+TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
+  restart_without_replica_3();
+  submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
+  for (int count = 0; count < 3; ++count) {
+    start_nodes({3});
+    converge_cluster();
+    crash_nodes({3});
+  }
+}
+
+TEST_F(RingSizeScenario, ShrunkRingDoesNotCommitEntries) {
+  restart_without_replica_3();
+  submit_burst([&] { crash_nodes({2}); });
+  crash_nodes({1});
+  get_node(1).set_ring_size_factor(1);
+  get_node(1).allow_error_exit("restore the previous ring size");
+  start_nodes({1});
+  advance_time(kSecond);
+  EXPECT_FALSE(get_node(1).is_running());
+}
+
+}  // namespace
+}  // namespace flatlog
