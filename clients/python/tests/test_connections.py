@@ -15,6 +15,7 @@ from test_retries import DISCONNECT, OK, ScriptedLeader
 
 from flatlog import Client, HandshakeError, Node, Status, load_config
 from flatlog.connection import Connector
+from flatlog.errors import ProtocolError
 from flatlog.protocol import RequestType
 
 
@@ -70,7 +71,14 @@ def test_slow_registration_is_not_repeated_while_the_leader_answers():
 
 def test_calls_that_are_shorter_than_a_handshake_connect(monkeypatch):
     connect = Connector.connect
-    monkeypatch.setattr(Connector, "connect", lambda *arguments: time.sleep(0.3) or connect(*arguments))
+
+    def connect_slowly(connector, node, deadline_s):
+        time.sleep(0.3)
+        if time.monotonic() > deadline_s:
+            raise ProtocolError("the handshake did not finish")
+        return connect(connector, node, deadline_s)
+
+    monkeypatch.setattr(Connector, "connect", connect_slowly)
     with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node), timeout_s=0.1) as client:
         wait_until(lambda: client.execute_queries([b"a"])[0].status is Status.OK)
 
