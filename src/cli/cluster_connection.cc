@@ -48,7 +48,8 @@ NodeStatuses ClusterConnection::wait_for_statuses(Nanoseconds timeout_ns,
                                                   const std::function<bool(const NodeStatuses&)>& is_done) {
   const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
   for (;;) {
-    NodeStatuses nodes = client_.get_statuses(kPollTimeoutNs);
+    // A silent node must leave time for further rounds.
+    NodeStatuses nodes = client_.get_statuses(kPollTimeoutNs, timeout_ns / 4);
     if (is_done(nodes) || clock_.get_monotonic_ns() >= deadline_ns) return nodes;
     clock_.sleep_for(kPollIntervalNs);
   }

@@ -22,9 +22,11 @@ Member get_configured_node(const Config& config, ReplicaId id) {
 }
 
 std::vector<NodeReply> exchange_with_nodes(Network& network, const Clock& clock, std::span<const Member> nodes,
-                                           const NodeExchange::Request& request, Nanoseconds timeout_ns) {
-  Nanoseconds now_ns = clock.get_monotonic_ns();
-  const Nanoseconds deadline_ns = compute_deadline(now_ns, timeout_ns);
+                                           const NodeExchange::Request& request, Nanoseconds timeout_ns,
+                                           Nanoseconds straggler_timeout_ns = kNoDeadline) {
+  const Nanoseconds start_ns = clock.get_monotonic_ns();
+  Nanoseconds now_ns = start_ns;
+  Nanoseconds deadline_ns = compute_deadline(now_ns, timeout_ns);
   const std::unique_ptr<Poller> poller = network.create_poller();
   std::vector<NodeExchange> exchanges;
   exchanges.reserve(nodes.size());
@@ -32,9 +34,14 @@ std::vector<NodeReply> exchange_with_nodes(Network& network, const Clock& clock,
 
   for (Tokens tokens{};; now_ns = clock.get_monotonic_ns()) {
     Nanoseconds wake_time_ns = deadline_ns;
-    for (NodeExchange& exchange : exchanges) wake_time_ns = std::min(wake_time_ns, exchange.advance_time(now_ns));
+    for (NodeExchange& exchange : exchanges) {
+      wake_time_ns = std::min(wake_time_ns, exchange.advance_time(now_ns));
+      if (exchange.get_reply().reachability != Reachability::kAnswered) continue;
+      deadline_ns =
+          std::min(deadline_ns, compute_deadline(start_ns, std::max(straggler_timeout_ns, 2 * (now_ns - start_ns))));
+    }
     if (now_ns >= deadline_ns || std::ranges::all_of(exchanges, &NodeExchange::is_finished)) break;
-    poller->wait_readable(tokens, wake_time_ns - now_ns);
+    poller->wait_readable(tokens, std::min(wake_time_ns, deadline_ns) - now_ns);
   }
   std::vector<NodeReply> replies;
   std::ranges::transform(exchanges, std::back_inserter(replies), &NodeExchange::get_reply);
@@ -142,10 +149,11 @@ class LeaderRequest {
 AdminClient::AdminClient(Config config, Network& network, Clock& clock, Channel channel)
     : config_(std::move(config)), network_(network), clock_(clock), channel_(channel) {}
 
-std::vector<NodeStatus> AdminClient::get_statuses(Nanoseconds timeout_ns) {
+std::vector<NodeStatus> AdminClient::get_statuses(Nanoseconds timeout_ns, Nanoseconds straggler_timeout_ns) {
   std::vector<NodeStatus> statuses;
   const auto ask_nodes = [&](const std::vector<Member>& nodes) {
-    const auto replies = exchange_with_nodes(network_, clock_, nodes, {channel_, RequestType::kGetStatus}, timeout_ns);
+    const auto replies = exchange_with_nodes(network_, clock_, nodes, {channel_, RequestType::kGetStatus}, timeout_ns,
+                                             straggler_timeout_ns);
     std::ranges::transform(replies, std::back_inserter(statuses), decode_status);
   };
   std::vector<Member> configured_nodes;

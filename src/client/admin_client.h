@@ -59,8 +59,9 @@ class AdminClient {
   AdminClient(Config config, Network& network, Clock& clock, Channel channel = Channel::kAdmin);
 
   // Asks all configured nodes in parallel, and then the members that only their answers name. Returns one
-  // element per node, ordered by id.
-  std::vector<NodeStatus> get_statuses(Nanoseconds timeout_ns);
+  // element per node, ordered by id. Once a node has answered, the others get only `straggler_timeout_ns`, or twice
+  // the time of that answer if that is longer.
+  std::vector<NodeStatus> get_statuses(Nanoseconds timeout_ns, Nanoseconds straggler_timeout_ns = kNoDeadline);
   // Asks the nodes of `statuses` that answered for their StatusDetails, in parallel.
   void fetch_details(std::span<NodeStatus> statuses, Nanoseconds timeout_ns);
   NodeStatus get_status(ReplicaId id, Nanoseconds timeout_ns);

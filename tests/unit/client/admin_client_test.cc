@@ -53,6 +53,19 @@ TEST_F(AdminClientTest, SilentNodesShareOneTimeout) {
   EXPECT_EQ(nodes[2].reachability, Reachability::kAnswered);
 }
 
+TEST_F(AdminClientTest, SilentNodeGetsOnlyTheStragglerTimeoutOnceAnotherHasAnswered) {
+  const auto measure_duration_ms = [this] {
+    const Nanoseconds start_ns = clock_.get_monotonic_ns();
+    admin_.get_statuses(500 * kMillisecond, 50 * kMillisecond);
+    return (clock_.get_monotonic_ns() - start_ns) / kMillisecond;
+  };
+  get_replica(1).set_paused(true);
+  EXPECT_EQ(measure_duration_ms(), 50);
+  get_replica(2).set_paused(true);
+  get_replica(3).set_paused(true);
+  EXPECT_EQ(measure_duration_ms(), 500);
+}
+
 TEST_F(AdminClientTest, StatusesIncludeMembersOutsideTheConfiguration) {
   log_.membership.add_member({4, 0, get_address(4)});
   start_replica(4);
