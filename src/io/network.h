@@ -68,8 +68,9 @@ class Poller {
   virtual void remove_connection(Connection& connection) = 0;
   // At most once. `sockets` come from Network::create_client_sockets, and have successive tokens.
   virtual void add_sockets(DatagramSockets& sockets, std::uint64_t first_token) = 0;
-  // Any thread. Returns whether wait_readable would have a result. While one thread is in either function, the others
-  // may find no input.
+  // Makes has_input available. Call it before adding a connection.
+  virtual void enable_input_checks() {}
+  // Any thread. Returns false only if no connection is ready. A thread that stalls in it does not affect wait_readable.
   [[nodiscard]] virtual bool has_input() const = 0;
   // Stores the tokens of ready connections and returns their count. Blocks up to `timeout_ns`, which
   // is 0 in an Agent. Repeated calls rotate through the ready connections.
@@ -108,6 +109,8 @@ class Listener {
   virtual ~Listener() = default;
   // Returns null if no connection is waiting. Makes no system call while none arrives.
   virtual ConnectionPointer accept_connection() = 0;
+  // Further connections go to other listeners of the channel, unless all of them are full.
+  virtual void set_full(bool /*is_full*/) {}
   // Readable when a connection may be waiting, or -1. Only a thread that is about to sleep needs it.
   [[nodiscard]] virtual int get_wait_descriptor() const = 0;
 };

@@ -57,13 +57,23 @@ PacketKeys LinuxConnection::derive_packet_keys(std::uint64_t channel_id) const {
 
 LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr); }
 
+void LinuxPoller::enable_input_checks() {
+  check_epoll_.emplace().add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr);
+}
+
+bool LinuxPoller::try_watch_connection(LinuxConnection& connection) {
+  if (!epoll_.try_add_descriptor(connection.get_socket(), EPOLLIN, &connection)) return false;
+  if (!check_epoll_ || check_epoll_->try_add_descriptor(connection.get_socket(), EPOLLIN, nullptr)) return true;
+  epoll_.remove_descriptor(connection.get_socket());
+  return false;
+}
+
 void LinuxPoller::add_connection(Connection& connection, std::uint64_t token) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == nullptr);
   linux_connection.poller_ = this;
   linux_connection.token_ = token;
-  linux_connection.is_unwatched_ =
-      !epoll_.try_add_descriptor(linux_connection.get_socket(), EPOLLIN, &linux_connection);
+  linux_connection.is_unwatched_ = !try_watch_connection(linux_connection);
   if (linux_connection.is_unwatched_) {
     log_message(LogLevel::kWarning,
                 "closing a connection: epoll_ctl failed with errno={}; check fs.epoll.max_user_watches", errno);
@@ -76,7 +86,10 @@ void LinuxPoller::remove_connection(Connection& connection) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == this);
   set_buffered_input(linux_connection, false);
-  if (!linux_connection.is_unwatched_) epoll_.remove_descriptor(linux_connection.get_socket());
+  if (!linux_connection.is_unwatched_) {
+    epoll_.remove_descriptor(linux_connection.get_socket());
+    if (check_epoll_) check_epoll_->remove_descriptor(linux_connection.get_socket());
+  }
   linux_connection.poller_ = nullptr;
 }
 
@@ -86,24 +99,22 @@ void LinuxPoller::add_sockets(DatagramSockets& sockets, std::uint64_t first_toke
   }
 }
 
-// epoll_wait sleeps on a mutex while another caller is stalled inside it, even with a timeout of 0.
-std::size_t LinuxPoller::try_wait_events(std::span<epoll_event> events, Nanoseconds timeout_ns) const {
-  if (is_waiting_.load(std::memory_order_relaxed) || is_waiting_.exchange(true, std::memory_order_relaxed)) return 0;
-  const std::size_t count = epoll_.wait_events(events, timeout_ns);
-  is_waiting_.store(false, std::memory_order_relaxed);
-  return count;
-}
-
 bool LinuxPoller::has_input() const {
+  if (!check_epoll_ || is_checking_.load(std::memory_order_relaxed) ||
+      is_checking_.exchange(true, std::memory_order_relaxed)) {
+    return true;
+  }
   epoll_event event{};
-  return try_wait_events({&event, 1}, 0) > 0;
+  const std::size_t count = check_epoll_->wait_events({&event, 1}, 0);
+  is_checking_.store(false, std::memory_order_relaxed);
+  return count > 0;
 }
 
 std::size_t LinuxPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
   if (tokens.empty()) return 0;
   const std::span<epoll_event> events = std::span(events_).first(std::min(tokens.size(), events_.size()));
   std::size_t count = 0;
-  for (const epoll_event& event : events.first(try_wait_events(events, timeout_ns))) {
+  for (const epoll_event& event : events.first(epoll_.wait_events(events, timeout_ns))) {
     if (std::ranges::any_of(socket_tokens_, [&](const std::uint64_t& token) { return &token == event.data.ptr; })) {
       tokens[count++] = *static_cast<const std::uint64_t*>(event.data.ptr);
       continue;

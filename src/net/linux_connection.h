@@ -5,6 +5,7 @@
 #include <atomic>
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "io/network.h"
 #include "net/intrusive_queue.h"
@@ -90,6 +91,7 @@ class LinuxPoller final : public Poller {
   void add_connection(Connection& connection, std::uint64_t token) override;
   void remove_connection(Connection& connection) override;
   void add_sockets(DatagramSockets& sockets, std::uint64_t first_token) override;
+  void enable_input_checks() override;
   [[nodiscard]] bool has_input() const override;
   std::size_t wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) override;
   [[nodiscard]] int get_wait_descriptor() const override { return epoll_.get_descriptor(); }
@@ -100,12 +102,15 @@ class LinuxPoller final : public Poller {
  private:
   static constexpr std::size_t kMaxEventCount = 512;
 
-  // Returns 0 while another thread is in this function.
-  std::size_t try_wait_events(std::span<epoll_event> events, Nanoseconds timeout_ns) const;
+  // Returns false, with errno set, if the kernel refuses.
+  bool try_watch_connection(LinuxConnection& connection);
   std::size_t report_buffered_connections(std::span<std::uint64_t> tokens);
 
   Epoll epoll_;
-  mutable std::atomic<bool> is_waiting_ = false;
+  // The same connections, for has_input. epoll_wait sleeps on a mutex while another caller is stalled inside it, even
+  // with a timeout of 0, so each instance has one caller at a time.
+  std::optional<Epoll> check_epoll_;
+  mutable std::atomic<bool> is_checking_ = false;
   LinuxConnection::List buffered_connections_;
   std::list<std::uint64_t> socket_tokens_;  // The address of each is the context of its datagram socket in epoll_.
   EventSemaphore buffered_signal_;          // In epoll_. Positive while buffered_connections_ is not empty.

@@ -28,6 +28,8 @@ class ListenerRegistry::LinuxListener final : public Listener {
     return connection;
   }
 
+  void set_full(bool is_full) override { is_full_ = is_full; }
+  [[nodiscard]] bool is_full() const { return is_full_; }
   [[nodiscard]] int get_wait_descriptor() const override { return semaphore_.get_descriptor(); }
 
   void enqueue_connection(std::unique_ptr<LinuxConnection> connection) {
@@ -38,6 +40,7 @@ class ListenerRegistry::LinuxListener final : public Listener {
   ListenerRegistry& registry_;
   IntrusiveQueue<LinuxConnection> queue_;
   EventSemaphore semaphore_;
+  std::atomic<bool> is_full_ = false;
   std::size_t pending_decrement_count_ = 0;
 };
 
@@ -54,6 +57,7 @@ void ListenerRegistry::deliver_connection(std::unique_ptr<LinuxConnection> conne
   const std::scoped_lock lock(mutex_);
   std::vector<LinuxListener*>& listeners = listeners_[connection->get_info().channel];
   if (listeners.empty()) return;
+  std::ranges::rotate(listeners, std::ranges::find_if_not(listeners, &LinuxListener::is_full));
   listeners.front()->enqueue_connection(std::move(connection));
   std::ranges::rotate(listeners, listeners.begin() + 1);
 }

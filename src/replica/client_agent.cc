@@ -89,6 +89,7 @@ ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, 
       input_buffer_(arena.allocate_array<std::byte>(kMaxRequestBytes +
                                                     std::min(kMaxTransferBytes, replica.config.queue_size_bytes / 8))),
       output_buffer_(arena.allocate_array<std::byte>(kMaxTransferBytes)) {
+  poller_->enable_input_checks();
   for (const Slot& slot : slots_) free_slots_.push(get_index(slot));
 }
 
@@ -131,6 +132,7 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   slot.connection = std::move(connection);
   poller_->add_connection(*slot.connection, slot.token);
   ++connection_count_;
+  update_listener();
   if (slot.is_admin) return 1;
   excess_.add_connection(get_index(slot), now_ns);
   if (!admit_connection(slot) && now_ns >= next_warning_ns_) {
@@ -163,6 +165,9 @@ void ClientAgent::make_room_for_connection(Nanoseconds now_ns) {
   }
 }
 
+// The last quarter of the slots is for the connections that already wait in the listener.
+void ClientAgent::update_listener() { listener_->set_full(get_connection_count() > limits_.admitted_count / 4 * 3); }
+
 void ClientAgent::close_connection(Slot& slot) {
   if (slot.is_admitted) {
     --shared_.admitted_count;
@@ -175,6 +180,7 @@ void ClientAgent::close_connection(Slot& slot) {
   slot = {.is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
   --connection_count_;
+  update_listener();
 }
 
 std::size_t ClientAgent::refresh_notice() {

@@ -86,6 +86,7 @@ class ClientAgent final : public Agent {
   bool admit_connection(Slot& slot);
   // Closes connections above max_connections until a new connection fits.
   void make_room_for_connection(Nanoseconds now_ns);
+  void update_listener();
   void close_connection(Slot& slot);
   std::size_t refresh_notice();
   void queue_notice(Slot& slot);

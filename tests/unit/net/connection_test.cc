@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <csignal>
 #include <latch>
 #include <set>
 #include <thread>
@@ -51,6 +52,7 @@ class ConnectionTest : public NetworkFixture, public testing::WithParamInterface
     options.key_update_interval_bytes = 256 * kKibibyte;
     client_ = &add_network(options);
     poller_ = server_->create_poller();
+    poller_->enable_input_checks();
   }
 
   Network* client_ = nullptr;
@@ -82,6 +84,40 @@ TEST_P(ConnectionTest, ThreadsThatCheckOnePollerNeverSleep) {
   };
   std::array<std::jthread, kThreadCount> threads;
   for (std::jthread& thread : threads) thread = std::jthread(check_poller);
+}
+
+// The signal mostly arrives at the end of the system call in has_input.
+TEST_P(ConnectionTest, ThreadThatStallsInAnInputCheckHidesNoInput) {
+  static std::atomic<bool> is_stalled = false;
+  const auto previous_handler = std::signal(SIGUSR2, [](int) {
+    is_stalled = true;
+    while (is_stalled) sched_yield();
+  });
+  const auto [dialed, accepted] = connect_pair(*client_);
+  poller_->add_connection(*accepted, 0);
+  ASSERT_EQ(dialed->write_bytes(make_random_bytes(1)).size_bytes, 1);
+  ASSERT_EQ(poller_->wait_readable(tokens_, 30 * kSecond), 1);
+  std::jthread checker([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) static_cast<void>(poller_->has_input());
+  });
+  for (int count = 0; count < 20; ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    ASSERT_EQ(pthread_kill(checker.native_handle(), SIGUSR2), 0);
+    EXPECT_TRUE(wait_until([] { return is_stalled.load(); }));
+    EXPECT_TRUE(poller_->has_input());
+    EXPECT_EQ(poller_->wait_readable(tokens_, 0), 1);
+    is_stalled = false;
+  }
+  EXPECT_NE(std::signal(SIGUSR2, previous_handler), SIG_ERR);
+}
+
+TEST_P(ConnectionTest, FullListenerIsSkippedUnlessAllAreFull) {
+  const std::unique_ptr<Listener> second_listener = server_->create_listener(std::array{Channel::kClient});
+  second_listener->set_full(true);
+  for (int count = 0; count < 3; ++count) EXPECT_NE(connect_pair(*client_)[1], nullptr);
+  listener_->set_full(true);
+  const DialOutcome outcome = dial_server(*client_);
+  EXPECT_NE(wait_accept(*second_listener), nullptr);
 }
 
 TEST_P(ConnectionTest, ReadReportsTheArrivalInTheSocketAndNotTheTimeOfTheRead) {
