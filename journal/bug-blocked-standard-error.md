@@ -9,7 +9,7 @@
 **Fix.** The log has a thread of its own, from before the disks are opened. A fatal error or a failed `CHECK` arms a
 one-second alarm before it prints. At shutdown, the process exits directly if the log takes nothing for a second,
 because `exit` would wait for the stream's lock. `cluster` waits for its output and for signals together, and `archive`
-skips progress lines.
+skips the lines that would block.
 
 **Cost.** One thread. The last messages are lost if nobody reads them.
 

@@ -3,6 +3,7 @@
 
 #include "archive/archive_reader.h"
 #include "backup/incomplete_backup.h"
+#include "base/logging.h"
 #include "cli/audit_output.h"
 #include "cli/built_in_types.h"
 #include "cli/command_json.h"
@@ -77,6 +78,9 @@ void run_archive_command(ArchiveArguments arguments) {
   // An archive is valid after any interruption, and continues where its files end.
   exit_on_stop_signal(arguments.options.last_index == kMaxIndex ? StopOutcome::kSuccess : StopOutcome::kIncomplete);
   ignore_write_signals();
+  set_log_sink([](LogLevel level, std::string_view message) {
+    if (!is_output_blocked(STDERR_FILENO)) print_log_message(level, message);
+  });
   std::optional<Index> printed_index;
   const auto print_index = [&](Index index) {
     if (std::exchange(printed_index, index) == index) return;
@@ -89,7 +93,7 @@ void run_archive_command(ArchiveArguments arguments) {
   };
   arguments.options.file_size_bytes = arguments.file_size_mib * kMebibyte;
   arguments.options.on_progress = [&, print_time_ns = Nanoseconds{0}](Index index) mutable {
-    if (read_monotonic_ns() >= print_time_ns && !is_standard_output_blocked()) {
+    if (read_monotonic_ns() >= print_time_ns && !is_output_blocked()) {
       print_time_ns = read_monotonic_ns() + kProgressIntervalNs;
       print_index(index);
     }

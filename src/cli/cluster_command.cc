@@ -98,7 +98,7 @@ class Supervisor {
   }
 
   void print_event(const Json& event, const std::string& text) {
-    while (is_standard_output_blocked()) {
+    while (is_output_blocked()) {
       if (!signals_.wait_for_signal(kPollIntervalNs)) continue;
       cluster_.stop_nodes();
       throw CLI::RuntimeError(0);

@@ -56,8 +56,8 @@ void flush_standard_output() {
   if (std::fflush(stdout) != 0) get_write_error() = errno;
 }
 
-bool is_standard_output_blocked() {
-  pollfd request{.fd = STDOUT_FILENO, .events = POLLOUT};
+bool is_output_blocked(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLOUT};
   return poll(&request, 1, 0) == 0;
 }
 

@@ -1,6 +1,8 @@
 // Failures of standard output, and stopping a command by a signal.
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdint>
 #include <functional>
 #include <string_view>
@@ -34,6 +36,6 @@ void exit_on_stop_signal(StopOutcome outcome, std::function<void()> clean_up = {
 void wait_for_signal_handling();
 
 // Whether the write of a short line would wait for the reader.
-bool is_standard_output_blocked();
+bool is_output_blocked(int descriptor = STDOUT_FILENO);
 
 }  // namespace flatlog

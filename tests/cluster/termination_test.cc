@@ -117,6 +117,22 @@ TEST_F(DaemonTest, NodeStartsAndStopsWithAStalledReader) {
   EXPECT_THAT(terminate_process(node), Succeeds());
 }
 
+TEST_F(DaemonTest, ArchiverContinuesAcrossAnOutageWithAStalledReader) {
+  pipe_.fill_buffer();
+  cluster_.get_nodes().start_nodes();
+  const std::string archive = cluster_.get_directory() / "archive";
+  const FlatlogProcess archiver(add_config(cluster_, {"archive", "--directory", archive}), pipe_.make_prefix());
+  const auto archive_deposit = [&] {
+    const std::string index = cluster_.deposit_amount(1, 1).at("index").dump();
+    wait_until("the archived deposit", [&] {
+      return run_flatlog({"read-archive", "--directory", archive, "--from", index}).output.ends_with('\n');
+    });
+  };
+  archive_deposit();
+  cluster_.restart_node(1);
+  archive_deposit();
+}
+
 void cause_write_error(const TestCluster& cluster) {
   cluster.deposit_amount(1, 1);
   static_cast<void>(cluster.run_command({"admin", "inject-fault", "--replica", "1", "--disk-error", "EIO"}));

@@ -1,4 +1,6 @@
 // Replicas whose files are deleted while they run.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -55,6 +57,16 @@ TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRebuildOfAllReplicas)
     wait_until("the rebuild", [&] { return get_status(id).recovery_state == RecoveryState::kVerified; });
   }
   converge_cluster();
+}
+
+TEST_F(DeletedFileScenario, KnownIssueRebuildCommitsAPendingCommandOnDeletedFiles) {
+  const CommandId id = submit_after_deletion({1, 2, 3});
+  expect_no_acknowledgement(id);
+  const Index pending_index = get_status(1).last_index;
+  crash_nodes({3});
+  start_nodes({3});
+  advance_time(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_status(1).commit_index, pending_index), "pending_index");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Recovery from a log with corrupt entries that the snapshot makes unnecessary.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/storage_harness.h"
@@ -50,6 +51,11 @@ TEST_F(CoveredCorruptionTest, SnapshotThatWasUnreadableAtOneStartDoesNotSupersed
   save_snapshot(appended_ids[30]);
   EXPECT_EQ(start_process(), kVerified);
   EXPECT_EQ(loaded_snapshot_id.index, 30);
+}
+
+TEST_F(CoveredCorruptionTest, KnownIssueCorruptSegmentHeaderIsNotSkipped) {
+  corrupt_batch(1, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start_process(), kVerified), "kVerified");
 }
 
 }  // namespace

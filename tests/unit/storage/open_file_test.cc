@@ -1,5 +1,6 @@
 // Files that are deleted, truncated or overwritten while the replica runs.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/storage_harness.h"
 
@@ -82,6 +83,13 @@ TEST_F(OpenFileTest, TruncatedSnapshotIsReportedUntilTheNextOneIsSaved) {
   EXPECT_EQ(get_statistics().corrupt_read_count, 1);
   save_snapshot(ring->get_last_id());
   EXPECT_EQ(storage->find_deleted_file(), "");
+}
+
+TEST_F(OpenFileTest, KnownIssueOnlyThePeriodicCheckFindsAnEarlierSegmentTruncated) {
+  commit_batches(70);
+  disk.overwrite_file("segment-0000", {});
+  EXPECT_NONFATAL_FAILURE(expect_report_with_next_write(), "has_deleted_file");
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0000"));
 }
 
 }  // namespace
