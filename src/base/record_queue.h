@@ -113,12 +113,6 @@ class RecordQueue {
     return true;
   }
 
-  // Any thread. Returns whether published records that have not been released take half of the capacity.
-  [[nodiscard]] bool is_half_full() const {
-    const std::uint64_t head = head_.load(std::memory_order_acquire);
-    return tail_.load(std::memory_order_acquire) - head >= buffer_.size() / 2;
-  }
-
  private:
   static constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
   static constexpr std::uint64_t kWrapMarker = ~std::uint64_t{0};

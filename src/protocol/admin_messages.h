@@ -1,6 +1,7 @@
 // Payloads of status and admin requests.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -76,6 +77,8 @@ struct FaultSettings {
 struct PeerStatus {
   static constexpr std::uint8_t kMovedFlag = 1;    // It is undamaged, and not at the location that the log records.
   static constexpr std::uint8_t kRecordsFlag = 2;  // Leader only: it has an incarnation record, and stores all of them.
+  static constexpr std::uint8_t kDiskStalledFlag = 64;
+  static constexpr std::uint8_t kImpairedFlag = 128;  // Leader only: it does not store entries as fast as they commit.
 
   ReplicaId id = 0;
   RecoveryState recovery_state = RecoveryState::kUnverified;
@@ -126,6 +129,17 @@ struct ReplicaStatus {
   std::array<PeerStatus, kMaxMembers> peers{};  // In the order of membership.members.
 };
 static_assert(sizeof(ReplyHeader) + sizeof(ReplicaStatus) <= kMaxReplyBytes);
+
+// Returns whether commits could depend on `peer`, according to the status of the leader.
+inline bool is_working_voter(const ReplicaStatus& status, const PeerStatus& peer) {
+  return status.membership.has_voter(peer.id) && peer.is_answering != 0 &&
+         peer.recovery_state == RecoveryState::kVerified && (peer.flags & PeerStatus::kImpairedFlag) == 0;
+}
+
+inline bool has_stalled_disk(const ReplicaStatus& status) {
+  const auto* const local = std::ranges::find(status.peers, status.id, &PeerStatus::id);
+  return local != status.peers.end() && (local->flags & PeerStatus::kDiskStalledFlag) != 0;
+}
 
 // Returns the node's role under `membership`. Prefer the leader's, because a replica may never receive its removal.
 inline Role get_member_role(const ReplicaStatus& status, const Membership& membership) {

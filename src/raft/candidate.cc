@@ -98,8 +98,17 @@ bool Candidate::handle_response(const Peer& peer, const VoteResponse& response) 
 }
 
 bool Candidate::has_won() const {
-  return ballot_.has_verified_majority() ||
-         recovery_.has_quorum([&](const Peer& peer) { return ballot_.get_vote(peer).is_granted_as_recorded; });
+  if (ballot_.has_verified_majority()) return true;
+  // The recovery set omits an isolated voter, whose vote may carry the only clock anchor.
+  const Nanoseconds timeout_ns = context_.options.election_timeout_ns / 2;
+  const auto may_send_anchor = [&](const Peer& peer) {
+    const Vote& vote = ballot_.get_vote(peer);
+    return peer.is_verified() && !vote.is_granted && !vote.is_refused && start_ns_ - peer.last_message_ns < timeout_ns;
+  };
+  if (!context_.log_clock.is_known() && get_duration_ns() < timeout_ns &&
+      context_.peers.count_voters(may_send_anchor) > 0)
+    return false;
+  return recovery_.has_quorum([&](const Peer& peer) { return ballot_.get_vote(peer).is_granted_as_recorded; });
 }
 
 bool Candidate::is_awaiting_recovery_set() const {

@@ -2,6 +2,8 @@
 // belong to one set of voters, and the log does not change during it.
 #pragma once
 
+#include <optional>
+
 #include "raft/raft_context.h"
 #include "raft/recovery_quorum.h"
 
@@ -46,23 +48,6 @@ class Ballot {
   Nanoseconds request_interval_ns_ = 0;
 };
 
-// Asks whether it could win the next term, without changing any term or vote. A replica that is cut off therefore
-// cannot depose a leader when it returns (dissertation, section 9.6).
-class PreCandidate {
- public:
-  PreCandidate(RaftContext& context, RecoveryQuorum& recovery)
-      : recovery_(recovery), ballot_(context, recovery, PeerMessageType::kPreVoteRequest, context.state.term + 1) {}
-
-  // Each of these returns whether has_won may have changed.
-  bool send_due_requests() { return ballot_.send_due_requests(0); }
-  bool handle_response(const Peer& peer, const VoteResponse& response);
-  [[nodiscard]] bool has_won() const;
-
- private:
-  RecoveryQuorum& recovery_;
-  Ballot ballot_;
-};
-
 enum class CandidacyCause : std::uint8_t { kPreVote, kTransfer };
 
 // Starts the next term, votes for itself, and collects votes (Raft paper, section 5.2).
@@ -87,6 +72,29 @@ class Candidate {
   CandidacyCause cause_;
   Nanoseconds start_ns_;
   Ballot ballot_;
+};
+
+// Asks whether it could win the next term, without changing any term or vote. A replica that is cut off therefore
+// cannot depose a leader when it returns (dissertation, section 9.6).
+class PreCandidate {
+ public:
+  PreCandidate(RaftContext& context, RecoveryQuorum& recovery, const std::optional<Candidate>& candidacy)
+      : recovery_(recovery),
+        ballot_(context, recovery, PeerMessageType::kPreVoteRequest, context.state.term + 1),
+        candidacy_(candidacy) {}
+
+  // Each of these returns whether has_won may have changed.
+  bool send_due_requests() { return ballot_.send_due_requests(0); }
+  bool handle_response(const Peer& peer, const VoteResponse& response);
+  [[nodiscard]] bool has_won() const;
+  // This term's candidacy, if it has timed out. Late votes still count, because the term, the vote, the log and the
+  // recovery round are unchanged.
+  [[nodiscard]] std::optional<Candidate>& get_candidacy() { return candidacy_; }
+
+ private:
+  RecoveryQuorum& recovery_;
+  Ballot ballot_;
+  std::optional<Candidate> candidacy_;
 };
 
 }  // namespace flatlog

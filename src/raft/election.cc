@@ -13,6 +13,8 @@ void Raft::handle_peer_disconnect(ReplicaId id) {
 void Raft::handle_peer_exit(ReplicaId id) {
   synchronize_with_log();
   handle_peer_disconnect(id);
+  if (const Peer* peer = context_.peers.find_peer(id); peer != nullptr && is_leader())
+    get_leader().handle_peer_exit(*peer);
   if (id != timer_.get_disconnected_leader_id()) return;
   log_message(LogLevel::kInfo, "replica {} finds that leader {} has exited", context_.options.id, id);
   timer_.record_leader_exit();
@@ -50,7 +52,7 @@ void Raft::run_election() {
   if (timer_.is_expired() && !is_awaiting_recovery_set()) {
     timer_.handle_expiry();
     if (can_campaign()) {
-      role_.emplace<PreCandidate>(context_, recovery_);
+      become_pre_candidate();
     } else {
       become_follower(0);
     }
@@ -64,6 +66,13 @@ void Raft::run_election() {
 
 void Raft::handle_vote_response(const Peer& peer, const VoteResponse& response) {
   if (auto* pre_candidate = std::get_if<PreCandidate>(&role_)) {
+    std::optional<Candidate>& candidacy = pre_candidate->get_candidacy();
+    if (candidacy && candidacy->handle_response(peer, response) &&
+        (candidacy->has_won() || candidacy->is_awaiting_recovery_set())) {
+      const Candidate resumed = *candidacy;
+      role_.emplace<Candidate>(resumed);
+      return count_votes();
+    }
     if (!pre_candidate->handle_response(peer, response)) return;
     // This replica's own dial waits for a background thread, which may be slower than the voter's.
     if (response.is_granted == kGrantedAfterExit && response.header.term == context_.state.term)
@@ -85,6 +94,15 @@ void Raft::count_votes() {
     timer_.record_victory();
     ++election_count_;
   }
+}
+
+void Raft::become_pre_candidate() {
+  const std::optional<Candidate> candidacy = [&]() -> std::optional<Candidate> {
+    if (const auto* candidate = std::get_if<Candidate>(&role_)) return *candidate;
+    auto* pre_candidate = std::get_if<PreCandidate>(&role_);
+    return pre_candidate == nullptr ? std::nullopt : pre_candidate->get_candidacy();
+  }();
+  role_.emplace<PreCandidate>(context_, recovery_, candidacy);
 }
 
 void Raft::become_candidate(CandidacyCause cause) {

@@ -7,8 +7,6 @@ constexpr int kMaxBackoffExponent = 4;
 constexpr int kAdvancedStaggerDivisor = 8;
 // The silence timeout is this multiple of the longest recent gap between the leader's requests.
 constexpr int kGapFactor = 3;
-// A long election timeout is an operator's statement about rare pauses, so it is never shortened by more than this.
-constexpr Nanoseconds kMaxTimeoutReductionNs = 50 * kMillisecond;
 
 }  // namespace
 
@@ -59,8 +57,7 @@ void ElectionTimer::record_leader_contact(ReplicaId leader_id) {
 Nanoseconds ElectionTimer::get_silence_timeout_ns() const {
   const Nanoseconds max_ns = context_.options.election_timeout_ns;
   if (!gaps_.has_enough_samples()) return max_ns;
-  const Nanoseconds min_ns =
-      std::max(max_ns / 2, max_ns - kMaxTimeoutReductionNs) + context_.options.heartbeat_interval_ns;
+  const Nanoseconds min_ns = context_.options.get_min_silence_timeout_ns();
   return std::min(std::max(kGapFactor * gaps_.get_longest_gap_ns(), min_ns), max_ns);
 }
 

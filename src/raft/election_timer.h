@@ -12,7 +12,9 @@ class ElectionTimer {
  public:
   explicit ElectionTimer(RaftContext& context) : context_(context) {}
 
-  [[nodiscard]] bool is_expired() const { return context_.now_ns >= deadline_ns_; }
+  [[nodiscard]] bool is_expired() const {
+    return context_.now_ns >= std::max(deadline_ns_, context_.step_down_backoff.next_campaign_ns);
+  }
   // Draws a random timeout, so that one replica usually starts before the others (Raft paper, section 5.2).
   void reset_deadline();
   // Sets the next deadline after an expiry.

@@ -17,6 +17,12 @@ constexpr std::size_t kReserveDivisor = 8;      // Kept free for no-ops and memb
 constexpr int kAutomaticTransferIntervalFactor = 4;
 // An idle leader appends an entry this often, so that the last timestamp tells when an outage began.
 constexpr Nanoseconds kMaxIdleIntervalNs = 60 * kSecond;
+// A longer election has waited for the end of an outage, so its duration says nothing about disks and links.
+constexpr Nanoseconds kMaxElectionDurationNs = 10 * kSecond;
+
+Nanoseconds get_election_duration_ns(const Candidate& candidate) {
+  return std::min(candidate.get_duration_ns(), kMaxElectionDurationNs);
+}
 
 }  // namespace
 
@@ -28,10 +34,11 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
       transfer_(context, replicator_),
       reports_(context),
       clock_steering_(context, reports_, candidate.get_ballot()),
+      monitor_(context, replicator_, get_election_duration_ns(candidate)),
       term_start_index_(context.log.get_last_index() + 1),
-      election_ns_(context.now_ns),
       // The first responses take a round trip, as the votes did.
-      first_quorum_check_ns_(context.now_ns + context.options.election_timeout_ns + candidate.get_duration_ns()),
+      first_quorum_check_ns_(context.now_ns + context.options.election_timeout_ns +
+                             get_election_duration_ns(candidate)),
       next_timer_ns_(context.now_ns + context.options.heartbeat_interval_ns) {
   CHECK(candidate.has_won());
   CHECK_EQ(context.state.voted_for, context.state.incarnation_id);
@@ -49,21 +56,23 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
 
 bool Leader::is_fit_to_serve() const {
   return context_.is_verified() && !transfer_.is_active() && !context_.is_stopping &&
-         context_.result_state == ResultState::kConsistent;
+         context_.result_state == ResultState::kConsistent && monitor_.has_reachable_quorum();
 }
 
 // Until an entry of its term commits, a leader does not know which entries are committed (Raft paper, section 8).
 bool Leader::can_serve() const { return is_fit_to_serve() && has_committed_in_term(); }
-
-bool Leader::is_newly_elected() const {
-  return is_fit_to_serve() && context_.now_ns - election_ns_ < context_.options.election_timeout_ns;
-}
 
 bool Leader::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes) const {
   const EntryRing& ring = context_.log.get_ring();
   return ring.get_bytes_after(context_.log.get_commit_index()) + preceding_bytes < max_uncommitted_bytes_ &&
          ring.get_free_bytes() >=
              preceding_bytes + get_entry_size(payload_size_bytes) + ring.get_capacity_bytes() / kReserveDivisor;
+}
+
+bool Leader::is_impaired(const Peer& peer) const {
+  const DiskState& disk = context_.disk;
+  if (context_.is_local(peer)) return disk.is_stalled || disk.is_log_full;
+  return !replicator_.is_keeping_up(peer) || peer.header.is_log_full != 0;
 }
 
 void Leader::forget_incarnation(const Peer& peer) {
@@ -79,6 +88,7 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
   }
   replicator_.handle_response(peer, response);
   rounds_.handle_acknowledgement(peer);
+  monitor_.handle_response(peer);
   needs_commit_check_ = true;
 }
 
@@ -126,6 +136,8 @@ Leader::Verdict Leader::run_timers() {
     context_.append_entry(EntryType::kNoOp);
   }
   replicator_.record_local_progress(read_round_);
+  if (check_progress() == Verdict::kStepDown) return Verdict::kStepDown;
+  if (can_serve()) first_quorum_check_ns_ = 0;
   // The heartbeats of a leader that cannot receive would prevent every election (dissertation, section 6.2).
   if (context_.now_ns >= first_quorum_check_ns_ && !has_responding_quorum()) {
     log_message(LogLevel::kWarning, "replica {} has no quorum for {} ms", context_.options.id,
@@ -135,6 +147,20 @@ Leader::Verdict Leader::run_timers() {
   rounds_.run_timer();
   update_space_limits();
   return transfer_.is_active() ? Verdict::kContinue : start_automatic_transfer();
+}
+
+// A transfer would wait for a commit. If the successor's log cannot win, the others hold an ordinary election.
+Leader::Verdict Leader::check_progress() {
+  monitor_.run_timer();
+  const Peer* successor = monitor_.find_successor();
+  if (successor == nullptr) return Verdict::kContinue;
+  log_message(LogLevel::kWarning, "replica {} asks replica {} to campaign, because {}", context_.options.id,
+              successor->id,
+              monitor_.is_quorum_stalled() ? "every majority that it reaches has a stalled disk"
+                                           : "its entries do not reach a majority in time");
+  monitor_.record_step_down();
+  transfer_.send_timeout_now(*successor);
+  return Verdict::kStepDown;
 }
 
 // Enough undamaged voters also suffice, because the recovery set leaves out the others after the recovery timeout.

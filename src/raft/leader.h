@@ -4,6 +4,7 @@
 #include "raft/clock_steering.h"
 #include "raft/leadership_transfer.h"
 #include "raft/member_reports.h"
+#include "raft/progress_monitor.h"
 #include "raft/rejoin_rounds.h"
 #include "raft/replicator.h"
 
@@ -29,19 +30,21 @@ class Leader {
   void request_timers() { next_timer_ns_ = context_.now_ns; }
   void forget_incarnation(const Peer& peer);
   void handle_message(const Peer& peer) { rounds_.handle_message(peer); }
+  void handle_peer_exit(const Peer& peer) { monitor_.handle_exit(peer); }
   // Precondition: `response` has the current term.
   void handle_append_response(const Peer& peer, const AppendResponse& response);
 
-  // True if this replica is verified, has committed an entry of its term, and is not handing over leadership.
+  // True if this replica is verified, has committed an entry of its term, reaches a majority, and is not handing over
+  // leadership.
   [[nodiscard]] bool can_serve() const;
-  // The same without the entry, within one election timeout of the election.
-  [[nodiscard]] bool is_newly_elected() const;
   [[nodiscard]] Index get_term_start_index() const { return term_start_index_; }
   // Returns whether an entry of this size leaves the space that consensus itself needs, even after
   // `preceding_bytes` of other entries.
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
-  // Returns whether a majority of voters last reported enough free log space.
-  [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
+  // Returns whether a majority of voters last reported enough free log space, and no stalled write.
+  [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_ && !monitor_.is_quorum_stalled(); }
+  // Returns whether commits would stop or slow down if the majority needed `peer`.
+  [[nodiscard]] bool is_impaired(const Peer& peer) const;
 
   // Returns a round that starts after this call. A read is current once that round is confirmed.
   std::uint64_t request_read_round() { return requested_read_round_ = read_round_ + 1; }
@@ -72,6 +75,7 @@ class Leader {
   void confirm_reads();
   Verdict run_timers();
   [[nodiscard]] bool has_responding_quorum() const;
+  Verdict check_progress();
   void update_space_limits();
   Verdict start_automatic_transfer();
   Reason append_membership(const Membership& membership);
@@ -83,9 +87,9 @@ class Leader {
   LeadershipTransfer transfer_;
   MemberReports reports_;
   ClockSteering clock_steering_;
+  ProgressMonitor monitor_;
 
   Index term_start_index_;  // Entries from here on have the current term.
-  Nanoseconds election_ns_;
   Nanoseconds first_quorum_check_ns_;
   Nanoseconds next_timer_ns_;
   bool needs_commit_check_ = true;

@@ -31,9 +31,16 @@ Reason LeadershipTransfer::start_transfer(ReplicaId target_id) {
   if (target == nullptr) return Reason::kReplicaNotCaughtUp;
   log_message(LogLevel::kInfo, "replica {} transfers leadership to replica {}", context_.options.id, target->id);
   target_id_ = target->id;
+  start_ns_ = context_.now_ns;
   deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
-  next_request_ns_ = context_.now_ns;
+  next_request_ns_ = 0;
   return Reason::kNone;
+}
+
+// The timeout does not run while a responding target waits for writes that are slow but not stalled.
+void LeadershipTransfer::extend_deadline(const Peer& target) {
+  if (next_request_ns_ != 0 || context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns) return;
+  if (replicator_.is_keeping_up(target)) deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
 }
 
 void LeadershipTransfer::run_cycle() {
@@ -45,9 +52,17 @@ void LeadershipTransfer::run_cycle() {
   // Waiting for the commit as well lets this leader answer every command that it appended.
   const Peer& target = context_.peers.get_or_add_peer(target_id_);
   const Index ready_index = std::min(replicator_.get_progress(target).match_index, context_.log.get_commit_index());
-  if (context_.now_ns < next_request_ns_ || ready_index < context_.log.get_last_index()) return;
-  context_.host.send_frame(target, view_bytes(context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader))));
+  if (ready_index < context_.log.get_last_index()) return extend_deadline(target);
+  if (context_.now_ns < next_request_ns_) return;
+  // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
+  // candidacy would depose it but could not win.
+  if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * (context_.now_ns - start_ns_));
+  send_timeout_now(target);
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+}
+
+void LeadershipTransfer::send_timeout_now(const Peer& target) {
+  context_.host.send_frame(target, view_bytes(context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader))));
 }
 
 }  // namespace flatlog

@@ -18,15 +18,18 @@ class LeadershipTransfer {
   Reason start_transfer(ReplicaId target_id);
   // Precondition: is_active().
   void run_cycle();
+  void send_timeout_now(const Peer& target);
 
  private:
   [[nodiscard]] const Peer* find_target(ReplicaId target_id) const;
+  void extend_deadline(const Peer& target);
 
   RaftContext& context_;
   const Replicator& replicator_;
   ReplicaId target_id_ = 0;
+  Nanoseconds start_ns_ = 0;
   Nanoseconds deadline_ns_ = 0;
-  Nanoseconds next_request_ns_ = 0;
+  Nanoseconds next_request_ns_ = 0;  // 0 before the first TimeoutNow.
 };
 
 }  // namespace flatlog

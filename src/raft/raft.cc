@@ -376,6 +376,8 @@ void Raft::fill_status(ReplicaStatus& status) const {
                            .is_catching_up = progress.is_fetching,
                            .flags = get_status_flags(*peer, progress.match_index),
                            .match_index = progress.match_index};
+    if (context_.is_disk_stalled(*peer)) status.peers[index].flags |= PeerStatus::kDiskStalledFlag;
+    if (is_leader() && get_leader().is_impaired(*peer)) status.peers[index].flags |= PeerStatus::kImpairedFlag;
   }
 }
 

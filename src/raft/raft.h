@@ -91,7 +91,6 @@ class Raft {
 
   [[nodiscard]] bool is_leader() const { return std::holds_alternative<Leader>(role_); }
   [[nodiscard]] bool can_serve() const { return is_leader() && get_leader().can_serve(); }
-  [[nodiscard]] bool is_newly_elected() const { return is_leader() && get_leader().is_newly_elected(); }
   [[nodiscard]] bool is_transferring() const { return is_leader() && get_leader().get_transfer().is_active(); }
 
   // The rest have the precondition is_leader().
@@ -151,6 +150,7 @@ class Raft {
   [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] bool has_live_leader() const;
   [[nodiscard]] bool is_awaiting_recovery_set() const;
+  void become_pre_candidate();
   void become_candidate(CandidacyCause cause);
   void count_votes();
   InputStatus handle_vote_request(const Peer& peer, const VoteRequest& request);

@@ -9,6 +9,13 @@
 
 namespace flatlog {
 
+// Limits how often a replica gives up leadership for lack of progress. ProgressMonitor maintains it.
+struct StepDownBackoff {
+  int step_down_count = 0;
+  Nanoseconds last_slow_commit_ns = 0;
+  Nanoseconds next_campaign_ns = 0;
+};
+
 // The state that outlives a change of role, and the rules that hold in every role.
 struct RaftContext {
   RaftContext(const RaftOptions& raft_options, ReplicatedLog& replicated_log, RaftHost& raft_host)
@@ -20,6 +27,9 @@ struct RaftContext {
   // The saved state counts, so that a replica that restarts never has a lower state than its messages had.
   [[nodiscard]] bool is_verified() const { return saved_state.recovery_state == RecoveryState::kVerified; }
   [[nodiscard]] bool is_local(const Peer& peer) const { return peer.id == options.id; }
+  [[nodiscard]] bool is_disk_stalled(const Peer& peer) const {
+    return is_local(peer) ? disk.is_stalled : peer.header.is_disk_stalled != 0;
+  }
   [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const;
   [[nodiscard]] PeerHeader make_header(PeerMessageType type, std::size_t size_bytes) const;
 
@@ -62,6 +72,7 @@ struct RaftContext {
   ResultState result_state = ResultState::kConsistent;
   ResultProbe result_probe;
   Nanoseconds next_automatic_transfer_ns = 0;
+  StepDownBackoff step_down_backoff;
   EntryId restored_id;  // Zeros unless a restore created this replica's directory.
   std::uint16_t restore_fingerprint = 0;
   std::uint16_t header_flags = 0;        // Set by RecoveryQuorum.

@@ -1,6 +1,7 @@
 // The values that pass between Raft and its owner.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <tuple>
 
@@ -29,6 +30,13 @@ struct RaftOptions {
   std::uint64_t random_seed = 0;
   StateMachineVersion min_state_machine_version = 1;
   StateMachineVersion max_state_machine_version = 1;
+
+  // A shorter silence may be a pause, which must have no effect.
+  [[nodiscard]] Nanoseconds get_min_silence_timeout_ns() const {
+    // A long election timeout is an operator's statement about rare pauses, so it is never shortened by more than this.
+    constexpr Nanoseconds kMaxTimeoutReductionNs = 50 * kMillisecond;
+    return std::max(election_timeout_ns / 2, election_timeout_ns - kMaxTimeoutReductionNs) + heartbeat_interval_ns;
+  }
 };
 
 // The persistent state besides the log (Raft paper, figure 2).

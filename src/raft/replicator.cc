@@ -38,6 +38,7 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   Progress& progress = get_mutable_progress(peer);
   const Nanoseconds now_ns = context_.now_ns;
   progress.last_response_ns = now_ns;
+  progress.received_index = std::max(progress.received_index, response.received_index);
   progress.match_index = std::max(progress.match_index, response.match_index);
   if (response.header.is_log_full != kLogHasDeletedFile) {
     progress.intact_match_index = std::max(progress.intact_match_index, response.match_index);

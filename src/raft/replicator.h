@@ -17,6 +17,7 @@ struct Progress {
   std::uint64_t sent_read_round = 0;
 
   // ---- From all responses. These never decrease. ----
+  Index received_index = 0;      // Equal to the leader's log, durable or not.
   Index match_index = 0;         // Durable there, and equal to the leader's log.
   Index intact_match_index = 0;  // The part of that which it reported without a deleted file.
   Nanoseconds last_response_ns = 0;

@@ -26,11 +26,6 @@ bool Admission::has_applied_term_start() const {
 
 bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
 
-bool Admission::is_postponing_requests() const {
-  return raft_.is_newly_elected() && !has_applied_term_start() && state_.get_settings().state_machine_id != 0 &&
-         overflow_term_ != raft_.get_vote_state().term;
-}
-
 // A log with a deleted file has no durable space.
 bool Admission::is_log_full(std::size_t unwritten_bytes) const {
   const std::size_t reserve_bytes = get_log_reserve_bytes(storage_statistics_.capacity_bytes.load());
@@ -59,11 +54,6 @@ Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preced
 std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
   now_ns_ = now_ns;
   durable_index_ = durable_index;
-  if (is_postponing_requests()) {
-    if (std::ranges::none_of(queues_, &RecordQueue::is_half_full)) return 0;
-    // Clients retry after kNotLeader, but not after the kBusy that a full queue would cause.
-    overflow_term_ = raft_.get_vote_state().term;
-  }
   std::size_t request_count = 0;
   for (RecordQueue* queue : queues_) {
     for (std::size_t round = 0; round < groups_per_channel_; ++round) {

@@ -24,9 +24,6 @@ class Admission {
             const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena);
 
   [[nodiscard]] bool is_serving() const;
-  // Returns whether requests wait in their queues until this new leader serves. It announces itself meanwhile, so
-  // that the clients' round trip overlaps with the commit of its first entry. See journal/scale.md.
-  [[nodiscard]] bool is_postponing_requests() const;
   // Returns whether the log has so little free space that commands are refused.
   [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
 
@@ -97,8 +94,7 @@ class Admission {
     std::size_t session_count = 0;
     std::size_t window_slot_count = 0;
   } registrations_;
-  EntryId settings_id_;     // Of the last settings entry appended, without its checksum.
-  Term overflow_term_ = 0;  // The last term in which postponed requests filled half of a queue.
+  EntryId settings_id_;  // Of the last settings entry appended, without its checksum.
   Index timer_last_index_ = 0;
   TimerPacer timer_pacer_;
   std::size_t expiry_cursor_ = 0;

@@ -44,8 +44,12 @@ std::size_t PeerRouter::receive_frames(Raft& raft, Nanoseconds now_ns) {
 
 bool PeerRouter::queue_frame(std::size_t slot_index, ReplicaId id, Bytes frame, Index last_index) {
   PeerChannel& channel = *channels_[slot_index];
-  RecordQueue& queue = is_response(load_struct<FrameHeader>(frame).type) ? channel.responses : channel.requests;
-  if (!queue.push_record(OutboundRecord{id, now_ns_, replica_.ring.get_generation(), last_index}, frame)) return false;
+  const std::uint16_t type = load_struct<FrameHeader>(frame).type;
+  const OutboundRecord record{id, now_ns_, replica_.ring.get_generation(), last_index};
+  // The connection for responses has no backlog of entries.
+  if (PeerMessageType{type} == PeerMessageType::kTimeoutNow && channel.responses.push_record(record, frame))
+    ++queued_count_;
+  if (!(is_response(type) ? channel.responses : channel.requests).push_record(record, frame)) return false;
   ++queued_count_;
   return true;
 }

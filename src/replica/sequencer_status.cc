@@ -11,11 +11,9 @@ constexpr Nanoseconds kWaitMessageIntervalNs = 5 * kSecond;
 
 std::size_t Sequencer::publish_notice() {
   const Term term = raft_.get_saved_state().term;
-  const bool is_admitting = admission_.is_serving();
-  const std::uint32_t is_serving = is_admitting || admission_.is_postponing_requests() ? 1 : 0;
+  const std::uint32_t is_serving = admission_.is_serving() ? 1 : 0;
   if (notice_.term == term && notice_.leader_id == raft_.get_leader_id() && notice_.is_serving == is_serving &&
       notice_membership_version_ == log_.get_membership_version()) {
-    if (is_admitting != (status_.is_serving != 0)) publish_status(parts_.replica.clock.get_monotonic_ns());
     return 0;
   }
   notice_membership_version_ = log_.get_membership_version();

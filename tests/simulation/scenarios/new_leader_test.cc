@@ -33,30 +33,21 @@ class NewLeaderScenario : public Scenario {
   SessionId session_id_ = 0;
 };
 
-TEST_F(NewLeaderScenario, ClientRoundTripOverlapsWithTheFirstCommit) {
-  constexpr Nanoseconds kDelayNs = 10 * kMillisecond;
-  get_network().get_conditions().min_delay_ns = kDelayNs;
-  get_network().get_conditions().max_delay_ns = kDelayNs;
-  transfer_to_second_replica();
-  const Nanoseconds election_ns = get_now_ns();
-  commit_commands(1);
-  // Five messages are serial: the notice, the request, the append, its acknowledgement and the reply.
-  EXPECT_LT(get_now_ns() - election_ns, 6 * kDelayNs);
-}
-
-TEST_F(NewLeaderScenario, RetriedCommandWaitsForTheFirstCommitAndIsAppliedOnce) {
+TEST_F(NewLeaderScenario, RetriedCommandIsRefusedUntilTheFirstCommitAndIsAppliedOnce) {
   const CommandId id = get_history().create_command(64);
   const ReplyHeader first_reply = RawClient(get_cluster(), 1).execute_command(session_id_, 1, id);
   elect_with_stalled_followers(40 * kMillisecond);
   raw_client_->send_command(session_id_, 1, id);
-  EXPECT_FALSE(raw_client_->try_receive_reply(30 * kMillisecond));
+  EXPECT_EQ(raw_client_->try_receive_reply(5 * kMillisecond).value_or(RawClient::Reply{}).header.status,
+            Status::kNotLeader);
   EXPECT_EQ(get_status(2).is_serving, 0);
-  const ReplyHeader reply = raw_client_->receive_reply().header;
+  ASSERT_EQ(wait_for_leader(1), 2);
+  const ReplyHeader reply = raw_client_->execute_command(session_id_, 1, id);
   EXPECT_EQ(reply.status, Status::kOk);
   EXPECT_EQ(reply.index, first_reply.index);
 }
 
-TEST_F(NewLeaderScenario, RequestIsRefusedAfterOneElectionTimeoutWithoutACommit) {
+TEST_F(NewLeaderScenario, RequestIsRefusedWithoutACommit) {
   elect_with_stalled_followers(180 * kMillisecond);
   EXPECT_EQ(raw_client_->execute_command(session_id_, 1, get_history().create_command(64)).status, Status::kNotLeader);
   EXPECT_TRUE(get_node(2).is_leader());

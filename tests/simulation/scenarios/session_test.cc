@@ -84,8 +84,7 @@ TEST_F(SessionScenario, AppendedCommandGetsOutcomeUnknownAndItsRetryIsAppliedOnc
   elect_leader(2);
   connect_to(2);
   raw_->send_command(session_id_, 1, id);
-  EXPECT_FALSE(raw_->try_receive_reply(20 * kMillisecond));
-  EXPECT_EQ(raw_->receive_reply().header.status, Status::kNotLeader);
+  EXPECT_EQ(raw_->try_receive_reply(20 * kMillisecond).value_or(RawClient::Reply{}).header.status, Status::kNotLeader);
   heal_network();
   connect_to(wait_for_leader());
   EXPECT_TRUE(get_history().is_applied(id));

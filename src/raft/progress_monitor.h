@@ -1,0 +1,74 @@
+#pragma once
+
+#include "raft/replicator.h"
+
+namespace flatlog {
+
+// Detects that a leader cannot commit, and whether other voters could. It affects availability only, never safety.
+class ProgressMonitor {
+ public:
+  ProgressMonitor(RaftContext& context, const Replicator& replicator, Nanoseconds election_duration_ns);
+
+  // Call once per heartbeat interval, after the replicator has recorded the local progress.
+  void run_timer();
+  // Call after the replicator has handled the response.
+  void handle_response(const Peer& peer) {
+    get_faults(peer).has_exited = false;
+    if (!has_reachable_quorum_) update_reachability();
+  }
+  void handle_exit(const Peer& peer);
+
+  // False if every majority has a voter that has exited, or was silent for longer than a tolerated pause.
+  [[nodiscard]] bool has_reachable_quorum() const { return has_reachable_quorum_; }
+  // True if a majority responds, but only with voters whose disks are stalled.
+  [[nodiscard]] bool is_quorum_stalled() const {
+    return stall_start_ns_ != 0 && context_.log.get_commit_index() == last_commit_.index;
+  }
+
+  // Returns the voter that should replace this leader now, or null.
+  [[nodiscard]] const Peer* find_successor() const;
+  void record_step_down();
+
+ private:
+  struct PeerFaults {
+    bool has_exited = false;  // Since its last response.
+    Nanoseconds last_stall_ns = 0;
+  };
+  struct IndexSample {
+    Index index = 0;
+    Nanoseconds time_ns = 0;
+  };
+
+  PeerFaults& get_faults(const Peer& peer) { return faults_[context_.peers.get_slot_index(peer)]; }
+  [[nodiscard]] const PeerFaults& get_faults(const Peer& peer) const {
+    return faults_[context_.peers.get_slot_index(peer)];
+  }
+  template <typename Predicate>
+  [[nodiscard]] bool has_majority(Predicate predicate) const {
+    return context_.peers.count_voters(predicate) >= context_.peers.get_quorum_size();
+  }
+  [[nodiscard]] Nanoseconds get_silence_ns(const Peer& peer) const;
+  [[nodiscard]] bool is_responding(const Peer& peer) const;
+  [[nodiscard]] bool is_stalled(const Peer& peer) const;
+  [[nodiscard]] bool has_stalled_recently(const Peer& peer) const;
+  [[nodiscard]] bool is_replicating(const Peer& peer) const;
+  [[nodiscard]] bool has_received_sample(const Peer& peer) const;
+  [[nodiscard]] Nanoseconds get_timeout_ns(int step_down_count) const;
+  [[nodiscard]] bool is_step_down_due() const;
+  void update_reachability();
+  void update_stall();
+  void update_backoff();
+
+  RaftContext& context_;
+  const Replicator& replicator_;
+  PerPeer<PeerFaults> faults_{};
+  bool has_reachable_quorum_ = true;
+  Nanoseconds stall_start_ns_ = 0;  // When is_quorum_stalled became true, or 0.
+  Nanoseconds min_timeout_ns_;      // From the election's duration, until a commit is fast.
+  IndexSample last_commit_;         // The commit index, and when it last advanced.
+  // Each is an entry and the time of its append, and is replaced once a majority has received or committed it.
+  IndexSample delivery_sample_;
+  IndexSample commit_sample_;
+};
+
+}  // namespace flatlog

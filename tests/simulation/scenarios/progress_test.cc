@@ -1,0 +1,185 @@
+// A leader that cannot commit refuses commands, and steps down if other voters could commit.
+#include "simulation/raw_client.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kHangDurationNs = 1000 * kSecond;
+
+class ProgressScenario : public Scenario {
+ protected:
+  void start_with_default_timeouts(std::size_t replica_count, std::uint64_t seed = 1) {
+    ClusterOptions options{.seed = seed, .replica_count = replica_count};
+    options.config.heartbeat_interval_ns = Config().heartbeat_interval_ns;
+    options.config.disk_stall_timeout_ns = Config().disk_stall_timeout_ns;
+    options.config.recovery_timeout_ns = Config().recovery_timeout_ns;
+    options.config.segment_size_bytes *= 16;
+    start_cluster(options);
+  }
+
+  void block_leader_links(const ReplicaIds& ids) {
+    for (const ReplicaId id : ids) {
+      get_network().block_link(1, id);
+      get_network().block_link(id, 1);
+    }
+  }
+
+  void delay_writes(const ReplicaIds& ids, Nanoseconds latency_ns) {
+    for (const ReplicaId id : ids) get_node(id).get_disk().set_extra_latency(latency_ns);
+  }
+
+  Nanoseconds measure_commit_latency_ns() {
+    const Nanoseconds start_ns = get_now_ns();
+    commit_commands(1);
+    return get_now_ns() - start_ns;
+  }
+
+  std::size_t count_elections_under_load(Nanoseconds duration_ns) {
+    const std::size_t leader_count = get_history().get_leader_count();
+    for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns;) {
+      get_client().submit_command();
+      advance_time(230 * kMillisecond);
+    }
+    return get_history().get_leader_count() - leader_count;
+  }
+
+  // Returns replica 1's reply to a command that is sent after `inject_fault`. Requires it within 5 ms.
+  ReplyHeader get_immediate_reply(const std::function<void()>& inject_fault) {
+    RawClient client(get_cluster(), 1);
+    const SessionId session_id = client.register_session();
+    inject_fault();
+    const Nanoseconds start_ns = get_now_ns();
+    const ReplyHeader reply = client.execute_command(session_id, 1, get_history().create_command(64));
+    EXPECT_LT(get_now_ns() - start_ns, 5 * kMillisecond);
+    return reply;
+  }
+};
+
+bool has_entries(const PeerFrame& frame) {
+  return frame.type == PeerMessageType::kAppendRequest && frame.bytes.size() > sizeof(AppendRequest);
+}
+
+TEST_F(ProgressScenario, LeaderWithAStalledDiskAndADeadLinkIsReplaced) {
+  start_with_default_timeouts(3);
+  block_leader_links({3});
+  stall_disks({1}, kHangDurationNs);
+  EXPECT_LT(measure_commit_latency_ns(), kSecond);
+}
+
+TEST_F(ProgressScenario, LeaderWithAStalledDiskThatCannotHearAFollowerIsReplaced) {
+  start_with_default_timeouts(3);
+  get_network().block_link(3, 1);
+  stall_disks({1}, kHangDurationNs);
+  EXPECT_LT(measure_commit_latency_ns(), kSecond);
+}
+
+TEST_F(ProgressScenario, LeaderThatNeedsAStalledFollowerIsReplaced) {
+  start_with_default_timeouts(5);
+  block_leader_links({4, 5});
+  stall_disks({3}, kHangDurationNs);
+  EXPECT_LT(measure_commit_latency_ns(), kSecond);
+}
+
+TEST_F(ProgressScenario, LeaderThatDeliversOnlyHeartbeatsIsReplaced) {
+  for (const std::size_t replica_count : {3, 5}) {
+    start_with_default_timeouts(replica_count);
+    set_drop_rule([](const PeerFrame& frame) { return frame.source == 1 && has_entries(frame); });
+    EXPECT_LT(measure_commit_latency_ns(), kSecond);
+    EXPECT_EQ(count_elections_under_load(5 * kSecond), 0);
+  }
+}
+
+TEST_F(ProgressScenario, UniformlySlowDisksCauseNoElection) {
+  for (const int latency_ms : {40, 450, 700, 3000}) {
+    for (const ReplicaIds& silent_ids : {ReplicaIds{}, ReplicaIds{3}}) {
+      start_with_default_timeouts(3);
+      power_off_nodes(silent_ids);
+      delay_writes({1, 2, 3}, latency_ms * kMillisecond);
+      EXPECT_EQ(count_elections_under_load(20 * kSecond), 0) << "latency_ms=" << latency_ms;
+    }
+  }
+}
+
+TEST_F(ProgressScenario, MajorityThatNeedsASlowDiskHoldsAtMostOneElection) {
+  for (const ReplicaId slow_id : {1, 2}) {
+    start_with_default_timeouts(3);
+    power_off_nodes({3});
+    delay_writes({slow_id}, 3 * kSecond);
+    EXPECT_LE(count_elections_under_load(40 * kSecond), 1);
+    EXPECT_NE(get_cluster().find_leader(), 0);
+  }
+}
+
+TEST_F(ProgressScenario, VoteThatOutlastsTheElectionTimeoutElects) {
+  for (const ReplicaIds& slow_ids : {ReplicaIds{3}, ReplicaIds{2, 3}}) {
+    start_with_default_timeouts(3);
+    advance_time(kSecond);
+    const Term term = get_status(1).term;
+    delay_writes(slow_ids, 3 * kSecond);
+    crash_nodes({1});
+    advance_time(10 * kSecond);
+    EXPECT_EQ(get_status(wait_for_leader(1)).term, term + 1);
+  }
+}
+
+TEST_F(ProgressScenario, TransferUnderLoadWaitsForSlowWrites) {
+  for (const int latency_ms : {40, 120}) {
+    start_with_default_timeouts(5);
+    delay_writes({1, 2, 3, 4, 5}, latency_ms * kMillisecond);
+    const Fiber load(get_cluster().get_scheduler(), [&] {
+      for (;; advance_time(latency_ms * kMillisecond / 6)) get_client().submit_command();
+    });
+    for (ReplicaId id = 1; id < 5; ++id) {
+      advance_time(kSecond);
+      const Term term = get_status(id).term;
+      ASSERT_TRUE(send_member_request(id, RequestType::kTransferLeadership, id + 1).is_ok());
+      ASSERT_EQ(wait_for_leader(id), id + 1);
+      EXPECT_EQ(get_status(id + 1).term, term + 1);
+    }
+  }
+}
+
+TEST_F(ProgressScenario, StalledMajorityCausesBusyUntilItWritesAgain) {
+  start_with_default_timeouts(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    stall_disks({2, 3}, 2 * kSecond);
+    get_client().submit_command();
+    advance_time(530 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+  advance_time(1500 * kMillisecond);
+  commit_commands(1);
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ProgressScenario, LeaderRefusesCommandsOnceItsFollowersHaveExited) {
+  start_with_default_timeouts(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    crash_nodes({2, 3});
+    advance_time(10 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kNotLeader);
+}
+
+TEST_F(ProgressScenario, LeaderRefusesCommandsAfter60MsOfSilenceAndResumesWithoutAnElection) {
+  start_with_default_timeouts(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    for (const ReplicaId id : {2, 3}) get_node(id).pause_process(80 * kMillisecond);
+    advance_time(62 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kNotLeader);
+  commit_commands(1);
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ProgressScenario, PauseOf40MsCausesNoRefusal) {
+  start_with_default_timeouts(3);
+  for (const ReplicaIds& ids : {ReplicaIds{1}, ReplicaIds{2, 3}}) {
+    for (const ReplicaId id : ids) get_node(id).pause_process(40 * kMillisecond);
+    EXPECT_FALSE(get_cluster().wait_until([&] { return get_status(1).is_serving == 0; }, kSecond));
+  }
+}
+
+}  // namespace
+}  // namespace flatlog
