@@ -24,12 +24,12 @@ groups:
           summary: A node is recovering, is not verified or knows no leader.
           description: Its /readyz names the cause.
       - alert: FlatlogNoFaultTolerance
-        expr: sum by (job, instance) (flatlog_follower_answering) <= on (job, instance) floor(flatlog_voters / 2)
+        expr: flatlog_working_voters <= floor((flatlog_voters > 1) / 2) + 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: One more failure stops the cluster.
-          description: Restore the voters that do not answer before any maintenance.
+          description: Restore the voters that flatlog status names before any maintenance.
       - alert: FlatlogFollowerLagging
         expr: flatlog_follower_lag_entries > 100000
         for: 1m

@@ -43,8 +43,9 @@ tests:
   - interval: 15s
     input_series:
       - {series: 'flatlog_voters{job="flatlog",instance="a"}', values: 3x44}
-      - {series: 'flatlog_follower_answering{job="flatlog",instance="a",follower="2"}', values: 1x44}
-      - {series: 'flatlog_follower_answering{job="flatlog",instance="a",follower="3"}', values: 1x4 0x40}
+      - {series: 'flatlog_working_voters{job="flatlog",instance="a"}', values: 3x4 2x40}
+      - {series: 'flatlog_voters{job="flatlog-single",instance="b"}', values: 1x44}
+      - {series: 'flatlog_working_voters{job="flatlog-single",instance="b"}', values: 1x44}
     alert_rule_test:
       - {eval_time: 1m, alertname: FlatlogNoFaultTolerance}
       - eval_time: 10m
@@ -53,7 +54,7 @@ tests:
           - exp_labels: {job: flatlog, instance: a, severity: critical}
             exp_annotations:
               summary: One more failure stops the cluster.
-              description: Restore the voters that do not answer before any maintenance.
+              description: Restore the voters that flatlog status names before any maintenance.
   - interval: 15s
     input_series:
       - {series: 'flatlog_follower_lag_entries{job="flatlog",instance="a"}', values: 50x4 600000x40}

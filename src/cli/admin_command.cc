@@ -78,12 +78,16 @@ void add_wall_clock_subcommand(CLI::App& admin) {
       ->add_flag("--cancel", *is_cancellation, "Let log time that was slowed run at full speed again");
 }
 
-// Returns the answering nodes that apply the log: the leader's members, and observers.
-NodeStatuses select_active_nodes(NodeStatuses nodes) {
+// Returns the answering nodes that apply the entry at `index`: observers, and the leader's members unless they lack
+// it and are cut off from the leader.
+NodeStatuses select_active_nodes(NodeStatuses nodes, Index index) {
   const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
   if (leader == nodes.end()) return {};
-  std::erase_if(nodes, [membership = leader->status.membership](const NodeStatus& node) {
-    return !has_answered(node) || (node.status.role != Role::kObserver && membership.find_member(node.id) == nullptr);
+  std::erase_if(nodes, [index, membership = leader->status.membership](const NodeStatus& node) {
+    if (!has_answered(node)) return true;
+    if (node.status.role == Role::kObserver) return false;
+    const bool is_cut_off = node.status.leader_id == 0 && node.status.commit_index < index;
+    return is_cut_off || membership.find_member(node.id) == nullptr;
   });
   return nodes;
 }
@@ -91,12 +95,12 @@ NodeStatuses select_active_nodes(NodeStatuses nodes) {
 void save_snapshots(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{.saves_snapshot = 1}).index;
   const NodeStatuses nodes = session.wait_until("the snapshots", [index](const NodeStatuses& all_nodes) {
-    const NodeStatuses active = select_active_nodes(all_nodes);
+    const NodeStatuses active = select_active_nodes(all_nodes, index);
     return !active.empty() &&
            std::ranges::all_of(active, [index](const NodeStatus& node) { return node.status.snapshot_index >= index; });
   });
   std::vector<ReplicaId> ids;
-  for (const NodeStatus& node : select_active_nodes(nodes)) ids.push_back(node.id);
+  for (const NodeStatus& node : select_active_nodes(nodes, index)) ids.push_back(node.id);
   session.print_result({{"index", index}, {"replicas", ids}},
                        fmt::format("Nodes {} have a snapshot at or above index {}.", fmt::join(ids, ", "), index));
 }
@@ -104,14 +108,16 @@ void save_snapshots(AdminSession& session) {
 void compare_checksums(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{}).index;
   // Another checkpoint may follow this one, so any common index at or above it will do.
-  const NodeStatuses nodes =
-      select_active_nodes(session.wait_until("the state checksums", [index](const NodeStatuses& all_nodes) {
-        const NodeStatuses active = select_active_nodes(all_nodes);
-        return !active.empty() && std::ranges::all_of(active, [&](const NodeStatus& node) {
-          return node.status.state_checksum_index >= index &&
-                 node.status.state_checksum_index == active.front().status.state_checksum_index;
-        });
-      }));
+  const NodeStatuses nodes = select_active_nodes(
+      session.wait_until("the state checksums",
+                         [index](const NodeStatuses& all_nodes) {
+                           const NodeStatuses active = select_active_nodes(all_nodes, index);
+                           return !active.empty() && std::ranges::all_of(active, [&](const NodeStatus& node) {
+                             return node.status.state_checksum_index >= index &&
+                                    node.status.state_checksum_index == active.front().status.state_checksum_index;
+                           });
+                         }),
+      index);
   const ReplicaStatus& first = nodes.front().status;
   Json checksums = Json::array();
   std::string text = fmt::format("State checksums at index {}:", first.state_checksum_index);

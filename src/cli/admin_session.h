@@ -49,11 +49,13 @@ class AdminSession {
   // Throws Error, naming `event`, after the timeout.
   NodeStatuses wait_until(std::string_view event, const std::function<bool(const NodeStatuses&)>& is_done) {
     NodeStatuses nodes = connection_.wait_for_statuses(arguments_.get_timeout_ns(), is_done);
-    if (!is_done(nodes)) {
-      throw_error("timeout after {} ms while waiting for {}; see `flatlog status`, or raise --timeout-ms",
-                  arguments_.timeout_ms, event);
-    }
+    if (!is_done(nodes)) throw_timeout(event);
     return nodes;
+  }
+
+  [[noreturn]] void throw_timeout(std::string_view event) const {
+    throw_error("timeout after {} ms while waiting for {}; see `flatlog status`, or raise --timeout-ms",
+                arguments_.timeout_ms, event);
   }
 
   // Returns the last statuses, whether or not `is_done` has accepted them within `timeout_ns`.

@@ -35,6 +35,7 @@ Json make_status_json(const ReplicaStatus& status) {
       {"role", get_name(status.role)},
       {"verified", status.recovery_state == RecoveryState::kVerified},
       {"recovery_state", get_recovery_state_name(status)},
+      {"disk_stalled", has_stalled_disk(status)},
       {"wait_reason", get_name(status.wait_reason)},
       {"leader_id", make_optional_id(status.leader_id)},
       {"process_id", status.process_id},
@@ -95,6 +96,10 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
     for (const PeerStatus& peer : node.status.peers) {
       if (peer.id != 0 && (peer.flags & PeerStatus::kRecordsFlag) == 0)
         report["members_without_records"].push_back(peer.id);
+    }
+    report["working_voters"] = Json::array();
+    for (const PeerStatus& peer : node.status.peers) {
+      if (is_working_voter(node.status, peer)) report["working_voters"].push_back(peer.id);
     }
     report["tables"] = make_tables_json(type, node.status);
   }

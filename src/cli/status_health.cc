@@ -193,6 +193,33 @@ void check_disks(const Json& report, Warnings& warnings) {
   }
 }
 
+std::string describe_impairment(const Json& report, const Json& id) {
+  for (const Json& node : report["replicas"]) {
+    if (node["id"] != id) continue;
+    if (node["reachable"] == false) return "is unreachable";
+    if (node["disk_stalled"] == true) return "has a stalled disk";
+    if (node["verified"] == false) return fmt::format("is {}", node["recovery_state"].get<std::string>());
+  }
+  return "lags, has no log space or is cut off from the leader";
+}
+
+void check_fault_tolerance(const Json& report, Warnings& warnings) {
+  if (!report.contains("working_voters")) return;
+  const auto working_ids = report["working_voters"].get<std::set<ReplicaId>>();
+  std::vector<std::string> causes;
+  for (const Json& id : report["voters"]) {
+    if (!working_ids.contains(id))
+      causes.push_back(fmt::format("voter {} {}", id.dump(), describe_impairment(report, id)));
+  }
+  if (causes.empty()) return;
+  const std::size_t voter_count = report["voters"].size();
+  warnings.push_back(fmt::format("only {} of {} voters store new entries ({}){}", working_ids.size(), voter_count,
+                                 fmt::join(causes, "; "),
+                                 working_ids.size() > voter_count / 2 + 1
+                                     ? ""
+                                     : ", so one more failure ends all commits. Do not stop a working voter"));
+}
+
 void check_deleted_files(const Json& report, Warnings& warnings) {
   NodesByValue nodes;
   for (const Json& node : select_all_nodes(report, "has_deleted_file")) {
@@ -293,6 +320,7 @@ std::string describe_disks(const Json& report) {
 
 void add_health_json(Json& report, std::int64_t now_s) {
   Warnings warnings;
+  check_fault_tolerance(report, warnings);
   check_deleted_files(report, warnings);
   check_results(report, warnings);
   check_clocks(report, warnings);

@@ -26,6 +26,7 @@ struct Response {
 std::string describe_readiness(const ReplicaStatus& status) {
   if (is_node_ready(status)) return "ready\n";
   if (status.id == 0) return "not ready: recovering from disk\n";
+  if (has_stalled_disk(status)) return "not ready: a log write has exceeded disk_stall_timeout_ms\n";
   return fmt::format("not ready: role={} recovery_state={} leader_id={}. {}\n", get_name(status.role),
                      get_name(status.recovery_state), status.leader_id, get_explanation(status.wait_reason));
 }
@@ -44,8 +45,8 @@ MHD_Result send_response(MHD_Connection* connection, Response response) {
 // One thread serves all connections without blocking, so a slow client delays no other.
 class MetricsServer::Endpoint {
  public:
-  Endpoint(StateMachineType type, std::function<ReplicaMetrics()> get_metrics)
-      : type_(std::move(type)), get_metrics_(std::move(get_metrics)) {}
+  Endpoint(NodeConfig node, StateMachineType type, std::function<ReplicaMetrics()> get_metrics)
+      : node_(std::move(node)), type_(std::move(type)), get_metrics_(std::move(get_metrics)) {}
 
   // Returns false if no address of `host` can be bound.
   bool start_listening(const std::string& host, std::uint16_t port) {
@@ -91,7 +92,8 @@ class MetricsServer::Endpoint {
   [[nodiscard]] Response create_response(std::string_view method, std::string_view path) const {
     if (method != MHD_HTTP_METHOD_GET && method != MHD_HTTP_METHOD_HEAD) return {MHD_HTTP_NOT_IMPLEMENTED, "use GET\n"};
     if (path == "/livez") return {MHD_HTTP_OK, "live\n"};
-    if (path == "/metrics") return {MHD_HTTP_OK, format_metrics(get_metrics_(), type_), "text/plain; version=0.0.4"};
+    if (path == "/metrics")
+      return {MHD_HTTP_OK, format_metrics(get_metrics_(), node_, type_), "text/plain; version=0.0.4"};
     if (path != "/readyz") return {MHD_HTTP_NOT_FOUND, "the paths are /metrics, /livez and /readyz\n"};
     const ReplicaStatus status = get_metrics_().status;
     Response response{.body = describe_readiness(status)};
@@ -99,6 +101,7 @@ class MetricsServer::Endpoint {
     return response;
   }
 
+  NodeConfig node_;
   StateMachineType type_;
   std::function<ReplicaMetrics()> get_metrics_;
   std::deque<MHD_Connection*> connections_;  // Oldest first.
@@ -109,7 +112,7 @@ MetricsServer::MetricsServer(const Config& config, ReplicaId id, const StateMach
                              std::function<ReplicaMetrics()> get_metrics) {
   const std::uint16_t port = config.get_node(id).metrics_port;
   if (port == 0) return;
-  endpoint_ = std::make_unique<Endpoint>(type, std::move(get_metrics));
+  endpoint_ = std::make_unique<Endpoint>(config.get_node(id), type, std::move(get_metrics));
   if (!endpoint_->start_listening(config.metrics_host, port)) {
     throw_error(
         "cannot listen on {}:{} for metrics: the port is in use, or the address is not this host's; stop the "

@@ -65,10 +65,16 @@ class MetricsWriter {
   std::string text_;
 };
 
-void add_consensus_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
+// A founding member that is not listed has an empty log: it was a voter from the start, so it never joins.
+Role get_local_role(const ReplicaStatus& status, const NodeConfig& node) {
+  const Role role = get_member_role(status, status.membership);
+  return role == Role::kJoining && node.is_founding_member ? Role::kFollower : role;
+}
+
+void add_consensus_metrics(MetricsWriter& writer, const ReplicaStatus& status, const NodeConfig& node) {
   writer.start_family("role", "gauge", "1 for the node's current role.");
   for (const std::string_view role : kRoleNames) {
-    writer.add_sample(format_label("role", role), role == get_name(get_member_role(status, status.membership)));
+    writer.add_sample(format_label("role", role), role == get_name(get_local_role(status, node)));
   }
   writer.start_family("recovery_state", "gauge", "1 for a replica's current recovery state. All 0 on an observer.");
   for (const RecoveryState state : {RecoveryState::kVerified, RecoveryState::kUnverified, RecoveryState::kDamaged}) {
@@ -98,6 +104,10 @@ void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
       [&](const PeerStatus& peer) { return status.commit_index - std::min(peer.match_index, status.commit_index); });
   writer.start_family("follower_answering", "gauge", "1 if a follower answers the leader.");
   add_samples([](const PeerStatus& peer) { return peer.is_answering; });
+  writer.add_gauge(
+      "working_voters",
+      std::ranges::count_if(status.peers, [&](const PeerStatus& peer) { return is_working_voter(status, peer); }),
+      "Verified voters that store entries as fast as they commit, the leader included.");
 }
 
 void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
@@ -250,18 +260,18 @@ void add_hot_path_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
 }  // namespace
 
 bool is_node_ready(const ReplicaStatus& status) {
-  if (status.id == 0) return false;
+  if (status.id == 0 || has_stalled_disk(status)) return false;
   if (status.role == Role::kObserver) return true;
   if (status.role == Role::kLeader) return status.is_serving != 0;
   return status.recovery_state == RecoveryState::kVerified && status.leader_id != 0;
 }
 
-std::string format_metrics(const ReplicaMetrics& metrics, const StateMachineType& type) {
+std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node, const StateMachineType& type) {
   MetricsWriter writer;
   const ReplicaStatus& status = metrics.status;
   writer.add_gauge("ready", is_node_ready(status), "1 if /readyz succeeds.");
   if (status.id == 0) return writer.get_text();
-  add_consensus_metrics(writer, status);
+  add_consensus_metrics(writer, status, node);
   if (status.role == Role::kLeader) add_follower_metrics(writer, status);
   add_client_metrics(writer, metrics);
   add_storage_metrics(writer, metrics);

@@ -7,10 +7,11 @@
 
 namespace flatlog {
 
-// Returns whether the node has recovered, is verified or an observer, and knows a leader that can serve.
+// Returns whether the node has recovered, is verified or an observer, has no stalled write, and knows a leader that can
+// serve.
 bool is_node_ready(const ReplicaStatus& status);
 
 // Returns the Prometheus text exposition. While the replica recovers, it has only flatlog_ready.
-std::string format_metrics(const ReplicaMetrics& metrics, const StateMachineType& type);
+std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node, const StateMachineType& type);
 
 }  // namespace flatlog

@@ -1,0 +1,61 @@
+// What operators see while a voter runs but does not work.
+#include "cluster/test_cluster.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+using testing::HasSubstr;
+
+void wait_for_warning(const TestCluster& cluster, const std::string& text) {
+  wait_until(text, [&] { return cluster.get_status().at("warnings").dump().find(text) != std::string::npos; });
+}
+
+void wait_for_http_text(const TestCluster& cluster, ReplicaId id, std::string_view path, std::string_view text) {
+  wait_until(text, [&] { return fetch_http(cluster.get_node(id).metrics_port, path).find(text) != std::string::npos; });
+}
+
+TEST(FaultToleranceTest, StalledDiskIsReported) {
+  TestCluster cluster({.overrides = {"fault_injection=true", "disk_stall_timeout_ms=2000"}});
+  cluster.start_cluster();
+  wait_for_http_text(cluster, cluster.wait_for_leader(), "/metrics", "flatlog_working_voters 3\n");
+  const ReplicaId id = cluster.find_follower();
+  cluster.run_request({"admin", "inject-fault", "--replica", std::to_string(id), "--disk-delay-us", "600000000"});
+  cluster.deposit_amount(1, 1);
+  wait_for_warning(cluster,
+                   "voter " + std::to_string(id) + " has a stalled disk), so one more failure ends all commits");
+  wait_for_http_text(cluster, cluster.wait_for_leader(), "/metrics", "flatlog_working_voters 2\n");
+  EXPECT_THAT(fetch_http(cluster.get_node(id).metrics_port, "/readyz"), HasSubstr("disk_stall_timeout_ms"));
+  cluster.get_nodes().kill_node(id);
+}
+
+TEST(FaultToleranceTest, LearnerDoesNotCountAsAWorkingVoter) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(cluster.find_follower());
+  cluster.configure_new_replica(4);
+  cluster.run_request({"admin", "add-learner", "--replica", "4"});
+  cluster.get_nodes().start_node(4);
+  cluster.wait_for_convergence();
+  wait_for_warning(cluster, "is unreachable), so one more failure ends all commits");
+  wait_for_http_text(cluster, cluster.wait_for_leader(), "/metrics", "flatlog_working_voters 2\n");
+}
+
+TEST(FaultToleranceTest, ChecksumAndSnapshotOmitAPartitionedFollower) {
+  TestCluster cluster({.overrides = {"fault_injection=true"}});
+  cluster.start_cluster();
+  cluster.run_request({"admin", "inject-fault", "--replica", std::to_string(cluster.find_follower()), "--partition"});
+  EXPECT_EQ(cluster.run_request({"admin", "checksum"}).at("replicas").size(), 2);
+  EXPECT_EQ(cluster.run_request({"admin", "snapshot"}).at("replicas").size(), 2);
+}
+
+TEST(FaultToleranceTest, RoleMetricShowsAnEmptyFounderAsAFollower) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  for (const ReplicaId id : {1, 2, 3}) cluster.get_nodes().kill_node(id);
+  std::filesystem::remove_all(cluster.get_node(1).data_directory);
+  cluster.get_nodes().start_node(1);
+  wait_for_http_text(cluster, 1, "/metrics", "flatlog_role{role=\"follower\"} 1\n");
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
