@@ -1,0 +1,18 @@
+# A leader that could not commit kept leadership
+
+Found by an independent model tester of the core. With one dead link and a hung disk at the leader of three replicas,
+nothing committed for as long as the stall lasted, although the other two were healthy and connected. Five voters did the
+same when the leader reached only two followers, and one of those stalled.
+
+**Cause.** Check-quorum counted responses, which never wait for the disk. A transfer needed commits without the leader.
+
+**Fix.** `ProgressMonitor` makes the leader step down 700 ms after the start of the write, if the voters that are not known
+to be stalled are a majority. A report from followers that hear a candidate would avoid useless elections, but misses a
+link that fails only towards the leader, so it was not built.
+
+**Cost.** A leader cannot tell a voter that is down from one behind a dead link. So a bare majority with a stalled disk holds
+a useless election, and serves no reads until that disk writes again. A backoff and the election's duration keep a disk
+that stays slow from causing more.
+
+**Tests.** `ProgressScenario.LeaderWithAStalledDisk*` and `LeaderThatNeedsAStalledFollowerIsReplaced`.
+`UniformlySlowDisksCauseNoElection` and `MajorityThatNeedsASlowDiskHoldsAtMostOneElection` bound the cost.
