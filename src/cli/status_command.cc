@@ -13,6 +13,7 @@
 #include "cli/status_details_json.h"
 #include "cli/status_health.h"
 #include "config/config_keys.h"
+#include "protocol/type_names.h"
 
 namespace flatlog {
 namespace {
@@ -81,10 +82,12 @@ Json make_tables_json(const StateMachineType* type, const ReplicaStatus& status)
 
 Json make_report(const Config& config, const NodeStatuses& nodes) {
   const std::vector<StateMachineType> types = get_built_in_types();
-  const StateMachineType* type = find_state_machine_type(config, types);
+  const StateMachineType* built_in_type = find_state_machine_type(config, types);
   const ReplicaId leader_id = find_serving_leader(nodes);
   Json report = {{"leader_id", make_optional_id(leader_id)}, {"replicas", Json::array()}, {"observers", Json::array()}};
   for (const NodeStatus& node : nodes) {
+    const StateMachineType reported_type = node.details ? decode_names(node.details->names) : StateMachineType();
+    const StateMachineType* type = built_in_type != nullptr ? built_in_type : &reported_type;
     report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node, type));
     if (node.id != leader_id) continue;
     report["voters"] = report["learners"] = Json::array();

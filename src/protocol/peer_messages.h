@@ -56,7 +56,8 @@ struct PeerHeader {
   std::uint8_t is_log_full = 0;
   std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
   ResultState result_state = ResultState::kConsistent;
-  std::uint8_t ring_size_log2 = 0;        // Of the sender's entry ring in bytes. 0 below feature level 1.
+  // Of the sender's entry ring in bytes; in an AppendRequest, of the smallest member's. 0 below feature level 1.
+  std::uint8_t ring_size_log2 = 0;
   std::uint16_t restore_fingerprint = 0;  // A hash of the state that the sender was restored from. 0 if it was not.
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (frame.reserved & flag) != 0; }
@@ -91,7 +92,9 @@ struct AppendRequest {
   std::uint64_t read_round = 0;
   Index rejoin_index = 0;                      // 0 until the latest rejoin round is committed.
   std::uint64_t recipient_incarnation_id = 0;  // As recorded when that round started.
-  std::uint64_t is_fetch_needed = 0;           // The recipient is too far behind to be sent entries.
+  std::uint32_t is_fetch_needed = 0;           // The recipient is too far behind to be sent entries.
+  // The recipient has reported another build_id, and responds whenever it has applied entries.
+  std::uint32_t needs_results = 0;
 };
 
 enum class AppendStatus : std::uint64_t {
@@ -107,6 +110,9 @@ struct AppendResponse {
   Index received_index = 0;  // The log matches the leader's up to here.
   Index match_index = 0;     // The durable part of that.
   AppendStatus status = AppendStatus::kAccepted;
+  // Both are absent before 0.3.
+  std::uint64_t build_id = 0;  // Replicas with equal ids run the same state machine code.
+  ResultProbe applied;         // At the last applied entry, whose result the checksum includes.
 };
 
 struct ClockNotice {

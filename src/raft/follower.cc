@@ -25,15 +25,20 @@ void prefetch_ahead(Bytes& unprefetched, Bytes unread) {
 void Follower::handle_append_request(const Peer& leader, const AppendRequest& request, Bytes entries) {
   CHECK_EQ(leader.id, leader_id_);
   if (request.header.feature_level == 0) adopt_clock_anchor({ClockSource::kWallClocks, context_.state.term});
-  context_.is_fetch_needed = request.is_fetch_needed != 0;
+  context_.min_ring_size_log2 = request.header.ring_size_log2;
+  // This executable may lack the version of the first entries, and a fetch starts with a snapshot if there is one.
+  const bool needs_snapshot =
+      context_.options.min_state_machine_version > 1 && context_.log.get_last_index() == 0 && request.commit_index > 0;
+  context_.is_fetch_needed = request.is_fetch_needed != 0 || needs_snapshot;
   stream_id_ = request.stream_id;
+  needs_results_ = request.needs_results != 0;
   leader_commit_ = {request.commit_index, context_.monotonic_ns};
   // Heartbeats and read rounds are answered without waiting for the disk, so a slow write causes no election.
   is_response_due_ |= request.read_round > read_round_ || context_.now_ns >= next_response_ns_ || entries.empty();
   read_round_ = std::max(read_round_, request.read_round);
   rejoin_index_ = request.rejoin_index;
   recorded_incarnation_id_ = request.recipient_incarnation_id;
-  if (context_.is_installing) return send_response(leader, AppendStatus::kBusy);
+  if (context_.is_installing || needs_snapshot) return send_response(leader, AppendStatus::kBusy);
 
   const AppendStatus status = accept_entries(request, entries);
   // Entries above the matched index may be from another leader, and are not the ones that it committed (Raft paper,
@@ -100,6 +105,7 @@ void Follower::run_cycle() {
   matched_index_ = std::max(matched_index_, context_.log.get_commit_index());
   const Index match_index = std::min(matched_index_, context_.disk.durable_index);
   if (!context_.is_verified()) context_.verify_incarnation(rejoin_index_, recorded_incarnation_id_, match_index);
+  is_response_due_ |= needs_results_ && context_.applied_results.index != reported_applied_index_;
   if (is_response_due_ || match_index > acknowledged_index_) {
     send_response(context_.peers.get_or_add_peer(leader_id_), AppendStatus::kAccepted);
   }
@@ -117,11 +123,14 @@ void Follower::send_response(const Peer& leader, AppendStatus status) {
                           .read_round = read_round_,
                           .received_index = received_index,
                           .match_index = match_index,
-                          .status = status};
+                          .status = status,
+                          .build_id = context_.options.build_id,
+                          .applied = context_.applied_results};
   if (context_.has_heard_later_log({.index = UINT64_MAX, .term = context_.state.term}))
     response.header.frame.reserved |= kLaterLogFlag;
   context_.host.send_frame(leader, view_bytes(response));
   acknowledged_index_ = match_index;
+  reported_applied_index_ = response.applied.index;
   is_response_due_ = false;
   next_response_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
 }

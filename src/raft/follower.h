@@ -46,12 +46,14 @@ class Follower {
   ReplicaId leader_id_;
   Index matched_index_ = 0;       // The log equals the leader's up to here, durable or not.
   Index acknowledged_index_ = 0;  // The match index of the last response.
+  Index reported_applied_index_ = 0;
   std::uint64_t read_round_ = 0;  // The highest one received.
   // From the latest request.
   LeaderCommit leader_commit_;
   std::uint64_t stream_id_ = 0;
   Index rejoin_index_ = 0;
   std::uint64_t recorded_incarnation_id_ = 0;
+  bool needs_results_ = false;
   bool is_response_due_ = false;
   Nanoseconds next_response_ns_ = 0;
   Nanoseconds next_report_ns_ = 0;

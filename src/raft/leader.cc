@@ -1,8 +1,6 @@
 // Commit, read confirmation, check-quorum and admission limits.
 #include "raft/leader.h"
 
-#include <limits>
-
 #include "base/logging.h"
 #include "raft/commit_limit.h"
 
@@ -189,12 +187,15 @@ void Leader::update_space_limits() {
   has_quorum_log_space_ = peers.count_voters(is_full) == 0 || peers.count_voters(has_space) >= peers.get_quorum_size();
 
   // After an election, a member's ring must hold all uncommitted entries, and the no-op that commits them.
-  max_uncommitted_bytes_ = context_.log.get_ring().get_capacity_bytes() / kUncommittedDivisor;
+  std::uint8_t min_size_log2 = peers.get_local().header.ring_size_log2;
   for (const Peer* peer : peers.get_others()) {
-    const int size_log2 = peer->header.ring_size_log2;
-    if (size_log2 == 0 || size_log2 >= std::numeric_limits<std::size_t>::digits) continue;
-    max_uncommitted_bytes_ = std::min(max_uncommitted_bytes_, (std::size_t{1} << size_log2) / 2);
+    const bool is_heard = peer->header.incarnation_id != 0;
+    const std::uint8_t size_log2 = is_heard ? peer->header.ring_size_log2 : context_.min_ring_size_log2;
+    if (size_log2 != 0) min_size_log2 = std::min(min_size_log2, size_log2);
   }
+  context_.min_ring_size_log2 = min_size_log2;
+  max_uncommitted_bytes_ = std::min(context_.log.get_ring().get_capacity_bytes() / kUncommittedDivisor,
+                                    (std::size_t{1} << min_size_log2) / 2);
 }
 
 Leader::Verdict Leader::start_automatic_transfer() {

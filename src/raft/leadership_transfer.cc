@@ -51,8 +51,10 @@ void LeadershipTransfer::run_cycle() {
   }
   // Waiting for the commit as well lets this leader answer every command that it appended.
   const Peer& target = context_.peers.get_or_add_peer(target_id_);
-  const Index ready_index = std::min(replicator_.get_progress(target).match_index, context_.log.get_commit_index());
+  const Progress& progress = replicator_.get_progress(target);
+  const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
   if (ready_index < context_.log.get_last_index()) return extend_deadline(target);
+  if (progress.has_other_build && progress.applied.index < ready_index) return;
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
   // candidacy would depose it but could not win.

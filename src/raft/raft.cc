@@ -20,7 +20,7 @@ std::size_t get_fixed_size(PeerMessageType type) {
     case PeerMessageType::kAppendRequest:
       return sizeof(AppendRequest);
     case PeerMessageType::kAppendResponse:
-      return sizeof(AppendResponse);
+      return offsetof(AppendResponse, build_id);
     case PeerMessageType::kTimeoutNow:
       return sizeof(PeerHeader);
     case PeerMessageType::kSettingsReport:
@@ -208,6 +208,7 @@ void Raft::record_announcement(Peer& peer, const VoteRequest& request) {
 void Raft::record_message(Peer& peer, const PeerHeader& header) {
   const bool is_new_incarnation = header.incarnation_id != peer.header.incarnation_id;
   if (is_new_incarnation || !context_.is_answering(peer)) peer.first_response_ns = 0;
+  if (header.feature_level != peer.header.feature_level) context_.feature_level_change_ns = context_.now_ns;
   peer.header = header;
   peer.last_message_ns = context_.now_ns;
   // A peer that can send but not receive sends only requests, and must leave the recovery set too.
@@ -235,7 +236,7 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
     case PeerMessageType::kAppendRequest:
       return handle_append_request(peer, load_struct<AppendRequest>(frame), frame.subspan(sizeof(AppendRequest)));
     case PeerMessageType::kAppendResponse:
-      if (leader != nullptr) leader->handle_append_response(peer, load_struct<AppendResponse>(frame));
+      if (leader != nullptr) leader->handle_append_response(peer, load_extended_struct<AppendResponse>(frame));
       break;
     case PeerMessageType::kSettingsReport:
       if (leader != nullptr) leader->get_reports().record_report(peer, load_extended_struct<SettingsReport>(frame));

@@ -45,8 +45,8 @@ class Raft {
   [[nodiscard]] ReplicaId get_leader_id() const;
   [[nodiscard]] PeerTable& get_peers() { return context_.peers; }
   [[nodiscard]] const PeerTable& get_peers() const { return context_.peers; }
-  // Returns whether the latest message of every other member, learners included, had at least `feature_level`.
-  // A member that has sent none since this process started counts as level 0. Only a leader hears all members.
+  // Returns whether all other members, learners included, were running with at least `feature_level` at one recent
+  // time. Only a leader hears all members.
   [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const {
     return context_.has_cluster_feature_level(feature_level);
   }
@@ -57,6 +57,7 @@ class Raft {
   [[nodiscard]] ResultState get_result_state() const { return context_.result_state; }
   // A follower sends a new probe with its next response.
   void report_result_probe(const ResultProbe& probe);
+  void report_applied_results(const ResultProbe& results) { context_.applied_results = results; }
   void restore_clock_anchor(const ClockAnchor& anchor) { context_.log_clock.set_anchor(anchor); }
   [[nodiscard]] const LogClock& get_log_clock() const { return context_.log_clock; }
 
@@ -106,6 +107,7 @@ class Raft {
   Reason promote_learner(ReplicaId id) { return get_leader().promote_learner(id); }
   Reason remove_member(ReplicaId id) { return get_leader().remove_member(id); }
   Reason fix_membership() { return get_leader().fix_membership(); }
+  [[nodiscard]] const Replicator& get_replicator() const { return get_leader().get_replicator(); }
   [[nodiscard]] const MemberReport& get_report(const Peer& peer) const {
     return get_leader().get_reports().get_report(peer).member;
   }

@@ -11,8 +11,11 @@ bool RaftContext::is_vote_unsaved() const {
 }
 
 bool RaftContext::has_cluster_feature_level(std::uint8_t feature_level) const {
-  return std::ranges::all_of(peers.get_others(),
-                             [&](const Peer* peer) { return peer->header.feature_level >= feature_level; });
+  // A member that has stopped may come back with an earlier executable.
+  const Nanoseconds oldest_ns = std::max(feature_level_change_ns, now_ns - options.election_timeout_ns);
+  return std::ranges::all_of(peers.get_others(), [&](const Peer* peer) {
+    return peer->header.feature_level >= feature_level && peer->last_message_ns >= oldest_ns;
+  });
 }
 
 PeerHeader RaftContext::make_header(PeerMessageType type, std::size_t size_bytes) const {

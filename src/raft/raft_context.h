@@ -71,12 +71,15 @@ struct RaftContext {
   LogClock log_clock;
   ResultState result_state = ResultState::kConsistent;
   ResultProbe result_probe;
+  ResultProbe applied_results;
+  Nanoseconds feature_level_change_ns = 0;  // When a peer last reported another one.
   Nanoseconds next_automatic_transfer_ns = 0;
   StepDownBackoff step_down_backoff;
   EntryId restored_id;  // Zeros unless a restore created this replica's directory.
   std::uint16_t restore_fingerprint = 0;
   std::uint16_t header_flags = 0;        // Set by RecoveryQuorum.
   Nanoseconds last_announcement_ns = 0;  // The latest Peer::announcement_ns.
+  std::uint8_t min_ring_size_log2 = 0;   // Of all members, as the last leader knew it; or 0.
   bool is_stopping = false;
   bool is_fetch_needed = false;  // From the last leader, so that a fetch continues through an election.
   bool is_installing = false;    // The log is frozen, and the role is follower.

@@ -30,6 +30,7 @@ struct RaftOptions {
   std::uint64_t random_seed = 0;
   StateMachineVersion min_state_machine_version = 1;
   StateMachineVersion max_state_machine_version = 1;
+  std::uint64_t build_id = 0;
 
   // A shorter silence may be a pause, which must have no effect.
   [[nodiscard]] Nanoseconds get_min_silence_timeout_ns() const {

@@ -56,10 +56,9 @@ void RejoinRounds::complete_round() {
 // leader has never heard has not run an earlier version.
 bool RejoinRounds::needs_first_record() const {
   if (context_.log.has_incarnation_records() || !context_.peers.get_local().is_member) return false;
+  if (context_.log.get_commit_index() > context_.restored_id.index) return context_.has_cluster_feature_level(1);
   return std::ranges::all_of(context_.peers.get_others(), [&](const Peer* peer) {
-    const bool is_new =
-        peer->header.incarnation_id == 0 && context_.log.get_commit_index() <= context_.restored_id.index;
-    return is_new || peer->header.feature_level >= 1;
+    return peer->header.incarnation_id == 0 || peer->header.feature_level >= 1;
   });
 }
 

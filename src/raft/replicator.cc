@@ -53,6 +53,7 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
     progress.verified_match_index = std::max(progress.verified_match_index, response.match_index);
     progress.verified_read_round = std::max(progress.verified_read_round, response.read_round);
   }
+  record_results(progress, response);
   if (response.stream_id != progress.stream_id) return;
   const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, kResumeLagDivisor)
                                                  : response.status != AppendStatus::kAccepted;
@@ -61,6 +62,16 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   progress.next_index = response.received_index + 1;
   progress.stream_id = ++last_stream_id_;
   if (response.status == AppendStatus::kBusy) progress.resume_ns = now_ns + context_.options.heartbeat_interval_ns;
+}
+
+void Replicator::record_results(Progress& progress, const AppendResponse& response) {
+  if (response.applied.index >= progress.applied.index) progress.applied = response.applied;
+  progress.has_other_build = response.build_id != 0 && response.build_id != context_.options.build_id;
+  if (progress.has_other_build) {
+    has_seen_other_build_ = true;
+  } else {
+    progress.same_build_index = std::max(progress.same_build_index, response.received_index);
+  }
 }
 
 void Replicator::send_appends(const Announcement& announcement) {
@@ -86,7 +97,9 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
   }
   const bool has_new_commit = progress.sent_commit_index < log.get_commit_index() && !progress.is_fetching;
   const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
-  const Nanoseconds interval_ns = has_new_commit ? heartbeat_ns / kCommitNoticeDivisor : heartbeat_ns;
+  // Replies may wait for the results of a member with another build, which applies only what it knows to be committed.
+  const Nanoseconds notice_delay_ns = progress.has_other_build ? 0 : heartbeat_ns / kCommitNoticeDivisor;
+  const Nanoseconds interval_ns = has_new_commit ? notice_delay_ns : heartbeat_ns;
   if (progress.sent_read_round < announcement.read_round || context_.now_ns - progress.last_send_ns >= interval_ns) {
     send_append(peer, progress.next_index - 1, announcement);
   }
@@ -94,14 +107,17 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
 
 bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& announcement) {
   Progress& progress = get_mutable_progress(peer);
-  const AppendRequest request{.header = context_.make_header(PeerMessageType::kAppendRequest, sizeof(AppendRequest)),
+  PeerHeader header = context_.make_header(PeerMessageType::kAppendRequest, sizeof(AppendRequest));
+  header.ring_size_log2 = context_.min_ring_size_log2;
+  const AppendRequest request{.header = header,
                               .previous_id = context_.log.get_ring().get_entry_id(progress.next_index - 1),
                               .commit_index = context_.log.get_commit_index(),
                               .stream_id = progress.stream_id,
                               .read_round = announcement.read_round,
                               .rejoin_index = announcement.committed_rejoin_index,
                               .recipient_incarnation_id = recovery_.get_recorded_incarnation_id(peer),
-                              .is_fetch_needed = progress.is_fetching ? 1U : 0U};
+                              .is_fetch_needed = progress.is_fetching ? 1U : 0U,
+                              .needs_results = progress.has_other_build ? 1U : 0U};
   context_.record_request(peer);
   if (!context_.host.send_append(peer, request, last_index)) return false;
   progress.next_index = last_index + 1;

@@ -30,6 +30,11 @@ struct Progress {
   Index verified_match_index = 0;
   std::uint64_t verified_read_round = 0;
   Nanoseconds verified_response_ns = 0;
+
+  // ---- Results. A version before 0.3 reports none, and counts as this replica's build. ----
+  bool has_other_build = false;
+  Index same_build_index = 0;  // What it has received while it ran this replica's build.
+  ResultProbe applied;
 };
 
 // What every append request of a cycle announces.
@@ -46,6 +51,8 @@ class Replicator {
   [[nodiscard]] const Progress& get_progress(const Peer& peer) const {
     return progress_[context_.peers.get_slot_index(peer)];
   }
+  // Returns whether a member has responded with another build in this term.
+  [[nodiscard]] bool has_seen_other_build() const { return has_seen_other_build_; }
   // For a new member or a new incarnation, which may have lost what its predecessor acknowledged.
   void reset_progress(const Peer& peer);
   // Counts the leader's own disk like a follower's response.
@@ -64,6 +71,7 @@ class Replicator {
   Progress& get_mutable_progress(const Peer& peer) { return progress_[context_.peers.get_slot_index(peer)]; }
   [[nodiscard]] bool is_healthy(const Peer& peer) const;
   [[nodiscard]] bool is_lag_below(Index index, std::size_t ring_divisor) const;
+  void record_results(Progress& progress, const AppendResponse& response);
   void replicate_to(Peer& peer, const Announcement& announcement);
   bool send_append(Peer& peer, Index last_index, const Announcement& announcement);
 
@@ -71,6 +79,7 @@ class Replicator {
   const RecoveryQuorum& recovery_;
   PerPeer<Progress> progress_{};
   std::uint64_t last_stream_id_ = 0;
+  bool has_seen_other_build_ = false;
 };
 
 }  // namespace flatlog

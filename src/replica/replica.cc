@@ -36,6 +36,16 @@ StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint
 
 namespace {
 
+// Covers the options too, except those that take effect through the log. It is never 0.
+std::uint64_t compute_build_id(const Config& config, const StateMachineType& type, std::uint64_t executable_id) {
+  std::uint64_t build_id = executable_id;
+  for (const auto& [key, value] : config.state_machine_options) {
+    if (std::ranges::count(type.capacity_names, key) + std::ranges::count(type.parameter_names, key) > 0) continue;
+    build_id = compute_checksum(view_bytes(value), compute_checksum(std::as_bytes(std::span(key)), build_id));
+  }
+  return std::max<std::uint64_t>(compute_checksum(view_bytes(build_id)), 1);
+}
+
 // A replica that may share its disk with the majority creates segments at the catch-up rate.
 StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed,
                                          const ReplicaEnvironment& environment) {
@@ -86,7 +96,8 @@ struct Replica::Parts final : StatusSource {
     create_peer_agents(environment);
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
-                       fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker},
+                       fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker,
+                       compute_build_id(config, type, environment.executable_id)},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();

@@ -42,7 +42,8 @@ struct ReplicaEnvironment {
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
   bool is_alone_on_host = false;
-  bool is_spinning = false;  // The threads that poll the peer agents never sleep.
+  bool is_spinning = false;         // The threads that poll the peer agents never sleep.
+  std::uint64_t executable_id = 0;  // Differs if the code of the state machine may differ.
 };
 
 // Totals over all agents since the process started.

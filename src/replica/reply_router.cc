@@ -16,7 +16,8 @@ ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const Rep
       state_(state),
       session_timeout_ns_(config.session_timeout_ns),
       deferred_(arena, (channels_.size() + 1) * max_outstanding_),
-      queries_(arena, 4 * config.queue_size_bytes) {}
+      queries_(arena, 4 * config.queue_size_bytes),
+      held_(raft, state, config.election_timeout_ns, max_outstanding_, arena) {}
 
 void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
   if (!requester.is_datagram()) {
@@ -54,7 +55,29 @@ void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot
   if (slot.outcome.payload_checksum != requester.payload_checksum) {
     return send_reply(requester, Status::kInvalidRequest, Reason::kSequenceReused);
   }
-  send_reply(requester, Status::kOk, Reason::kNone, slot.outcome.index, slot.get_result());
+  send_or_hold_reply(requester, slot.outcome.index, slot.get_result());
+}
+
+void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, Bytes payload) {
+  if (!held_.is_holding()) [[likely]] {
+    return send_reply(requester, Status::kOk, Reason::kNone, index, payload);
+  }
+  if (held_.push_reply(requester, index, commit_time_ns_, payload)) return;
+  if (requester.type == RequestType::kQuery) return send_reply(requester, Status::kBusy, Reason::kQueueFull);
+  send_reply(requester, Status::kOutcomeUnknown);
+}
+
+std::size_t ReplyRouter::release_held_replies() {
+  held_.update_agreed_index();
+  std::size_t count = 0;
+  for (; held_.has_agreed_reply(); ++count) {
+    const HeldReply reply = held_.pop_reply();
+    commit_time_ns_ = reply.commit_time_ns;
+    send_reply(reply.requester, Status::kOk, Reason::kNone, reply.index,
+               Bytes(reply.payload).first(reply.payload_size_bytes));
+  }
+  commit_time_ns_ = 0;
+  return count;
 }
 
 void ReplyRouter::publish_replies() {
@@ -98,6 +121,8 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
     session->connection_tokens = {requester.connection_token};
     const RegisterResult result{registered_id, session->replicated.window_size, session_timeout_ns_};
     send_reply(requester, Status::kOk, Reason::kNone, deferred.index, view_bytes(result));
+  } else if (requester.type == RequestType::kCloseSession) {
+    send_or_hold_reply(requester, deferred.index, {});  // It follows the session's results.
   } else {
     send_reply(requester, Status::kOk, Reason::kNone, deferred.index);
   }
@@ -114,7 +139,7 @@ std::size_t ReplyRouter::complete_queries() {
     std::array<std::byte, kMaxResultBytes> result{};
     const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
     CHECK(size_bytes <= kMaxResultBytes);
-    send_reply(query.requester, Status::kOk, Reason::kNone, applied_index, std::span(result).first(size_bytes));
+    send_or_hold_reply(query.requester, applied_index, std::span(result).first(size_bytes));
     queries_.pop_record();
   }
   queries_.release_records();
@@ -122,6 +147,10 @@ std::size_t ReplyRouter::complete_queries() {
 }
 
 void ReplyRouter::abort_deferred() {
+  while (held_.get_count() > 0) {
+    const Requester requester = held_.pop_reply().requester;
+    send_reply(requester, requester.type == RequestType::kQuery ? Status::kNotLeader : Status::kOutcomeUnknown);
+  }
   while (!deferred_.empty()) send_reply(deferred_.pop().requester, Status::kOutcomeUnknown);
   for (Bytes record; !(record = queries_.peek_record()).empty(); queries_.pop_record()) {
     send_reply(load_struct<DeferredQuery>(record).requester, Status::kNotLeader);

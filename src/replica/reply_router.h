@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "raft/raft.h"
 #include "replica/channels.h"
+#include "replica/held_replies.h"
 #include "replica/shared_reply_queue.h"
 #include "session/replicated_state.h"
 
@@ -27,7 +28,7 @@ class ReplyRouter {
   void publish_replies();
 
   // Returns whether a request from a datagram may be deferred. A client agent limits its own requests.
-  [[nodiscard]] bool has_room_for_datagram() const { return deferred_.size() < max_outstanding_; }
+  [[nodiscard]] bool has_room_for_datagram() const { return deferred_.size() + held_.get_count() < max_outstanding_; }
   // Answers when the entry at `index` is applied. Successive indexes never decrease.
   void defer_reply(const Requester& requester, Index index, std::uint32_t append_delay_ns = 0) {
     Deferred& deferred = deferred_.emplace();
@@ -38,6 +39,8 @@ class ReplyRouter {
   // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait.
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
 
+  // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
+  std::size_t release_held_replies();
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.
   void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
   std::size_t complete_queries();
@@ -58,6 +61,8 @@ class ReplyRouter {
     Requester requester;
   };
 
+  // Answers kOk, once enough voters agree with the results so far.
+  void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
   void complete_other_request(const Deferred& deferred, SessionId registered_id);
 
@@ -69,6 +74,7 @@ class ReplyRouter {
   const Nanoseconds session_timeout_ns_;
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;
+  HeldReplies held_;
   Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.
   LatencyCounters commit_latency_;
 };

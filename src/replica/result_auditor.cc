@@ -9,6 +9,8 @@ namespace {
 constexpr int kRecordIntervalDivisor = 4;
 // A probe without a majority is replaced after this many election timeouts, for voters that started after it.
 constexpr int kProbeTimeoutFactor = 2;
+// A record leaves this fraction of the ring, half of what commands leave, to the entries of consensus.
+constexpr std::size_t kRingReserveDivisor = 16;
 
 constexpr const char* kConsequence =
     "it keeps replicating the log, but answers no client and saves no snapshot; see \"Diverged results\" in "
@@ -68,10 +70,22 @@ void ResultAuditor::run_leader(bool has_log_space) {
   const PeerTable& peers = raft_.get_peers();
   const bool can_majority_report =
       peers.count_voters([](const Peer& peer) { return peer.header.feature_level > 0; }) >= peers.get_quorum_size();
+  // A voter that lags by more than the probe's timeout would never report the current probe.
+  const auto is_approaching_probe = [&](const Peer& peer) {
+    const Progress& progress = raft_.get_replicator().get_progress(peer);
+    return progress.applied.index != 0 && progress.applied.index < probe.index && progress.match_index >= probe.index &&
+           now_ns - progress.last_response_ns < timeout_ns;
+  };
+  if (peers.count_voters(is_approaching_probe) > 0) lag_time_ns_ = now_ns;
+  const bool has_timed_out = now_ns - std::max(wait_start_ns_, lag_time_ns_) >= kProbeTimeoutFactor * timeout_ns;
+  // A full log admits no command, so the records that new results need are few, and fit in its reserve.
+  const bool can_replace_probe =
+      (has_log_space && raft_.has_quorum_log_space()) || probe.checksum != state_.get_result_checksum();
   const bool is_due = is_confirmed ? now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor
-                                   : probe.index == 0 || now_ns - wait_start_ns_ >= kProbeTimeoutFactor * timeout_ns;
-  if (!is_due || !can_majority_report || raft_.get_result_state() >= ResultState::kOutvoted || !has_log_space ||
-      !raft_.has_quorum_log_space() || !raft_.has_room_for(0) || raft_.is_transferring()) {
+                                   : probe.index == 0 || (has_timed_out && can_replace_probe);
+  const EntryRing& ring = replica_.ring;
+  if (!is_due || !can_majority_report || raft_.get_result_state() >= ResultState::kOutvoted ||
+      ring.get_free_bytes() < ring.get_capacity_bytes() / kRingReserveDivisor || raft_.is_transferring()) {
     return;
   }
   ResultRecord record;

@@ -42,6 +42,7 @@ class ResultAuditor {
   EntryId record_id_;               // Of the last record appended, without its checksum.
   Nanoseconds record_time_ns_ = 0;  // When it was appended.
   Nanoseconds wait_start_ns_ = 0;   // Since when the leader has needed the votes on the last probe.
+  Nanoseconds lag_time_ns_ = 0;     // When a voter last had that probe's record stored, but not applied.
 };
 
 }  // namespace flatlog

@@ -37,7 +37,8 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .local_settings = parts.state.get_local_settings(),
           .random_seed = random_seed,
           .min_state_machine_version = parts.state.get_type().min_version,
-          .max_state_machine_version = parts.state.get_type().max_version};
+          .max_state_machine_version = parts.state.get_type().max_version,
+          .build_id = parts.build_id};
 }
 
 VoteState get_vote_state(const HardState& state) {
@@ -166,7 +167,9 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
                                 log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
   const bool applies_entries = !is_installing_ && !yields_to_writer;
   if (applies_entries) {
+    if (leader_term_ != 0) work_count += replies_.release_held_replies();
     work_count += apply_entries();
+    raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
     query_count = replies_.complete_queries();
   }

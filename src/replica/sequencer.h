@@ -31,6 +31,7 @@ struct SequencerParts {
   Seqlock<ReplicaStatus>& status;
   Seqlock<StatusDetails>& details;  // The fields that only the sequencer knows.
   MarkerPage& marker;
+  std::uint64_t build_id = 0;
 };
 
 // The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.

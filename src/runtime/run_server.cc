@@ -13,6 +13,7 @@
 #include "os/address_space_holder.h"
 #include "os/code_pages.h"
 #include "os/cpu_set.h"
+#include "os/executable_id.h"
 #include "os/linux_host_identity.h"
 #include "os/stop_signals.h"
 #include "os/thread_stall.h"
@@ -129,7 +130,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .client_agent_count = counts.client_agent_count,
                    .peer_agent_count = counts.peer_agent_count,
                    .is_alone_on_host = is_alone_on_host(config, node),
-                   .is_spinning = cpu_map.is_dedicated});
+                   .is_spinning = cpu_map.is_dedicated,
+                   .executable_id = compute_executable_id(&type.create.target_type())});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config));

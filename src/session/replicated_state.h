@@ -68,6 +68,7 @@ class ReplicatedState {
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
   [[nodiscard]] std::uint64_t get_result_checksum() const { return progress_.result_checksum; }
+  [[nodiscard]] ResultProbe get_applied_results() const { return {get_applied_id().index, get_result_checksum()}; }
   [[nodiscard]] const ResultChecker& get_result_checker() const { return result_checker_; }
   [[nodiscard]] const StateMachineType& get_type() const { return type_; }
   // The version in force, or 0 before the first settings entry.

@@ -37,7 +37,11 @@ int main(int argc, char** argv) try {
   file >> build.min_version >> build.max_version >> build.version_1_limit >> wall_clock_error_s;
   CHECK(!file.fail());
   const bool is_ledger = load_config(config_path).state_machine == "ledger";
-  run_server(config_path, std::stoul(id), is_ledger ? get_ledger_type() : make_payment_type(build));
+  StateMachineType payments = make_payment_type(build);
+  payments.capacity_names = {"max_payments"};
+  payments.parameter_names = {"payment_timeout_ms"};
+  payments.result_names = {"ok", "payments_full"};
+  run_server(config_path, std::stoul(id), is_ledger ? get_ledger_type() : payments);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

@@ -110,6 +110,15 @@ void restore_backup(const std::filesystem::path& backup, const EmbeddedCluster& 
   restore_cluster(target.get_config_path(), {.source_directories = {backup}}, make_payment_type(build));
 }
 
+TEST(EmbeddedStatusTest, ShowsTheNamesOfTheStateMachine) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  ASSERT_EQ(cluster.pay_amount(1).total, 1);  // The result's first byte is its code.
+  cluster.wait_for_value(1, "/results/payments_full/count", 1);
+  cluster.wait_for_value(1, "/settings/payment_timeout_ms/configured", 0);
+  wait_until("the table", [&] { return cluster.get_status()["tables"].contains("max_payments"); });
+}
+
 TEST(EmbeddedUpgradeTest, NewVersionTakesEffectAfterTheLastMemberAndKeepsHistory) {
   EmbeddedCluster cluster;
   cluster.create_cluster(kVersion1);

@@ -44,7 +44,8 @@ struct SimulatedNode::Process {
                  .peer_agent_count = node.environment_.options.peer_agent_count,
                  .is_alone_on_host = node.environment_.options.is_alone_on_host,
                  // Only dedicated mode has several peer agents.
-                 .is_spinning = node.environment_.options.peer_agent_count > 1}) {}
+                 .is_spinning = node.environment_.options.peer_agent_count > 1,
+                 .executable_id = node.executable_id_}) {}
 
   PublishedState published;
   Config config;

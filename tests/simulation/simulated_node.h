@@ -65,6 +65,7 @@ class SimulatedNode {
   void pause_task(std::string_view name, Nanoseconds duration_ns);
   // Replaces the executable from the next start on. `type` outlives this node.
   void set_state_machine_type(const StateMachineType& type) { type_ = &type; }
+  void set_executable_id(std::uint64_t id) { executable_id_ = id; }
   // From the next start, this node's ring is `factor` times as large as the configured one.
   void set_ring_size_factor(std::size_t factor) { ring_size_factor_ = factor; }
   // Runs after the process exits by itself: after a shutdown, a disk error or a SimulatedCrash.
@@ -135,6 +136,7 @@ class SimulatedNode {
   std::function<void()> exit_callback_;
   std::uint64_t start_count_ = 0;
   std::size_t ring_size_factor_ = 1;
+  std::uint64_t executable_id_ = 0;
   Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
   bool is_polling_ = false;
   std::vector<std::string> allowed_error_texts_;

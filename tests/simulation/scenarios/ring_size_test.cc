@@ -44,13 +44,29 @@ TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
 
 TEST_F(RingSizeScenario, ShrunkRingDoesNotCommitEntries) {
   restart_without_replica_3();
-  submit_burst([&] { crash_nodes({2}); });
+  submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+  ASSERT_GT(get_status(1).last_index, get_status(1).commit_index + 30);
   crash_nodes({1});
   get_node(1).set_ring_size_factor(1);
   get_node(1).allow_error_exit("restore the previous ring size");
   start_nodes({1});
   advance_time(kSecond);
   EXPECT_FALSE(get_node(1).is_running());
+}
+
+TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {
+  crash_nodes({3, 2});
+  start_nodes({2});
+  commit_commands(1);
+  crash_nodes({1});
+  start_nodes({1});
+  elect_leader(2);
+  submit_burst([&] { stall_disks({1}, 10 * kSecond); });
+  crash_nodes({1});
+  advance_time(kSecond);
+  start_nodes({3});
+  wait_for_leader();
+  commit_commands(1);
 }
 
 }  // namespace

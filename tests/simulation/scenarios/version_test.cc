@@ -1,5 +1,6 @@
 // State machine versions, and replicas whose results differ.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -16,6 +17,7 @@ constexpr PaymentBuild kVersion1;
 constexpr PaymentBuild kVersion2{.max_version = 2};
 constexpr PaymentBuild kOnlyVersion2{.min_version = 2, .max_version = 2};
 constexpr PaymentBuild kUnversionedChange{.version_1_limit = 1000};
+constexpr PaymentBuild kChangedExecutable{.version_1_limit = 1000, .executable_id = 2};
 
 // The History checks that all replicas have equal result checksums, unless a test exceeds the fault bound.
 class PaymentScenario : public testing::Test {
@@ -46,6 +48,7 @@ class PaymentScenario : public testing::Test {
   PaymentBuild& restart_node(ReplicaId id, const PaymentBuild& build) {
     get_node(id).crash_process();
     get_node(id).set_state_machine_type(add_type(build));
+    get_node(id).set_executable_id(build.executable_id);
     get_node(id).start_process();
     cluster_->advance_time(kSecond);
     return builds_.back();
@@ -179,6 +182,21 @@ TEST_F(VersionScenario, EmptyReplicaInstallsASnapshotOfALaterVersion) {
   ASSERT_TRUE(transfer_leadership(3));
   EXPECT_GT(get_node(3).get_status().snapshot_index, 0);
   EXPECT_EQ(pay_amount(500).total, 1000);
+}
+
+TEST_F(VersionScenario, ReplicaWithoutTheFirstVersionIsRebuilt) {
+  for (const ReplicaIds& restarted_ids : {ReplicaIds{1, 2}, ReplicaIds{}}) {
+    start_cluster(kVersion2);
+    restart_node(3, kVersion1);
+    ASSERT_EQ(pay_amount(2400).total, 2400);
+    restart_node(3, kVersion2);
+    save_snapshots();
+    restart_nodes(restarted_ids, kOnlyVersion2);
+    get_node(3).replace_disk({});
+    restart_node(3, kOnlyVersion2);
+    ASSERT_TRUE(transfer_leadership(3));
+    EXPECT_EQ(read_total(), 2400);
+  }
 }
 
 TEST_F(VersionScenario, StoppedMemberOrLearnerHoldsTheVersionBack) {
@@ -361,6 +379,40 @@ TEST_F(DivergenceScenario, LeaderThatDivergesHandsOverLeadership) {
   EXPECT_EQ(read_total(), 1600);
 }
 
+TEST_F(DivergenceScenario, LeaderWithAChangedExecutableGivesNoWrongAnswer) {
+  for (const auto& [replica_count, stopped_id] : {std::pair(3U, 0U), {3, 3}, {5, 0}, {5, 5}}) {
+    start_cluster(kVersion1, {.replica_count = replica_count});
+    allow_divergence();
+    for (ReplicaId id = 1; id <= replica_count / 2; ++id) restart_node(id, kChangedExecutable);
+    ASSERT_TRUE(transfer_leadership(1));
+    if (stopped_id != 0) get_node(stopped_id).crash_process();
+    ASSERT_EQ(pay_amount(800).total, 800);
+    RawClient client(get_cluster(), 1);
+    const RequestHeader header{.session_id = client.register_session(), .sequence = 1, .mark = 1};
+    for (int count = 0; count < 3; ++count) {
+      client.send_request(RequestType::kCommand, header, view_bytes(std::uint64_t{800}));
+      get_cluster().advance_time(2 * kMillisecond);
+      client.send_request(RequestType::kQuery, {});
+    }
+    for (int count = 0; count < 6; ++count) {
+      EXPECT_THAT(client.receive_reply().header.status, testing::AnyOf(Status::kOutcomeUnknown, Status::kNotLeader));
+    }
+    if (stopped_id != 0) restart_node(stopped_id, kVersion1);
+    get_cluster().advance_time(kSecond);
+    EXPECT_EQ(read_total(), 1600);
+  }
+}
+
+TEST_F(DivergenceScenario, LeaderServesWithOnlyADivergedVoterOfAnotherExecutable) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  pay_2400();
+  restart_node(3, kChangedExecutable);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(2).crash_process();
+  EXPECT_EQ(pay_amount(100).total, 2500);
+}
+
 TEST_F(DivergenceScenario, LeaderAnswersNothingWhileNoMajorityDecides) {
   start_cluster(kVersion1);
   allow_divergence();
@@ -446,6 +498,37 @@ TEST_F(DivergenceScenario, IdleClusterAppendsNoRecords) {
   const Index last_index = get_node(1).get_status().last_index;
   get_cluster().advance_time(30 * kSecond);
   EXPECT_EQ(get_node(1).get_status().last_index, last_index);
+}
+
+TEST_F(DivergenceScenario, FullRingDoesNotDelayTheResultRecord) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_size_bytes *= 64;
+  start_cluster(kVersion1, options);
+  pay_amount(1);
+  const ReplicaId leader_id = wait_for_leader();
+  RawClient client(get_cluster(), leader_id);
+  RequestHeader header{.session_id = client.register_session(), .sequence = 1, .mark = 1};
+  client.send_request(RequestType::kCommand, header);
+  Index last_index = client.receive_reply().header.index;
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.stall_disk(100 * kMillisecond);
+  for (++header.sequence;; ++header.sequence, ++last_index) {
+    client.send_request(RequestType::kCommand, header, std::vector<std::byte>(kMaxCommandBytes));
+    const std::optional<RawClient::Reply> reply = client.try_receive_reply(kMillisecond);
+    if (!reply) continue;
+    ASSERT_EQ(reply->header.reason, Reason::kRingFull);
+    break;
+  }
+  get_cluster().advance_time(50 * kMillisecond);
+  EXPECT_EQ(get_node(leader_id).get_status().last_index, last_index + 1);
+}
+
+// An expected failure; see journal/bug-diverging-leader-answers.md.
+TEST_F(DivergenceScenario, LeaderWithAnUnchangedExecutableGivesNoWrongAnswer) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  restart_node(1, kUnversionedChange);
+  ASSERT_TRUE(transfer_leadership(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(2000).total, 2000), "2000");
 }
 
 }  // namespace

@@ -1,0 +1,34 @@
+# A leader with diverging results answered until the next check
+
+Known since the result checks were built. An independent model tester of the ledger measured that `ring_full` delayed the
+check by up to 0.57 s.
+
+**Cause.** A wrong result shows only in a second execution, and followers execute after the commit, which is when the leader
+replies. The check's record also needed the same free space as a command.
+
+**Fix.** Each append response has a build id, the applied index and the result checksum. The leader holds a reply until a
+majority agrees: by having received the entry under the leader's build, or by an equal checksum. The id is in the response
+itself, because a separate report can be lost, or outlive its process. Each held reply has the leader's checksum, so no
+other history is needed. A follower with another build learns of each commit at once, and responds when it has applied.
+
+Records now use the reserves of the ring and of the log. A probe is no longer replaced while a voter is still applying the
+entries before it, which had suspended the check for as long as the voters lagged by two election timeouts.
+
+| Alternative | Why not |
+|---|---|
+| Hold every reply | One more round trip for every command, also outside upgrades. |
+| Hold until a record is committed | It works with 0.2.0 voters, but adds tens of milliseconds, which overloads an upgrade at the peak rate. |
+| Always require a majority of the voters that have not diverged | With one diverged and one stopped voter of three, the correct leader would stop answering. |
+
+**Cost.** 24 bytes per response and 10 MiB of memory. One more round trip while the leader's build is in the minority.
+
+**What remains.** A leader still answers until the next check, typically 25 to 55 ms, in these cases:
+
+- The cause is outside the build id: nondeterminism, a memory error, or a rule from an argument, a file or another library.
+- The other voters run 0.2.0 or earlier.
+- The voter that agreed gets another executable before it reports the next probe.
+
+Queries run only on the leader, so a change that affects only their answers is never detected.
+
+**Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord` and
+`MixedBuildScenario`. `LeaderWithAnUnchangedExecutableGivesNoWrongAnswer` is the expected failure.

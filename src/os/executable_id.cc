@@ -1,0 +1,46 @@
+#include "os/executable_id.h"
+
+#include <link.h>
+
+#include <algorithm>
+#include <bit>
+#include <span>
+#include <vector>
+
+#include "base/checksum.h"
+#include "os/small_file.h"
+
+namespace flatlog {
+namespace {
+
+int append_object(dl_phdr_info* object, std::size_t /*size_bytes*/, void* objects) {
+  static_cast<std::vector<dl_phdr_info>*>(objects)->push_back(*object);
+  return 0;
+}
+
+}  // namespace
+
+std::uint64_t compute_executable_id(const void* address) {
+  std::vector<dl_phdr_info> objects;
+  dl_iterate_phdr(append_object, &objects);
+  std::uint64_t checksum = 0;
+  for (const dl_phdr_info& object : objects) {
+    const bool is_executable = &object == objects.data();
+    const std::uintptr_t offset = std::bit_cast<std::uintptr_t>(address) - object.dlpi_addr;
+    bool contains_address = false;
+    std::size_t size_bytes = 0;  // Debug information follows the segments.
+    for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD) continue;
+      contains_address |= offset - segment.p_vaddr < segment.p_memsz;
+      size_bytes = std::max<std::size_t>(size_bytes, segment.p_offset + segment.p_filesz);
+    }
+    if (!is_executable && !contains_address) continue;
+    // In memory, the data has relocated addresses. Stripping changes the file header.
+    std::vector<std::byte> content(size_bytes);
+    read_file_prefix(is_executable ? "/proc/self/exe" : object.dlpi_name, content);
+    checksum = compute_checksum(Bytes(content).subspan(sizeof(ElfW(Ehdr))), checksum);
+  }
+  return checksum;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,50 @@
+#include "replica/held_replies.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace flatlog {
+
+bool HeldReplies::push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload) {
+  if (replies_.size() == capacity_) return false;
+  HeldReply& reply = replies_.emplace();
+  reply = {state_.get_applied_results(), requester, index, commit_time_ns, payload.size()};
+  copy_bytes(reply.payload, payload);
+  return true;
+}
+
+Index HeldReplies::compute_agreed_index() const {
+  const PeerTable& peers = raft_.get_peers();
+  const Nanoseconds oldest_ns = raft_.get_running_time_ns() - election_timeout_ns_;
+  std::array<Index, kMaxMembers> indexes{};
+  std::size_t vote_count = 0;
+  std::size_t current_count = 0;
+  for (const Peer* peer : peers.get_voters()) {
+    if (peer->header.result_state == ResultState::kDiverged) continue;
+    const Progress& progress = raft_.get_replicator().get_progress(*peer);
+    indexes[vote_count++] = peer == &peers.get_local()
+                                ? kMaxIndex
+                                : std::max(progress.same_build_index, find_matching_index(progress.applied));
+    if (progress.last_response_ns >= oldest_ns && !progress.is_fetching) ++current_count;
+  }
+  // Diverged voters count for commits but have no vote, so fewer than a majority of the others may be running.
+  const std::size_t diverged_count = peers.get_voters().size() - vote_count;
+  const std::size_t min_count = std::max(peers.get_quorum_size(), diverged_count + 1) - diverged_count;
+  const std::size_t needed_count = std::min(vote_count / 2 + 1, std::max(current_count, min_count));
+  std::ranges::sort(indexes, std::greater());
+  return indexes[needed_count - 1];
+}
+
+// The checksum is chained, so an equal one confirms every earlier result.
+Index HeldReplies::find_matching_index(const ResultProbe& results) const {
+  if (results.index == 0) return 0;
+  if (results.checksum == state_.get_result_checksum()) return state_.get_applied_id().index;
+  const auto offsets = std::views::iota(std::size_t{0}, replies_.size());
+  const auto later = std::ranges::partition_point(
+      offsets, [&](std::size_t offset) { return replies_[offset].applied.index <= results.index; });
+  if (later == offsets.begin()) return 0;
+  const ResultProbe& own = replies_[later[-1]].applied;
+  return own.checksum == results.checksum ? own.index : 0;
+}
+
+}  // namespace flatlog

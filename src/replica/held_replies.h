@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+
+#include "base/fixed_queue.h"
+#include "flatlog/subscriber.h"
+#include "raft/raft.h"
+#include "replica/channels.h"
+#include "session/replicated_state.h"
+
+namespace flatlog {
+
+struct HeldReply {
+  ResultProbe applied;  // The leader's when it computed the reply.
+  Requester requester;
+  Index index = 0;
+  Nanoseconds commit_time_ns = 0;
+  std::size_t payload_size_bytes = 0;
+  std::array<std::byte, kMaxResultBytes> payload{};
+};
+
+// A leader's replies whose results the voters with other builds could still outvote. See "Result checks" in
+// docs/consensus.md.
+class HeldReplies {
+ public:
+  HeldReplies(const Raft& raft, const ReplicatedState& state, Nanoseconds election_timeout_ns, std::size_t capacity,
+              Arena& arena)
+      : raft_(raft),
+        state_(state),
+        election_timeout_ns_(election_timeout_ns),
+        capacity_(capacity),
+        replies_(arena, capacity) {}
+
+  // Call on a leader, after it has advanced the commit index and before it applies entries.
+  void update_agreed_index() {
+    agreed_index_ = raft_.get_replicator().has_seen_other_build() ? compute_agreed_index() : kMaxIndex;
+  }
+  // Returns whether a reply that is computed now must be held.
+  [[nodiscard]] bool is_holding() const { return state_.get_applied_id().index > agreed_index_; }
+  [[nodiscard]] std::size_t get_count() const { return replies_.size(); }
+  [[nodiscard]] bool has_agreed_reply() const {
+    return !replies_.empty() && replies_.front().applied.index <= agreed_index_;
+  }
+
+  // Returns false if `capacity` replies are held.
+  [[nodiscard]] bool push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload);
+  HeldReply pop_reply() { return replies_.pop(); }
+
+ private:
+  [[nodiscard]] Index compute_agreed_index() const;
+  // Returns an index up to which a replica with `results` is known to have the leader's, or 0.
+  [[nodiscard]] Index find_matching_index(const ResultProbe& results) const;
+
+  const Raft& raft_;
+  const ReplicatedState& state_;
+  const Nanoseconds election_timeout_ns_;
+  const std::size_t capacity_;
+  FixedQueue<HeldReply> replies_;  // Ordered by applied.index.
+  Index agreed_index_ = kMaxIndex;
+};
+
+}  // namespace flatlog
