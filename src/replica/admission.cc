@@ -98,6 +98,7 @@ void Admission::admit_datagram_request(Bytes record) {
     admit_record(header, record.subspan(sizeof(header)));
   } else if (position == RequestOrderer::Position::kRepeat) {
     RequestRecord repeat = header;
+    repeat.requester.is_late = 0;
     repeat.requester.is_repeat = header.requester.type == RequestType::kCommand ? 1 : 0;
     admit_record(repeat, record.subspan(sizeof(header)));
   }
@@ -108,6 +109,9 @@ void Admission::admit_datagram_request(Bytes record) {
 }
 
 void Admission::admit_record(const RequestRecord& record, Bytes payload) {
+  if (record.requester.is_late != 0 && admits_commands_) {
+    return replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
+  }
   if (admits_commands_ && record.requester.type == RequestType::kCommand) return admit_session_request(record, payload);
   admit_request(record, payload);
   admits_commands_ = is_serving();

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxReadsPerPoll = 8;
 constexpr std::size_t kMaxSendsPerPoll = 8;
 // In an overload a refusal is sent right after its read. Other sends would delay the reads, and gain from batching.
 constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
+// Larger groups leave less of a saturated thread's time to the fixed costs of its other agents.
+constexpr std::size_t kSaturatedGroupFactor = 8;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
 // Opening a datagram channel derives keys, so a connection may do it once per interval, after a burst.
 constexpr Nanoseconds kChannelIntervalNs = kMillisecond;
@@ -206,10 +208,11 @@ void ClientAgent::queue_notice(Slot& slot) {
 }
 
 std::size_t ClientAgent::read_requests() {
-  std::array<std::uint64_t, kMaxReadsPerPoll> tokens;
+  std::array<std::uint64_t, kMaxReadsPerPoll * kSaturatedGroupFactor> token_buffer;
+  const std::span tokens(token_buffer.data(), flow_control_.is_saturated() ? token_buffer.size() : kMaxReadsPerPoll);
   const std::size_t ready_count = poller_->wait_readable(tokens, 0);
   std::size_t postponed_count = 0;
-  for (const std::uint64_t token : std::span(tokens).first(ready_count)) {
+  for (const std::uint64_t token : tokens.first(ready_count)) {
     Slot* slot = find_slot(token);
     if (slot == nullptr || slot->is_paused) continue;
     if (!flow_control_.is_read_due(slot->load)) {
@@ -220,9 +223,11 @@ std::size_t ClientAgent::read_requests() {
     read_connection(*slot);
     channel_.requests.publish_records();
     // Refusals do not wait behind the replies of all other connections.
-    if (flow_control_.is_overloaded() && slot->output.size_bytes > unsent_bytes) send_output(*slot);
+    if ((flow_control_.is_overloaded() || is_request_late_) && slot->output.size_bytes > unsent_bytes)
+      send_output(*slot);
   }
-  has_read_backlog_ = ready_count == tokens.size();
+  has_read_backlog_ = ready_count >= kMaxReadsPerPoll;
+  flow_control_.record_poll(has_read_backlog_);
   return ready_count - postponed_count;
 }
 
@@ -235,9 +240,12 @@ void ClientAgent::read_connection(Slot& slot) {
   if (result.is_closed) return close_connection(slot);
   read_time_ns_ = result.arrival_time_ns != 0 ? result.arrival_time_ns : replica_.clock.get_monotonic_ns();
   Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
+  const std::size_t input_size_bytes = input.size();
+  const std::size_t timely_bytes = flow_control_.get_timely_bytes(slot.load, input_size_bytes);
   while (slot.connection != nullptr) {
     const FrameResult next = peek_frame(input, sizeof(RequestHeader), kMaxRequestBytes);
     if (next.status == FrameStatus::kComplete) {
+      is_request_late_ = input_size_bytes - input.size() > timely_bytes;
       handle_request(slot, next.frame);
       input = input.subspan(next.frame.size());
     } else if (next.status == FrameStatus::kIncomplete) {
@@ -310,7 +318,9 @@ void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request
 }
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
-  if (flow_control_.refuse_excess(slot.load)) return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  if (is_request_late_ || flow_control_.refuse_excess(slot.load)) {
+    return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
+  }
   const RequestRecord record{{.connection_token = slot.token,
                               .session_id = request.session_id,
                               .sequence = request.sequence,
@@ -401,7 +411,8 @@ std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
   }
   const bool prefers_reads = has_read_backlog_ && flow_control_.is_overloaded();
   const std::size_t send_count =
-      std::min(ready_slots_.size(), prefers_reads ? kMaxSendsPerOverloadedPoll : kMaxSendsPerPoll);
+      std::min(ready_slots_.size(), (prefers_reads ? kMaxSendsPerOverloadedPoll : kMaxSendsPerPoll) *
+                                        (flow_control_.is_saturated() ? kSaturatedGroupFactor : 1));
   for (std::size_t count = 0; count < send_count; ++count) {
     Slot& slot = slots_[ready_slots_.pop()];
     if (slot.is_notice_due) queue_notice(slot);

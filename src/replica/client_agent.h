@@ -125,6 +125,7 @@ class ClientAgent final : public Agent {
   LeaderNotice notice_;
   std::uint64_t notice_version_ = 0;
   bool has_read_backlog_ = false;  // The last poll read kMaxReadsPerPoll connections.
+  bool is_request_late_ = false;   // The current request is beyond FlowControl::get_timely_bytes.
   Nanoseconds read_time_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;

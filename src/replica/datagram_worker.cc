@@ -5,6 +5,8 @@ namespace {
 
 // A socket whose datagrams have waited this long has a backlog.
 constexpr Nanoseconds kBacklogAgeNs = 30 * kMicrosecond;
+// In an overload, a request that has waited this long is refused, which moves its session to TCP.
+constexpr Nanoseconds kMaxRequestAgeNs = 2 * kMillisecond;
 // Any worker reads a socket that has not been read for this long, which is about the time of one send. Polling the
 // other sockets all the time would contend for their locks and reference counts in the kernel.
 constexpr Nanoseconds kSocketTimeoutNs = 6 * kMicrosecond;
@@ -58,6 +60,10 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   }
   requests_.publish_records();
   flush_packets();
+  if (socket_index == index_) {
+    backlog_.record_poll(now_ns,
+                         count == kMaxDatagramBatch && now_ns - batch.back().arrival_time_ns > kMaxRequestAgeNs);
+  }
   const bool has_backlog = count == batch.size() && now_ns - batch.back().arrival_time_ns > kBacklogAgeNs;
   receive_batch_size_ = has_backlog ? std::min(2 * count, kMaxDatagramBatch) : 1;
   if (has_backlog) read_time_ns.store(0, std::memory_order_relaxed);  // The other workers help at once.
@@ -100,7 +106,8 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
               .request_number = header.min_request_number + request.frame.reserved,
               .request_number_offset = request.frame.reserved,
               .remote_port = datagram.remote.port,
-              .type = type},
+              .type = type,
+              .is_late = static_cast<std::uint8_t>(backlog_.is_overloaded())},
              channel.identity,
              request.mark,
              channel.connection_token};

@@ -9,6 +9,7 @@
 #include "replica/replica_view.h"
 #include "replica/reply_counters.h"
 #include "replica/shared_reply_queue.h"
+#include "replica/socket_backlog.h"
 
 namespace flatlog {
 
@@ -57,6 +58,7 @@ class DatagramWorker final : public Agent {
   const std::size_t index_;
   std::unique_ptr<PacketCipher> cipher_;
   RecordQueue requests_;
+  SocketBacklog backlog_;
   std::span<PacketBuffer> input_buffers_;
   std::span<PacketBuffer> output_buffers_;
   std::span<DatagramReply> replies_;

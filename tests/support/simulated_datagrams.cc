@@ -25,6 +25,7 @@ std::size_t SimulatedDatagramSockets::receive_datagrams(std::size_t socket_index
     datagram.bytes = datagram.bytes.first(bytes.size() <= datagram.bytes.size() ? bytes.size() : 0);
     copy_bytes(datagram.bytes, bytes.first(datagram.bytes.size()));
     datagram.remote = packets.front().source;
+    datagram.arrival_time_ns = packets.front().arrival_time_ns;
   }
   if (!packets.empty()) endpoint_.notify_activity();  // Readiness is level-triggered.
   if (count > 0) network_.run_preemption_hook(host_id_);
@@ -71,7 +72,10 @@ void SimulatedDatagramSockets::accept_packet(const Packet& packet, std::uint16_t
   for (std::size_t step = 0; step < sockets_.size(); ++step) {
     Socket& socket = sockets_[(packet.source.port + packet.source.host[0] + step) % sockets_.size()];
     if (socket.port != port || remote_.value_or(packet.source) != packet.source) continue;
-    if (socket.packets.size() < network_.conditions_.max_queued_datagram_count) socket.packets.push_back(packet);
+    if (socket.packets.size() < network_.conditions_.max_queued_datagram_count) {
+      socket.packets.push_back({packet.source, packet.bytes,
+                                network_.conditions_.has_datagram_timestamps ? network_.scheduler_.get_now_ns() : 0});
+    }
     if (poller_ != nullptr) poller_->wake_waiter();
     endpoint_.notify_activity();
     return;

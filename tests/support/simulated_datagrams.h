@@ -50,6 +50,7 @@ class SimulatedDatagramSockets final : public DatagramSockets {
   struct Packet {
     IpEndpoint source;
     std::vector<std::byte> bytes;
+    Nanoseconds arrival_time_ns = 0;
   };
   struct Socket {
     std::uint16_t port = 0;

@@ -49,6 +49,7 @@ struct NetworkConditions {
   bool drops_frames_on_blocked_link = false;  // Otherwise they wait, like the bytes of other channels.
 
   bool has_peer_datagrams = false;  // For new connections. A FrameFilter of frames does not see them.
+  bool has_datagram_timestamps = false;
   double datagram_loss_probability = 0;
   double datagram_duplication_probability = 0;
   double datagram_delay_probability = 0;        // By up to max_frame_delay_ns.

@@ -64,6 +64,33 @@ class ClientAgentTest : public testing::Test {
 
   TransferResult read_input(Connection& connection) { return connection.read_bytes(input_); }
 
+  // Polls agent 1 once per millisecond, and answers its requests. Each connection sends a query every 4 ms.
+  // Returns the number of refusals.
+  std::size_t run_query_load(std::span<const ConnectionPointer> connections, int duration_ms) {
+    std::size_t refusal_count = 0;
+    for (int time_ms = 0; time_ms < duration_ms; ++time_ms) {
+      for (const ConnectionPointer& connection : connections) {
+        if (time_ms % 4 == 0) send_request(*connection, RequestType::kQuery);
+        refusal_count += count_refusals(*connection);
+      }
+      scheduler_.sleep_for(kMillisecond);
+      agents_[1].poll(clock_.get_monotonic_ns());
+      take_requests(1);
+      agents_[1].get_channel().requests.release_records();
+      while (!unanswered_.empty()) queue_oldest_reply(Reason::kNone);
+    }
+    return refusal_count;
+  }
+
+  std::size_t count_refusals(Connection& connection) {
+    std::size_t count = 0;
+    for (Bytes input = Bytes(input_).first(read_input(connection).size_bytes); !input.empty();
+         input = input.subspan(sizeof(ReplyHeader))) {
+      if (load_struct<ReplyHeader>(input).reason == Reason::kQueueFull) ++count;
+    }
+    return count;
+  }
+
   // Polls for 20 ms.
   void poll_agents(std::initializer_list<std::size_t> indexes) {
     for (int count = 0; count < 20; ++count) {
@@ -250,6 +277,20 @@ TEST_F(ClientAgentTest, FloodIsLimitedBesideTheClientsOfAnotherAgent) {
   };
   run_flood_for_30_ms();
   EXPECT_NEAR(run_flood_for_30_ms(), 82e6, 3e6);
+}
+
+TEST_F(ClientAgentTest, LastingBacklogInTheSocketsIsRefused) {
+  const std::vector<ConnectionPointer> connections = connect_to_second_agent(400);
+  EXPECT_EQ(run_query_load(connections, 90), 0);
+  EXPECT_GT(run_query_load(connections, 30), 0);
+}
+
+TEST_F(ClientAgentTest, BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly) {
+  const std::vector<ConnectionPointer> connections = connect_to_second_agent(65);
+  EXPECT_EQ(run_query_load(std::span(connections).subspan(1), 300), 0);
+  for (int count = 0; count < 20; ++count) send_request(*connections[0], RequestType::kQuery);
+  EXPECT_EQ(run_query_load(std::span(connections).subspan(1), 30), 0);
+  EXPECT_EQ(count_refusals(*connections[0]), 0);
 }
 
 }  // namespace

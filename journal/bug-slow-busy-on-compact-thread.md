@@ -1,0 +1,31 @@
+# A saturated compact leader left the overload in its sockets
+
+Recorded in [overload.md](overload.md), and reproduced by an independent model tester of histories: with 2,000 sessions
+that offer 400,000 requests/s, `busy` had a p99 of 0.7 to 1.5 s.
+
+**Cause.** An overload started only when a queue of the replica filled. One thread runs every agent, so it never read
+enough to fill one. A session whose datagrams were dropped also took up to a second to move to TCP.
+
+**Fix.** `SocketBacklog` detects that a thread has not emptied its sockets for 100 ms, not counting a pause. The
+sequencer then refuses the worker's datagrams, which moves their sessions to TCP. The client agent reads 64 connections
+per poll, and refuses the share of each read that has waited over 25 ms. A TCP timestamp cannot give that wait, since it
+belongs to the last segment. Nor can the time since the connection's own last read, which would refuse the burst of an
+idle client. The shortest such gap of any connection is used.
+
+One or two runs each, on a host with a load average of 32 to 47. The ranges cover the second to fourth second.
+
+| Variant | `ok` per second | `ok` p99, ms | `busy` p99, ms |
+|---|---|---|---|
+| Before | 170,000 to 338,000 | 1,201 to 1,799 | 701 to 836 |
+| Refusals, 8 connections per poll | 91,000 to 129,000 | 90 to 194 | 66 to 172 |
+| Refusals, 64 connections per poll | 108,000 to 166,000 | 59 to 99 | 34 to 68 |
+
+Both variants still used each connection's own gap. With the final code, the tester's case had a `busy` p99 of 39 and 71 ms.
+
+**Cost.** Such a leader commits about half as much while it is overloaded.
+
+**Left.** In the first second the `busy` p99 was about 350 ms, partly because a backlog of under 100 ms may only follow a
+tolerated pause. For the same reason, the first 100 ms on a dedicated leader are unchanged.
+
+**Tests.** `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
+and `SocketBacklogScenario`.
