@@ -1,5 +1,6 @@
 // Whether replicas tell consumers the truth about their logs, and what a node does that must fetch.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 #include "stream/entry_stream.h"
@@ -84,6 +85,21 @@ TEST_F(StreamScenario, ReplicaWithLostEntriesStopsInsteadOfInstallingASnapshot) 
   while (std::min(get_status(2).first_retained_index, get_status(3).first_retained_index) < 100)
     commit_checkpoints(100);
   expect_conflict_exit(1);
+}
+
+// Expected to fail: a replica that restarts from a later snapshot no longer knows where the earlier terms start.
+TEST_F(StreamScenario, KnownIssueReplicaWithLostEntriesStopsAfterTheOthersWrappedAndRestarted) {
+  lose_commands(0);
+  while (std::min(get_status(2).first_retained_index, get_status(3).first_retained_index) < 100) {
+    commit_checkpoints(100);
+  }
+  crash_nodes({2, 3});
+  start_nodes({2, 3});
+  wait_for_leader();
+  start_nodes({1});
+  get_node(1).allow_error_exit();
+  advance_time(5 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_node(1).is_running()), "is_running");
 }
 
 TEST_F(StreamScenario, ObserverWithALongerHistoryStops) {
