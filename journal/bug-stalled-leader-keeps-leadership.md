@@ -8,7 +8,8 @@ same when the leader reached only two followers, and one of those stalled.
 
 **Fix.** `ProgressMonitor` makes the leader step down 700 ms after the start of the write, if the voters that are not known
 to be stalled are a majority. A report from followers that hear a candidate would avoid useless elections, but misses a
-link that fails only towards the leader, so it was not built.
+link that fails only towards the leader, so it was not built. A receipt by a stalled voter does not count as a delivery, so a
+lossy link in place of the dead one also ends the leadership.
 
 **Cost.** A leader cannot tell a voter that is down from one behind a dead link. So a bare majority with a stalled disk holds
 a useless election, and serves no reads until that disk writes again. A backoff and the election's duration keep a disk

@@ -204,7 +204,13 @@ std::string describe_impairment(const Json& report, const Json& id) {
 }
 
 void check_fault_tolerance(const Json& report, Warnings& warnings) {
-  if (!report.contains("working_voters")) return;
+  if (!report.contains("working_voters")) {
+    for (const Json& node : report["replicas"]) {
+      if (!node.contains("disk_stalled") || node["disk_stalled"] != true) continue;
+      warnings.push_back(fmt::format("replica {} cannot vote, because its disk is stalled", node["id"].dump()));
+    }
+    return;
+  }
   const auto working_ids = report["working_voters"].get<std::set<ReplicaId>>();
   std::vector<std::string> causes;
   for (const Json& id : report["voters"]) {

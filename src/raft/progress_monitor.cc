@@ -67,7 +67,7 @@ void ProgressMonitor::run_timer() {
   update_reachability();
   update_stall();
   update_backoff();
-  if (has_majority([&](const Peer& peer) { return has_received_sample(peer); })) {
+  if (has_majority([&](const Peer& peer) { return has_received_sample(peer) && !is_stalled(peer); })) {
     delivery_sample_ = {context_.log.get_last_index(), context_.now_ns};
   }
 }

@@ -25,6 +25,8 @@ TEST(FaultToleranceTest, StalledDiskIsReported) {
                    "voter " + std::to_string(id) + " has a stalled disk), so one more failure ends all commits");
   wait_for_http_text(cluster, cluster.wait_for_leader(), "/metrics", "flatlog_working_voters 2\n");
   EXPECT_THAT(fetch_http(cluster.get_node(id).metrics_port, "/readyz"), HasSubstr("disk_stall_timeout_ms"));
+  cluster.get_nodes().kill_node(cluster.wait_for_leader());
+  wait_for_warning(cluster, "cannot vote, because its disk is stalled");
   cluster.get_nodes().kill_node(id);
 }
 

@@ -90,6 +90,14 @@ TEST_F(ProgressScenario, LeaderThatDeliversOnlyHeartbeatsIsReplaced) {
   }
 }
 
+TEST_F(ProgressScenario, LeaderWithAStalledDiskAndALossyLinkIsReplaced) {
+  start_with_default_timeouts(3);
+  set_drop_rule(
+      [](const PeerFrame& frame) { return frame.source == 1 && frame.destination == 3 && has_entries(frame); });
+  stall_disks({1}, kHangDurationNs);
+  EXPECT_LT(measure_commit_latency_ns(), 1500 * kMillisecond);
+}
+
 TEST_F(ProgressScenario, UniformlySlowDisksCauseNoElection) {
   for (const int latency_ms : {40, 450, 700, 3000}) {
     for (const ReplicaIds& silent_ids : {ReplicaIds{}, ReplicaIds{3}}) {
