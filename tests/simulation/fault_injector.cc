@@ -100,6 +100,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
 void FaultInjector::inject_faults(Nanoseconds duration_ns) {
   Scheduler& scheduler = cluster_.get_scheduler();
   const History& history = cluster_.get_history();
+  // Later, other losses seldom leave room for several old disks.
+  if (fault_set_ == FaultSet::kWithRecoveryFaults && draw_chance(0.3)) roll_back_several_disks(draw_node());
   for (const Nanoseconds end_ns = scheduler.get_now_ns() + duration_ns; scheduler.get_now_ns() < end_ns;) {
     // The moments after an election are the most sensitive ones.
     const bool waits_for_election = targets_new_leaders_ && draw_chance(0.5);
@@ -189,16 +191,19 @@ void FaultInjector::stop_node(SimulatedNode& node) {
 }
 
 void FaultInjector::forget_repaired_disks() {
-  std::erase_if(data_losses_, [this](const auto& item) {
-    SimulatedNode& node = cluster_.get_node(item.first);
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    const auto position = data_losses_.find(node.get_id());
+    if (position == data_losses_.end()) continue;
+    DataLoss& loss = position->second;
     const ReplicaStatus status = node.get_status();
-    const bool is_repaired = node.get_start_count() > item.second.start_count &&
-                             status.recovery_state == RecoveryState::kVerified &&
-                             status.durable_index >= item.second.min_durable_index;
-    // An unreadable block that the log reaches later would be a loss outside the fault bound.
-    if (is_repaired) node.get_disk().clear_read_failures();
-    return is_repaired;
-  });
+    if (node.get_start_count() <= loss.start_count || status.recovery_state != RecoveryState::kVerified ||
+        status.durable_index < loss.min_durable_index) {
+      continue;
+    }
+    // A block that is still unreadable can make a later start damaged, so the replica stays part of the minority.
+    loss = {};
+    if (!node.get_disk().has_unreadable_blocks()) data_losses_.erase(position);
+  }
 }
 
 bool FaultInjector::try_record_data_loss(SimulatedNode& node, bool may_be_undetected) {

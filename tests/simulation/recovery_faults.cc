@@ -101,6 +101,7 @@ void FaultInjector::omit_founder() {
     wait_until_verified(node);
   }
   schedule_restart(founder);
+  if (draw_chance(0.7) && wait_until_verified(founder)) move_during_partition(node);
 }
 
 bool FaultInjector::wait_until_verified(const SimulatedNode& node) {
@@ -157,6 +158,9 @@ void FaultInjector::format_again(SimulatedNode& /*node*/) {
     node.format_disk();
     node.start_process();
   }
+  cluster_.partition_nodes(ids);
+  cluster_.advance_time(cluster_.get_config().election_timeout_ns);
+  if (draw_chance(0.5)) send_permission(RequestType::kAllowMovedReplicas);
   hold_partition(ids, draw_uniform<Nanoseconds>(get_random(), 1, 4 * cluster_.get_config().recovery_timeout_ns));
 }
 
@@ -177,13 +181,15 @@ void FaultInjector::roll_back_several_disks(SimulatedNode& /*node*/) {
   const ReplicaIds ids = draw_voters(leader_id, get_min_voter_count() / 2 + 1);
   std::map<ReplicaId, DiskImage> images;
   for (const ReplicaId id : ids) images[id] = cluster_.get_node(id).get_disk().copy_image();
-  cluster_.partition_nodes(ids);
+  ReplicaIds lagging_ids(certain_voter_ids_.begin(), certain_voter_ids_.end());
+  for (const ReplicaId id : ids) std::erase(lagging_ids, id);
+  cluster_.partition_nodes(lagging_ids);
   target_voter_count_ = std::max<std::size_t>(get_min_voter_count(), 5);
   for (int count = 0; count < 40 && get_min_voter_count() < 5; ++count) {
     change_membership(draw_node());
     cluster_.advance_time(timeout_ns / 16);
   }
-  hold_partition(ids, draw_duration_ns() / 2);
+  hold_partition(lagging_ids, draw_duration_ns() / 2);
   end_current_faults();
   forget_repaired_disks();
   if (get_min_voter_count() < 5 ||
@@ -202,8 +208,8 @@ void FaultInjector::roll_back_several_disks(SimulatedNode& /*node*/) {
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (node.get_start_count() == 0) continue;
     node.start_process();
-    if (!data_losses_.contains(node.get_id()))
-      node.pause_process(draw_uniform<Nanoseconds>(get_random(), 0, timeout_ns / 4));
+    if (!data_losses_.contains(node.get_id()) && std::ranges::count(lagging_ids, node.get_id()) == 0)
+      node.pause_process(draw_uniform<Nanoseconds>(get_random(), 0, timeout_ns / 2));
   }
   if (data_losses_.size() < max_loss_count) cluster_.partition_nodes({draw_node().get_id()});
   for (const ReplicaId id : ids) wait_until_verified(cluster_.get_node(id));

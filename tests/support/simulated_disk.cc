@@ -230,6 +230,10 @@ void SimulatedDisk::clear_read_failures() {
   for (const auto& [name, inode] : directory_) inode->unreadable_blocks.clear();
 }
 
+bool SimulatedDisk::has_unreadable_blocks() const {
+  return std::ranges::any_of(directory_, [](const auto& file) { return !file.second->unreadable_blocks.empty(); });
+}
+
 void SimulatedDisk::flip_random_bit() {
   const std::uint64_t used_bytes = options_.capacity_bytes - get_free_bytes();
   if (used_bytes == 0) return;

@@ -88,6 +88,7 @@ class SimulatedDisk final : public Disk {
   // Reads of the block at `offset` throw UnreadableBlock until it is overwritten or the image is replaced.
   void fail_block_reads(const std::string& name, std::uint64_t offset);
   void clear_read_failures();
+  [[nodiscard]] bool has_unreadable_blocks() const;
   // While set, a write to a snapshot file beyond its header throws DiskFull.
   void set_snapshot_volume_full(bool is_full) { is_snapshot_volume_full_ = is_full; }
   // Each later write of a queue takes up to `max_latency_ns` longer with `probability`, so others overtake it.

@@ -1,0 +1,38 @@
+#include "client/recovery_advice.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+
+namespace flatlog {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+NodeStatus create_node(WaitReason reason, Index commit_index) {
+  return {.reachability = Reachability::kAnswered, .status = {.wait_reason = reason, .commit_index = commit_index}};
+}
+
+// Returns the advice if one replica reports a bare majority at commit index 10.
+std::string advise_beside(WaitReason reason, Index commit_index) {
+  return advise_on_recovery(std::array{create_node(WaitReason::kBareMajority, 10), create_node(reason, commit_index)});
+}
+
+TEST(RecoveryAdviceTest, ReplicaWithLaterCommitsDecides) {
+  EXPECT_THAT(advise_beside(WaitReason::kNoMajority, 20), Not(HasSubstr("allow-bare-majority")));
+  EXPECT_THAT(advise_beside(WaitReason::kFirstElection, 0), Not(HasSubstr("flatlog format")));
+}
+
+TEST(RecoveryAdviceTest, NoPermissionIsAdvisedBesideAReturnedReplicaOrAnElection) {
+  EXPECT_THAT(advise_beside(WaitReason::kReturnedReplica, 10), Not(HasSubstr("allow-bare-majority")));
+  EXPECT_THAT(advise_beside(WaitReason::kElection, 10), Not(HasSubstr("allow-bare-majority")));
+}
+
+TEST(RecoveryAdviceTest, ReplicaThatOnlyWaitsForOthersDoesNotDecide) {
+  EXPECT_THAT(advise_beside(WaitReason::kAwaitingRepair, 10), HasSubstr("`flatlog admin allow-bare-majority`"));
+  EXPECT_THAT(advise_beside(WaitReason::kLaterLog, 10), HasSubstr("`flatlog admin allow-bare-majority`"));
+}
+
+}  // namespace
+}  // namespace flatlog
