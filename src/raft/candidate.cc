@@ -97,6 +97,15 @@ bool Candidate::handle_response(const Peer& peer, const VoteResponse& response) 
   return true;
 }
 
+// The recovery quorum rates a voter by its latest header. That may be a delayed one of another incarnation, or may
+// show a verification that followed the vote.
+bool Candidate::has_changed_since_vote(const Peer& peer) const {
+  const Vote& vote = ballot_.get_vote(peer);
+  if (context_.is_local(peer) || !vote.is_granted) return false;
+  return peer.header.incarnation_id != recovery_.get_recorded_incarnation_id(peer) ||
+         (peer.is_verified() && !vote.is_granted_verified);
+}
+
 bool Candidate::has_won() const {
   if (ballot_.has_verified_majority()) return true;
   // The recovery set omits an isolated voter, whose vote may carry the only clock anchor.
@@ -108,7 +117,8 @@ bool Candidate::has_won() const {
   if (!context_.log_clock.is_known() && get_duration_ns() < timeout_ns &&
       context_.peers.count_voters(may_send_anchor) > 0)
     return false;
-  return recovery_.has_quorum([&](const Peer& peer) { return ballot_.get_vote(peer).is_granted_as_recorded; });
+  return recovery_.has_quorum(
+      [&](const Peer& peer) { return ballot_.get_vote(peer).is_granted_as_recorded && !has_changed_since_vote(peer); });
 }
 
 bool Candidate::is_awaiting_recovery_set() const {
@@ -116,7 +126,8 @@ bool Candidate::is_awaiting_recovery_set() const {
   const PeerTable& peers = context_.peers;
   const auto has_granted = [&](const Peer& peer) { return ballot_.get_vote(peer).is_granted; };
   return peers.count_voters(has_granted) >= peers.get_quorum_size() && !recovery_.has_set_changed() &&
-         recovery_.has_quorum([&](const Peer& peer) { return !ballot_.get_vote(peer).is_refused; });
+         recovery_.has_quorum(
+             [&](const Peer& peer) { return !ballot_.get_vote(peer).is_refused && !has_changed_since_vote(peer); });
 }
 
 }  // namespace flatlog

@@ -67,6 +67,8 @@ class Candidate {
   [[nodiscard]] Nanoseconds get_duration_ns() const { return context_.now_ns - start_ns_; }
 
  private:
+  [[nodiscard]] bool has_changed_since_vote(const Peer& peer) const;
+
   RaftContext& context_;
   RecoveryQuorum& recovery_;
   CandidacyCause cause_;

@@ -142,6 +142,29 @@ TEST_F(RecoveryQuorumTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
   EXPECT_EQ(get_role(), Role::kCandidate);
 }
 
+TEST_F(RecoveryQuorumTest, VoteIsNotUpgradedByAnotherHeader) {
+  for (const bool is_other_incarnation : {false, true}) {
+    start_pre_vote({});
+    get_raft().allow_bare_majority(60 * kSecond);
+    EXPECT_FALSE(is_elected_by({2}));
+    get_peer(2).frame.reserved = kCurrentDiskFlag;
+    grant_votes({2});
+    get_peer(2).frame.reserved = 0;
+    grant_votes({2});
+    ASSERT_EQ(get_role(), Role::kCandidate);
+    if (is_other_incarnation) {
+      get_peer(2).incarnation_id = kNewIncarnationId;
+      get_peer(2).frame.reserved = kCurrentDiskFlag;
+    } else {
+      get_peer(2).recovery_state = RecoveryState::kVerified;
+    }
+    request_pre_vote(2, get_term() + 1, get_log().get_last_id());
+    advance_time(2 * kHeartbeatIntervalNs);
+    EXPECT_FALSE(get_raft().is_leader());
+    wait_for_pre_vote();
+  }
+}
+
 TEST_F(RecoveryQuorumTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
   start_pre_vote({});
   win_pre_vote();
