@@ -443,16 +443,21 @@ TEST_F(DivergenceScenario, DisputeOutlastsLateReportsAndAnElection) {
 }
 
 TEST_F(DivergenceScenario, SessionOutlastsALongDispute) {
-  start_cluster(kVersion1);
+  ClusterOptions options{.replica_count = 3};
+  options.config.session_timeout_ns = kSecond;
+  options.config.segment_size_bytes *= 64;
+  start_cluster(kVersion1, options);
   allow_divergence();
   restart_node(2, kUnversionedChange);
   ASSERT_TRUE(transfer_leadership(1));
   get_node(3).crash_process();
   RawClient client(get_cluster(), 1, 301);
   const SessionId session_id = client.register_session();
+  client.send_request(RequestType::kKeepAlive, {.session_id = session_id});
   pay_amount(2000);
   const Nanoseconds timeout_ns = get_cluster().get_config().session_timeout_ns;
   get_cluster().advance_time(2 * timeout_ns);
+  ASSERT_EQ(get_result_state(1), ResultState::kDisputed);
   get_node(3).start_process();
   ASSERT_EQ(wait_for_leader(), 1);
   get_cluster().advance_time(timeout_ns / 2);
