@@ -13,3 +13,6 @@ existing files open, and break every client that follows the plaintext protocol.
 connection, off the hot path.
 
 **Tests.** `LocalUserTest`.
+
+An independent model tester of this fix found that a node in a sandbox without netlink dropped every connection silently. It now
+refuses to start and names the cause (`LocalUserLookupTest`).

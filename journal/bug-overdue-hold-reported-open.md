@@ -6,8 +6,9 @@ Found by an independent model tester of open leads.
 
 **Cause.** A query sees the time of the last applied entry, and no entry could be appended or committed.
 
-**Fix.** If the state machine's next deadline has passed, a query waits for an entry with the present time, and gets `busy`
-if none fits. Such a query costs a commit instead of a read round. The deadline is the state machine's earliest, so this also
-affects queries of other holds and accounts.
+**Fix.** If a deadline that affects a query has passed, it waits for an entry with the present time, and gets `busy` if none
+fits. The first attempt used the state machine's earliest deadline. An independent model tester showed that every balance
+query then took 18.6 ms instead of 0.3 on disks of 10 ms while any holds expired. So the state machine names each query's
+deadline, and the ledger has one only for `get_hold`.
 
-**Tests.** `DiskErrorScenario.QueryAfterADeadlineNeedsALaterEntry`.
+**Tests.** `DiskErrorScenario.QueryAfterADeadlineNeedsALaterEntry`, `LedgerTest.QueryHasOnlyTheDeadlineOfItsOwnHold`.

@@ -75,6 +75,10 @@ class StateMachine {
   // Returns the log time at which advance_time has work. An idle leader appends entries to reach it.
   [[nodiscard]] virtual Nanoseconds get_next_deadline() const { return kNoDeadline; }
 
+  // Returns the log time at which advance_time may change the answer to `query`. From then on, the query waits for the
+  // commit of an entry with the present time.
+  [[nodiscard]] virtual Nanoseconds get_query_deadline(Bytes /*query*/) const { return get_next_deadline(); }
+
   // Announces up to kMaxPrefetchCommands commands that will probably be applied soon, for cache prefetching.
   // Must not change state.
   virtual void prefetch_commands(std::span<const Bytes> /*commands*/) const {}

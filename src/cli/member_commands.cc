@@ -60,6 +60,10 @@ void promote_learner(AdminSession& session, ReplicaId id) {
 }
 
 void remove_member(AdminSession& session, ReplicaId id) {
+  const auto is_observer = [id](const NodeConfig& node) { return node.id == id && node.is_observer; };
+  if (std::ranges::any_of(session.get_config().nodes, is_observer)) {
+    throw_error("node {} is an observer, not a member; to remove it, stop it and delete its [[observer]] table", id);
+  }
   change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
 }
 

@@ -42,6 +42,7 @@ class Ledger final : public StateMachine {
 
   std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) override;
   [[nodiscard]] std::size_t execute_query(Bytes query, ResultBuffer result) const override;
+  [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const override;
   void advance_time(Nanoseconds timestamp_ns) override;
   [[nodiscard]] Nanoseconds get_next_deadline() const override {
     return holds_.get_deadlines().get_earliest_deadline();

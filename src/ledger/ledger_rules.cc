@@ -98,6 +98,15 @@ std::size_t Ledger::execute_query(Bytes query, ResultBuffer result) const {
       slot == kNoAccount ? make_decline(kUnknownAccount) : make_result(kOk, accounts_.get_account(slot)), result);
 }
 
+// A balance may include an overdue hold until the sweep reaches it.
+Nanoseconds Ledger::get_query_deadline(Bytes query) const {
+  const Request request = decode_request(query).value_or(Request{});
+  if (request.operation != Operation::kGetHold) return kNoDeadline;
+  const auto [hold, record] = holds_.find_id(request.hold_id, IdNamespace::kHold);
+  if (hold == nullptr || is_overdue(holds_.get_slot(*hold))) return kNoDeadline;
+  return holds_.get_deadlines().get_deadline(holds_.get_slot(*hold));
+}
+
 // An entry adds at most one timer of each kind, so any limit above 1 keeps up with every rate.
 void Ledger::advance_time(Nanoseconds timestamp_ns) {
   now_ns_ = timestamp_ns;

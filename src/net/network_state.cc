@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "os/linux_clock.h"
+#include "os/socket_owner.h"
 
 namespace flatlog {
 
@@ -31,6 +32,13 @@ NetworkState::NetworkState(LinuxNetworkOptions network_options)
   const Address& address = *options.listen_address;
   if (const std::string cause = check_transport(address.get_host()); !cause.empty()) {
     throw_error("cannot listen on {}:{}: {}", address.get_host(), address.port, cause);
+  }
+  try {
+    if (tls == nullptr && !options.insecure) check_socket_owner_lookup();
+  } catch (const Error& error) {
+    throw_error(
+        "{}, so other users of this host cannot be refused; allow AF_NETLINK, configure TLS, or set insecure = true",
+        error.what());
   }
   listen_socket = bind_socket(address);
   move_to_top(listen_socket);

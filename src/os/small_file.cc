@@ -7,19 +7,18 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/logging.h"
 #include "os/private_directory.h"
 
 namespace flatlog {
 namespace {
 
-// Returns false, with errno set, on failure.
-bool inherit_owner(const FileDescriptor& file, const std::filesystem::path& path) {
-  if (geteuid() != 0) return true;
+void inherit_owner(const FileDescriptor& file, const std::filesystem::path& path) {
   struct stat status{};
-  return (stat(path.c_str(), &status) == 0 ||
-          stat(std::filesystem::absolute(path).parent_path().c_str(), &status) == 0) &&
-         (fchown(file.get(), status.st_uid, status.st_gid) == 0 ||
-          errno == EINVAL);  // An owner outside the user namespace.
+  if (geteuid() != 0 || stat(path.c_str(), &status) != 0 || fchown(file.get(), status.st_uid, status.st_gid) == 0)
+    return;
+  log_message(LogLevel::kWarning, "cannot keep user {} as the owner of {}: {}", status.st_uid, path.native(),
+              describe_errno(errno));
 }
 
 }  // namespace
@@ -37,9 +36,10 @@ void replace_file(const std::filesystem::path& path, Bytes content) {
   std::string temporary_path = path.native() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) throw_system_error("cannot create {}", path.native());
+  inherit_owner(file, path);
   errno = ENOSPC;  // The cause of a short write, which sets none.
-  if (write(file.get(), content.data(), content.size()) != std::ssize(content) || !inherit_owner(file, path) ||
-      fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
+  if (write(file.get(), content.data(), content.size()) != std::ssize(content) || fsync(file.get()) != 0 ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
     const std::string cause = describe_errno(errno);
     unlink(temporary_path.c_str());
     throw_error("cannot write {}: {}", path.native(), cause);

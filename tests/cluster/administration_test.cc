@@ -190,5 +190,10 @@ TEST(AdministrationTest, FaultInjectionNeedsItsSetting) {
   EXPECT_EQ(cluster.deposit_amount(1, 5).at("available"), 5);
 }
 
+TEST(RemoveCommandTest, ObserverIsRefused) {
+  const TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  EXPECT_THAT(cluster.run_command({"admin", "remove", "--replica", "2"}), FailsWith("is an observer"));
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test

@@ -104,6 +104,16 @@ TEST_P(LedgerTest, HoldExpiresExactlyAtItsDeadline) {
   EXPECT_EQ(ledger_.get_machine().get_next_deadline(), kNoDeadline);
 }
 
+TEST_P(LedgerTest, QueryHasOnlyTheDeadlineOfItsOwnHold) {
+  open_holds(1);
+  const auto get_deadline = [&](const Request& query) {
+    return ledger_.get_machine().get_query_deadline(get_bytes(query));
+  };
+  EXPECT_EQ(get_deadline({.operation = Operation::kGetHold, .hold_id = {1}}), kStartTimeNs + (5 * kSecond));
+  EXPECT_EQ(get_deadline({.operation = Operation::kGetHold, .hold_id = {2}}), kNoDeadline);
+  EXPECT_EQ(get_deadline({.operation = Operation::kBalance, .account_id = 1}), kNoDeadline);
+}
+
 TEST_P(LedgerTest, OverdueHoldIsExpiredBeforeTheBoundedSweepReachesIt) {
   open_holds(20, 10);
   ledger_.set_time(kSecond);

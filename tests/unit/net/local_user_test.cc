@@ -1,8 +1,11 @@
 // Plaintext connections between users of one host.
 #include <sys/fsuid.h>
 
+#include <thread>
+
 #include "network_fixture.h"
 #include "os/socket_owner.h"
+#include "support/system_call_failure.h"
 
 namespace flatlog {
 namespace {
@@ -52,6 +55,15 @@ TEST_F(LocalUserTest, ClosedSocketDoesNotPassForRoot) {
   EXPECT_EQ(find_remote_user_id(accepted.get()), 0);
   dialed = {};
   EXPECT_EQ(find_remote_user_id(accepted.get()), std::nullopt);
+}
+
+using LocalUserLookupTest = NetworkFixture;
+
+TEST_F(LocalUserLookupTest, NodeThatCannotIdentifyUsersDoesNotStart) {
+  std::thread([&] {
+    fail_system_call(SYS_sendto, EPERM);
+    EXPECT_THAT([&] { start_server(); }, match_error("allow AF_NETLINK"));
+  }).join();
 }
 
 }  // namespace
