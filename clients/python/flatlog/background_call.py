@@ -28,7 +28,7 @@ class BackgroundCall(Generic[_Result]):
     def wait_until_finished(self, deadline_s: float) -> bool:
         if not self.is_finished:
             with contextlib.suppress(Empty):
-                self._finish_queue.get(timeout=max(deadline_s - time.monotonic(), 0))
+                self._finish_queue.get(timeout=min(max(deadline_s - time.monotonic(), 0), threading.TIMEOUT_MAX))
                 self._finish_queue.put(None)  # For another waiting thread.
         return self.is_finished
 

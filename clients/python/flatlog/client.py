@@ -154,7 +154,8 @@ class Client:
     def _register_session(self, timeout_s: float) -> Completion:
         window_size = self._sessionless.window_size
         request = WINDOW_SIZE.pack(window_size)
-        [completion] = Pipeline(self._link, self._sessionless, RequestType.REGISTER_SESSION, [request], timeout_s).run()
+        numbering = Session(0, window_size=1)  # Equal sequences let a call continue an earlier call's registration.
+        [completion] = Pipeline(self._link, numbering, RequestType.REGISTER_SESSION, [request], timeout_s).run()
         if completion.status is Status.OK:
             session_id, _, session_timeout_ns = SESSION_GRANT.unpack(completion.result)
             session = Session(session_id, window_size)

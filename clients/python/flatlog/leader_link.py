@@ -7,7 +7,16 @@ from .background_call import BackgroundCall
 from .config import Node
 from .connection import NODE_ERRORS, Connection, Connector
 from .errors import HandshakeError, ProtocolError, TransportTimeoutError
-from .protocol import Reply, RequestType, decode_leadership, decode_members, decode_replies, encode_request
+from .protocol import (
+    SESSION_GRANT,
+    Reply,
+    RequestType,
+    Status,
+    decode_leadership,
+    decode_members,
+    decode_replies,
+    encode_request,
+)
 
 RETRY_PAUSE_S = 0.005
 
@@ -44,6 +53,8 @@ class LeaderLink:
         self._pending_dial: BackgroundCall[Connection] | None = None
         self._silence_deadline_s: float | None = None  # From the start of a wait until the next input.
         self._is_probing = False
+        self._registration_time_s = 0.0  # When the last registration was sent.
+        self._late_grant: Reply | None = None  # Its reply, if that came after its call had ended.
 
     def get_silence_timeout_s(self) -> float:
         """Returns how long to wait for a replica. It doubles after each round of timeouts, for slow clusters."""
@@ -59,6 +70,7 @@ class LeaderLink:
             if self.connection is None:
                 self._leadership, self._silence_deadline_s, self._is_probing = None, None, False
                 self.abandoned_requests.clear()
+                self._late_grant = None
                 self.connection = self._dial_node(deadline_s)
                 self._connect_errors.clear()
                 self.connection.send(_WATCH_REQUEST)
@@ -94,6 +106,23 @@ class LeaderLink:
             raise TransportTimeoutError("no reply")
         self._is_probing, self._silence_deadline_s = True, None
         connection.send(_WATCH_REQUEST)
+        return []
+
+    def send_registration(self, connection: Connection, sequence: int, payload: bytes) -> list[Reply]:
+        """Continues an abandoned registration with this `sequence` instead, if any. Returns its grant if that arrived.
+
+        The leader keeps the sessions of an open connection, so a registration for each call would fill its table.
+        """
+        grant, self._late_grant = self._late_grant, None
+        if grant is not None:
+            _, _, session_timeout_ns = SESSION_GRANT.unpack(grant[-1])
+            if time.monotonic() - self._registration_time_s < session_timeout_ns / 1e9 / 2:
+                return [grant]
+        if (key := (RequestType.REGISTER_SESSION, 0, sequence)) in self.abandoned_requests:
+            self.abandoned_requests.remove(key)
+        else:
+            self._registration_time_s = time.monotonic()
+            connection.send(encode_request(*key, 0, payload))
         return []
 
     def describe_rejection(self) -> str:
@@ -174,6 +203,8 @@ class LeaderLink:
                 self._handle_notice(frame[-1])
             elif self.abandoned_requests and frame[:3] in self.abandoned_requests:
                 self.abandoned_requests.remove(frame[:3])
+                if frame[0] == RequestType.REGISTER_SESSION and frame[5] == Status.OK:
+                    self._late_grant = frame
             else:
                 replies.append(frame)
         return replies

@@ -108,6 +108,10 @@ class Pipeline:
         self._to_retry.clear()
         self._in_flight.update(positions)
         request_type, session_id, first_sequence = self._request_type, self._session.id, self._first_sequence
+        if request_type is RequestType.REGISTER_SESSION and positions:
+            self._handle_replies(self._link.send_registration(connection, first_sequence, self._payloads[0]))
+            self._advance_mark()
+            return
         mark = first_sequence + self._mark_position if request_type is RequestType.COMMAND else 0
         payloads = self._payloads
         for offset in range(0, len(positions), _SEND_BATCH_SIZE):

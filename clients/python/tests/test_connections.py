@@ -1,16 +1,19 @@
 """Addresses, certificates and leader notices."""
 
 import dataclasses
+import math
 import shutil
 import socket
+import struct
 import threading
 import time
 from datetime import datetime
 
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from local_cluster import TIMEOUT_S, wait_until
-from scripted_node import Request, build_notice, make_config, parse_request, serve_node
+from scripted_node import Request, build_notice, build_reply, make_config, parse_request, serve_node
 from test_retries import DISCONNECT, OK, ScriptedLeader
 
 from flatlog import Client, HandshakeError, Node, Status, load_config
@@ -67,6 +70,39 @@ def test_slow_registration_is_not_repeated_while_the_leader_answers():
 
     with serve_node(answer_frame) as node, Client(make_config(node, election_timeout_s=0.05)) as client:
         assert client.execute_command(b"a").result == b"a"
+
+
+@pytest.mark.parametrize("session_timeout_ns, expected_count", [(10**12, 1), (10**6, 2)])
+def test_later_call_uses_an_abandoned_registration_unless_it_may_have_expired(session_timeout_ns, expected_count):
+    leader, is_committed, registrations = ScriptedLeader(OK), threading.Event(), []
+
+    def answer_frame(frame):
+        request = parse_request(frame)
+        if request.type == RequestType.REGISTER_SESSION:
+            registrations.append(request)
+            if len(registrations) == 1:
+                is_committed.wait(TIMEOUT_S)
+                return build_reply(request, payload=struct.pack("<QQq", 9, 64, session_timeout_ns))
+        return leader(frame)
+
+    with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+        client.execute_query(b"connects")
+        while not registrations:
+            client.execute_commands([b"a"], timeout_s=0.02)
+        for _ in range(5):
+            assert client.execute_commands([b"a"], timeout_s=0.02)[0].status is Status.NOT_LEADER
+        is_committed.set()
+        client.execute_query(b"reads the grant")
+        assert client.execute_command(b"b").result == b"b"
+    assert len(registrations) == expected_count
+
+
+def test_call_with_an_infinite_timeout_continues_a_dial(monkeypatch):
+    connect = Connector.connect
+    monkeypatch.setattr(Connector, "connect", lambda *arguments: time.sleep(0.5) or connect(*arguments))
+    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node)) as client:
+        client.execute_queries([b"a"], timeout_s=0.05)
+        assert client.execute_query(b"b", timeout_s=math.inf).result == b"b"
 
 
 def test_calls_that_are_shorter_than_a_handshake_connect(monkeypatch):
