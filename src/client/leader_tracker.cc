@@ -51,6 +51,10 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
   watch.read_notices(now_ns);
   next_deadline_ns_ = now_ns;
 
+  // Delayed notices look like a rollback too, so only new connections can confirm one.
+  if (watch.get_notice() != nullptr && is_rolled_back(*watch.get_notice())) {
+    for (ReplicaWatch& other_watch : watches_) other_watch.discard_outdated_notice(now_ns);
+  }
   const LeaderNotice* notice = watch.get_notice();
   if (notice != nullptr && is_rolled_back(*notice)) {
     leader_term_ = notice->term;
@@ -59,7 +63,10 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
   if (notice != nullptr && notice->term >= leader_term_) {
     const bool is_serving = notice->is_serving != 0;
     const bool names_new_leader = notice->term > leader_term_ && (is_serving || notice->leader_id != 0);
-    if (names_new_leader) leader_term_ = notice->term;
+    if (names_new_leader) {
+      leader_term_ = notice->term;
+      std::ranges::for_each(watches_, &ReplicaWatch::mark_connection_outdated);
+    }
     select_leader();
     if (is_serving && notice->membership.find_member(watch.get_id()) != nullptr) {
       remove_former_members(notice->membership);

@@ -85,6 +85,10 @@ void ReplicaWatch::invalidate_notice(Nanoseconds now_ns) {
   if (connection_.is_open()) request_notice(now_ns);
 }
 
+void ReplicaWatch::discard_outdated_notice(Nanoseconds now_ns) {
+  if (has_notice_ && (is_connection_outdated_ || is_notice_inherited_)) close_connection("in an earlier term", now_ns);
+}
+
 void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
   DialResult result = dial_.poll_dial();
   if (dial_.is_pending() || dial_.get_recipient_id() != id_) return;
@@ -99,6 +103,7 @@ void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
   store_error("connected, but no leader notice arrived");
   poller_.add_connection(*result.connection, token_);
   connection_.replace_connection(std::move(result.connection));
+  is_connection_outdated_ = false;
   request_notice(now_ns);
 }
 

@@ -36,6 +36,10 @@ class ReplicaWatch {
   void read_notices(Nanoseconds now_ns);
   // Treats the replica as not serving until it sends another notice, and asks for one.
   void invalidate_notice(Nanoseconds now_ns);
+  // The client has learned of a new term, which the notices of the current connection may precede.
+  void mark_connection_outdated() { is_connection_outdated_ = true; }
+  // Drops the notice and dials again, unless it is from a connection made since mark_connection_outdated.
+  void discard_outdated_notice(Nanoseconds now_ns);
   void skip_redial_delay() { next_dial_time_ns_ = 0; }
 
  private:
@@ -54,6 +58,7 @@ class ReplicaWatch {
   DialStatus dial_status_ = DialStatus::kIdle;
   Nanoseconds next_dial_time_ns_ = 0;
   FrameConnection connection_;
+  bool is_connection_outdated_ = false;
   bool is_awaiting_notice_ = false;
   Nanoseconds silence_deadline_ns_ = 0;
   bool has_notice_ = false;

@@ -146,6 +146,23 @@ TEST_F(ClientFailoverTest, LeaderOfALowerTermIsUsedAfterARollbackOfAllReplicas) 
   EXPECT_THAT(get_replica(2).get_requests(RequestType::kRegisterSession), SizeIs(1));
 }
 
+TEST_F(ClientFailoverTest, DelayedNoticesOfAMajorityAreNoRollback) {
+  open_ready_session();
+  get_replica(3).announce_leader(++term_, 3);
+  collect_completions(kMillisecond);
+  kill_replica(3);
+  collect_completions(10 * kMillisecond);
+  // The links from replicas 1 and 2 deliver nothing but one notice of the previous term.
+  get_replica(1).announce_leader(term_ - 1, 1);
+  for (const ReplicaId id : {1, 2}) get_replica(id).set_paused(true);
+  collect_completions(100 * kMillisecond);
+  for (const ReplicaId id : {1, 2}) get_replica(id).set_paused(false);
+  elect_leader(2);
+  submit_command("a");
+  EXPECT_EQ(wait_for_completion().status, Status::kOk);
+  EXPECT_THAT(log_.open_sessions, SizeIs(1));
+}
+
 TEST_F(ClientFailoverTest, SilentSessionConnectionIsReplacedAfterTheRetransmissionTimeout) {
   open_ready_session();
   script_command(1, {});
