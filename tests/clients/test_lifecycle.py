@@ -38,6 +38,7 @@ def test_exit_with_an_open_client_after_an_earlier_use_of_openssl(installation, 
     ("direct_memory", ["-Xms512m", "-Xmn256m", "-XX:MaxDirectMemorySize=1m", "-XX:+DisableExplicitGC"]),
     ("heap", ["-Xmx32m", "-XX:+UseSerialGC"]),
     ("exit", []),
+    ("exit_and_join", []),
 ])
 def test_java_client_completes_every_future_and_closes(installation, start_cluster, tmp_path, scenario, options):
     cluster = start_cluster()

@@ -27,6 +27,15 @@ public final class LifecycleTest {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> printRefusalCount(client, futures)));
       futures.get(0).whenComplete((completion, error) -> System.exit(0));
       Thread.sleep(Long.MAX_VALUE);
+    } else if (arguments[1].equals("exit_and_join")) {
+      // Dependent actions run in reverse order, so the exit precedes the one of allOf.
+      CompletableFuture<Void> all = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+        all.exceptionally(error -> null).join();
+        printRefusalCount(client, futures);
+      }));
+      futures.get(0).whenComplete((completion, error) -> System.exit(0));
+      Thread.sleep(Long.MAX_VALUE);
     } else if (arguments[1].equals("heap")) {
       fillHeap(System.nanoTime() + timeout.plusSeconds(1).toNanos());
     }

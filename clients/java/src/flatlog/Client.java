@@ -6,9 +6,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One session with a cluster. It follows the leader, and applies each command at most once. Thread-safe.
@@ -18,13 +17,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * another executor. Cancelling a future or interrupting a call does not withdraw the command.
  */
 public final class Client implements AutoCloseable {
-  private static final long EXIT_CHECK_INTERVAL_MILLIS = 100;
+  private static final long EXIT_CHECK_INTERVAL_NANOS = 1_000_000;
 
   private final EventLoop loop;
   private final Map<Long, CompletableFuture<Completion>> futures = new ConcurrentHashMap<>();
   private final AtomicLong lastToken = new AtomicLong();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final Thread shutdownHook = new Thread(this::startExitMonitor, "flatlog-shutdown-hook");
   private volatile Thread dispatcher;
+  // A dispatcher's replacement completes its future again, which runs the remaining dependent actions.
+  private volatile Completion currentCompletion;
 
   private Client(EventLoop loop) {
     this.loop = loop;
@@ -40,6 +42,11 @@ public final class Client implements AutoCloseable {
     // Initializes the classes that a failure needs, while there is memory.
     new RefusedException(Status.NOT_LEADER, Reason.NONE, client.loop.describeCluster().getMessage());
     client.startDispatcher();
+    try {
+      Runtime.getRuntime().addShutdownHook(client.shutdownHook);
+    } catch (IllegalStateException shutdownInProgress) {
+      client.startExitMonitor();
+    }
     return client;
   }
 
@@ -66,18 +73,8 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     loop.shutDown();
-    boolean wasInterrupted = false;
-    while (Thread.currentThread() != dispatcher && !closed.isDone()) {
-      try {
-        waitForFuture(closed);
-      } catch (InterruptedException exception) {
-        wasInterrupted = true;
-      } catch (ExecutionException exception) {
-        throw new AssertionError(exception);
-      }
-    }
-    if (wasInterrupted) {
-      Thread.currentThread().interrupt();
+    if (Thread.currentThread() != dispatcher) {
+      closed.join();
     }
   }
 
@@ -87,28 +84,30 @@ public final class Client implements AutoCloseable {
     dispatcher.start();
   }
 
-  private <T> T waitForFuture(CompletableFuture<T> future) throws ExecutionException, InterruptedException {
-    for (long intervalMillis = EXIT_CHECK_INTERVAL_MILLIS; ; ) {
-      try {
-        return future.get(intervalMillis, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException exception) {
-        if (replaceExitingDispatcher()) {
-          intervalMillis = 1; // The action of every other future may exit too.
-        }
-      }
-    }
+  /** An action that calls System.exit never returns, and waits for the shutdown hooks, which may wait for futures. */
+  private void startExitMonitor() {
+    Thread monitor = new Thread(this::replaceExitingDispatchers, "flatlog-exit-monitor");
+    monitor.setDaemon(true);
+    monitor.start();
   }
 
-  /** An action that calls System.exit never returns, and waits for the shutdown hooks, which may wait for futures. */
-  private boolean replaceExitingDispatcher() {
-    synchronized (closed) {
+  private void replaceExitingDispatchers() {
+    while (!closed.isDone()) {
       // Reading a stack pauses its thread, so a running one is skipped.
       boolean isExiting = dispatcher.getState() != Thread.State.RUNNABLE && Arrays.stream(dispatcher.getStackTrace())
           .anyMatch(frame -> frame.getClassName().equals("java.lang.Runtime") && frame.getMethodName().equals("exit"));
       if (isExiting) {
         startDispatcher();
       }
-      return isExiting;
+      LockSupport.parkNanos(EXIT_CHECK_INTERVAL_NANOS);
+    }
+  }
+
+  private void removeShutdownHook() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException shutdownInProgress) {
+      // The hook has started.
     }
   }
 
@@ -117,7 +116,7 @@ public final class Client implements AutoCloseable {
       throw new IllegalStateException("a blocking call in a future's callback would deadlock; use submitCommand");
     }
     try {
-      return waitForFuture(submitRequest(payload, flags));
+      return submitRequest(payload, flags).get();
     } catch (ExecutionException exception) {
       throw (FlatlogException) exception.getCause().fillInStackTrace();
     }
@@ -153,19 +152,19 @@ public final class Client implements AutoCloseable {
         }
       } finally {
         closed.complete(null);
+        removeShutdownHook();
       }
     }
   }
 
   private void dispatchCompletions() {
-    Completion completion = null;
     while (!loop.isDrained()) {
       try {
-        if (completion != null) {
-          completeFuture(completion);
-          completion = null;
+        if (currentCompletion != null) {
+          completeFuture(currentCompletion);
+          currentCompletion = null;
         }
-        completion = loop.poll(Long.MAX_VALUE);
+        currentCompletion = loop.poll(Long.MAX_VALUE);
       } catch (OutOfMemoryError error) {
         // Other code may have filled the heap for a moment. Each attempt waits for a garbage collection.
         continue;
