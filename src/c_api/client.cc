@@ -48,7 +48,10 @@ int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completi
   return client->poll_completions({completions, capacity}, timeout_ns);
 }
 
-void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error) { client->describe_cluster(error); }
+void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error) {
+  if (!client->is_inherited()) return client->describe_cluster(error);
+  flatlog::set_error(error, FLATLOG_ERROR_UNAVAILABLE, "the client belongs to the parent; open a new one after fork()");
+}
 
 void flatlog_client_shut_down(flatlog_client* client) {
   if (!client->is_inherited()) client->shut_down();

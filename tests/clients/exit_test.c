@@ -3,6 +3,7 @@
 #include <flatlog/flatlog.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -34,6 +35,9 @@ int main(int argument_count, char** arguments) {
   const pid_t child = fork();
   if (child == 0) {
     flatlog_completion completion;
+    flatlog_error error;
+    flatlog_client_describe_cluster(client, &error);
+    if (strstr(error.message, "fork") == NULL) _exit(1);
     const int is_refused = flatlog_client_submit(client, "b", 1, 0, 0, 0) == FLATLOG_SHUT_DOWN &&
                            flatlog_client_poll(client, &completion, 1, 0) == FLATLOG_SHUT_DOWN;
     if (is_refused) flatlog_client_close(client);
