@@ -71,6 +71,10 @@ public final class Gateway {
         throw new IOException("another gateway has the journal");
       }
       directory.force(true);
+      if (readRecord(journal, payments.size()).getLong(Long.BYTES) != 0) { // It has an id, so it may be charged.
+        payments.addAll(readPayments(text.substring(completeLength)));
+        completeLength = text.length();
+      }
       new Gateway(payments, journal, loop).chargePayments();
     }
     printOutcomes(payments);
@@ -94,6 +98,12 @@ public final class Gateway {
       }
     }
     return payments;
+  }
+
+  private static ByteBuffer readRecord(FileChannel journal, int index) throws IOException {
+    ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    journal.read(record, (long) index * RECORD_BYTES);
+    return record.rewind();
   }
 
   private static void printOutcomes(List<Payment> payments) throws IOException {
@@ -193,10 +203,9 @@ public final class Gateway {
 
   /** Refuses the journal of another file, whose outcomes would be reported for these payments. */
   private void loadRecord(int index) throws IOException {
-    ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    journal.read(record, (long) index * RECORD_BYTES);
+    ByteBuffer record = readRecord(journal, index);
     Payment payment = payments.get(index);
-    payment.idLow = record.rewind().getLong();
+    payment.idLow = record.getLong();
     payment.idHigh = record.getLong();
     if (payment.idHigh == 0) {
       return;

@@ -79,7 +79,7 @@ struct PaymentFile {
   bool has_partial_line = false;  // Its writer may not have written all digits yet.
 };
 
-PaymentFile read_payments(const std::string& path) {
+PaymentFile read_payments(const std::string& path, const Journal& journal) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot open " + path);
   const std::regex pattern(R"(\s*(\d{1,18})\s+(\d{1,18})\s*)");
@@ -87,7 +87,8 @@ PaymentFile read_payments(const std::string& path) {
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);  // A byte order mark.
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    if (file.eof()) return {.payments = std::move(payments), .has_partial_line = true};
+    const bool is_partial = file.eof() && journal.read_record(payments.size()).id == ledger::HoldId{};
+    if (is_partial) return {.payments = std::move(payments), .has_partial_line = true};
     std::smatch fields;
     if (!std::regex_match(line, fields, pattern)) throw std::runtime_error("expected ACCOUNT AMOUNT, found " + line);
     payments.push_back({.account_id = std::stoull(fields[1]), .amount = std::stoull(fields[2])});
@@ -206,8 +207,8 @@ int main(int argument_count, char** arguments) {
     if (argument_count != 4) throw std::runtime_error("usage: gateway CLUSTER_TOML PAYMENTS JOURNAL");
     // The journal must not get the descriptor of a closed standard output or error. Writes to these still fail.
     for (int descriptor = 0; descriptor >= 0 && descriptor < STDERR_FILENO;) descriptor = open("/dev/null", O_RDONLY);
-    auto [payments, has_partial_line] = read_payments(arguments[2]);
     const Journal journal(arguments[3]);
+    auto [payments, has_partial_line] = read_payments(arguments[2], journal);
     load_records(journal, payments);
     Gateway(arguments[1], payments, journal).charge_payments();
     for (const Payment& payment : payments) print_outcome(payment);

@@ -107,6 +107,18 @@ def test_line_without_a_newline_is_not_charged(gateway_command, start_cluster, t
         assert Ledger(client).get_balance(2).available == 6900
 
 
+def test_line_without_a_newline_gets_the_outcome_in_the_journal(gateway_command, start_cluster, tmp_path):
+    cluster = start_cluster()
+    command = [*gateway_command, cluster.config_path, tmp_path / "payments", tmp_path / "journal"]
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        Ledger(client).deposit(2, 10_000)
+        for text in ("2 100\n2 30\n", "2 100\n2 30"):
+            (tmp_path / "payments").write_text(text)
+            output = subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+            assert output == "2 100 charged ok\n2 30 charged ok\n"
+        assert Ledger(client).get_balance(2).available == 9870
+
+
 def test_closed_standard_output_leaves_the_journal_intact(gateway_command, start_cluster, tmp_path):
     command = [*gateway_command, start_cluster().config_path, tmp_path / "payments", tmp_path / "journal"]
     (tmp_path / "payments").write_text("2 100\n")
