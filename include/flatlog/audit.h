@@ -35,7 +35,7 @@ struct AuditEvent {
 };
 
 // Applies the log to its own copy of the ledger, from a snapshot below first_index. Not thread-safe. It remains
-// usable after IndexNotRetained and ClusterUnavailable.
+// usable after IndexNotRetained, IndexBeyondLog and ClusterUnavailable.
 class AuditReader {
  public:
   // Both indexes are inclusive. Throws Error for invalid arguments. Connects on first use.
@@ -45,7 +45,7 @@ class AuditReader {
   AuditReader& operator=(AuditReader&& other) noexcept;
 
   // Returns all events of the next entries, valid until the next call. Empty after `timeout_ns` or once
-  // is_finished(). The first call also loads the snapshot, however long that takes. Throws IndexNotRetained, with
+  // is_finished(). A snapshot download continues on a thread between calls. Throws IndexNotRetained, with
   // the lowest first_index that would work, IndexBeyondLog and ClusterUnavailable.
   std::span<const AuditEvent> read_events(Nanoseconds timeout_ns);
 

@@ -29,7 +29,7 @@ class AuditReader::Implementation {
                     replay_.get_applied_index() >= first_index_;
       remaining_ns = timeout_ns - (read_monotonic_ns() - start_time_ns);
     } while (events_.empty() && !is_finished() && (remaining_ns > 0 || has_backlog));
-    next_index_ = std::max(first_index_, replay_.get_applied_index() + 1);
+    if (!replay_.has_pending_task()) next_index_ = std::max(next_index_, replay_.get_applied_index() + 1);
     return events_;
   }
 

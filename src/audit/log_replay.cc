@@ -57,6 +57,7 @@ void LogReplay::set_range(Index start_index, Index last_index) {
 
 EntryStream LogReplay::open_stream(EntryStreamOptions options) {
   options.unavailable_timeout_ns = source_.unavailable_timeout_ns;
+  options.stop_token = stop_source_.get_token();
   return log_->open_stream(std::move(options), source_.node_id);
 }
 
@@ -67,14 +68,20 @@ std::optional<Index> LogReplay::query_commit_index(Index sufficient_index) {
 
 bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied) {
   if (is_state_incomplete_) throw_error("an earlier error left the copy of the state incomplete; create a new reader");
+  const Nanoseconds start_time_ns = read_monotonic_ns();
+  const auto get_remaining_ns = [&] {
+    return std::max<Nanoseconds>(timeout_ns - (read_monotonic_ns() - start_time_ns), 0);
+  };
+  if (!wait_for_task(timeout_ns)) return false;
   if (!is_started_ && start_index_ > 0) {
-    if (log_ && !check_start_index(timeout_ns)) return false;
+    if (log_ && !check_start_index(get_remaining_ns())) return false;
     start_check_.reset();
-    load_snapshot();
+    start_task([this] { load_snapshot(); });
+    if (!wait_for_task(get_remaining_ns())) return false;
   }
   is_started_ = true;
   if (is_finished()) return false;
-  Bytes entries = read_entries(timeout_ns);
+  Bytes entries = read_entries(get_remaining_ns());
   if (entries.empty()) return false;
   is_state_incomplete_ = true;
   for (Bytes upcoming = entries; !entries.empty();) {
@@ -102,6 +109,20 @@ bool LogReplay::check_start_index(Nanoseconds timeout_ns) {
   return false;
 }
 
+void LogReplay::start_task(const std::function<void()>& function) {
+  if (!log_) return function();
+  task_ = std::async(std::launch::async, function);
+}
+
+bool LogReplay::wait_for_task(Nanoseconds timeout_ns) {
+  if (!has_pending_task()) return true;
+  // The limit keeps the deadline from overflowing.
+  const std::chrono::nanoseconds timeout(std::min(timeout_ns, kNoDeadline / 2));
+  if (task_.wait_for(timeout) != std::future_status::ready) return false;
+  task_.get();
+  return true;
+}
+
 void LogReplay::load_snapshot() {
   const auto load_content = [&](SnapshotInput& content) { state_.load_snapshot(content); };
   const auto load_download = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& content) {
@@ -111,6 +132,7 @@ void LogReplay::load_snapshot() {
       log_ &&
       open_stream({.first_index = min_snapshot_index_, .last_index = start_index_}).download_snapshot(load_download);
   if (!is_loaded && archive_) archive_->load_snapshot(start_index_, load_content);
+  is_started_ = true;
 }
 
 Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
@@ -131,6 +153,7 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
     is_archive_exhausted_ = entries.empty();
     return entries;
   }
+  if (!unapplied_entries_.empty()) return std::exchange(unapplied_entries_, {});
   if (cursor_) {
     if (const Bytes entries = read_archive_entries(); !entries.empty()) return entries;
     cursor_.reset();
@@ -139,12 +162,18 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
   try {
     return stream_->read_entries(timeout_ns).entries;
   } catch (const IndexNotRetained& error) {
-    if (select_newer_snapshot(error.get_first_available_index())) return {};
-    if (archive_) open_cursor();
-    const Bytes entries = archive_ ? read_archive_entries() : Bytes();
-    if (entries.empty()) handle_not_retained(error);
-    return entries;
+    start_task([this, error] { find_other_source(error); });
+    return {};
   }
+}
+
+void LogReplay::find_other_source(const IndexNotRetained& cause) {
+  if (select_newer_snapshot(cause.get_first_available_index())) return;
+  if (archive_) {
+    open_cursor();
+    unapplied_entries_ = read_archive_entries();
+  }
+  if (unapplied_entries_.empty()) handle_not_retained(cause);
 }
 
 void LogReplay::open_cursor() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "archive/archive_reader.h"
@@ -16,6 +18,9 @@ class LogReplay {
  public:
   // `type` outlives it. Throws Error if the source is empty, or is not of one cluster of that type.
   LogReplay(AuditSource source, const StateMachineType& type);
+  ~LogReplay() { stop_source_.request_stop(); }
+  LogReplay(const LogReplay&) = delete;
+  LogReplay& operator=(const LogReplay&) = delete;
 
   // Call once, before apply_entries.
   void set_range(Index start_index, Index last_index);
@@ -28,8 +33,12 @@ class LogReplay {
   // See RemoteLog::query_commit_index. Returns nullopt without a cluster.
   std::optional<Index> query_commit_index(Index sufficient_index);
 
+  // Whether a snapshot request has outlasted apply_entries. Until a later call has waited for it, its thread owns the
+  // object, and only apply_entries and is_finished may be called.
+  [[nodiscard]] bool has_pending_task() const { return task_.valid(); }
   [[nodiscard]] bool is_finished() const {
-    return !is_state_incomplete_ && (is_archive_exhausted_ || get_applied_index() >= last_index_);
+    return !has_pending_task() && !is_state_incomplete_ &&
+           (is_archive_exhausted_ || get_applied_index() >= last_index_);
   }
   [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
@@ -38,8 +47,14 @@ class LogReplay {
   EntryStream open_stream(EntryStreamOptions options);
   // Returns whether start_index is known to be committed within `timeout_ns`. Throws IndexBeyondLog.
   bool check_start_index(Nanoseconds timeout_ns);
+  // Runs `function`, which may block in snapshot requests, on another thread. Without a cluster, it runs it at once.
+  void start_task(const std::function<void()>& function);
+  // Returns false if the task still runs after `timeout_ns`. Throws its exception.
+  bool wait_for_task(Nanoseconds timeout_ns);
   void load_snapshot();
   Bytes read_entries(Nanoseconds timeout_ns);
+  // No node retains the next entry. Selects a newer snapshot, or reads unapplied_entries_ from the archives.
+  void find_other_source(const IndexNotRetained& cause);
   // Lists the archives again, since they grow, and positions the cursor at the next entry.
   void open_cursor();
   // Returns no entries at the end of the archives, or at a gap, which it stores in gap_.
@@ -61,12 +76,15 @@ class LogReplay {
   std::optional<ArchiveGap> gap_;
   std::optional<ArchiveCursor> cursor_;  // Set while the entries come from archive_.
   std::vector<std::byte> archive_entries_;
+  Bytes unapplied_entries_;  // Of archive_entries_, if a task has read them.
   Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;
   bool is_started_ = false;
   bool is_archive_exhausted_ = false;  // Only without a cluster.
   bool is_state_incomplete_ = false;   // An exception interrupted apply_entries.
+  std::stop_source stop_source_;
+  std::future<void> task_;  // Last, because its destructor waits for the thread.
 };
 
 }  // namespace flatlog

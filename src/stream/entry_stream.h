@@ -48,6 +48,7 @@ struct EntryStreamOptions {
   ConnectionOffers* offers = nullptr;                    // If set, it outlives the stream.
   std::function<void(const Membership&)> on_membership;  // Called with the membership that a node reports.
   std::function<void(const Disconnect&)> on_disconnect;
+  std::stop_token stop_token;  // After a stop request, download_snapshot throws Error.
 };
 
 struct EntryBatch {

@@ -101,6 +101,7 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
         is_monitored || slow_sources.empty() ? pass.take_source() : slow_sources.extract(slow_sources.begin()).mapped();
     StreamConnectionOptions options = get_connection_options(StreamFrameType::kDownloadSnapshot);
     options.silence_timeout_ns = download_timeout_ns_;
+    options.stop_token = options_.stop_token;
     StreamConnection connection(network_, clock_, source, options);
     std::optional<SnapshotDownload> download;
     std::optional<MonitoredDownload> monitored;

@@ -9,6 +9,7 @@ namespace {
 
 // Neither a Dialer nor a full socket can be waited for, so they are polled.
 constexpr Nanoseconds kDialPollIntervalNs = 250 * kMicrosecond;
+constexpr Nanoseconds kStopCheckIntervalNs = 20 * kMillisecond;
 constexpr std::size_t kBufferedFrameCount = 2;
 
 std::string describe_error(const StreamError& error) {
@@ -83,6 +84,7 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
                .includes_notices = 1,
                .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted)},
       silence_timeout_ns_(options.silence_timeout_ns),
+      stop_token_(options.stop_token),
       dial_time_ns_(clock.get_monotonic_ns()),
       input_time_ns_(dial_time_ns_),
       dialer_(network.create_dialer()),
@@ -122,7 +124,9 @@ std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) 
 
 StreamFrame StreamConnection::wait_for_frame(StreamFrameType type) {
   for (;;) {
-    const std::optional<StreamFrame> frame = read_frame(kNoDeadline);
+    if (stop_token_.stop_requested()) throw_error("the request to node {} was canceled", source_.id);
+    const std::optional<StreamFrame> frame =
+        read_frame(stop_token_.stop_possible() ? kStopCheckIntervalNs : kNoDeadline);
     if (!frame || frame->get_type() == StreamFrameType::kHeartbeat) continue;
     if (frame->get_type() != type) throw_failure(DisconnectReason::kCorrupt, "unexpected frame type");
     return *frame;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string_view>
 #include <vector>
 
@@ -48,6 +49,7 @@ struct StreamConnectionOptions {
   std::size_t max_payload_bytes = kMaxEntryBytes;
   Nanoseconds silence_timeout_ns = 0;
   ConnectionOffers* offers = nullptr;  // If set, it outlives the connection.
+  std::stop_token stop_token;          // After a stop request, wait_for_frame throws Error.
 };
 
 class StreamConnection {
@@ -100,6 +102,7 @@ class StreamConnection {
   StreamRequest request_;
   std::size_t sent_bytes_ = 0;
   Nanoseconds silence_timeout_ns_;
+  std::stop_token stop_token_;
   Nanoseconds dial_time_ns_;
   Nanoseconds input_time_ns_;
   Nanoseconds wait_duration_ns_ = 0;
