@@ -152,7 +152,7 @@ class EventLoop {
   virtual void reconnect_session(SessionHandle session) = 0;
 };
 
-// A cluster's configuration and the background thread that opens connections. One per process is enough.
+// A cluster's configuration and the background threads that open connections. One per process is enough.
 // Thread-safe. It must outlive its event loops and blocking clients.
 class Client {
  public:

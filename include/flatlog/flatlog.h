@@ -23,7 +23,7 @@ enum flatlog_error_code {
   FLATLOG_ERROR_UNAVAILABLE = 2,       // No node served before the timeout.
   FLATLOG_ERROR_REJECTED = 3,          // The replicas refuse the client's certificate or cluster id.
   FLATLOG_ERROR_NOT_RETAINED = 4,      // No node has the subscription's next entry.
-  FLATLOG_ERROR_INDEX_BEYOND_LOG = 5,  // The subscription's position comes from another cluster.
+  FLATLOG_ERROR_INDEX_BEYOND_LOG = 5,  // The entry before the subscription's position is not committed.
 };
 
 // Set by a call that fails. A NULL pointer to it is allowed.

@@ -72,7 +72,7 @@ enum class Operation : std::uint8_t {
   kDeposit = 1,  // account_id, amount, and the deposit's id in hold_id (0 for none). Creates the account.
   kHold = 2,     // account_id, hold_id, amount, timeout_ms.
   // A nonzero account_id, and a nonzero amount of a release, must equal the hold's.
-  kRelease = 3,  // hold_id, account_id, amount. For an unknown id it is kOk, and records an early release.
+  kRelease = 3,  // hold_id, account_id, amount. kOk for an unknown id records an early release.
   kSettle = 4,   // hold_id, account_id, amount. Debits amount and releases the remainder.
   // Queries.
   kBalance = 5,  // account_id.
@@ -121,8 +121,8 @@ constexpr Request make_settle(HoldId id, AccountId account_id, Amount amount) no
   return {Operation::kSettle, get_flags(Operation::kSettle, id), 0, 0, account_id, id, amount};
 }
 
-// Every code other than kOk is a decline: this command was not applied. The repeat of a declined hold or deposit gets
-// the original's code, and the repeat of an applied command gets the code that was_applied accepts.
+// Every code other than kOk is a decline: this command was not applied. A repeat gets the original's decline, with the
+// exceptions in docs/ledger.md, and the repeat of an applied command gets the code that was_applied accepts.
 enum class ResultCode : std::uint8_t {
   kOk = 0,
   kMalformedRequest = 1,
