@@ -49,15 +49,20 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
 
 }  // namespace
 
-std::unique_ptr<DirectoryRecordStore> open_directory_record_file(const std::filesystem::path& config_path,
-                                                                 const Config& config, ReplicaId id) {
-  const NodeConfig& node = config.get_node(id);
-  if (node.is_observer) return nullptr;
+std::filesystem::path get_directory_record_path(const std::filesystem::path& config_path, ClusterId cluster_id,
+                                                ReplicaId id) {
   const char* variable = secure_getenv(kStateDirectoryVariable);
   const std::filesystem::path directory = variable != nullptr && *variable != '\0'
                                               ? std::filesystem::absolute(variable)
                                               : std::filesystem::absolute(config_path).parent_path();
-  return std::make_unique<DirectoryRecordFile>(directory / fmt::format(".directory-{}-{}", config.cluster_id, id),
+  return directory / fmt::format(".directory-{}-{}", cluster_id, id);
+}
+
+std::unique_ptr<DirectoryRecordStore> open_directory_record_file(const std::filesystem::path& config_path,
+                                                                 const Config& config, ReplicaId id) {
+  const NodeConfig& node = config.get_node(id);
+  if (node.is_observer) return nullptr;
+  return std::make_unique<DirectoryRecordFile>(get_directory_record_path(config_path, config.cluster_id, id),
                                                find_mount_point(node.data_directory));
 }
 

@@ -8,8 +8,11 @@
 
 namespace flatlog {
 
-// Returns the store of the file `.directory-CLUSTER-ID`, which is in $FLATLOG_STATE_DIRECTORY, or else beside
-// `config_path`. Returns null for an observer, which counts in no quorum. Writes nothing.
+// The file `.directory-CLUSTER-ID` is in $FLATLOG_STATE_DIRECTORY, or else beside `config_path`.
+std::filesystem::path get_directory_record_path(const std::filesystem::path& config_path, ClusterId cluster_id,
+                                                ReplicaId id);
+
+// Returns the store of that file, or null for an observer, which counts in no quorum. Writes nothing.
 std::unique_ptr<DirectoryRecordStore> open_directory_record_file(const std::filesystem::path& config_path,
                                                                  const Config& config, ReplicaId id);
 

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "disk/linux_disk.h"
+#include "provision/directory_record_file.h"
 #include "provision/format_record.h"
 #include "replica/replica.h"
 #include "storage/marker.h"
@@ -15,6 +16,9 @@ void check_replica_is_new(const std::filesystem::path& config_path, const Config
       Marker(*open_marker_page(config.marker_directory, config.cluster_id, id)).load_state()) {
     throw_error("replica {} has already run on this host ({} exists); {}", id, marker_path.string(),
                 kUsedReplicaRemedy);
+  }
+  if (const auto path = get_directory_record_path(config_path, config.cluster_id, id); std::filesystem::exists(path)) {
+    throw_error("replica {} has already run ({} exists); {}", id, path.string(), kUsedReplicaRemedy);
   }
   const std::filesystem::path record_path = get_format_record_path(config_path, config.cluster_id, id);
   if (std::filesystem::exists(record_path)) {

@@ -145,7 +145,8 @@ def test_nothing_is_written_below_an_unmounted_volume(cluster: LocalCluster, tmp
     mount_point, fstab_path = cluster.file.get_data_directory(3), tmp_path / "fstab"
     shutil.rmtree(mount_point)
     mount_point.mkdir()
-    next(tmp_path.glob(".formatted-*-3")).unlink()
+    for pattern in (".formatted-*-3", ".directory-*-3"):
+        next(tmp_path.glob(pattern)).unlink()
     fstab_path.write_text(f"LABEL=log {mount_point} ext4 defaults,nofail 0 2\n")
     option = "--replica=3" if command in ("format", "serve") else f"--directory={mount_point / command}"
     script = 'mount --bind "$0" /etc/fstab && exec "$@"'

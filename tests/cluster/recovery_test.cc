@@ -2,6 +2,7 @@
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "provision/directory_record_file.h"
 #include "provision/format_record.h"
 
 namespace flatlog::cluster_test {
@@ -73,8 +74,10 @@ TEST(RecoveryTest, WipedMemberCannotBeFormatted) {
   cluster.get_nodes().wipe_node(1);
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("has already run on this host"));
   cluster.get_nodes().remove_marker(1);
-  std::filesystem::remove(
-      get_format_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, 1));
+  const ClusterId cluster_id = cluster.get_nodes().get_config().cluster_id;
+  std::filesystem::remove(get_format_record_path(cluster.get_config_path(), cluster_id, 1));
+  EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith(".directory-"));
+  std::filesystem::remove(get_directory_record_path(cluster.get_config_path(), cluster_id, 1));
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("belongs to a running cluster"));
   EXPECT_FALSE(std::filesystem::exists(cluster.get_node(1).data_directory));
 }
