@@ -30,5 +30,5 @@ entries before it, which had suspended the check for as long as the voters lagge
 
 Queries run only on the leader, so a change that affects only their answers is never detected.
 
-**Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord` and
-`MixedBuildScenario`. `LeaderWithAnUnchangedExecutableGivesNoWrongAnswer` is the expected failure.
+**Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord`,
+`ResultProbeScenario` and `MixedBuildScenario`. `LeaderWithAnUnchangedExecutableGivesNoWrongAnswer` is the expected failure.

@@ -209,8 +209,8 @@ TEST_F(ReplicationScenario, EachReplicaDownInTurnCausesNoRefusalAndCatchesUp) {
 }
 
 TEST_F(ReplicationScenario, UncommittedEntriesDoNotFillTheLogOfAFastFollower) {
-  // Whether the entries would fill the log depends on the schedule.
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+  // Whether the entries would fill the log depends on the schedule, and holds for about 7% of the seeds.
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     ClusterOptions options{.seed = seed, .replica_count = 3, .network = kLossyPartitions};
     options.config.ring_size_bytes = 256 * kKibibyte;
     options.config.disk_stall_timeout_ns = kForever;
