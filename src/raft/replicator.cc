@@ -66,12 +66,19 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
 
 void Replicator::record_results(Progress& progress, const AppendResponse& response) {
   if (response.applied.index >= progress.applied.index) progress.applied = response.applied;
-  progress.has_other_build = response.build_id != 0 && response.build_id != context_.options.build_id;
+  progress.reports_results = response.build_id != 0;
+  progress.has_other_build = progress.reports_results && response.build_id != context_.options.build_id;
   if (progress.has_other_build) {
     has_seen_other_build_ = true;
   } else {
     progress.same_build_index = std::max(progress.same_build_index, response.received_index);
   }
+}
+
+// Returns whether replies may wait for the member's results.
+bool Replicator::needs_results(const Progress& progress) const {
+  return progress.reports_results && !progress.is_fetching &&
+         (progress.has_other_build || progress.applied.index < term_start_index_);
 }
 
 void Replicator::send_appends(const Announcement& announcement) {
@@ -97,8 +104,8 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
   }
   const bool has_new_commit = progress.sent_commit_index < log.get_commit_index() && !progress.is_fetching;
   const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
-  // Replies may wait for the results of a member with another build, which applies only what it knows to be committed.
-  const Nanoseconds notice_delay_ns = progress.has_other_build ? 0 : heartbeat_ns / kCommitNoticeDivisor;
+  // A member applies only what it knows to be committed.
+  const Nanoseconds notice_delay_ns = needs_results(progress) ? 0 : heartbeat_ns / kCommitNoticeDivisor;
   const Nanoseconds interval_ns = has_new_commit ? notice_delay_ns : heartbeat_ns;
   if (progress.sent_read_round < announcement.read_round || context_.now_ns - progress.last_send_ns >= interval_ns) {
     send_append(peer, progress.next_index - 1, announcement);
@@ -117,7 +124,7 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
                               .rejoin_index = announcement.committed_rejoin_index,
                               .recipient_incarnation_id = recovery_.get_recorded_incarnation_id(peer),
                               .is_fetch_needed = progress.is_fetching ? 1U : 0U,
-                              .needs_results = progress.has_other_build ? 1U : 0U};
+                              .needs_results = needs_results(progress) ? 1U : 0U};
   context_.record_request(peer);
   if (!context_.host.send_append(peer, request, last_index)) return false;
   progress.next_index = last_index + 1;

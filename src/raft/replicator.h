@@ -32,6 +32,7 @@ struct Progress {
   Nanoseconds verified_response_ns = 0;
 
   // ---- Results. A version before 0.3 reports none, and counts as this replica's build. ----
+  bool reports_results = false;
   bool has_other_build = false;
   Index same_build_index = 0;  // What it has received while it ran this replica's build.
   ResultProbe applied;
@@ -71,12 +72,14 @@ class Replicator {
   Progress& get_mutable_progress(const Peer& peer) { return progress_[context_.peers.get_slot_index(peer)]; }
   [[nodiscard]] bool is_healthy(const Peer& peer) const;
   [[nodiscard]] bool is_lag_below(Index index, std::size_t ring_divisor) const;
+  [[nodiscard]] bool needs_results(const Progress& progress) const;
   void record_results(Progress& progress, const AppendResponse& response);
   void replicate_to(Peer& peer, const Announcement& announcement);
   bool send_append(Peer& peer, Index last_index, const Announcement& announcement);
 
   RaftContext& context_;
   const RecoveryQuorum& recovery_;
+  const Index term_start_index_ = context_.log.get_last_index() + 1;
   PerPeer<Progress> progress_{};
   std::uint64_t last_stream_id_ = 0;
   bool has_seen_other_build_ = false;

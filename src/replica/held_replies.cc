@@ -13,6 +13,16 @@ bool HeldReplies::push_reply(const Requester& requester, Index index, Nanosecond
   return true;
 }
 
+bool HeldReplies::confirm_term_start() {
+  const Index start_index = raft_.get_term_start_index();
+  agreed_index_ = 0;
+  if (state_.get_applied_id().index < start_index) return false;
+  if (term_start_.index != start_index) term_start_ = {start_index, state_.get_result_checksum()};
+  if (compute_agreed_index() < start_index) return false;
+  confirmed_term_ = raft_.get_vote_state().term;
+  return true;
+}
+
 Index HeldReplies::compute_agreed_index() const {
   const PeerTable& peers = raft_.get_peers();
   const Nanoseconds oldest_ns = raft_.get_running_time_ns() - election_timeout_ns_;
@@ -22,9 +32,10 @@ Index HeldReplies::compute_agreed_index() const {
   for (const Peer* peer : peers.get_voters()) {
     if (peer->header.result_state == ResultState::kDiverged) continue;
     const Progress& progress = raft_.get_replicator().get_progress(*peer);
-    indexes[vote_count++] = peer == &peers.get_local()
-                                ? kMaxIndex
-                                : std::max(progress.same_build_index, find_matching_index(progress.applied));
+    const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term || !progress.reports_results;
+    indexes[vote_count++] = peer == &peers.get_local() ? kMaxIndex
+                                                       : std::max(trusts_build ? progress.same_build_index : 0,
+                                                                  find_matching_index(progress.applied));
     if (progress.last_response_ns >= oldest_ns && !progress.is_fetching) ++current_count;
   }
   // Diverged voters count for commits but have no vote, so fewer than a majority of the others may be running.
@@ -42,8 +53,7 @@ Index HeldReplies::find_matching_index(const ResultProbe& results) const {
   const auto offsets = std::views::iota(std::size_t{0}, replies_.size());
   const auto later = std::ranges::partition_point(
       offsets, [&](std::size_t offset) { return replies_[offset].applied.index <= results.index; });
-  if (later == offsets.begin()) return 0;
-  const ResultProbe& own = replies_[later[-1]].applied;
+  const ResultProbe& own = later == offsets.begin() ? term_start_ : replies_[later[-1]].applied;
   return own.checksum == results.checksum ? own.index : 0;
 }
 

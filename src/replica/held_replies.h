@@ -33,6 +33,7 @@ class HeldReplies {
 
   // Call on a leader, after it has advanced the commit index and before it applies entries.
   void update_agreed_index() {
+    if (confirmed_term_ != raft_.get_vote_state().term && !confirm_term_start()) return;
     agreed_index_ = raft_.get_replicator().has_seen_other_build() ? compute_agreed_index() : kMaxIndex;
   }
   // Returns whether a reply that is computed now must be held.
@@ -47,6 +48,9 @@ class HeldReplies {
   HeldReply pop_reply() { return replies_.pop(); }
 
  private:
+  // Returns whether a majority has the results with which this leader started. Until then, an equal build proves
+  // nothing: the results may have differed under an earlier leader or process.
+  bool confirm_term_start();
   [[nodiscard]] Index compute_agreed_index() const;
   // Returns an index up to which a replica with `results` is known to have the leader's, or 0.
   [[nodiscard]] Index find_matching_index(const ResultProbe& results) const;
@@ -57,6 +61,8 @@ class HeldReplies {
   const std::size_t capacity_;
   FixedQueue<HeldReply> replies_;  // Ordered by applied.index.
   Index agreed_index_ = kMaxIndex;
+  ResultProbe term_start_;  // At the first entry of the last term that this replica led.
+  Term confirmed_term_ = 0;
 };
 
 }  // namespace flatlog

@@ -442,6 +442,24 @@ TEST_F(DivergenceScenario, DisputeOutlastsLateReportsAndAnElection) {
   }
 }
 
+TEST_F(DivergenceScenario, NoReplicaAnswersAfterARestartDuringADispute) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  restart_node(2, kUnversionedChange);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(3).crash_process();
+  pay_amount(2000);
+  for (const ReplicaId id : {1, 2}) {
+    get_node(id).crash_process();
+    get_node(id).start_process();
+  }
+  RawClient client(get_cluster(), wait_for_leader());
+  client.send_request(RequestType::kQuery, {});
+  EXPECT_EQ(client.receive_reply().header.status, Status::kNotLeader);
+  restart_node(3, kVersion1);
+  EXPECT_EQ(read_total(), 2000);
+}
+
 TEST_F(DivergenceScenario, SessionOutlastsALongDispute) {
   ClusterOptions options{.replica_count = 3};
   options.config.session_timeout_ns = kSecond;
