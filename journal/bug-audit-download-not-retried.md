@@ -9,4 +9,4 @@ the node restarted during the download, or had only one free subscriber slot.
 
 **Cost.** A read may block for that timeout if the cluster stops during the download.
 
-**Test.** `AuditFaultTest.AuditTakesTheLastSubscriberSlot`.
+**Test.** `AuditFaultTest.AuditTakesTheLastSubscriberSlot`, `DownloadRetryTest.DownloadSurvivesARestartOfItsOnlySource`.

@@ -33,6 +33,19 @@ void verify_snapshot(ArchiveFile file) {
   }
 }
 
+// A read that needs a file with a corrupt header reports it.
+const ArchiveFileName& find_intact_header(std::span<const ArchiveFileName> names) {
+  const auto name = std::ranges::find_if(names, [](const ArchiveFileName& candidate) {
+    try {
+      const ArchiveFile file(candidate, ArchiveFile::Access::kRead);
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  });
+  return name == names.end() ? names.front() : *name;
+}
+
 }  // namespace
 
 std::optional<Entry> EntryFileReader::read_entry() {
@@ -55,25 +68,40 @@ std::optional<Entry> EntryFileReader::read_entry() {
   throw_corruption();
 }
 
-void EntryFileReader::skip_damage(const EntryId& previous) {
+Index EntryFileReader::skip_damage(const EntryId& previous) {
   const std::uint64_t synced_size_bytes = file_.get_header().synced_size_bytes;
-  std::vector<std::byte> content(synced_size_bytes - std::min(verified_bytes_, synced_size_bytes));
+  const std::uint64_t unread_bytes = synced_size_bytes - std::min(verified_bytes_, synced_size_bytes);
+  std::vector<std::byte> content(unread_bytes);
   file_.seek_to_position(verified_bytes_);
   content.resize(file_.read_bytes(content));
-  last_id_ = previous;
-  for (std::size_t offset = 0; offset < content.size(); offset += sizeof(std::uint64_t)) {
-    Bytes remaining = Bytes(content).subspan(offset);
-    const std::optional<Entry> entry = take_entry(remaining);
-    if (!entry) continue;
-    const bool is_last = remaining.empty() && verified_bytes_ + content.size() == synced_size_bytes &&
-                         entry->header.index <= previous.index &&
-                         entry->header.payload_checksum == compute_payload_checksum(entry->payload);
-    if (!is_last && !verify_entry(*entry, previous)) continue;
-    verified_bytes_ += is_last ? content.size() : offset;
+  const auto skip_bytes = [&](std::uint64_t size_bytes) {
+    last_id_ = previous;
+    verified_bytes_ += size_bytes;
     file_.seek_to_position(verified_bytes_);
-    return;
+  };
+  Index max_index = last_id_.index + (unread_bytes / sizeof(EntryHeader));
+  // Of the last entry that was found.
+  std::uint64_t checksum = last_id_.checksum;
+  std::size_t end_offset = 0;
+  for (std::size_t offset = 0; offset + sizeof(EntryHeader) <= content.size();
+       offset = std::max(offset + sizeof(std::uint64_t), end_offset)) {
+    Bytes remaining = Bytes(content).subspan(offset);
+    const auto header = load_struct<EntryHeader>(remaining);
+    const std::optional<Entry> entry = take_entry(remaining);
+    if (entry && verify_entry(*entry, previous)) {
+      skip_bytes(offset);
+      return 0;
+    }
+    const bool has_intact_header = offset == end_offset && header.checksum == compute_entry_checksum(header, checksum);
+    if (!has_intact_header && (!entry || header.payload_checksum != compute_payload_checksum(entry->payload))) continue;
+    checksum = header.checksum;
+    end_offset = std::min(offset + get_entry_size(header.payload_size_bytes), unread_bytes);
+    if (has_intact_header || end_offset == unread_bytes) {
+      max_index = std::min(max_index, header.index + ((unread_bytes - end_offset) / sizeof(EntryHeader)));
+    }
   }
-  throw_corruption();
+  skip_bytes(unread_bytes);
+  return max_index;
 }
 
 void EntryFileReader::throw_corruption() const {
@@ -91,8 +119,9 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories)
   for (const std::filesystem::path& directory : directories) {
     const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
-    if (entry_files_.empty()) origin_ = ArchiveFile(names[0], ArchiveFile::Access::kRead).get_header().origin;
-    const Index backup_last_index = open_file(names[0]).get_header().get_backup_last_index();
+    const ArchiveFileName& intact_name = find_intact_header(names);
+    if (entry_files_.empty()) origin_ = ArchiveFile(intact_name, ArchiveFile::Access::kRead).get_header().origin;
+    const Index backup_last_index = open_file(intact_name).get_header().get_backup_last_index();
     directory_files_.push_back(names);
     for (std::size_t index = 0; index < names.size(); ++index) {
       entry_files_.push_back({names[index], index + 1 < names.size() ? names[index + 1].base_index : kMaxIndex});
@@ -118,12 +147,17 @@ ArchiveFile ArchiveReader::open_file(const ArchiveFileName& name) const {
 }
 
 EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const {
+  return read_snapshot(max_index, [&](const ArchiveHeader& /*header*/, SnapshotInput& input) { load_content(input); });
+}
+
+EntryId ArchiveReader::read_snapshot(
+    Index max_index, const std::function<void(const ArchiveHeader&, SnapshotInput&)>& read_content) const {
   const auto end = std::ranges::upper_bound(snapshot_files_, max_index, {}, &ArchiveFileName::base_index);
   if (end == snapshot_files_.begin()) return {};
   verify_snapshot(open_file(*std::prev(end)));
   ArchiveFile file = open_file(*std::prev(end));
   FileInput input(file);
-  load_content(input);
+  read_content(file.get_header(), input);
   return file.get_header().base_id;
 }
 
@@ -180,6 +214,7 @@ const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& com
   TailRank best_rank;
   for (const ArchiveFileName& name : uncommitted_files_) {
     ArchiveFile file = open_file(name);
+    if (name.base_index + (file.get_header().synced_size_bytes / sizeof(EntryHeader)) <= committed_id.index) continue;
     EntryFileReader reader(file);
     bool has_committed_id = reader.get_last_id() == committed_id;
     TailRank rank;
@@ -225,6 +260,7 @@ std::optional<Entry> ArchiveCursor::read_entry() {
       return entry;
     }
   }
+  check_skipped_damage();
   archive_.check_backups_are_complete(highest_id_.index);
   if (highest_id_.index + 1 < next_index_) {
     throw_error("index {} was requested, but the files end before index {}", next_index_, highest_id_.index + 1);
@@ -233,14 +269,27 @@ std::optional<Entry> ArchiveCursor::read_entry() {
 }
 
 std::optional<Entry> ArchiveCursor::read_file_entry() {
-  CHECK(reader_.has_value());
+  CHECK(reader_.has_value() && file_.has_value());
   try {
     return reader_->read_entry();
   } catch (const Error&) {
     if (!previous_ || reader_->get_last_id().index >= previous_->index) throw;
-    reader_->skip_damage(*previous_);
+    const Index max_index = std::min(reader_->skip_damage(*previous_), file_max_last_index_);
+    damaged_end_ = std::max(damaged_end_, {max_index, file_->get_path()});
     return reader_->read_entry();
   }
+}
+
+Bytes ArchiveCursor::get_entry_bytes(const Entry& entry) const {
+  CHECK(reader_.has_value());
+  return reader_->get_entry_bytes(entry);
+}
+
+void ArchiveCursor::check_skipped_damage() const {
+  if (damaged_end_.first < next_index_) return;
+  throw_error(
+      "{} is corrupt or truncated, and may have held entry {}; replace it with an intact copy, or stop at index {}",
+      damaged_end_.second.string(), next_index_, next_index_ - 1);
 }
 
 bool ArchiveCursor::open_next_file() {
@@ -248,12 +297,14 @@ bool ArchiveCursor::open_next_file() {
     const auto& [name, max_last_index] = archive_.entry_files_[next_file_position_];
     if (max_last_index < next_index_) continue;
     if (name.base_index >= next_index_) {
+      check_skipped_damage();
       throw ArchiveGap(
           fmt::format("entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
                       "indexes on one side of the gap",
                       next_index_, name.base_index, name.path.string()));
     }
     reader_.emplace(file_.emplace(archive_.open_file(name)));
+    file_max_last_index_ = max_last_index;
     ++next_file_position_;
     return true;
   }

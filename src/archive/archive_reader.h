@@ -29,9 +29,9 @@ class EntryFileReader {
   // gap that entry is unknown, so read_entry then verifies that the first one follows `id`.
   bool match_last_id(const EntryId& id);
 
-  // After read_entry has failed below `previous`, continues with the entry that follows it, or at the end of the file
-  // if its last entry is not above `previous`. Throws if neither is found.
-  void skip_damage(const EntryId& previous);
+  // After read_entry has failed below `previous`, continues with the entry that follows it, and returns 0. If there is
+  // none, continues at the end of the file, and returns the highest index that the file may have held.
+  Index skip_damage(const EntryId& previous);
 
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   // Returns `entry`, the last one read, in wire format.
@@ -60,12 +60,6 @@ class ArchiveReader {
     return {origin_.state_machine.begin(), std::ranges::find(origin_.state_machine, '\0')};
   }
   [[nodiscard]] Index get_first_index() const { return entry_files_.front().name.base_index + 1; }
-  // Returns the first index whose preceding state the files have, or get_first_index() if there is none.
-  [[nodiscard]] Index find_first_replayable_index() const {
-    const auto snapshot =
-        std::ranges::lower_bound(snapshot_files_, get_first_index() - 1, {}, &ArchiveFileName::base_index);
-    return get_first_index() == 1 || snapshot == snapshot_files_.end() ? get_first_index() : snapshot->base_index + 1;
-  }
 
   // Returns the index of the oldest snapshot above `index`, or kMaxIndex.
   [[nodiscard]] Index find_snapshot_above(Index index) const {
@@ -76,6 +70,9 @@ class ArchiveReader {
   // Verifies the newest snapshot at or below `max_index`, and passes it to `load_content`. Returns its
   // last entry, or zeros if there is none.
   EntryId load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const;
+  // The same, with the file's header.
+  EntryId read_snapshot(Index max_index,
+                        const std::function<void(const ArchiveHeader&, SnapshotInput&)>& read_content) const;
 
   // Verifies the snapshots from `first_index` - 1 to `last_index`. If the files start with a backup, it must have one.
   void verify_snapshots(Index first_index, Index last_index) const;
@@ -126,6 +123,8 @@ class ArchiveCursor {
 
   // Returns the next entry, valid until the next call, or nullopt at the end of the files.
   std::optional<Entry> read_entry();
+  // Returns `entry`, the last one read, in wire format.
+  [[nodiscard]] Bytes get_entry_bytes(const Entry& entry) const;
 
   // Makes the cursor end after the last entry that is known to be committed.
   void ignore_uncommitted_files() { has_read_committed_files_ = true; }
@@ -135,11 +134,16 @@ class ArchiveCursor {
   bool open_next_file();
   // Reads from the open file, and skips damage that the checksum chain proves to be below next_index_.
   std::optional<Entry> read_file_entry();
+  // At a gap or at the end of the files, throws if skipped damage may have held the next entry.
+  void check_skipped_damage() const;
 
   const ArchiveReader& archive_;
   Index next_index_;
   std::optional<EntryId> previous_;
   EntryId highest_id_;  // Of all entries read, those before first_index included.
+  // The highest index that the skipped end of a damaged file may have held, and that file.
+  std::pair<Index, std::filesystem::path> damaged_end_;
+  Index file_max_last_index_ = kMaxIndex;  // EntryFile::max_last_index of file_.
   std::size_t next_file_position_ = 0;
   bool has_read_committed_files_ = false;
   std::optional<ArchiveFile> file_;

@@ -14,6 +14,7 @@ class ArchiveWriter {
   // Creates or locks `directory`, and removes an interrupted write from its end.
   ArchiveWriter(const std::filesystem::path& directory, const ArchiveOrigin& origin, std::uint64_t file_size_bytes);
 
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   // Has only an index until the first entry after a gap is appended.
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   // Of the last entry at the time of the last sync_entries, or of the construction.

@@ -35,12 +35,15 @@ void check_logs_are_complete(const Config& config, const LogEndSet& logs, const 
   for (const ReplicaId id : options.lost_replica_ids) std::ignore = config.get_node(id);
   const std::string missing_logs = logs.describe_missing_logs(config, options.lost_replica_ids);
   if (missing_logs.empty()) return;
+  const bool needs_restart =
+      logs.has_refusal || std::ranges::any_of(logs.log_ends, [](const LogEnd& log_end) { return !log_end.state; });
   throw_error(
       "no majority with a leader answers, and {}{}", missing_logs,
-      logs.has_refusal ? "" : "\nTo accept the loss of what cannot be read from them, list them in --lost-replicas");
+      needs_restart ? "" : "\nTo accept the loss of what cannot be read from them, list them in --lost-replicas");
 }
 
-BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs, Index min_snapshot_index) {
+BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs,
+                          const BackupOptions& options, Index min_snapshot_index) {
   const std::vector<LogEnd>& log_ends = logs.log_ends;
   ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
                        ArchiveOptions().file_size_bytes);
@@ -68,7 +71,7 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
   Bytes entries = select_uncommitted_entries(log_ends, writer.get_last_id());
   std::vector<std::byte> salvaged_tail;
   if (!logs.has_majority(log.get_config()) && std::ranges::any_of(log_ends, &LogEnd::is_damaged)) {
-    salvaged_tail = salvage_entries(log, log_ends, writer);
+    salvaged_tail = salvage_entries(log, log_ends, options.source_directories, writer);
     entries = salvaged_tail;
   }
   writer.store_uncommitted_entries(entries);
@@ -95,7 +98,7 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
         throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
       }
       const ScopedDirectory temporary(temporary_path);
-      BackupResult result = write_backup(log, temporary.get_path(), logs, min_snapshot_index);
+      BackupResult result = write_backup(log, temporary.get_path(), logs, options, min_snapshot_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());
       return result;

@@ -1,5 +1,5 @@
 // Creates a new cluster's data directories from backups and archives.
-#include "archive/archive_reader.h"
+#include "backup/archive_replay.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
 #include "provision/format_record.h"
@@ -46,12 +46,6 @@ void check_directories_are_empty(const NodeConfig& node) {
   }
 }
 
-void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
-  const EntryId base_id = reader.load_snapshot(last_index, [&](SnapshotInput& input) { state.load_snapshot(input); });
-  reader.read_entries(base_id.index + 1, last_index, base_id, [&](const Entry& entry) { state.apply_entry(entry); });
-  if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
-}
-
 }  // namespace
 
 RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
@@ -83,9 +77,14 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   // First, so that `flatlog cluster` does not turn an interrupted restore into an empty cluster.
   for (const ReplicaId id : ids) save_format_record(config_path, config.cluster_id, id);
   for (const ReplicaId id : ids) format_replica(config, id, snapshot);
+  // Earlier runs may have restored the other members.
+  const Membership membership = config.get_founding_membership();
+  const bool is_complete =
+      ids.size() == membership.member_count || std::ranges::all_of(membership.get_members(), [&](const Member& member) {
+        return fs::exists(get_format_record_path(config_path, config.cluster_id, member.id));
+      });
   std::error_code error;  // The directory may be read-only.
-  if (ids.size() == config.get_founding_membership().member_count)
-    fs::remove(get_restore_intent_path(config_path), error);
+  if (is_complete) fs::remove(get_restore_intent_path(config_path), error);
   return result;
 }
 

@@ -118,13 +118,15 @@ void print_commands(const ArchiveReader& reader, Index first_index, Index last_i
 void run_read_archive(const ReadArchiveArguments& arguments) {
   exit_on_stop_signal(StopOutcome::kIncomplete);
   const ArchiveReader reader(arguments.directories);
-  const Index default_index = arguments.has_results ? reader.find_first_replayable_index() : reader.get_first_index();
-  const Index first_index = arguments.first_index == 0 ? default_index : arguments.first_index;
+  const Index first_index = arguments.first_index == 0 ? reader.get_first_index() : arguments.first_index;
   if (arguments.last_index < first_index) {
     throw_error("--to {} is below the first index, {}; the range is inclusive", arguments.last_index, first_index);
   }
   if (arguments.has_results) {
-    print_audit_events(AuditReader({.archive_directories = arguments.directories}, first_index, arguments.last_index));
+    report_index_errors("--from", arguments.is_json, [&] {
+      print_audit_events(
+          AuditReader({.archive_directories = arguments.directories}, first_index, arguments.last_index));
+    });
   } else {
     print_commands(reader, first_index, arguments.last_index);
   }

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "archive/archive_reader.h"
+#include "backup/archive_replay.h"
 #include "backup/incomplete_backup.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
@@ -14,6 +14,7 @@
 #include "os/mount_table.h"
 #include "provision/peak_sizing.h"
 #include "provision/restore_intent.h"
+#include "stream/local_state.h"
 
 namespace flatlog {
 namespace {
@@ -26,7 +27,6 @@ struct RecoverArguments {
   fs::path config_path;
   std::vector<ReplicaId> survivor_ids;
   BackupOptions backup_options;
-  std::vector<fs::path> source_directories;
   ClusterInitOptions init_options;
   bool is_json = false;
 };
@@ -84,10 +84,11 @@ std::vector<std::string> get_inherited_settings(const Config& config, std::uint6
   return settings;
 }
 
-Index find_last_index(const std::vector<fs::path>& directories) {
-  const ArchiveReader reader(directories);
-  const EntryId base_id = reader.load_snapshot(kMaxIndex, [](SnapshotInput& /*input*/) {});
-  return reader.read_entries(base_id.index + 1, kMaxIndex, base_id, [](const Entry& /*entry*/) {});
+// Fails where `restore` would on each host, while the old nodes still run. Returns the last index.
+Index verify_restore(const fs::path& config_path, const RestoreOptions& options, const StateMachineType& type) {
+  LocalState local(load_config(config_path), type);
+  replay_archive(ArchiveReader(options.source_directories), options.last_index, local.state);
+  return local.state.get_applied_id().index;
 }
 
 void print_result(const RecoverArguments& arguments, const fs::path& config_path, const RestoreOptions& options) {
@@ -123,10 +124,10 @@ void create_cluster(const RecoverArguments& arguments, const Config& old_config)
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
-  RestoreOptions options{.source_directories = arguments.source_directories};
+  RestoreOptions options{.source_directories = arguments.backup_options.source_directories};
   options.source_directories.push_back(backup_directory);
   options.last_index = init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
-                                                  : find_last_index(options.source_directories);
+                                                  : verify_restore(config_path, options, type);
   print_result(arguments, config_path, options);
 }
 
@@ -177,7 +178,8 @@ void add_recover_command(CLI::App& app) {
                           "The nodes that still have their disks; all must run")
       ->required();
   add_lost_replicas_option(*command, arguments->backup_options.lost_replica_ids);
-  command->add_option("--from", arguments->source_directories, "An archive, which may reach further; repeatable");
+  command->add_option("--from", arguments->backup_options.source_directories,
+                      "An archive, which may reach further; repeatable");
   add_init_options(*command, arguments->init_options);
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_recover(*arguments); });

@@ -209,6 +209,20 @@ class LiveTask final : public ConsumerTask {
 
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
+    const StreamRequest& request = consumer.get_request();
+    const bool is_version_0_2_query = request.first_index == kMaxIndex && request.includes_notices == 0;
+    if (!is_version_0_2_query || !round.is_leader ||
+        !StreamTiming(get_replica().config).is_current(round.staleness_ns)) {
+      return serve_request(round, consumer);
+    }
+    // `backup` and `archive` of version 0.2 detect a leader by staleness_ns=0. They trust a single such node to have
+    // every acknowledged command, so a follower never sends it.
+    StreamRound leader_round = round;
+    leader_round.staleness_ns = 0;
+    return serve_request(leader_round, consumer);
+  }
+
+  Outcome serve_request(const StreamRound& round, Consumer& consumer) {
     if (consumer.is_snapshot_download() || consumer.is_salvage()) return Outcome::kNeedsOtherTask;
     if (consumer.is_offer()) {
       accept_offer(round, consumer);

@@ -43,7 +43,7 @@ class DirectoryStorage final : public Storage {
     CHECK(directory_ == nullptr);
     directory_ = std::make_unique<Directory>(options_, devices_);
     const MetadataFile& metadata = directory_->metadata;
-    if (metadata.has_file()) recovered_identity_ = metadata.get_identity();
+    recovered_identity_ = metadata.get_identity();
     archive_report_ = read_record_file<ArchiveRecord>(kArchiveFileName).report;
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
@@ -120,8 +120,8 @@ class DirectoryStorage final : public Storage {
   }
 
   std::unique_ptr<LogReader> create_salvage_reader() override {
-    if (!is_read_only() || !recovered_identity_) return nullptr;
-    return std::make_unique<SalvageReader>(devices_.log_disk, *recovered_identity_, options_);
+    if (!is_read_only()) return nullptr;
+    return std::make_unique<SalvageReader>(devices_.log_disk, recovered_identity_, options_);
   }
 
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return archive_report_; }
@@ -237,7 +237,7 @@ class DirectoryStorage final : public Storage {
   StorageDevices devices_;
   std::size_t ring_size_bytes_;
   std::unique_ptr<Directory> directory_;
-  std::optional<DirectoryIdentity> recovered_identity_;  // A copy, for threads that run beside begin_repair.
+  DirectoryIdentity recovered_identity_;  // A copy, for threads that run beside begin_repair.
   ArchiveReport archive_report_;
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   MetadataRecord record_;                          // The one that start_writing saves.

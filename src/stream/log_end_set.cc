@@ -29,6 +29,21 @@ std::vector<ReplicaId> list_verified_nodes(const std::vector<LogEnd>& log_ends, 
   return ids;
 }
 
+// Returns why `node` may hold entries that were not read, or an empty string. `log_end` is null without an answer.
+std::string describe_missing_log(const NodeConfig& node, const LogEnd* log_end, std::span<const ReplicaId> lost_ids) {
+  // An observer has only what some replica had.
+  if (node.is_observer && lost_ids.empty()) return {};
+  const bool is_lost = std::ranges::count(lost_ids, node.id) > 0;
+  const bool is_optional = is_lost || node.is_observer;
+  if (log_end == nullptr) return is_optional ? "" : "does not answer; start it";
+  // Consent covers only what cannot be read, and a version before 0.3 does not send the entries beyond its damage.
+  if (!log_end->state) return "does not report whether it is damaged; restart it with this version";
+  if (log_end->get_last_index() == 0)
+    return is_optional ? "" : "has no readable log; start it with all volumes mounted";
+  if (is_lost || !log_end->is_damaged()) return {};
+  return fmt::format("is damaged, and its log is intact only up to index {}", log_end->get_last_index());
+}
+
 }  // namespace
 
 Index LogEndSet::get_commit_index() const {
@@ -83,24 +98,10 @@ std::string LogEndSet::describe_missing_logs(const Config& config, std::span<con
   std::vector<ReplicaId> ids;
   std::string details;
   for (const NodeConfig& node : config.nodes) {
-    if (std::ranges::count(lost_ids, node.id) > 0) continue;
     const auto log_end = std::ranges::find(log_ends, node.id, &LogEnd::node_id);
-    const bool has_entries = log_end != log_ends.end() && log_end->get_last_index() > 0;
-    // An observer has only what some replica had.
-    if (node.is_observer && (lost_ids.empty() || !has_entries || !log_end->is_damaged())) continue;
-    if (log_end == log_ends.end()) {
-      details += fmt::format("\n  node {} does not answer; start it", node.id);
-    } else if (!has_entries) {
-      details += fmt::format("\n  node {} has no readable log; start it with all volumes mounted", node.id);
-    } else if (log_end->is_damaged()) {
-      details += fmt::format("\n  node {} is damaged, and its log is intact only up to index {}", node.id,
-                             log_end->get_last_index());
-    } else if (!log_end->state) {
-      details +=
-          fmt::format("\n  node {} does not report whether it is damaged; restart it with this version", node.id);
-    } else {
-      continue;
-    }
+    const std::string cause = describe_missing_log(node, log_end == log_ends.end() ? nullptr : &*log_end, lost_ids);
+    if (cause.empty()) continue;
+    details += fmt::format("\n  node {} {}", node.id, cause);
     ids.push_back(node.id);
   }
   if (ids.empty()) return {};

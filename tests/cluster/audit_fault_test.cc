@@ -148,5 +148,41 @@ TEST(AuditFaultTest, OneProcessHoldsManyReaders) {
     ASSERT_NO_THROW(readers.emplace_back(AuditSource{.config_path = cluster.get_config_path()}));
 }
 
+TEST(AuditFaultTest, ListingOfAnExplicitIndexNeedsOnlyAnObserver) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
+  cluster.start_cluster();
+  const std::string index = cluster.deposit_amount(1, 5).at("index").dump();
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(1);
+  const CommandResult result = cluster.run_command({"ledger", "list", "--replica", "2", "--index", index});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(parse_json_lines(result.output).back().at("available"), 5);
+}
+
+TEST(AuditFaultTest, ResultsBelowTheFirstSnapshotOfAnArchiveAreNotOmittedSilently) {
+  const TemporaryDirectory directory;
+  const std::string backup = directory.get_path() / "backup";
+  const std::string archive = directory.get_path() / "archive";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  run_archive_to(cluster, backup, cluster.deposit_amount(1, 5).at("index"));
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  restored.get_nodes().start_nodes();
+  for (const std::uint64_t amount : {1, 2}) {
+    restored.deposit_amount(1, amount);
+    restored.run_request({"admin", "snapshot"});
+  }
+  run_archive_to(restored, archive, restored.deposit_amount(1, 3).at("index"));
+
+  const CommandResult result = run_flatlog({"read-archive", "--results", "--directory", archive, "--json"});
+  ASSERT_EQ(result.exit_status, 3) << result;
+  const std::string first_index = Json::parse(result.error).at("first_available_index").dump();
+  EXPECT_EQ(run_flatlog({"read-archive", "--results", "--directory", archive, "--from", first_index})
+                .parse_json()
+                .at("available"),
+            11);
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test

@@ -8,23 +8,34 @@
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
 #include "config/config_file.h"
+#include "provision/restore_intent.h"
+#include "storage/disk_format.h"
 
 namespace flatlog::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Flips one bit of the command `text` in the log of node `id`.
-void corrupt_command(const TestCluster& cluster, ReplicaId id, const std::string& text) {
+void flip_bit(const fs::path& path, std::size_t offset) {
+  const char value = read_file(path).at(offset);
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(value ^ 1));
+}
+
+// Returns the segment of node `id` that holds the command `text`, and the offset of that text.
+std::pair<fs::path, std::size_t> find_command(const TestCluster& cluster, ReplicaId id, const std::string& text) {
   for (const fs::directory_entry& entry : fs::directory_iterator(cluster.get_node(id).data_directory)) {
     if (!entry.path().filename().string().starts_with("segment-")) continue;
     const std::size_t offset = read_file(entry.path()).find(text);
-    if (offset == std::string::npos) continue;
-    std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
-    file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(text.front() ^ 1));
-    return;
+    if (offset != std::string::npos) return {entry.path(), offset};
   }
-  FAIL() << "node " << id << " lacks the command " << text;
+  throw_error("node {} lacks the command {}", id, text);
+}
+
+// Flips one bit of the command `text` in the log of node `id`.
+void corrupt_command(const TestCluster& cluster, ReplicaId id, const std::string& text) {
+  const auto [path, offset] = find_command(cluster, id, text);
+  flip_bit(path, offset);
 }
 
 void wait_for_write(const TestCluster& cluster, ReplicaId id, Index index) {
@@ -174,6 +185,107 @@ TEST(IncompleteLogTest, RecoverSizesTheTablesForItsPeakRate) {
   EXPECT_GT(
       load_config(result.parse_json().at("config").get<std::string>()).state_machine_options.at("max_remembered_ids"),
       1'000'000);
+}
+
+// The tests damage the only replica, and expect `recover` to keep all of its deposits.
+struct SalvageTest : testing::Test {
+  SalvageTest() { cluster.start_cluster(); }
+
+  void submit_marker() const { cluster.run_request({"submit", "--text", marker}); }
+
+  void run_load_and_kill() {
+    deposit_count += run_deposits(cluster, 100);
+    cluster.get_nodes().kill_node(1);
+  }
+
+  void expect_all_deposits(Arguments arguments = {}) {
+    restart_only(cluster, {1});
+    ASSERT_EQ(cluster.get_node_status(1).at("recovery_state"), "damaged");
+    const fs::path output_directory = directory.get_path() / "new";
+    arguments.insert(arguments.begin(), {"recover", "--survivors", "1", "--lost-replicas", "1", "--hosts", "127.0.0.1",
+                                         "--directory", output_directory});
+    const CommandResult result = cluster.run_command(arguments);
+    ASSERT_THAT(result, Succeeds());
+    EXPECT_THAT(result.error, testing::HasSubstr("node 1 is damaged"));
+    TestCluster restored({.replica_count = 1});
+    ASSERT_THAT(restored.run_command({"restore", "--from", output_directory / "backup"}), Succeeds());
+    restored.get_nodes().start_nodes();
+    EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
+  }
+
+  TemporaryDirectory directory;
+  std::string backup = directory.get_path() / "backup";
+  std::string marker = "marker-command";
+  TestCluster cluster{{.replica_count = 1, .overrides = {"segment_size_mib=2"}}};
+  std::uint64_t deposit_count = 0;
+};
+
+TEST_F(SalvageTest, TruncatedSegmentIsRead) {
+  submit_marker();
+  run_load_and_kill();
+  const fs::path path = find_command(cluster, 1, marker).first;
+  fs::resize_file(path, fs::file_size(path) - 1001);
+  expect_all_deposits();
+}
+
+TEST_F(SalvageTest, BatchWithACorruptHeaderIsRead) {
+  submit_marker();
+  run_load_and_kill();
+  const auto [path, offset] = find_command(cluster, 1, marker);
+  flip_bit(path, read_file(path).rfind("FLBA", offset));
+  flip_bit(path, offsetof(BatchHeader, first_index));
+  expect_all_deposits();
+}
+
+TEST_F(SalvageTest, DirectoryWithoutMetadataIsRead) {
+  run_load_and_kill();
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
+  expect_all_deposits();
+}
+
+TEST_F(SalvageTest, BackupSuppliesACorruptEntry) {
+  submit_marker();
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  run_load_and_kill();
+  corrupt_command(cluster, 1, marker);
+  expect_all_deposits({"--from", backup});
+}
+
+TEST_F(SalvageTest, BackupSuppliesALostSnapshot) {
+  while (cluster.get_node_status(1).at("first_retained_index") <= 1)
+    deposit_count += run_deposits(cluster, kLogWrapDepositCount);
+  cluster.run_request({"admin", "snapshot"});
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  run_load_and_kill();
+  for (const fs::directory_entry& entry : fs::directory_iterator(cluster.get_node(1).snapshot_directory)) {
+    if (entry.path().filename().string().starts_with("snapshot-")) fs::remove(entry);
+  }
+  expect_all_deposits({"--from", backup});
+}
+
+TEST(IncompleteLogTest, RecoverForOtherHostsFailsIfTheRestoreWould) {
+  const TemporaryDirectory directory;
+  TestCluster cluster;
+  cluster.start_cluster();
+  wait_for_write(cluster, 3, cluster.deposit_amount(1, 5).at("index"));
+  restart_only(cluster, {3});
+  EXPECT_THAT(cluster.run_command({"recover", "--survivors", "3", "--lost-replicas", "1,2", "--hosts", "127.0.0.1",
+                                   "--set", "max_accounts=16", "--directory", directory.get_path() / "new"}),
+              FailsWith("max_accounts"));
+}
+
+TEST(IncompleteLogTest, RestoreOfTheLastReplicaDeletesTheIntent) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", directory.get_path(), "--to", "1"}), Succeeds());
+  const TestCluster restored;
+  for (const ReplicaId id : {1, 2, 3}) {
+    ASSERT_THAT(
+        restored.run_command({"restore", "--from", directory.get_path(), "--to", "1", "--replica", fmt::to_string(id)}),
+        Succeeds());
+    EXPECT_EQ(fs::exists(get_restore_intent_path(restored.get_config_path())), id < 3);
+  }
 }
 
 }  // namespace

@@ -320,5 +320,36 @@ TEST_F(ArchiveTest, CorruptFinalFileDoesNotStopTheWriter) {
   EXPECT_EQ(write_archive(directory, 30).index, 30);
 }
 
+TEST_F(ArchiveTest, DamagedEndOrHeaderBelowTheSnapshotIsSkipped) {
+  const EntryId snapshot_id = write_archive(root / "history", 30);
+  write_snapshot(other_directory, snapshot_id);
+  write_archive(other_directory, 32);
+  const auto read_after_snapshot = [&](Index last_index = kMaxIndex) {
+    return ArchiveReader(std::vector{directory, other_directory})
+        .read_entries(31, last_index, snapshot_id, [](const Entry&) {});
+  };
+  const auto truncate_file = [&](std::size_t removed_bytes) {
+    fs::resize_file(get_file_path(21), fs::file_size(get_file_path(21)) - removed_bytes);
+  };
+  const std::vector<std::function<void()>> faults = {
+      [&] { flip_bit(get_file_path(21), fs::file_size(get_file_path(21)) - 1); },
+      [&] { truncate_file((3 * kEntryBytes) + 1); },
+      [&] { flip_bit(get_file_path(1), offsetof(ArchiveHeader, base_id)); }};
+  for (const std::function<void()>& inject_fault : faults) {
+    fs::remove_all(directory);
+    write_archive(directory, 30);
+    inject_fault();
+    EXPECT_EQ(read_after_snapshot(), 32);
+  }
+
+  fs::remove_all(directory);
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), kMebibyte);
+  append_entries(writer, 33);
+  writer.sync_entries();
+  fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (20 * kEntryBytes));
+  EXPECT_THAT([&] { read_after_snapshot(); }, throws_error("stop at index 32"));
+  EXPECT_EQ(read_after_snapshot(32), 32);
+}
+
 }  // namespace
 }  // namespace flatlog

@@ -92,5 +92,15 @@ TEST_F(LogEndSetTest, UncommittedCommandMayBeAcknowledgedUnlessLaterLeaderLacksI
   EXPECT_EQ(logs.get_max_acknowledged_index(), 10);
 }
 
+TEST_F(LogEndSetTest, ConsentDoesNotCoverARunningNodeOfEarlierRelease) {
+  add_log(1, 0);
+  config.nodes.push_back({.id = 4, .is_observer = true});
+  EXPECT_EQ(describe_missing_logs({2, 3}), "");
+  for (const ReplicaId id : {2, 4}) {
+    logs.log_ends.push_back({.node_id = id, .staleness_ns = kSecond});
+    EXPECT_THAT(describe_missing_logs({2, 3}), HasSubstr(fmt::format("node {} does not report whether", id)));
+  }
+}
+
 }  // namespace
 }  // namespace flatlog

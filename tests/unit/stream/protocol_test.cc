@@ -71,5 +71,27 @@ TEST(StreamProtocolTest, ConnectionWithoutRequestLosesItsSlot) {
   EXPECT_EQ(cluster.nodes[2]->server.get_subscriber_count(), 0);
 }
 
+TEST(StreamProtocolTest, QueryOfVersion02GetsZeroStalenessOnlyFromACurrentLeader) {
+  StreamCluster cluster;
+  cluster.run_load(10 * kMillisecond);
+  const auto query_staleness_ns = [&](ReplicaId id, StreamFrameType type, std::uint8_t includes_notices = 0) {
+    const StreamRequest request{.frame = make_frame_header(type, sizeof(StreamRequest)),
+                                .first_index = kMaxIndex,
+                                .max_payload_bytes = kMaxEntryBytes,
+                                .includes_notices = includes_notices};
+    return load_struct<StreamHeader>(cluster.exchange_bytes(id, view_bytes(request))).staleness_ns;
+  };
+  // With this flag, the harness no longer renews a node's freshness.
+  for (const ReplicaId id : {1, 2}) cluster.nodes[id]->needs_fetch = true;
+  cluster.nodes.erase(3);
+  for (const StreamFrameType type : {StreamFrameType::kReadUncommitted, StreamFrameType::kSubscribe}) {
+    EXPECT_EQ(query_staleness_ns(1, type), 0);
+    EXPECT_GT(query_staleness_ns(1, type, /*includes_notices=*/1), 0);
+    EXPECT_GT(query_staleness_ns(2, type), 0);
+  }
+  cluster.scheduler.sleep_for(kSecond);
+  EXPECT_GT(query_staleness_ns(1, StreamFrameType::kReadUncommitted), 0);
+}
+
 }  // namespace
 }  // namespace flatlog
