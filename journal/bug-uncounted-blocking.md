@@ -9,6 +9,8 @@ context switches were counted, by the node or by `trace_hot_path.py`.
 inside it. `trace_hot_path.py` makes the same distinction from the kernel's stacks. The sequencer stays on that thread:
 it is unlocked during a submission, so `hot-sequencer` takes it over after 24 µs.
 
+In three runs at the peak on an idle host, no `disk-log` thread blocked outside a submission.
+
 **Cost.** Two `getrusage` calls per write.
 
 **Tests.** `PollingThreadTest.BlockingIsCountedOutsideAWriteSubmission` and `BlockingIsNotCountedInsideAWriteSubmission`.
