@@ -74,9 +74,9 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());
   const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
-  // First, so that `flatlog cluster` does not turn an interrupted restore into an empty cluster.
-  for (const ReplicaId id : ids) save_format_record(config_path, config.cluster_id, id);
   for (const ReplicaId id : ids) format_replica(config, id, snapshot);
+  // Last, so that an interrupted restore can be repeated.
+  for (const ReplicaId id : ids) save_format_record(config_path, config.cluster_id, id);
   // Earlier runs may have restored the other members.
   const Membership membership = config.get_founding_membership();
   const bool is_complete =

@@ -43,11 +43,6 @@ class MarkerPageCopy final : public MarkerPage {
 FileDescriptor open_private_file(const std::string& path) {
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file.is_open() && errno == ELOOP) throw_error("marker {} is a symbolic link; remove it", path);
-  if (!file.is_open() && errno == EACCES) {
-    throw_error(
-        "uid {} cannot open marker {}: Permission denied; if another user ran `flatlog format` or `restore`, remove it",
-        geteuid(), path);
-  }
   struct stat status{};
   if (!file.is_open() || fstat(file.get(), &status) != 0) throw_system_error("cannot open marker {}", path);
   if (!S_ISREG(status.st_mode) || status.st_nlink != 1 || status.st_uid != geteuid() ||

@@ -4,6 +4,7 @@
 
 #include "disk/linux_disk.h"
 #include "provision/directory_record_file.h"
+#include "provision/format_note.h"
 #include "provision/format_record.h"
 #include "replica/replica.h"
 #include "storage/marker.h"
@@ -38,7 +39,6 @@ void check_replica_is_new(const std::filesystem::path& config_path, const Config
 
 void format_replica(const Config& config, ReplicaId id, const std::optional<InitialSnapshot>& snapshot) {
   const NodeConfig& node = config.get_node(id);
-  const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
   const LinuxDiskOptions options{.backend = config.disk_backend,
                                  .allow_volatile_storage = config.allow_volatile_storage};
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, options);
@@ -47,7 +47,7 @@ void format_replica(const Config& config, ReplicaId id, const std::optional<Init
   std::random_device device;
   format_storage(get_storage_options(config, id, std::uniform_int_distribution<std::uint64_t>()(device)), *log_disk,
                  snapshot_disk ? *snapshot_disk : *log_disk, config.get_founding_membership(), snapshot);
-  FormatMarker(*marker).store_state(1);
+  save_format_note(config, id);
 }
 
 }  // namespace flatlog

@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
+#include "provision/format_note.h"
 
 namespace flatlog {
 namespace {
@@ -126,6 +127,7 @@ void LocalCluster::wipe_node(ReplicaId id) {
 void LocalCluster::remove_marker(ReplicaId id) {
   CHECK(!is_running(id));
   std::filesystem::remove(get_marker_path(config_.marker_directory, config_.cluster_id, id));
+  std::filesystem::remove(get_format_note_path(config_, id));
 }
 
 void LocalCluster::remove_data() {

@@ -83,8 +83,8 @@ bool RecoveryQuorum::is_overdue(const Peer& peer) const {
 bool RecoveryQuorum::belongs_in_set(const Peer& peer) const {
   if (!is_eligible(peer)) return false;
   const auto is_required = [&](const Peer& voter) {
-    const bool is_isolated = !context_.is_local(voter) && (get_flags(voter) & kIsolatedFlag) != 0;
-    return is_eligible(voter) && !is_overdue(voter) && !is_isolated;
+    if (context_.is_local(voter)) return is_eligible(voter) && !context_.disk.is_stalled;
+    return is_eligible(voter) && !is_overdue(voter) && (get_flags(voter) & kIsolatedFlag) == 0;
   };
   return is_required(peer) || !is_sufficient(select_voters(is_required));
 }
@@ -135,7 +135,8 @@ RecoveryQuorum::SetRating RecoveryQuorum::rate_set(VoterSet set, std::uint16_t a
     return has_flag(peer, kCurrentDiskFlag) || (has_all_voters && has_flag(peer, kFirstStartFlag));
   });
   if ((unmoved & current).count() >= quorum_size) return SetRating::kSufficient;
-  if (unmoved.count() < quorum_size) return SetRating::kInsufficient;
+  // If every voter stores the records, any majority includes one that has not returned.
+  if (unmoved.count() < quorum_size && !has_all_voters) return SetRating::kInsufficient;
   return set.count() > quorum_size ? SetRating::kSufficientAfterWait : SetRating::kInsufficient;
 }
 
@@ -143,7 +144,7 @@ bool RecoveryQuorum::is_set_complete(VoterSet set, VoterSet responders) const {
   if ((set & ~responders).any() || knows_later_log(set)) return false;
   const SetRating rating = rate_set(set);
   if (rating != SetRating::kSufficientAfterWait) return rating == SetRating::kSufficient;
-  return (set & ~select_voters([this](const Peer& peer) { return has_waited_for(peer); })).none();
+  return is_sufficient(set & select_voters([this](const Peer& peer) { return has_waited_for(peer); }));
 }
 
 WaitReason RecoveryQuorum::get_wait_reason() const {

@@ -18,6 +18,7 @@
 #include "os/stop_signals.h"
 #include "os/thread_stall.h"
 #include "provision/directory_record_file.h"
+#include "provision/format_note.h"
 #include "replica/frame_sender.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
@@ -110,6 +111,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   network_options.max_connection_count = descriptor_limit - config.segment_count - kNonConnectionDescriptorCount;
   const std::unique_ptr<Network> network = create_linux_network(network_options);
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
+  take_format_note(config_path, config, id, *marker);
   const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
   log_environment(node, cpu_map);
 

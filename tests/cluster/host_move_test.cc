@@ -5,6 +5,8 @@
 
 #include "cluster/test_cluster.h"
 #include "config/config_file.h"
+#include "disk/linux_disk.h"
+#include "provision/format_note.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -99,6 +101,17 @@ TEST(FormatGuardTest, RecordOrLaterMemberShowsThatTheClusterHasRun) {
   EXPECT_FALSE(std::filesystem::exists(cluster.get_node(2).data_directory));
 }
 
+// The marker is private to one user, who need not be the one that formats.
+TEST(FormatGuardTest, FormatLeavesTheMarkerToServe) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.get_nodes().format_replicas();
+  const Config& config = cluster.get_nodes().get_config();
+  EXPECT_FALSE(std::filesystem::exists(get_marker_path(config.marker_directory, config.cluster_id, 1)));
+  cluster.get_nodes().start_nodes();
+  EXPECT_EQ(cluster.wait_for_leader(), 1);
+  EXPECT_FALSE(std::filesystem::exists(get_format_note_path(config, 1)));
+}
+
 TEST(FormatGuardTest, SecondRestoreIsRefused) {
   TestCluster origin({.replica_count = 1});
   origin.start_cluster();
@@ -106,6 +119,10 @@ TEST(FormatGuardTest, SecondRestoreIsRefused) {
   const std::filesystem::path backup_directory = origin.get_directory() / "backup";
   ASSERT_THAT(origin.run_command({"backup", "--directory", backup_directory}), Succeeds());
   TestCluster cluster({.replica_count = 1});
+  // A restore that fails while it creates the directory can be repeated.
+  std::filesystem::create_symlink("missing/volume", cluster.get_node(1).data_directory);
+  EXPECT_THAT(cluster.run_command({"restore", "--from", backup_directory}), FailsWith("replica-1"));
+  std::filesystem::remove(cluster.get_node(1).data_directory);
   ASSERT_THAT(cluster.run_command({"restore", "--from", backup_directory}), Succeeds());
   cluster.get_nodes().remove_data();
   EXPECT_THAT(cluster.run_command({"restore", "--from", backup_directory}), FailsWith("already formatted or restored"));

@@ -156,6 +156,21 @@ TEST_F(RecoveryRuleScenario, TwoMovedReplicasNeedThreeOthers) {
   recover_with({3});
 }
 
+TEST_F(RecoveryRuleScenario, AllVotersMoveTogetherAndAMinorityReturns) {
+  start_voters(5);
+  std::vector<HostImage> hosts;
+  for (ReplicaId id = 1; id <= 5; ++id) hosts.push_back(move_with_disk(id));
+  recover_with({});
+  crash_nodes({3});
+  wait_for_leader();
+  commit_commands(3);
+  crash_nodes({4, 5});
+  for (const ReplicaId id : {1, 2}) get_node(id).return_to_host(hosts[id - 1]);
+  start_nodes({1, 2, 3});
+  expect_no_service();
+  recover_with({4, 5});
+}
+
 TEST_F(RecoveryRuleScenario, ReplacedHostThatBootsAgainCompletesNoBareMajority) {
   start_voters(3);
   const HostImage host = get_node(3).move_to_new_host({});

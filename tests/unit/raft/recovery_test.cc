@@ -70,6 +70,21 @@ TEST_F(RecoveryQuorumTest, DamagedVoterIsLeftOutAlthoughItAnswers) {
   EXPECT_TRUE(is_elected_despite_refusal(2 * kHeartbeatIntervalNs));
 }
 
+TEST_F(RecoveryQuorumTest, VoterThatKeepsRestartingDelaysItOnlyIfItIsNeeded) {
+  start_pre_vote();
+  get_peer(4).frame.reserved = get_peer(5).frame.reserved = kRecentStartFlag;
+  EXPECT_FALSE(is_elected_by({2, 3, 4, 5}));
+  get_peer(4).frame.reserved = 0;
+  EXPECT_TRUE(is_elected_by({2, 3, 4, 5}));
+}
+
+TEST_F(RecoveryQuorumTest, RoundCommitsWithoutTheStalledDiskOfItsLeader) {
+  start_leader({.voter_count = 5, .recovery_state = RecoveryState::kUnverified});
+  get_disk().is_stalled = true;
+  advance_time(kElectionTimeoutNs / 2, [&] { acknowledge_log({2, 3, 4, 5}); });
+  EXPECT_GT(get_log().get_commit_index(), get_disk().durable_index);
+}
+
 TEST_F(RecoveryQuorumTest, LaterLogThatAMemberHasHeardPreventsIt) {
   start_pre_vote({});
   get_peer(3).frame.reserved = kLaterLogFlag;
