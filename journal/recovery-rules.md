@@ -18,13 +18,16 @@ of the model failed. Each has a mutation that the simulator's random runs detect
 | 1 | One or two voters are exempt only if their membership is fixed. | `exempt_small_membership` |
 | 2 | A formatted directory joins only a first election, which needs all founders. | `formatted_replica_votes` |
 | 3 | A permission covers only the process that received it. | `share_permission` |
-| 4 | A moved replica does not count toward the majority in a set. | `count_moved_replica` |
+| 4 | A moved replica does not count toward the majority in a set that lacks a voter. | `count_moved_replica` |
 | 5 | A set of Q + 1 waits for later logs. | `skip_wait_for_later_logs` |
 | 6 | Every member has an incarnation record. | `omit_incarnation_records` |
 
 Rejected: asking every configured replica in each election after a restart depends on a `cluster.toml` that is rolled
 back with the disk, and cannot replace rule 4, because a stale leader and two returned hosts commit without an election
 (28 of 1,000,000 seeds of the model). Repairing the exemption for two voters needed more special cases, and still left one voter.
+
+The exception in rule 4 came later. After at most f returns, a majority without the new records needs an absent voter.
+With it, none of 2,400,000 seeds of the model failed.
 
 The median failover of a running cluster did not change measurably, because a verified majority uses none of the rules.
 
@@ -41,6 +44,8 @@ In each row, the replicas that can communicate have the same disks, markers and 
 | A host without a stable machine id reboots. | Its volume is cloned to another such host with the same name, or to another container, and later returns. | The same. Treating it as a move would need an operator after each reboot of such a cluster. The directory's inode still reveals a copy of the files. |
 | Replicas 2 and 3 restart during an upgrade. | Replica 3 moved and returned, and replica 2 never stored its record. | Covered once all members are upgraded and hold all records, and removed replicas are stopped. |
 | Voters {1, 2, 3} reboot. | The cluster grew without replica 3, disks 1 and 2 are old, and no later voter is heard. | A replica that is cut off from the current leader counts as unreachable. |
+| Voters {1, 2, 3} reboot. | All three were removed and still run, and two have old disks. | The same, because nobody sends to a removed replica. Three of 20,000 seeds reached this before the injector counted them. |
+| A voter with a stalled disk has an uncommitted entry. | The entry is committed, and its two other copies were on disks that are now old. | Both wait, because that voter is reachable. |
 | A voter that reaches only Q voters has an uncommitted entry. | The entry is committed, and its two other copies were on disks that are now old. | It counts as unreachable, because Q + 1 connected voters are promised service. |
 
 ## The simulator
