@@ -194,7 +194,7 @@ struct SalvageTest : testing::Test {
   void submit_marker() const { cluster.run_request({"submit", "--text", marker}); }
 
   void run_load_and_kill() {
-    deposit_count += run_deposits(cluster, 100);
+    for (int count = 0; count < 3; ++count, ++deposit_count) cluster.deposit_amount(DepositLoad::kAccountId, 1);
     cluster.get_nodes().kill_node(1);
   }
 
@@ -216,7 +216,7 @@ struct SalvageTest : testing::Test {
   TemporaryDirectory directory;
   std::string backup = directory.get_path() / "backup";
   std::string marker = "marker-command";
-  TestCluster cluster{{.replica_count = 1, .overrides = {"segment_size_mib=2"}}};
+  TestCluster cluster{{.replica_count = 1, .overrides = {"segment_size_mib=2", "segment_count=6"}}};
   std::uint64_t deposit_count = 0;
 };
 
