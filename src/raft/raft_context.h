@@ -34,9 +34,12 @@ struct RaftContext {
   [[nodiscard]] PeerHeader make_header(PeerMessageType type, std::size_t size_bytes) const;
 
   // Starts the recovery timeout of `peer`, unless an earlier request is unanswered.
-  void record_request(Peer& peer) const {
+  void record_request(Peer& peer) {
+    if (!is_sending_requests()) first_request_ns = now_ns;
+    last_request_ns = now_ns;
     if (peer.first_unanswered_ns == 0) peer.first_unanswered_ns = now_ns;
   }
+  [[nodiscard]] bool is_sending_requests() const { return now_ns - last_request_ns <= options.election_timeout_ns; }
   [[nodiscard]] bool is_answering(const Peer& peer) const;
   // Returns whether any replica has campaigned with a later log than `last_id` within the recovery timeout.
   [[nodiscard]] bool has_heard_later_log(const EntryId& last_id) const;
@@ -66,8 +69,10 @@ struct RaftContext {
   VoteState saved_state;  // Equal to `state`, or an earlier value of it.
   DiskState disk;         // durable_index is at most the log's last index.
   Nanoseconds monotonic_ns = 0;
-  Nanoseconds now_ns = 0;    // monotonic_ns without this replica's own pauses. 0 is earlier than every timeout.
-  Nanoseconds start_ns = 0;  // now_ns at Raft::start.
+  Nanoseconds now_ns = 0;            // monotonic_ns without this replica's own pauses. 0 is earlier than every timeout.
+  Nanoseconds start_ns = 0;          // now_ns at Raft::start.
+  Nanoseconds first_request_ns = 0;  // Since is_sending_requests was last false.
+  Nanoseconds last_request_ns = 0;
   LogClock log_clock;
   ResultState result_state = ResultState::kConsistent;
   ResultProbe result_probe;

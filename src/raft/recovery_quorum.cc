@@ -31,7 +31,10 @@ void RecoveryQuorum::update_flags() {
   std::uint16_t flags = is_first_start_ ? kFirstStartFlag : 0;
   if (context_.monotonic_ns < permission_deadline_ns_) flags |= static_cast<std::uint16_t>(permission_);
   const std::size_t eligible_count = context_.peers.count_voters([&](const Peer& peer) { return is_eligible(peer); });
-  if (eligible_count <= context_.peers.get_quorum_size()) flags |= kIsolatedFlag;
+  // A replica that cannot campaign gets no responses, so what it knows of its peers is outdated.
+  const bool has_asked_voters = context_.is_sending_requests() &&
+                                context_.now_ns - context_.first_request_ns >= context_.options.recovery_timeout_ns;
+  if (has_asked_voters && eligible_count <= context_.peers.get_quorum_size()) flags |= kIsolatedFlag;
   if (context_.now_ns - context_.start_ns < context_.options.recovery_timeout_ns) flags |= kRecentStartFlag;
   context_.header_flags = flags;
 }

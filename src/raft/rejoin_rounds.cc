@@ -26,6 +26,11 @@ void RejoinRounds::handle_message(const Peer& peer) {
 }
 
 void RejoinRounds::run_timer() {
+  // After a reboot, only a later entry shows that the move is complete.
+  if (has_recorded_move_ && !is_round_pending() && context_.log.get_ring().get_free_bytes() >= get_entry_size(0)) {
+    has_recorded_move_ = false;
+    context_.append_entry(EntryType::kNoOp);
+  }
   if (is_round_pending() && recovery_.has_set_changed()) is_round_needed_ = true;
   if (needs_first_record() || needs_record(context_.peers.get_local()) ||
       std::ranges::any_of(context_.peers.get_others(), [&](const Peer* peer) { return needs_record(*peer); })) {
@@ -75,6 +80,7 @@ bool RejoinRounds::needs_record(const Peer& peer) const {
 
 void RejoinRounds::append_records() {
   const auto append_record = [&](const Peer& peer) {
+    has_recorded_move_ |= context_.log.has_other_location(peer.id, peer.header.incarnation_id);
     context_.append_entry(encode_incarnation_record({peer.id, peer.header.incarnation_id}), {});
   };
   const Peer& local = context_.peers.get_local();

@@ -39,6 +39,7 @@ class RejoinRounds {
   const Replicator& replicator_;
   Index rejoin_index_ = 0;  // The latest round's no-op, which has the current term. 0 before the first.
   bool is_round_needed_ = false;
+  bool has_recorded_move_ = false;  // No entry says yet that the record is committed.
   Nanoseconds next_round_ns_ = 0;
 };
 

@@ -121,7 +121,8 @@ foreach(name exempt_small_membership formatted_replica_votes share_permission co
   flatlog_add_random_mutation_test(${name} ${lost_commit} RECOVERY_FAULTS)
 endforeach()
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
-flatlog_add_scenario_mutation_test(count_unrecorded_incarnation RoundDoesNotCountALaterIncarnation "FAILED")
+flatlog_add_scenario_mutation_test(count_unrecorded_incarnation RoundDoesNotCountALaterIncarnation "get_commit_index")
+flatlog_add_scenario_mutation_test(ignore_later_logs FollowerReportsALaterLogFromOutsideItsMembership "kLaterLogFlag")
 flatlog_add_scenario_mutation_test(ignore_follower_log_space LeaderRefusesCommandsWhileNoMajorityHasLogSpace
                                    "timeout: expected a reply")
 flatlog_add_scenario_mutation_test(read_without_quorum ReplacedLeaderConfirmsNoReadWithQueuedResponses "stale read")

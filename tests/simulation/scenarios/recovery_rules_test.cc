@@ -215,6 +215,33 @@ TEST_F(RecoveryRuleScenario, VoterThatWasOnceDamagedIsWaitedFor) {
   recover_with({});
 }
 
+TEST_F(RecoveryRuleScenario, FormerLeaderWithAStalledDiskIsWaitedFor) {
+  start_voters(5);
+  const std::array images{copy_disk(2), copy_disk(3)};
+  power_off_nodes({4, 5});
+  commit_commands(3);
+  stall_disks({1}, 5 * kSecond);
+  get_client().submit_command();
+  advance_time(10 * kMillisecond);
+  power_off_nodes({2, 3});
+  advance_time(kSecond);
+  start_nodes({4, 5});
+  for (const ReplicaId id : {2, 3}) reboot_with_disk(id, images[id - 2]);
+  expect_no_service();
+  EXPECT_EQ(get_status(4).wait_reason, WaitReason::kLaterLog);
+  recover_with({});
+}
+
+TEST_F(RecoveryRuleScenario, CompletedMoveDoesNotCountAfterARebootOfAnIdleCluster) {
+  start_voters(3);
+  move_with_disk(2);
+  advance_time(kSecond);
+  power_off_nodes({1, 2, 3});
+  start_nodes({1, 2});
+  expect_no_service();
+  EXPECT_EQ(get_status(1).wait_reason, WaitReason::kBareMajority);
+}
+
 TEST_F(RecoveryRuleScenario, PartlyConnectedVoterWithALaterLogIsLeftOut) {
   start_voters(5);
   power_off_nodes({2, 3, 4, 5});
