@@ -66,6 +66,7 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   context_.now_ns += std::min(elapsed_ns, 2 * context_.options.heartbeat_interval_ns);
   context_.monotonic_ns += elapsed_ns;
   if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();
+  if (is_leader() && disk.has_deleted_file != context_.disk.has_deleted_file) get_leader().request_commit_check();
   context_.disk = disk;
   recovery_.update_due_flags();
 }

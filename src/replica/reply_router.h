@@ -40,7 +40,7 @@ class ReplyRouter {
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
 
   // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
-  std::size_t release_held_replies();
+  std::size_t release_held_replies(Index commit_index);
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.
   void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
   std::size_t complete_queries();
@@ -61,6 +61,7 @@ class ReplyRouter {
     Requester requester;
   };
 
+  void update_acknowledgement_limit(Index commit_index);
   // Answers kOk, once enough voters agree with the results so far.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
@@ -75,7 +76,8 @@ class ReplyRouter {
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;
   HeldReplies held_;
-  Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.
+  Index acknowledgement_limit_ = kMaxIndex;  // The later entries are in the files of no majority.
+  Nanoseconds commit_time_ns_ = 0;           // Nonzero while committed requests are being answered.
   LatencyCounters commit_latency_;
 };
 

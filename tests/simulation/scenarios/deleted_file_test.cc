@@ -39,7 +39,7 @@ TEST_F(DeletedFileScenario, LeaderWithADeletedFileDoesNotCount) {
   wait_for_leader(1);
 }
 
-TEST_F(DeletedFileScenario, ElectionCommitsNoCommandOnDeletedFiles) {
+TEST_F(DeletedFileScenario, NewLeaderServesButAcknowledgesNoCommandOnDeletedFiles) {
   const CommandId id = submit_after_deletion({1, 2, 3});
   expect_no_acknowledgement(id);
   const Term term = get_status(2).term;
@@ -47,6 +47,19 @@ TEST_F(DeletedFileScenario, ElectionCommitsNoCommandOnDeletedFiles) {
   wait_until("an election", [&] { return get_status(2).term > term; });
   advance_time(kSecond);
   expect_no_acknowledgement(id);
+  wait_for_leader();
+  expect_no_acknowledgement(id);
+}
+
+TEST_F(DeletedFileScenario, PendingCommandIsAcknowledgedOnlyOnceAMajorityIsRebuilt) {
+  const CommandId id = submit_after_deletion({1, 2, 3});
+  for (const ReplicaId rebuilt_id : {3, 2}) {
+    expect_no_acknowledgement(id);
+    crash_nodes({rebuilt_id});
+    start_nodes({rebuilt_id});
+    wait_until("the rebuild", [&] { return get_status(rebuilt_id).recovery_state == RecoveryState::kVerified; });
+  }
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
 }
 
 TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRebuildOfAllReplicas) {
