@@ -123,7 +123,9 @@ void run_cluster(const ClusterArguments& arguments) {
   ignore_write_signals();
   const std::filesystem::path config_path = arguments.options.directory / kConfigFileName;
   if (std::filesystem::exists(config_path)) {
-    fmt::print(stderr, "Using the existing {}. The options of init have no effect on it.\n", config_path.string());
+    const std::string notice =
+        fmt::format("Using the existing {}. The options of init have no effect on it.\n", config_path.string());
+    if (!is_output_blocked(STDERR_FILENO)) static_cast<void>(std::fputs(notice.c_str(), stderr));
   } else {
     run_init(arguments.options);
   }

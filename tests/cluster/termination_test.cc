@@ -110,6 +110,15 @@ TEST_F(DaemonTest, ClusterOutlivesItsReader) {
   EXPECT_EQ(terminate_process(supervisor).exit_status, 1);
 }
 
+TEST_F(DaemonTest, ClusterRestartsWithAnUnwritableStandardError) {
+  pipe_.fill_buffer();
+  for (const Arguments& prefix : {make_shell_prefix("2>/dev/full"), make_shell_prefix("2>&-"), pipe_.make_prefix()}) {
+    FlatlogProcess supervisor({"cluster", "--directory", cluster_.get_directory()}, prefix);
+    cluster_.deposit_amount(1, 1);
+    EXPECT_THAT(terminate_process(supervisor), Succeeds()) << prefix.back();
+  }
+}
+
 TEST_F(DaemonTest, NodeStartsAndStopsWithAStalledReader) {
   pipe_.fill_buffer();
   FlatlogProcess node(serve_arguments_, pipe_.make_prefix());
