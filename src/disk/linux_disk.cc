@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -11,10 +12,13 @@
 #include <array>
 #include <climits>
 
+#include "base/bytes.h"
 #include "base/logging.h"
 #include "base/units.h"
 #include "disk/linux_file.h"
 #include "disk/linux_write_queue.h"
+#include "io/external_write_detector.h"
+#include "os/directory_ancestors.h"
 #include "os/host_resources.h"
 #include "os/private_directory.h"
 
@@ -41,7 +45,7 @@ bool is_log_file_name(std::string_view name) {
          (name.starts_with(kPrefix) && name.find_first_not_of("0123456789", kPrefix.size()) == std::string_view::npos);
 }
 
-class LinuxDisk final : public Disk {
+class LinuxDisk final : public Disk, public ExternalWriteDetector {
  public:
   LinuxDisk(std::filesystem::path path, LinuxDiskOptions options)
       : path_(std::move(path)), options_(std::move(options)), directory_(open_directory(path_)) {
@@ -79,13 +83,17 @@ class LinuxDisk final : public Disk {
 
   [[nodiscard]] bool has_directory() const override {
     const std::optional<InodeStatus> named = read_inode_status(AT_FDCWD, path_.c_str());
-    return named && named->id == read_inode_id(directory_);
+    if (!named) return errno == EACCES && ancestors_.is_path_unchanged();
+    return named->id == read_inode_id(directory_);
   }
 
   [[nodiscard]] std::optional<std::uint64_t> find_file_size(const std::string& name, const File& file) const override {
     std::array<char, PATH_MAX> path;
     *fmt::format_to_n(path.data(), path.size() - 1, "{}/{}", path_.native(), name).out = '\0';
-    const std::optional<InodeStatus> named = read_inode_status(AT_FDCWD, path.data());
+    std::optional<InodeStatus> named = read_inode_status(AT_FDCWD, path.data());
+    if (!named && errno == EACCES && ancestors_.is_path_unchanged()) {
+      named = read_inode_status(directory_.get(), name.c_str());
+    }
     if (!named || named->id != dynamic_cast<const LinuxFile&>(file).get_inode_id()) return std::nullopt;
     return named->size_bytes;
   }
@@ -127,10 +135,34 @@ class LinuxDisk final : public Disk {
   }
 
   std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override {
+    watch_directory();
     return create_linux_write_queue(options_, depth);
   }
 
+  [[nodiscard]] bool poll_external_write() override {
+    bool has_write = false;
+    std::array<char, sizeof(inotify_event) + NAME_MAX + 1> buffer;
+    for (ssize_t size_bytes = 0; (size_bytes = read(close_events_.get(), buffer.data(), buffer.size())) > 0;) {
+      for (auto events = std::span(buffer).first(static_cast<std::size_t>(size_bytes)); !events.empty();) {
+        const auto name_bytes = load_struct<std::uint32_t>(std::as_bytes(events.subspan(offsetof(inotify_event, len))));
+        // The event of a queue overflow has no name.
+        has_write |= name_bytes == 0 || is_log_file_name(&events[sizeof(inotify_event)]);
+        events = events.subspan(sizeof(inotify_event) + name_bytes);
+      }
+    }
+    return has_write;
+  }
+
  private:
+  // IN_MODIFY would report this process's writes too.
+  void watch_directory() const {
+    if (close_events_.is_open() && inotify_add_watch(close_events_.get(), path_.c_str(), IN_CLOSE_WRITE) >= 0) return;
+    log_message(LogLevel::kWarning,
+                "cannot watch {}: {}; an overwritten file is found only by the periodic check, so raise "
+                "fs.inotify.max_user_instances or max_user_watches",
+                path_.native(), close_events_.is_open() ? describe_errno(errno) : "no inotify instance");
+  }
+
   // An io_uring write can outlive its process and the directory's lock, but keeps its file's lock.
   void wait_for_earlier_writes() const {
     for (const std::string& name : list_files()) {
@@ -142,7 +174,11 @@ class LinuxDisk final : public Disk {
 
   std::filesystem::path path_;
   LinuxDiskOptions options_;
+  // Closing it takes up to 20 ms. A killed process releases its highest descriptors first, so this precedes the lock
+  // and the sockets.
+  FileDescriptor close_events_{options_.is_read_only ? -1 : inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   FileDescriptor directory_;  // Holds the lock.
+  DirectoryAncestors ancestors_{path_, directory_};
 };
 
 }  // namespace

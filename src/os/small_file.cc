@@ -32,10 +32,18 @@ bool read_file_prefix(const std::filesystem::path& path, MutableBytes buffer) {
   return true;
 }
 
-void replace_file(const std::filesystem::path& path, Bytes content) {
+bool overwrite_file(const std::filesystem::path& path, Bytes content) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
+  struct stat status{};
+  return file.is_open() && fstat(file.get(), &status) == 0 && status.st_size == std::ssize(content) &&
+         write(file.get(), content.data(), content.size()) == std::ssize(content) && fsync(file.get()) == 0;
+}
+
+void replace_file(const std::filesystem::path& path, Bytes content, std::filesystem::perms mode) {
   std::string temporary_path = path.native() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) throw_system_error("cannot create {}", path.native());
+  fchmod(file.get(), static_cast<mode_t>(mode));  // A filesystem without modes refuses it.
   inherit_owner(file, path);
   errno = ENOSPC;  // The cause of a short write, which sets none.
   if (write(file.get(), content.data(), content.size()) != std::ssize(content) || fsync(file.get()) != 0 ||

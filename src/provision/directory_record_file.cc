@@ -11,6 +11,19 @@ namespace flatlog {
 namespace {
 
 constexpr const char* kStateDirectoryVariable = "FLATLOG_STATE_DIRECTORY";
+// The package's directory is often the mount point of the data volume, so its unit sets the variable to the second.
+constexpr const char* kPackageDirectory = "/var/lib/flatlog";
+constexpr const char* kPackageStateDirectory = "/var/lib/flatlog-state";
+
+std::filesystem::path get_state_directory(const std::filesystem::path& config_path) {
+  const char* variable = secure_getenv(kStateDirectoryVariable);
+  if (variable != nullptr && *variable != '\0') return std::filesystem::absolute(variable);
+  const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
+  std::error_code error;
+  const bool is_packaged = std::filesystem::equivalent(directory, kPackageDirectory, error) &&
+                           std::filesystem::is_directory(kPackageStateDirectory, error);
+  return is_packaged ? kPackageStateDirectory : directory;
+}
 
 class DirectoryRecordFile final : public DirectoryRecordStore {
  public:
@@ -30,8 +43,10 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     RecordBytes bytes{};
     DirectoryRecord encoded = record;
     encode_record(encoded, 0, bytes);
+    if (overwrite_file(path_, bytes)) return;
     try {
-      replace_file(path_, bytes);
+      // It holds no secret, and `chown -R DIRECTORY/*` skips it.
+      replace_file(path_, bytes, std::filesystem::perms{0644});
     } catch (const Error& error) {
       throw_error(
           "{}; a replica is rebuilt only if it can record its data directory there, so make that directory writable, "
@@ -51,11 +66,7 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
 
 std::filesystem::path get_directory_record_path(const std::filesystem::path& config_path, ClusterId cluster_id,
                                                 ReplicaId id) {
-  const char* variable = secure_getenv(kStateDirectoryVariable);
-  const std::filesystem::path directory = variable != nullptr && *variable != '\0'
-                                              ? std::filesystem::absolute(variable)
-                                              : std::filesystem::absolute(config_path).parent_path();
-  return directory / fmt::format(".directory-{}-{}", cluster_id, id);
+  return get_state_directory(config_path) / fmt::format(".directory-{}-{}", cluster_id, id);
 }
 
 std::unique_ptr<DirectoryRecordStore> open_directory_record_file(const std::filesystem::path& config_path,

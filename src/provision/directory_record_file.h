@@ -8,7 +8,8 @@
 
 namespace flatlog {
 
-// The file `.directory-CLUSTER-ID` is in $FLATLOG_STATE_DIRECTORY, or else beside `config_path`.
+// The file `.directory-CLUSTER-ID` is in $FLATLOG_STATE_DIRECTORY, the package's state directory, or beside
+// `config_path`.
 std::filesystem::path get_directory_record_path(const std::filesystem::path& config_path, ClusterId cluster_id,
                                                 ReplicaId id);
 

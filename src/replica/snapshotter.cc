@@ -79,7 +79,8 @@ bool Snapshotter::has_unreported_deletion() const {
 void Snapshotter::report_deleted_file(const std::string& path) {
   if (!path.empty() && !has_deleted_file()) {
     log_message(LogLevel::kError,
-                "{} was deleted while in use, or replaced, truncated or mounted over, and replica {} loses it when it "
+                "{} was deleted while in use, or replaced, truncated, mounted over or made inaccessible, and replica "
+                "{} loses it when it "
                 "stops; run `flatlog backup`, and then restart one such node at a time",
                 path, replica_.id);
   }

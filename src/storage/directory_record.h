@@ -19,6 +19,18 @@ struct DirectoryRecord {
   LogPosition log_position = 0;  // The durable end of the log while an open file had lost its path, else 0.
 };
 
+// In the data directory. Earlier versions accept any file whose name starts with "metadata".
+inline constexpr const char* kStartFileName = "metadata.start";
+
+// Shows that a directory is newer than a DirectoryRecord that its last start could not replace.
+struct StartRecord {
+  static constexpr std::uint32_t kMagic = 0x54534c46;  // "FLST"
+
+  RecordPrefix prefix;
+  std::uint64_t write_generation = 0;     // Of that start. A version before 0.3 leaves an obsolete record.
+  std::uint64_t recorded_generation = 0;  // Of the DirectoryRecord that it found, or 0.
+};
+
 inline std::uint64_t compute_salt_hash(const DirectoryIdentity& identity) {
   return compute_checksum(view_bytes(identity.salt));
 }

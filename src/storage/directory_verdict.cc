@@ -1,5 +1,7 @@
 #include "storage/directory_verdict.h"
 
+#include "storage/files.h"
+
 namespace flatlog {
 namespace {
 
@@ -11,13 +13,21 @@ std::string compare_marker(const MarkerState& marker, const MetadataRecord& reco
                      record.sequence, end_position, marker.metadata_sequence, marker.log_position);
 }
 
-// Under another mount point, a copy is accepted only if it is from the last run. Under the same one, the generations
-// also differ after a crash between the two saves, or a run on another host; the recovery protocol covers an old copy.
-bool matches_record(const DirectoryContents& contents, const DirectoryRecord& record, std::uint64_t mount_point_hash) {
-  return record.salt_hash == compute_salt_hash(contents.metadata.get_identity()) &&
-         record.log_position <= contents.scan.last_batch.get_end_position() &&
-         (record.mount_point_hash == mount_point_hash ||
-          record.write_generation == contents.metadata.get_record().write_generation);
+// Under another mount point, a copy is accepted only if it is from the recorded run, or from a later one that could not
+// save its record. Under the same one, the generations also differ after a run on another host; the recovery protocol
+// covers an old copy.
+bool matches_record(const DirectoryContents& contents, const std::optional<MarkerState>& marker,
+                    const DirectoryRecord& record, std::uint64_t mount_point_hash) {
+  const DirectoryIdentity& identity = contents.metadata.get_identity();
+  const MetadataRecord& metadata = contents.metadata.get_record();
+  const LogPosition end_position = contents.scan.last_batch.get_end_position();
+  const auto start = read_record_file<StartRecord>(contents.log_disk, kStartFileName, identity.salt);
+  // A version before 0.3 updates the marker, but neither record.
+  const bool is_from_earlier_version = !start || start->write_generation != metadata.write_generation;
+  if (is_from_earlier_version && marker && compare_marker(*marker, metadata, end_position).empty()) return true;
+  return record.salt_hash == compute_salt_hash(identity) && record.log_position <= end_position &&
+         (record.mount_point_hash == mount_point_hash || record.write_generation == metadata.write_generation ||
+          (start && record.write_generation == start->recorded_generation));
 }
 
 // Whether the directory is known to have run after `marker` was stored, as it can with another marker_directory.
@@ -45,8 +55,9 @@ DirectoryVerdict assess_directory(const StorageOptions& options, const Directory
   const MetadataFile& metadata = contents.metadata;
   if (!metadata.has_file()) return {.damage = "it has no readable metadata file", .replaces_directory = true};
   const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
-  if (record && !matches_record(contents, *record, record_store->get_mount_point_hash())) {
-    return {.damage = fmt::format("it is not the directory on which this replica last ran, according to {}",
+  if (record && !matches_record(contents, marker, *record, record_store->get_mount_point_hash())) {
+    return {.damage = fmt::format("it is not the directory on which this replica last ran, according to {} "
+                                  "(see \"Missing volume\" in the runbook, which says when to delete that file)",
                                   record_store->get_path()),
             .replaces_directory = true};
   }

@@ -12,6 +12,7 @@
 namespace flatlog {
 
 struct DirectoryContents {
+  Disk& log_disk;
   const MetadataFile& metadata;
   const SegmentSet& segments;
   const SnapshotSlots& snapshots;

@@ -93,8 +93,8 @@ DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const Ent
                          .founding_membership = identity.founding_membership,
                          .last_id = scan.last_id,
                          .commit_index = snapshot_id.index};
-  const DirectoryVerdict verdict =
-      assess_directory(options, {*metadata, segments, snapshots, scan}, context.marker, context.directory_record_store);
+  const DirectoryVerdict verdict = assess_directory(options, {log_disk, *metadata, segments, snapshots, scan},
+                                                    context.marker, context.directory_record_store);
   if (!verdict.damage.empty()) report.problems.push_back(verdict.damage);
   if (!report.problems.empty()) report.hard_state.recovery_state = RecoveryState::kDamaged;
   report_snapshots(snapshots, report);

@@ -75,6 +75,9 @@ void replay_batches(const SegmentSet& segments, const MetadataRecord& record, In
       break;
     }
     scan.last_batch = batch->header;
+    if (scan.last_batch.get_end_position() % segments.get_segment_size_bytes() == 0) {
+      scan.segment_tails.push_back(scan.last_batch);
+    }
     batch = read_next_batch(segments, record, snapshot_index, scan.last_batch, reader);
   } while (batch);
   if (scan.last_batch.size_bytes == 0) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "storage/entry_replayer.h"
 #include "storage/metadata_file.h"
@@ -16,7 +17,8 @@ struct LogScan {
   // The segments that belong to the log are [first_sequence, end_sequence).
   std::uint64_t first_sequence = 0;
   std::uint64_t end_sequence = 0;
-  std::string damage;  // Why durable data is known to be missing; empty if it is not.
+  std::vector<BatchHeader> segment_tails;  // The last batch of each full segment that was read.
+  std::string damage;                      // Why durable data is known to be missing; empty if it is not.
 };
 
 // Passes the entries that follow `snapshot_id` to `on_entry`. Reads from the segment that holds the

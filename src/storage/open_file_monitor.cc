@@ -5,17 +5,40 @@
 #include "storage/aligned_buffer.h"
 
 namespace flatlog {
+namespace {
+
+constexpr std::size_t kProbeReadsPerCheck = 4;
+
+}  // namespace
+
+void OpenFileMonitor::set_segment_tails(const SegmentSet& segments, std::span<const BatchHeader> tails) {
+  segments_ = &segments;
+  segment_probes_ = std::vector<Seqlock<BatchProbe>>(segments.get_segments().size());
+  for (const BatchHeader& header : tails) store_segment_probe(header);
+}
+
+void OpenFileMonitor::store_segment_probe(const BatchHeader& header) {
+  const std::uint64_t sequence = header.position / segments_->get_segment_size_bytes();
+  segment_probes_[sequence % segment_probes_.size()].store(make_probe(header));
+}
 
 void OpenFileMonitor::start_monitoring(const MetadataFile& metadata, const SegmentSet& segments,
                                        const BatchHeader& last_batch) {
   metadata_ = &metadata;
   segments_ = &segments;
-  last_probe_.store({last_batch.position, last_batch.prefix.checksum, last_batch.body_checksum});
+  CHECK(!segment_probes_.empty());
+  metadata_sequence_ = metadata.get_record().sequence;
+  last_probe_.store(make_probe(last_batch));
+  store_segment_probe(last_batch);
+  // Recovery has opened and closed files itself.
+  if (write_detector_ != nullptr) static_cast<void>(write_detector_->poll_external_write());
 }
 
 // The lookup of one full path covers the directory and all above it. The other names can change only with the version.
 void OpenFileMonitor::check_after_batch(const BatchHeader& header) {
-  last_probe_.store({header.position, header.prefix.checksum, header.body_checksum});
+  last_probe_.store(make_probe(header));
+  // Only a read shows whether content was lost, so it counts as lost until check_all_files passes.
+  if (write_detector_ != nullptr && write_detector_->poll_external_write()) ++failure_count_;
   if (segment_ == nullptr || segment_->sequence != header.position / segments_->get_segment_size_bytes()) {
     segment_ = segments_->find_segment(header.position);
     CHECK(segment_ != nullptr);
@@ -26,13 +49,15 @@ void OpenFileMonitor::check_after_batch(const BatchHeader& header) {
   } else {
     ++failure_count_;
   }
+  if (!has_deleted_file()) store_segment_probe(header);
 }
 
 void OpenFileMonitor::check_after_metadata_write() {
+  ++metadata_sequence_;
   if (!check_metadata()) ++failure_count_;
 }
 
-std::string OpenFileMonitor::check_all_files() {
+std::string OpenFileMonitor::check_all_files(Index snapshot_index) {
   const std::uint64_t failure_count = failure_count_;
   // Under load, the last batch is younger than an overwrite, so that of the previous check is read too.
   const BatchProbe probe = last_probe_.load();
@@ -40,6 +65,9 @@ std::string OpenFileMonitor::check_all_files() {
   const std::string* name = truncated_name_;
   if (name == nullptr) name = find_overwritten_segment(probe);
   if (name == nullptr && previous_probe.position != probe.position) name = find_overwritten_segment(previous_probe);
+  const std::size_t read_count = failure_count == cleared_failure_count_ ? kProbeReadsPerCheck : segment_probes_.size();
+  if (name == nullptr) name = check_segment_probes(snapshot_index, read_count);
+  if (name == nullptr && is_metadata_overwritten()) name = &metadata_name_;
   if (name != nullptr) truncated_name_ = name;
   if (name == nullptr) name = find_missing_file();
   if (name == nullptr) {
@@ -83,6 +111,38 @@ const std::string* OpenFileMonitor::find_overwritten_segment(const BatchProbe& p
   if (header.prefix.checksum == probe.checksum || header.body_checksum == probe.body_checksum) return nullptr;
   // The segment may have been recycled during the read.
   return segments_->find_segment(probe.position) == segment ? &segment->name : nullptr;
+}
+
+// Continues where the last call stopped. The next start does not need the segments that the snapshot covers.
+const std::string* OpenFileMonitor::check_segment_probes(Index snapshot_index, std::size_t max_read_count) {
+  for (std::size_t count = 0, read_count = 0; count < segment_probes_.size() && read_count < max_read_count; ++count) {
+    const BatchProbe probe = segment_probes_[next_probe_index_++ % segment_probes_.size()].load();
+    if (probe.last_index <= snapshot_index || probe.position == previous_probe_.position) continue;
+    ++read_count;
+    if (const std::string* name = find_overwritten_segment(probe)) return name;
+  }
+  return nullptr;
+}
+
+// Returns whether the file is another directory's, or an older copy. A corrupt or concurrently written slot is neither.
+bool OpenFileMonitor::is_metadata_overwritten() const {
+  const std::uint64_t sequence = metadata_sequence_;
+  const std::uint64_t salt = metadata_->get_identity().salt;
+  const AlignedBuffer buffer(metadata_->get_size_bytes());
+  const Bytes bytes = buffer.get_bytes();
+  try {
+    if (metadata_->get_file().read_at(0, buffer.get_bytes()) < bytes.size()) return true;
+  } catch (const UnreadableBlock&) {
+    return false;
+  }
+  const auto has_other_salt = [&](std::size_t offset) {
+    return load_struct<DirectoryIdentity>(bytes.subspan(offset)).salt != salt;
+  };
+  const auto is_older = [&](std::uint64_t copy) {
+    const auto record = decode_record<MetadataRecord>(bytes.subspan(metadata_->get_record_offset(copy)), salt);
+    return record && record->sequence < sequence;
+  };
+  return (has_other_salt(0) && has_other_salt(get_slot_size_bytes(disk_))) || (is_older(0) && is_older(1));
 }
 
 }  // namespace flatlog

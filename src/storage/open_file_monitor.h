@@ -2,9 +2,12 @@
 
 #include <atomic>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/seqlock.h"
+#include "io/external_write_detector.h"
 #include "storage/metadata_file.h"
 #include "storage/segment_set.h"
 
@@ -13,9 +16,11 @@ namespace flatlog {
 // Tracks whether the open segments and metadata file are still the files that the next start will open.
 class OpenFileMonitor {
  public:
-  explicit OpenFileMonitor(const Disk& disk) : disk_(disk) {}
+  explicit OpenFileMonitor(Disk& disk) : disk_(disk), write_detector_(dynamic_cast<ExternalWriteDetector*>(&disk)) {}
 
-  // Precedes all other calls but has_deleted_file. Precondition: all files are open.
+  // Precedes start_monitoring. Takes LogScan::segment_tails.
+  void set_segment_tails(const SegmentSet& segments, std::span<const BatchHeader> tails);
+  // Precedes the calls below but has_deleted_file. Precondition: all files are open.
   void start_monitoring(const MetadataFile& metadata, const SegmentSet& segments, const BatchHeader& last_batch);
 
   // ---- The disk thread, after a write completes and before it is reported. These do not allocate. ----
@@ -26,8 +31,9 @@ class OpenFileMonitor {
   // ---- One Task ----
 
   // Returns the path of a file that is deleted, replaced, truncated or overwritten, or an empty string. An empty result
-  // clears has_deleted_file, as when a directory is renamed back. Blocks.
-  std::string check_all_files();
+  // clears has_deleted_file, as when a directory is renamed back, or another process has opened a file for writing and
+  // not changed it. Blocks.
+  std::string check_all_files(Index snapshot_index);
 
   // Any thread.
   [[nodiscard]] bool has_deleted_file() const { return failure_count_ != cleared_failure_count_; }
@@ -37,16 +43,24 @@ class OpenFileMonitor {
     LogPosition position = 0;
     std::uint64_t checksum = 0;  // 0 if there is no batch.
     std::uint64_t body_checksum = 0;
+    Index last_index = 0;
   };
 
+  static BatchProbe make_probe(const BatchHeader& header) {
+    return {header.position, header.prefix.checksum, header.body_checksum, header.last_index};
+  }
+  void store_segment_probe(const BatchHeader& header);
   bool check_file(const std::string& name, const File& file, std::uint64_t size_bytes);
   bool check_metadata() { return check_file(metadata_name_, metadata_->get_file(), metadata_->get_size_bytes()); }
   bool check_segment(const Segment& segment);
   // These return the name of a file, or null.
   const std::string* find_missing_file();
   [[nodiscard]] const std::string* find_overwritten_segment(const BatchProbe& probe) const;
+  const std::string* check_segment_probes(Index snapshot_index, std::size_t max_read_count);
+  [[nodiscard]] bool is_metadata_overwritten() const;
 
   const Disk& disk_;
+  ExternalWriteDetector* write_detector_;  // May be null.
   const std::string metadata_name_ = kMetadataFileName;
   const MetadataFile* metadata_ = nullptr;
   const SegmentSet* segments_ = nullptr;
@@ -55,6 +69,10 @@ class OpenFileMonitor {
   // A file that has lost content. It stays set, because later writes restore the size and replace the probes.
   std::atomic<const std::string*> truncated_name_ = nullptr;
   BatchProbe previous_probe_;  // last_probe_ at the previous check_all_files.
+  // By sequence number modulo the size: each segment's last batch that was written without has_deleted_file.
+  std::vector<Seqlock<BatchProbe>> segment_probes_;
+  std::size_t next_probe_index_ = 0;
+  std::atomic<std::uint64_t> metadata_sequence_ = 0;  // Of the last durable record.
 
   alignas(kCacheLineBytes) Seqlock<BatchProbe> last_probe_;  // The last durable batch.
   const Segment* segment_ = nullptr;                         // That of last_probe_.

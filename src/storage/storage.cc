@@ -48,8 +48,9 @@ class DirectoryStorage final : public Storage {
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
-    const DirectoryVerdict verdict = assess_directory(options_, {metadata, directory_->segments, snapshots_, scan},
-                                                      marker, devices_.directory_record_store);
+    const DirectoryVerdict verdict =
+        assess_directory(options_, {devices_.log_disk, metadata, directory_->segments, snapshots_, scan}, marker,
+                         devices_.directory_record_store);
     const std::string& damage = verdict.damage;
     replaces_directory_ = verdict.replaces_directory;
     // An observer never rejoins, so it is damaged for consensus even if its directory is intact.
@@ -65,6 +66,7 @@ class DirectoryStorage final : public Storage {
     directory_->segments.check_free_space();
     directory_->segments.retain_segments(scan.first_sequence, scan.end_sequence);
     writer_.open_log(directory_->segments, scan.last_batch, scan.last_id.index, record_.log_start_index);
+    writer_.get_file_monitor().set_segment_tails(directory_->segments, scan.segment_tails);
     if (damage.empty()) {
       start_writing();
     } else {
@@ -98,12 +100,12 @@ class DirectoryStorage final : public Storage {
   }
 
   [[nodiscard]] std::string find_deleted_file() override {
-    std::string path = writer_.get_file_monitor().check_all_files();
-    if (path.empty()) return snapshots_.find_deleted_file();
+    std::string path = writer_.get_file_monitor().check_all_files(snapshots_.get_newest_info().last_id.index);
     // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
-    const LogPosition position = log_state_.durable_tail.load().end_position;
-    if (std::exchange(recorded_position_, position) != position) refresh_directory_record();
-    return path;
+    if (!path.empty()) recorded_position_ = log_state_.durable_tail.load().end_position;
+    // A deployment of the configuration's directory can also remove or revert the record.
+    refresh_directory_record();
+    return path.empty() ? snapshots_.find_deleted_file() : path;
   }
 
   LogWriter& get_log_writer() override { return writer_; }
@@ -170,10 +172,23 @@ class DirectoryStorage final : public Storage {
   void save_directory_record() {
     DirectoryRecordStore* store = devices_.directory_record_store;
     if (store == nullptr) return;
-    store->save_record({.salt_hash = compute_salt_hash(directory_->metadata.get_identity()),
-                        .mount_point_hash = store->get_mount_point_hash(),
-                        .write_generation = record_.write_generation,
-                        .log_position = recorded_position_});
+    const DirectoryRecord record{.salt_hash = compute_salt_hash(directory_->metadata.get_identity()),
+                                 .mount_point_hash = store->get_mount_point_hash(),
+                                 .write_generation = record_.write_generation,
+                                 .log_position = recorded_position_};
+    const std::optional<DirectoryRecord> saved_record = store->load_record();
+    const auto get_body = [](const DirectoryRecord& value) { return view_bytes(value).subspan(sizeof(RecordPrefix)); };
+    if (!saved_record || !std::ranges::equal(get_body(*saved_record), get_body(record))) store->save_record(record);
+  }
+
+  // Precedes the new write generation, so that the directory record accepts the directory after a crash at any point.
+  void save_start_record() {
+    const DirectoryRecordStore* store = devices_.directory_record_store;
+    if (store == nullptr) return;
+    save_record_file(
+        kStartFileName,
+        StartRecord{.write_generation = record_.write_generation,
+                    .recorded_generation = store->load_record().value_or(DirectoryRecord{}).write_generation});
   }
 
   // For a directory that the saved record, if there is one, already accepts.
@@ -224,6 +239,7 @@ class DirectoryStorage final : public Storage {
     } else {
       metadata.create_file(devices_.log_disk);
     }
+    save_start_record();
     metadata.save_record(record_);
     // In this order, a crash cannot leave the previous host's location id with this host's record.
     save_host_record(devices_.log_disk, metadata.get_identity().salt, devices_.host);

@@ -80,6 +80,38 @@ TEST_F(DirectoryVerdictTest, CopyThatAMoveLeftUnderAnotherMountPointIsDamaged) {
   EXPECT_EQ(reboot_with_image(original), kDamaged);
 }
 
+TEST_F(DirectoryVerdictTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord) {
+  const DiskImage early_copy = disk.copy_image();
+  ASSERT_EQ(inspect_and_start(), kVerified);
+  store_.is_read_only = true;
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(inspect_and_start(), kVerified);
+  store_.mount_point_hash = 2;
+  EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
+  EXPECT_EQ(reboot_with_image(early_copy), kDamaged);
+}
+
+TEST_F(DirectoryVerdictTest, MarkerOverridesTheRecordOnlyAfterARunOfAnEarlierVersion) {
+  store_.saved_record = DirectoryRecord{.salt_hash = 1};
+  EXPECT_EQ(inspect_and_start(), kDamaged);
+  directory_record_store = nullptr;
+  ASSERT_EQ(start_without_leader(), kVerified);
+  directory_record_store = &store_;
+  EXPECT_EQ(inspect_and_start(), kVerified);
+  EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
+}
+
+TEST_F(DirectoryVerdictTest, RunningReplicaRestoresARemovedOrRevertedRecord) {
+  const DiskImage volume = disk.copy_image();
+  const std::array deployed_records = {std::optional<DirectoryRecord>(), store_.saved_record};
+  for (const std::optional<DirectoryRecord>& record : deployed_records) {
+    ASSERT_EQ(reboot_with_image({}), kDamaged);
+    storage->begin_repair();
+    store_.saved_record = record;
+    EXPECT_EQ(storage->find_deleted_file(), "");
+    EXPECT_EQ(reboot_with_image(volume), kDamaged);
+  }
+}
+
 TEST_F(DirectoryVerdictTest, CopyThatReplacedTheOpenFilesMustHaveTheirLog) {
   const DiskImage early_copy = disk.copy_image();
   commit_batches(1);

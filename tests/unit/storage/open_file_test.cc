@@ -85,6 +85,33 @@ TEST_F(OpenFileTest, TruncatedSnapshotIsReportedUntilTheNextOneIsSaved) {
   EXPECT_EQ(storage->find_deleted_file(), "");
 }
 
+TEST_F(OpenFileTest, OlderCopyOntoAnEarlierSegmentIsFoundAlsoAfterARestart) {
+  const DiskImage old_image = disk.copy_image();
+  commit_batches(70);
+  const DiskImage current_image = disk.copy_image();
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_EQ(storage->find_deleted_file(), "");
+    disk.overwrite_file("segment-0000", old_image.at("segment-0000"));
+    EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0000"));
+    disk.overwrite_file("segment-0000", current_image.at("segment-0000"));
+    ASSERT_EQ(start_process(), RecoveryState::kVerified);
+  }
+}
+
+TEST_F(OpenFileTest, OlderCopyOntoTheMetadataIsFound) {
+  const DiskImage old_image = disk.copy_image();
+  save_hard_state();
+  ASSERT_EQ(storage->find_deleted_file(), "");
+  disk.overwrite_file("metadata", old_image.at("metadata"));
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("metadata"));
+}
+
+TEST_F(OpenFileTest, OtherFileOntoTheMetadataIsFound) {
+  disk.overwrite_file("metadata", disk.copy_image().at("segment-0000"));
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("metadata"));
+}
+
+// SimulatedDisk is no ExternalWriteDetector, so this is truncate(2), which opens no file.
 TEST_F(OpenFileTest, KnownIssueOnlyThePeriodicCheckFindsAnEarlierSegmentTruncated) {
   commit_batches(70);
   disk.overwrite_file("segment-0000", {});

@@ -1,0 +1,18 @@
+# A copy onto an open file was found late or never
+
+**Found by.** The model that added the check for deleted files.
+
+**Symptom.** After `cp` onto the current segment, or the truncation of another, commands were acknowledged for up to a
+second. A `cp` onto an earlier segment or onto `metadata` showed only at the next start.
+
+**Cause.** A copy keeps the inode and the size. Only the periodic check read anything, and only recent batches.
+
+**Fix.** Before it reports a batch, the writer polls inotify for `IN_CLOSE_WRITE`, which its own writes do not cause.
+After an event the node counts as having a deleted file, until the snapshotter has read the metadata and the last batch
+header of each segment above the snapshot. So a `touch` costs only a pause. The periodic check reads the metadata and
+four of those headers in turn.
+
+**Cost.** One system call per log write, and one inotify instance. Only the periodic check finds `truncate(2)` on a path
+or a writer that keeps the file open, and it is all that a node without an inotify instance has.
+
+**Tests.** `OverwrittenFileTest`, `OpenFileTest`, `ExternalChangeTest.OnlyAWriterOfALogFileIsReported`.
