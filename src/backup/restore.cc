@@ -70,7 +70,6 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   replay_archive(reader, options.last_index, state);
   const RestoreResult result{state.get_applied_id().index, state.compute_state_checksum(),
                              compute_restored_first_index(state.get_applied_id().index + 1, config.cluster_id)};
-  state.skip_session_ids(result.first_new_index, kMinRestoreDistance);
   state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());
   const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};

@@ -63,7 +63,6 @@ class Admission {
   void expire_sessions();
   void advance_log_time();
   std::size_t drain_overdue_timers();
-  [[nodiscard]] bool needs_session_counter() const;
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
   [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;

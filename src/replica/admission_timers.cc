@@ -27,17 +27,7 @@ void Admission::update_settings() {
     const std::optional<NodeLimits> limits = ObserverMonitor::request_limits(replica_, now_ns_);
     settings = limits ? limit_settings(settings, current, *limits) : current;
   }
-  if (settings != current) {
-    settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(settings)), term};
-  } else if (needs_session_counter()) {
-    settings_id_ = {raft_.append_entry(encode_session_counter_record(), {}), term};
-  }
-}
-
-bool Admission::needs_session_counter() const {
-  constexpr std::uint8_t kMinFeatureLevel = 2;
-  return state_.is_session_counter_due() && raft_.has_cluster_feature_level(kMinFeatureLevel) &&
-         ObserverMonitor::request_limits(replica_, now_ns_).value_or(NodeLimits()).feature_level >= kMinFeatureLevel;
+  if (settings != current) settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(settings)), term};
 }
 
 // Visits the whole table about eight times per timeout.

@@ -75,8 +75,7 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
       apply_settings(load_struct<ClusterSettings>(entry.payload));
       break;
     case EntryType::kRegisterSession:
-      return sessions_.register_session(header.index, extension_.session_counter.take_number(header.index),
-                                        load_struct<SessionRegistration>(entry.payload));
+      return sessions_.register_session(header.index, load_struct<SessionRegistration>(entry.payload));
     case EntryType::kCloseSession: {
       Session* session = sessions_.find_session(header.session_id);
       CHECK(session != nullptr);
@@ -86,7 +85,6 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
     case EntryType::kNoOp:
       if (const auto record = decode_incarnation_record(header))
         extension_.incarnations.store_record(*record, membership_);
-      if (header.mark_distance == kSessionCounterTag) extension_.session_counter.start_if_due(header.index);
       check_results(header);
       break;
     case EntryType::kCheckpoint:
@@ -171,11 +169,8 @@ void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
   output.write_bytes(view_bytes(has_extension ? kStateFormatVersion : kBaseStateFormatVersion));
   output.write_bytes(view_bytes(membership_));
   if (has_extension) {
-    // Version 0.2 reads only the incarnations.
-    const std::uint64_t size_bytes =
-        extension_.session_counter == SessionCounter() ? sizeof(IncarnationTable) : sizeof(extension_);
-    output.write_bytes(view_bytes(size_bytes));
-    output.write_bytes(view_bytes(extension_).first(size_bytes));
+    output.write_bytes(view_bytes(std::uint64_t{sizeof(extension_)}));
+    output.write_bytes(view_bytes(extension_));
   }
   save_state(output);
 }

@@ -8,7 +8,6 @@
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
 #include "session/result_checker.h"
-#include "session/session_counter.h"
 #include "session/session_table.h"
 
 namespace flatlog {
@@ -57,13 +56,6 @@ class ReplicatedState {
 
   // For a restored cluster, whose first entry is `index`, and continues the checksum chain.
   void skip_to_index(Index index) { progress_.applied_id.index = index - 1; }
-  // Call before skip_to_index. The old cluster committed at most `max_lost_count` entries after the restored one.
-  void skip_session_ids(Index index, Index max_lost_count) {
-    extension_.session_counter.skip_numbers(get_applied_id().index, index, max_lost_count);
-  }
-  [[nodiscard]] bool is_session_counter_due() const {
-    return extension_.session_counter.is_due(get_applied_id().index);
-  }
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
@@ -94,7 +86,6 @@ class ReplicatedState {
   // The fields that state format 2 adds. New ones go at the end, and are zero in an earlier snapshot.
   struct SnapshotExtension {
     IncarnationTable incarnations;
-    SessionCounter session_counter;
 
     bool operator==(const SnapshotExtension&) const = default;
   };

@@ -32,12 +32,12 @@ std::uint64_t SessionTable::round_window_size(std::uint64_t requested_size) {
   return std::bit_ceil(std::max<std::uint64_t>(requested_size, kPageSlotCount));
 }
 
-SessionId SessionTable::register_session(Index index, std::uint64_t number, const SessionRegistration& registration) {
+SessionId SessionTable::register_session(Index index, const SessionRegistration& registration) {
   // The lowest free slot is the same on every replica, whatever its capacity.
   const auto word = std::ranges::find_if(used_bitmap_, [](std::uint64_t bits) { return ~bits != 0; });
   const std::size_t slot_index = (word - used_bitmap_.begin()) * kBitsPerWord + std::countr_one(*word);
-  SessionId id = number << kSlotIdBits | slot_index;
-  // Only the low 44 bits of the number fit, and 0 is not a session id.
+  SessionId id = index << kSlotIdBits | slot_index;
+  // Only the low 44 bits of the index fit, and 0 is not a session id.
   if (id == 0) id = SessionId{1} << 63;
   insert_session({id, index, registration.identity, registration.window_size, 1});
   return id;

@@ -53,7 +53,7 @@ struct alignas(kCacheLineBytes) Session {
 class SessionTable {
  public:
   static constexpr std::size_t kPageSlotCount = 64;
-  static constexpr int kSlotIdBits = 20;  // A session id is its SessionCounter number above its table slot.
+  static constexpr int kSlotIdBits = 20;  // A session id is its registration index above its table slot.
 
   SessionTable(Arena& arena, std::size_t max_sessions, std::size_t max_window_slots);
 
@@ -61,7 +61,7 @@ class SessionTable {
   static std::uint64_t round_window_size(std::uint64_t requested_size);
 
   // Precondition: the table and the pool have room, and the window size is rounded.
-  SessionId register_session(Index index, std::uint64_t number, const SessionRegistration& registration);
+  SessionId register_session(Index index, const SessionRegistration& registration);
   void close_session(Session& session);
 
   [[nodiscard]] Session* find_session(SessionId id) const {
