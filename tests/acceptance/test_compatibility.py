@@ -17,7 +17,8 @@ from release_fixture import SETTINGS, record_command, run_json_command
 from wire import ClusterFile
 
 EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
-FIXTURE_PATHS = [Path(__file__).parent / "releases" / f"{version}.tar.xz" for version in ["0.1.0", "0.1.1", "0.1.2"]]
+RELEASED_VERSIONS = ["0.1.0", "0.1.1", "0.1.2", "0.2.0"]
+FIXTURE_PATHS = [Path(__file__).parent / "releases" / f"{version}.tar.xz" for version in RELEASED_VERSIONS]
 # available + held by account id. Account 3 has an open hold, whose expiry depends on the date.
 EXPECTED_TOTALS = {1: 880, 2: 350, 3: 2**62, 4: 44}
 
