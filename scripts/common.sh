@@ -3,6 +3,14 @@
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
+skipped_exit_status=77
+
+# Exits because this host lacks a precondition of the test. $1 names it.
+skip_test() {
+  echo "Skipped: $1" >&2
+  exit $skipped_exit_status
+}
+
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }

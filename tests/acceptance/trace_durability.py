@@ -3,9 +3,9 @@
 It starts a cluster and sends commands from concurrent callers, so that log writes can overlap. Half of them use
 datagrams, and send some requests twice. `perf` records the completion of each direct write, which for a synchronous
 write follows the cache flush. The batch headers on disk say which entries each write held. It needs root, `perf`, and
-a file system that uses iomap, such as ext4 or XFS.
+ext4, whose tracepoints show the fdatasync of a follower that has fallen behind.
 
-With --split-writes, which needs ext4, pairs of followers are paused in turn. Replies then depend on followers that
+With --split-writes, pairs of followers are paused in turn. Replies then depend on followers that
 write their backlog in parts, and such a batch counts from the end of an fdatasync that started after its last part.
 """
 
@@ -49,7 +49,7 @@ class Batch(NamedTuple):
 class Write(NamedTuple):
     time_ns: int
     size_bytes: int
-    is_synchronous: bool
+    flags: list[str]
 
 
 class Sync(NamedTuple):
@@ -114,8 +114,9 @@ def trace_commands(
     trace_path = cluster.file.path.with_name("perf.data")
     event_filter = " || ".join(f"ino == {inode}" for inode in inodes)
     command = ["perf", "record", "-qa", "-k", "CLOCK_MONOTONIC", "-o", str(trace_path)]
-    file_sync_events = ["ext4:ext4_sync_file_enter", "ext4:ext4_sync_file_exit"] if splits_writes else []
-    for event in ["iomap:iomap_dio_complete", *file_sync_events]:
+    # Each CPU's buffer holds the whole trace, so no event is lost if perf gets no CPU time.
+    command += ["--mmap-pages=8M", "--no-buildid", "--synth=no"]
+    for event in ["iomap:iomap_dio_complete", "ext4:ext4_sync_file_enter", "ext4:ext4_sync_file_exit"]:
         command += ["-e", event, "--filter", event_filter]
     # perf starts its child once it records. The child prints a line, and exits at the end of its input.
     command += ["--", "sh", "-c", "echo; cat"]
@@ -147,10 +148,13 @@ def find_file_syncs(trace: str) -> dict[int, list[tuple[int, int]]]:
 
 def find_batch_sync(batch: Batch, writes: list[Write], file_syncs: list[tuple[int, int]]) -> Sync | None:
     """`writes` are those that end within `batch`. A volatile write needs an fdatasync that starts after it."""
+    # The tracepoint also reports direct reads. Like the parts of the blocking back end, they have neither flag.
+    if any("DSYNC" in write.flags for write in writes):
+        writes = [write for write in writes if "DSYNC" in write.flags or "WRITE" in write.flags]
     if sum(write.size_bytes for write in writes) < batch.end_offset - batch.offset:
         return None
     last_write_time_ns = max(write.time_ns for write in writes)
-    if all(write.is_synchronous for write in writes):
+    if all("DSYNC" in write.flags for write in writes):
         return Sync(last_write_time_ns, is_split=False)
     return min((Sync(end, is_split=True) for start, end in file_syncs if start > last_write_time_ns), default=None)
 
@@ -163,7 +167,7 @@ def find_entry_syncs(trace: str, paths_by_inode: dict[int, Path]) -> dict[int, l
         # The tracepoint reports the file position after the write.
         inode = int(inode_text, 16)
         number = bisect.bisect_left(batches[inode], int(end_offset, 16), key=lambda batch: batch.end_offset)
-        writes[inode, number].append(Write(parse_time_ns(time_s), int(size_bytes), "DSYNC" in flags.split("|")))
+        writes[inode, number].append(Write(parse_time_ns(time_s), int(size_bytes), flags.split("|")))
     file_syncs = find_file_syncs(trace)
     syncs_by_index: dict[int, dict[Path, Sync]] = defaultdict(dict)
     for inode, path in paths_by_inode.items():

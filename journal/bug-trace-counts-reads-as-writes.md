@@ -1,0 +1,13 @@
+# The durability trace counted reads as writes
+
+Found while adding `trace_durability.py` to CI: 4 of 7 runs reported up to 6 of 3,000 replies before the third sync.
+
+**Cause.** The tracepoint also reports direct reads. A read of a synced batch looked like an unsynced write to it. In
+the three replies examined, at least three synchronous writes had completed before the reply.
+
+**Fix.** A batch with a synchronous write ignores events that have neither `DSYNC` nor `WRITE`. `fdatasync` is always
+traced, since any follower may fall behind on a loaded host. Then 18 of 18 runs passed, six at a time on two cores.
+
+**Cost.** The trace needs ext4.
+
+**Test.** `test_trace_durability.py`.

@@ -1,0 +1,20 @@
+#!/bin/bash
+# Builds the previous release from this repository's history, and checks rolling upgrades from it under load.
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+previous_commit=7496981f31013bbd3524de003e92fceaca4c6cee # 0.2.0
+source_directory=build/release_$previous_commit
+
+install_test_packages
+git cat-file -e $previous_commit || skip_test "this checkout lacks commit $previous_commit; use a complete clone"
+build_preset release
+
+mkdir -p $source_directory
+git archive $previous_commit | tar --extract --directory=$source_directory
+cmake -S $source_directory --preset release -DFLATLOG_BUILD_TESTS=OFF --log-level=WARNING > /dev/null
+nice -n 19 cmake --build $source_directory/build/release --target flatlog --parallel "$(get_job_count)"
+
+# The second run uses TLS.
+/usr/bin/python3 tests/acceptance/campaign.py --previous-executable=$source_directory/build/release/flatlog \
+  --directory=build --runs=2 --fault-count=5 --rate=1000
