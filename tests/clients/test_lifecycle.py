@@ -19,6 +19,14 @@ with open(sys.argv[3], "a") as certificate_file:  # A running network thread wou
 time.sleep(1)
 os._exit(0)
 """
+LATE_OPEN_SOURCE = """
+import ctypes, os, ssl, struct, sys
+ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+library = ctypes.CDLL(sys.argv[1])
+library.flatlog_client_open.restype = ctypes.c_void_p
+ctypes.CDLL("libcrypto.so.3").OPENSSL_cleanup()
+os._exit(not library.flatlog_client_open(sys.argv[2].encode(), struct.pack("<8xq48x", 5 * 10**9), None))
+"""
 
 
 def test_c_client_survives_a_fork_and_works_in_an_exit_handler(installation, start_cluster, tmp_path):
@@ -52,3 +60,9 @@ def test_java_client_completes_every_future_and_closes(installation, start_clust
             assert process.returncode == 0
         finally:
             process.kill()
+
+
+@pytest.mark.xfail(reason="a library that is loaded late cannot disable OpenSSL's exit handler")
+def test_known_issue_tls_client_fails_after_the_exit_handler_of_openssl(installation, start_cluster, tmp_path):
+    command = [sys.executable, "-c", LATE_OPEN_SOURCE, installation.library_path, start_cluster(tls="true").config_path]
+    assert subprocess.run(command, cwd=tmp_path, timeout=2 * TIMEOUT_S).returncode == 0

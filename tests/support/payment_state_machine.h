@@ -17,6 +17,7 @@ struct PaymentBuild {
   StateMachineSettings settings;
   std::uint64_t snapshot_error = 0;  // Added to the total that a snapshot stores.
   std::uint64_t executable_id = 0;   // With equal ids, a difference stands for one that no executable shows.
+  std::uint64_t query_error = 0;     // Added to the total that a query returns.
 };
 
 struct PaymentResult {
@@ -37,11 +38,14 @@ class PaymentStateMachine final : public StateMachine {
   std::size_t apply_command(const CommandContext& /*context*/, Bytes command, ResultBuffer result) override {
     const auto amount = load_extended_struct<std::uint64_t>(command);
     if (state_.total + amount <= (state_.version == 1 ? build_.version_1_limit : kLaterLimit)) state_.total += amount;
-    return execute_query({}, result);
+    store_struct(result, state_);
+    return sizeof(state_);
   }
 
   [[nodiscard]] std::size_t execute_query(Bytes /*query*/, ResultBuffer result) const override {
-    store_struct(result, state_);
+    PaymentResult state = state_;
+    state.total += build_.query_error;
+    store_struct(result, state);
     return sizeof(state_);
   }
 

@@ -1,6 +1,7 @@
 // A leader that cannot commit refuses commands, and steps down if other voters could commit.
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -187,6 +188,38 @@ TEST_F(ProgressScenario, PauseOf40MsCausesNoRefusal) {
     for (const ReplicaId id : ids) get_node(id).pause_process(40 * kMillisecond);
     EXPECT_FALSE(get_cluster().wait_until([&] { return get_status(1).is_serving == 0; }, kSecond));
   }
+}
+
+TEST_F(ProgressScenario, KnownIssueLeaderThatDeliversOnlyHeartbeatsDelaysTheFailover) {
+  start_with_default_timeouts(3);
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 1 && has_entries(frame); });
+  check_known_issue(measure_commit_latency_ns() < 500 * kMillisecond, "commits stop for over 500 ms");
+}
+
+TEST_F(ProgressScenario, KnownIssueSecondStepDownOfAReplicaIsSlow) {
+  start_with_default_timeouts(3);
+  const auto drop_rule = [](const PeerFrame& frame) { return frame.source == 1 && has_entries(frame); };
+  set_drop_rule(drop_rule);
+  ASSERT_LT(measure_commit_latency_ns(), kSecond);
+  heal_network();
+  converge_cluster();
+  const ReplicaId leader_id = wait_for_leader(1);
+  ASSERT_TRUE(send_member_request(leader_id, RequestType::kTransferLeadership, 1).is_ok());
+  ASSERT_EQ(wait_for_leader(leader_id), 1);
+  converge_cluster();
+  set_drop_rule(drop_rule);
+  check_known_issue(measure_commit_latency_ns() < kSecond, "commits stop for over 1 s");
+}
+
+TEST_F(ProgressScenario, KnownIssueStalledDiskInABareMajorityStopsReads) {
+  start_with_default_timeouts(3);
+  power_off_nodes({3});
+  stall_disks({1}, kHangDurationNs);
+  get_client().submit_command();
+  advance_time(5 * kSecond);
+  RawClient client(get_cluster(), 1);
+  client.send_request(RequestType::kQuery, {});
+  check_known_issue(client.receive_reply().header.status == Status::kOk, "the leader steps down without a successor");
 }
 
 }  // namespace

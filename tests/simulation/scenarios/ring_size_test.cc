@@ -1,5 +1,7 @@
 // Replica 3 has a much smaller ring than the others.
 #include "simulation/scenarios/scenario.h"
+#include "storage/ring_record.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -67,6 +69,31 @@ TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {
   start_nodes({3});
   wait_for_leader();
   commit_commands(1);
+}
+
+TEST_F(RingSizeScenario, KnownIssueRestartOfAllOtherMembersForgetsASmallRing) {
+  restart_without_replica_3();
+  submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+  power_off_nodes({2});
+  advance_time(kSecond);
+  start_nodes({3});
+  const CommandId id = get_client().submit_command();
+  check_known_issue(get_cluster().wait_until([&] { return get_history().is_applied(id); }),
+                    "replicas 1 and 3 commit nothing");
+}
+
+// Versions before 0.3 write no ring record.
+TEST_F(RingSizeScenario, KnownIssueMemberWithoutARingRecordExitsAfterFetchingABurst) {
+  restart_without_replica_3();
+  submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
+  start_nodes({3});
+  converge_cluster();
+  crash_nodes({3});
+  get_node(3).get_disk().delete_file(kRingFileName);
+  get_node(3).allow_error_exit("restore the previous ring size");
+  start_nodes({3});
+  advance_time(kSecond);
+  check_known_issue(get_node(3).is_running(), get_node(3).get_last_error());
 }
 
 }  // namespace

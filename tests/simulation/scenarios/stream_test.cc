@@ -4,6 +4,7 @@
 
 #include "simulation/scenarios/scenario.h"
 #include "stream/entry_stream.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -33,6 +34,16 @@ class StreamScenario : public Scenario {
     const Nanoseconds deadline_ns = get_now_ns() + timeout_ns;
     while (stream.get_next_index() <= commit_index && get_now_ns() < deadline_ns) stream.read_entries(kMillisecond);
     return stream.get_next_index() > commit_index;
+  }
+
+  template <typename Exception>
+  static bool does_read_throw(EntryStream& stream) {
+    try {
+      stream.read_entries(8 * kSecond);
+      return false;
+    } catch (const Exception&) {
+      return true;
+    }
   }
 
   // Leaves replica 1 and the observers powered off with ten commands that replicas 2 and 3 have lost.
@@ -191,6 +202,57 @@ TEST_F(StreamScenario, FollowerFetchesFromALeaderWhoseAdditionItMissed) {
   nodes.push_back(added_node);
   converge_cluster();
   EXPECT_TRUE(get_status(3).membership.has_voter(4));
+}
+
+TEST_F(StreamScenario, KnownIssueIsolatedObserverWithAnotherHistoryFeedsAConsumer) {
+  lose_commands(1);
+  const Index first_index = get_status(2).commit_index + 1;
+  commit_checkpoints(30);
+  power_off_nodes({2, 3});
+  start_nodes({4});
+  advance_time(200 * kMillisecond);
+  ASSERT_GE(get_status(4).commit_index, first_index);
+  EntryStream stream = open_stream({4, 2, 3}, first_index);
+  check_known_issue(stream.read_entries(5 * kSecond).entries.empty(), "the consumer gets entries of the lost history");
+}
+
+TEST_F(StreamScenario, KnownIssueStoredPositionOfARolledBackLogIsAccepted) {
+  lose_commands(0);
+  const Index stored_index = get_history().get_applied_commands().back().index;
+  while (get_status(2).commit_index <= stored_index) commit_checkpoints(10);
+  EntryStream stream = open_stream({2, 3}, stored_index + 1);
+  check_known_issue(does_read_throw<LogConflict>(stream), "the consumer continues in another history");
+}
+
+TEST_F(StreamScenario, KnownIssueEntryOfAStoppedReplicaIsReportedAsNotRetained) {
+  start_cluster({.replica_count = 3});
+  ASSERT_EQ(get_status(3).first_retained_index, 1);
+  crash_nodes({3});
+  while (std::min(get_status(1).first_retained_index, get_status(2).first_retained_index) < 100) {
+    commit_commands(10, 512);
+  }
+  EntryStream stream = open_stream({1, 2, 3}, 1);
+  check_known_issue(!does_read_throw<IndexNotRetained>(stream), "IndexNotRetained, although replica 3 has index 1");
+}
+
+TEST_F(StreamScenario, KnownIssueStreamsOfOneObserverTakeTheSlotsOfAnother) {
+  start_cluster({.replica_count = 1, .observer_count = 2});
+  crash_nodes({2, 3});
+  const Config& config = get_cluster().get_config();
+  SimulatedClock clock(get_cluster().get_scheduler());
+  SimulatedEndpoint endpoint(get_network(), {.host_id = kConsumerHostId, .replica_id = 2});
+  std::list<EntryStream> streams;
+  while (streams.size() < 8 * kMaxMembers) {
+    streams.emplace_back(config, endpoint, clock, EntryStreamOptions{.sources = {{1, config.get_node(1).address}}})
+        .read_entries(10 * kMillisecond);
+  }
+  commit_commands(1);
+  const Index commit_index = get_status(1).commit_index;
+  start_nodes({3});
+  for (int count = 0; count < 100; ++count, advance_time(20 * kMillisecond)) {
+    for (EntryStream& stream : streams) stream.read_entries(0);
+  }
+  check_known_issue(get_status(3).commit_index >= commit_index, "observer 3 gets no entries");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 #include "support/payment_state_machine.h"
 
 namespace flatlog {
@@ -552,6 +553,26 @@ TEST_F(DivergenceScenario, LeaderWithAnUnchangedExecutableGivesNoWrongAnswer) {
   restart_node(1, kUnversionedChange);
   ASSERT_TRUE(transfer_leadership(1));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(2000).total, 2000), "2000");
+}
+
+TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
+  start_cluster(kVersion1);
+  pay_2400();
+  restart_node(1, {.executable_id = 2, .query_error = 1});
+  ASSERT_TRUE(transfer_leadership(1));
+  check_known_issue(read_total() == 2400, "the leader's query result differs from the majority's");
+}
+
+TEST_F(VersionScenario, KnownIssuePartitionedObserverExitsAfterAnUpgrade) {
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_amount(1);
+  get_cluster().partition_nodes({4});
+  restart_nodes({1, 2, 3}, kVersion2);
+  pay_amount(1);
+  get_node(4).allow_error_exit("has version 2");
+  get_cluster().get_network().unblock_all_links();
+  get_cluster().advance_time(5 * kSecond);
+  check_known_issue(get_node(4).is_running(), get_node(4).get_last_error());
 }
 
 }  // namespace
