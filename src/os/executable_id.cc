@@ -1,13 +1,16 @@
 #include "os/executable_id.h"
 
 #include <link.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <random>
 #include <span>
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/logging.h"
 #include "os/small_file.h"
 
 namespace flatlog {
@@ -35,9 +38,18 @@ std::uint64_t compute_executable_id(const void* address) {
       size_bytes = std::max<std::size_t>(size_bytes, segment.p_offset + segment.p_filesz);
     }
     if (!is_executable && !contains_address) continue;
+    const char* path = is_executable ? "/proc/self/exe" : object.dlpi_name;
+    if (eaccess(path, R_OK) != 0) {
+      log_message(LogLevel::kWarning,
+                  "cannot read {} for the build id, so this replica's replies take one more round trip; give its user "
+                  "read permission",
+                  path);
+      std::random_device device;
+      return std::uniform_int_distribution<std::uint64_t>()(device);
+    }
     // In memory, the data has relocated addresses. Stripping changes the file header.
     std::vector<std::byte> content(size_bytes);
-    read_file_prefix(is_executable ? "/proc/self/exe" : object.dlpi_name, content);
+    read_file_prefix(path, content);
     checksum = compute_checksum(Bytes(content).subspan(sizeof(ElfW(Ehdr))), checksum);
   }
   return checksum;

@@ -133,7 +133,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .peer_agent_count = counts.peer_agent_count,
                    .is_alone_on_host = is_alone_on_host(config, node),
                    .is_spinning = cpu_map.is_dedicated,
-                   .executable_id = compute_executable_id(&type.create.target_type())});
+                   .executable_id = compute_executable_id(get_target_address(type.create))});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config));
