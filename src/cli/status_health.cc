@@ -104,6 +104,27 @@ void check_observers(const Json& report, Warnings& warnings) {
   }
 }
 
+// An observer before 0.3 does not report its limits to the leader, which then raises nothing.
+void check_old_observers(const Json& report, Warnings& warnings) {
+  const Json tables = report.value("tables", Json::object());
+  bool is_increase_pending = false;
+  for (Json& node : select_nodes(report, {"replicas"}, "settings")) {
+    is_increase_pending |= node["state_machine"]["max_version"] > node["state_machine"]["version"];
+    for (const auto& [key, setting] : node["settings"].items()) {
+      is_increase_pending |= tables.contains(key) && setting["configured"] > setting["effective"];
+    }
+  }
+  if (!is_increase_pending) return;
+  for (const Json& observer : select_nodes(report, {"observers"}, "version")) {
+    const std::string version = observer["version"];
+    if (version != "0.1" && !version.starts_with("0.2.")) continue;
+    warnings.push_back(
+        fmt::format("observer {} has version {}, and holds back every higher capacity and state machine version while "
+                    "it runs. Upgrade it",
+                    observer["id"].dump(), version));
+  }
+}
+
 // Each node counts the same commands, but since its own start, so the highest count is the most complete.
 Json check_declines(const Json& report, Warnings& warnings) {
   Json declines = Json::object();
@@ -335,6 +356,7 @@ void add_health_json(Json& report, std::int64_t now_s) {
   }
   report["settings"] = check_settings(report, warnings);
   check_observers(report, warnings);
+  check_old_observers(report, warnings);
   report["declines"] = check_declines(report, warnings);
   report["archive"] = check_archive(report, warnings);
   check_certificates(report, now_s, warnings);

@@ -39,12 +39,14 @@ class StatusHealthTest : public testing::Test {
 
   void set_version_0_1(ReplicaId id) { nodes_.at(id - 1) = {.id = id, .is_version_0_1 = true}; }
 
-  std::vector<std::string> get_warnings() {
+  std::vector<std::string> get_warnings(ReplicaId observer_id = 0) {
     Json report = {{"leader_id", 1}, {"observers", Json::array()}};
     for (const NodeStatus& node : nodes_) {
-      Json& element = report["replicas"].emplace_back(make_details_json(node, &get_ledger_type()));
+      Json& element = report[node.id == observer_id ? "observers" : "replicas"].emplace_back(
+          make_details_json(node, &get_ledger_type()));
       element.update({{"id", node.id}, {"applied_index", 1}});
     }
+    if (observer_id != 0) report["tables"]["max_sessions"] = Json::object();
     add_health_json(report, kNowS);
     EXPECT_EQ(format_health(report).find("WARNING") == std::string::npos, report["warnings"].empty());
     return report["warnings"];
@@ -62,6 +64,17 @@ TEST_F(StatusHealthTest, NodeWithoutDetailsShowsOnlyInTheVersions) {
   set_version_0_1(2);
   set_version_0_1(3);
   EXPECT_THAT(get_warnings(), IsEmpty());
+}
+
+TEST_F(StatusHealthTest, OldObserverIsNamedOnlyWhileAnIncreaseIsPending) {
+  const auto names_observer = testing::Contains(HasSubstr("observer 3"));
+  EXPECT_THAT(get_warnings(3), IsEmpty());
+  for (const ReplicaId id : {1, 2, 3}) get_details(id).local_settings.max_sessions = 16;
+  EXPECT_THAT(get_warnings(3), names_observer);
+  get_details(3).version = {"0.3.0"};
+  EXPECT_THAT(get_warnings(3), testing::Not(names_observer));
+  set_version_0_1(3);
+  EXPECT_THAT(get_warnings(3), names_observer);
 }
 
 TEST_F(StatusHealthTest, OnlyRecentDeclinesForSpaceWarn) {
