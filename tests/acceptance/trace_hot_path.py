@@ -55,12 +55,13 @@ def start_switch_recorder(process_id: int, duration_s: int, output_path: Path) -
     return subprocess.Popen(["perf", "record", *options, f"--tid={thread_id}", "--", "sleep", str(duration_s)])
 
 
-def count_switches_outside_submissions(record_path: Path) -> int:
+def count_switches_outside_submissions(record_path: Path, total_count: int) -> int:
+    """Returns `total_count`, the kernel's count of blocking switches, if the record attributes none of them."""
     command = ["perf", "script", f"--input={record_path}", "--show-switch-events", "--fields=tid,ip,sym"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     parts = re.split(r"PERF_RECORD_SWITCH (OUT preempt|OUT|IN)", output)
     stacks = [stack for stack, kind in zip(parts[::2], parts[1::2]) if kind == "OUT"]
-    return sum(not any(symbol in stack for symbol in SUBMISSION_SYMBOLS) for stack in stacks)
+    return sum(not any(symbol in stack for symbol in SUBMISSION_SYMBOLS) for stack in stacks) if stacks else total_count
 
 
 def measure_threads(cluster: LocalCluster, duration_s: int) -> dict[str, Counter[str]]:
@@ -89,7 +90,8 @@ def measure_threads(cluster: LocalCluster, duration_s: int) -> dict[str, Counter
             is_hot = name.startswith("hot-") if node_id == leader_id else name == "hot-sequencer"
             label = f"replica {node_id} {name}" if is_hot or name == "disk-log" else "other threads"
             results.setdefault(label, Counter())[counter_name] += count
-        results[f"replica {node_id} disk-log"]["blocking_switches"] = count_switches_outside_submissions(paths[node_id])
+        writer = results[f"replica {node_id} disk-log"]
+        writer["blocking_switches"] = count_switches_outside_submissions(paths[node_id], writer["blocking_switches"])
     return results
 
 

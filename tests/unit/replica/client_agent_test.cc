@@ -2,6 +2,7 @@
 #include "replica/client_agent.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -283,6 +284,13 @@ TEST_F(ClientAgentTest, LastingBacklogInTheSocketsIsRefused) {
   const std::vector<ConnectionPointer> connections = connect_to_second_agent(400);
   EXPECT_EQ(run_query_load(connections, 90), 0);
   EXPECT_GT(run_query_load(connections, 30), 0);
+}
+
+// An expected failure; see journal/bug-slow-busy-on-compact-thread.md.
+TEST_F(ClientAgentTest, BacklogInTheSocketsIsRefusedWithin50Ms) {
+  const std::vector<ConnectionPointer> connections = connect_to_second_agent(400);
+  const std::size_t refusal_count = run_query_load(connections, 50);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(refusal_count, 0), "refusal_count");
 }
 
 TEST_F(ClientAgentTest, BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly) {
