@@ -54,7 +54,7 @@ void LeadershipTransfer::run_cycle() {
   const Progress& progress = replicator_.get_progress(target);
   const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
   if (ready_index < context_.log.get_last_index()) return extend_deadline(target);
-  if (progress.has_other_build && progress.applied.index < ready_index) return;
+  if (context_.is_awaiting_results) return;
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
   // candidacy would depose it but could not win.

@@ -58,6 +58,8 @@ class Raft {
   // A follower sends a new probe with its next response.
   void report_result_probe(const ResultProbe& probe);
   void report_applied_results(const ResultProbe& results) { context_.applied_results = results; }
+  // A transfer of leadership waits while a reply awaits the results of other voters.
+  void report_awaiting_results(bool is_awaiting) { context_.is_awaiting_results = is_awaiting; }
   void restore_clock_anchor(const ClockAnchor& anchor) { context_.log_clock.set_anchor(anchor); }
   [[nodiscard]] const LogClock& get_log_clock() const { return context_.log_clock; }
 

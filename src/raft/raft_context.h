@@ -75,6 +75,7 @@ struct RaftContext {
   Nanoseconds last_request_ns = 0;
   LogClock log_clock;
   ResultState result_state = ResultState::kConsistent;
+  bool is_awaiting_results = false;
   ResultProbe result_probe;
   ResultProbe applied_results;
   Nanoseconds feature_level_change_ns = 0;  // When a peer last reported another one.

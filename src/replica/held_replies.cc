@@ -36,7 +36,8 @@ Index HeldReplies::compute_agreed_index() const {
     indexes[vote_count++] = peer == &peers.get_local() ? kMaxIndex
                                                        : std::max(trusts_build ? progress.same_build_index : 0,
                                                                   find_matching_index(progress.applied));
-    if (progress.last_response_ns >= oldest_ns && !progress.is_fetching) ++current_count;
+    // A voter with another build could contradict the results when it returns.
+    if (progress.has_other_build || (progress.last_response_ns >= oldest_ns && !progress.is_fetching)) ++current_count;
   }
   // Diverged voters count for commits but have no vote, so fewer than a majority of the others may be running.
   const std::size_t diverged_count = peers.get_voters().size() - vote_count;

@@ -17,7 +17,7 @@ ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const Rep
       session_timeout_ns_(config.session_timeout_ns),
       deferred_(arena, (channels_.size() + 1) * max_outstanding_),
       queries_(arena, 4 * config.queue_size_bytes),
-      held_(raft, state, config.election_timeout_ns, max_outstanding_, arena) {}
+      held_(raft, state, config.election_timeout_ns, (channels_.size() + 1) * max_outstanding_, arena) {}
 
 void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
   if (!requester.is_datagram()) {
@@ -63,9 +63,12 @@ void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, By
   if (!held_.is_holding()) [[likely]] {
     return send_reply(requester, Status::kOk, Reason::kNone, index, payload);
   }
-  if (held_.push_reply(requester, index, commit_time_ns_, payload)) return;
+  // Queries and retries in datagrams have passed no limit, and must not take the room of the other requests.
+  const bool has_room = !requester.is_datagram() || commit_time_ns_ != 0 || has_room_for_datagram();
+  if (has_room && held_.push_reply(requester, index, commit_time_ns_, payload)) return;
   if (requester.type == RequestType::kQuery) return send_reply(requester, Status::kBusy, Reason::kQueueFull);
-  send_reply(requester, Status::kOutcomeUnknown);
+  // A datagram without a reply is retransmitted.
+  if (!requester.is_datagram()) send_reply(requester, Status::kOutcomeUnknown);
 }
 
 // See limit_commit_index. A limit outlasts the restart of the voters with deleted files, until enough are rebuilt.

@@ -41,6 +41,10 @@ class ReplyRouter {
 
   // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
   std::size_t release_held_replies(Index commit_index);
+  // Returns whether a reply waits for the results of other voters, or may have to.
+  [[nodiscard]] bool awaits_results() const {
+    return held_.get_count() > 0 || (held_.may_hold() && !deferred_.empty());
+  }
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.
   void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
   std::size_t complete_queries();

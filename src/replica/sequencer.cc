@@ -173,6 +173,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
     auditor_.check_applied_entries();
     query_count = replies_.complete_queries();
   }
+  raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.

@@ -1,4 +1,8 @@
 // Replicas with different executables and equal results.
+#include <deque>
+#include <map>
+
+#include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -41,6 +45,48 @@ TEST_F(MixedBuildScenario, RepliesAreReleasedUnderConstantLoad) {
     for (;; advance_time(kMillisecond / 2)) get_client().submit_command(64);
   });
   EXPECT_LT(measure_duration_ns(20), 20 * get_cluster().get_config().heartbeat_interval_ns);
+}
+
+TEST_F(MixedBuildScenario, RepliesOfAllClientAgentsAreHeld) {
+  constexpr std::size_t kAgentCount = 6;
+  constexpr Sequence kCommandCount = 100;  // Just below the start of an overload of one agent.
+  ClusterOptions options{.replica_count = 3};
+  options.node.client_agent_count = kAgentCount;
+  options.config.ring_size_bytes = 2 * kMebibyte;
+  options.config.segment_size_bytes = 2 * kMebibyte;
+  options.config.max_in_flight_bytes = 64 * kKibibyte;
+  options.config.max_window_slots = 8192;
+  start_cluster(options);
+  for (const ReplicaId id : {2, 3}) replace_executable(id);
+  std::deque<RawClient> clients;
+  std::array<SessionId, kAgentCount> session_ids{};
+  for (SessionId& id : session_ids) id = clients.emplace_back(get_cluster(), 1).register_session(kCommandCount);
+  for (const ReplicaId id : {2, 3}) get_network().set_host_delay(id, 8 * kMillisecond);
+  for (Sequence sequence = 1; sequence <= kCommandCount; ++sequence) {
+    for (std::size_t index = 0; index < kAgentCount; ++index) {
+      clients[index].send_command(session_ids[index], sequence, get_history().create_command(64));
+    }
+    advance_time(30 * kMicrosecond);
+  }
+  std::map<Status, std::size_t> counts;
+  for (RawClient& client : clients) {
+    for (Sequence count = 0; count < kCommandCount; ++count) ++counts[client.receive_reply().header.status];
+  }
+  EXPECT_EQ(counts[Status::kOutcomeUnknown], 0);
+  EXPECT_EQ(counts[Status::kOk], kAgentCount * kCommandCount);
+}
+
+TEST_F(MixedBuildScenario, TransferWaitsForHeldReplies) {
+  start_cluster({.replica_count = 5});
+  for (const ReplicaId id : {2, 3, 4, 5}) replace_executable(id);
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  for (const ReplicaId id : {3, 4, 5}) get_network().set_host_delay(id, 3 * kMillisecond);
+  client.send_command(session_id, 1, get_history().create_command(64));
+  advance_time(kMillisecond);
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
+  EXPECT_EQ(wait_for_leader(1), 2);
 }
 
 }  // namespace
