@@ -47,4 +47,4 @@ def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cl
         with Client(cluster.config_path) as new_client:
             indexes = [new_client.execute_command(b"b", timeout_s=TIMEOUT_S).log_index for _ in range(2)]
             with contextlib.suppress(RequestError):
-                assert old_client.execute_command(b"c", timeout_s=TIMEOUT_S).log_index not in indexes
+                assert old_client.execute_command(b"b", timeout_s=TIMEOUT_S).log_index not in indexes
