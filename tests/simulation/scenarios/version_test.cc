@@ -274,6 +274,19 @@ TEST_F(VersionScenario, ExecutableThatLacksTheVersionExits) {
   EXPECT_EQ(read_total(), 2400);
 }
 
+TEST_F(VersionScenario, PausedObserverThatLacksTheVersionExitsWhenItResumes) {
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_2400();
+  get_node(4).allow_error_exit("has version 2");
+  get_node(4).pause_process(20 * kSecond);
+  restart_nodes({1, 2, 3}, kVersion2);
+  wait_until("version 2 is in force", [&] { return get_version(1) == 2; });
+  ASSERT_TRUE(get_node(4).is_running());
+  get_cluster().advance_time(20 * kSecond);
+  EXPECT_FALSE(get_node(4).is_running());
+  EXPECT_THAT(get_node(4).get_last_error(), HasSubstr("has version 2"));
+}
+
 TEST_F(DivergenceScenario, MajorityThatReplaysDifferentlyDoesNotRewriteHistory) {
   start_cluster(kVersion1);
   allow_divergence();
@@ -414,6 +427,22 @@ TEST_F(DivergenceScenario, LeaderServesWithOnlyADivergedVoterOfAnotherExecutable
   EXPECT_EQ(pay_amount(100).total, 2500);
 }
 
+TEST_F(DivergenceScenario, ChangedLeaderDoesNotAnswerAloneBesideADivergedAndAPausedVoter) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  pay_amount(800);
+  restart_node(3, {.version_1_limit = 0});
+  ASSERT_EQ(get_result_state(3), ResultState::kDiverged);
+  restart_node(1, kChangedExecutable);
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(2).pause_process(3 * kSecond);
+  RawClient client(get_cluster(), 1);
+  client.send_request(RequestType::kCommand, {.session_id = client.register_session(), .sequence = 1, .mark = 1},
+                      view_bytes(std::uint64_t{800}));
+  get_cluster().advance_time(3 * kSecond);
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
+}
+
 TEST_F(DivergenceScenario, LeaderAnswersNothingWhileNoMajorityDecides) {
   start_cluster(kVersion1);
   allow_divergence();
@@ -544,6 +573,17 @@ TEST_F(DivergenceScenario, FullRingDoesNotDelayTheResultRecord) {
   }
   get_cluster().advance_time(50 * kMillisecond);
   EXPECT_EQ(get_node(leader_id).get_status().last_index, last_index + 1);
+}
+
+// An expected failure; see journal/bug-changed-leader-answers-alone.md.
+TEST_F(DivergenceScenario, ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWrongAnswer) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  pay_amount(800);
+  restart_node(3, {.version_1_limit = 0});
+  get_node(2).crash_process();
+  restart_node(1, kChangedExecutable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(800).total, 1600), "1600");
 }
 
 // An expected failure; see journal/bug-diverging-leader-answers.md.
