@@ -20,12 +20,13 @@ entries before it, which had suspended the check for as long as the voters lagge
 | Hold until a record is committed | It works with 0.2.0 voters, but adds tens of milliseconds, which overloads an upgrade at the peak rate. |
 | Always require a majority of the voters that have not diverged | With one diverged and one stopped voter of three, the correct leader would stop answering. |
 
-**Cost.** 24 bytes per response and 10 MiB of memory. One more round trip while the leader's build is in the minority.
+**Cost.** 24 bytes per response and [memory for the replies](bug-held-replies-overflow.md). One more round trip while the leader's build is in the minority.
 
 **What remains.** A leader still answers until the next check, typically 25 to 55 ms, in these cases:
 
 - The cause is outside the build id: nondeterminism, a memory error, or a rule from an argument, a file or another library.
 - The other voters run 0.2.0 or earlier.
+- They have [diverged or were never heard](bug-changed-leader-answers-alone.md).
 - The voter that agreed gets another executable before it reports the next probe.
 
 Queries run only on the leader, so a change that affects only their answers is never detected.
