@@ -9,7 +9,7 @@ requests succeeded, after 4 to 8 s, and there was no election.
 that slow disks do not count. Its TimeoutNow also takes the connection for responses, because the backlog on the other one
 would delay it, and would keep the followers from timing out.
 
-**Cost.** If all links are saturated, each leader steps down up to twice before its limit reaches 11.2 s.
+**Cost.** The election may not help, as on [saturated links](bug-saturated-links-cause-step-downs.md).
 
 **Left.** If TCP delivers nothing while UDP works, commits still stop for about 0.7 s. Until then, that looks like two
 successive retransmission timeouts, which must cause no election.

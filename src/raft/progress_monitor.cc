@@ -5,6 +5,8 @@ namespace {
 
 // Two successive TCP retransmission timeouts cause no election.
 constexpr Nanoseconds kMinProgressTimeoutNs = 700 * kMillisecond;
+// Less than one TCP retransmission timeout. A link that is only saturated delivers entries more often.
+constexpr Nanoseconds kMinDeliveryGapNs = 150 * kMillisecond;
 // A leader cannot tell whether its successor would have the same problem, so each step-down multiplies its timeout.
 constexpr int kBackoffFactorLog2 = 2;
 constexpr int kMaxStepDownCount = 2;
@@ -67,9 +69,19 @@ void ProgressMonitor::run_timer() {
   update_reachability();
   update_stall();
   update_backoff();
+  for (const Peer* peer : context_.peers.get_voters()) update_delivery_gap(*peer);
   if (has_majority([&](const Peer& peer) { return has_received_sample(peer) && !is_stalled(peer); })) {
     delivery_sample_ = {context_.log.get_last_index(), context_.now_ns};
   }
+}
+
+void ProgressMonitor::update_delivery_gap(const Peer& peer) {
+  PeerFaults& faults = get_faults(peer);
+  const Index received_index = replicator_.get_progress(peer).received_index;
+  if (received_index != faults.last_delivery.index || received_index >= context_.log.get_last_index()) {
+    faults.last_delivery = {received_index, context_.now_ns};
+  }
+  if (context_.now_ns - faults.last_delivery.time_ns >= kMinDeliveryGapNs) faults.last_gap_ns = context_.now_ns;
 }
 
 void ProgressMonitor::update_reachability() {
@@ -131,7 +143,12 @@ bool ProgressMonitor::is_step_down_due() const {
   // A refused connection is rarely a firewall's, so a majority that needs such a voter is tried later.
   const bool needs_exited_voter =
       !has_majority([&](const Peer& peer) { return may_be_healthy(peer) && !get_faults(peer).has_exited; });
-  const int step_down_count = std::max(context_.step_down_backoff.step_down_count, needs_exited_voter ? 1 : 0);
+  // Entries that arrive late without a gap have only queued, as they probably would under a successor.
+  const bool is_only_saturated = !is_quorum_stalled() && context_.peers.count_voters([&](const Peer& peer) {
+    return is_replicating(peer) && get_faults(peer).last_gap_ns > delivery_sample_.time_ns;
+  }) == 0;
+  int step_down_count = std::max(context_.step_down_backoff.step_down_count, needs_exited_voter ? 1 : 0);
+  if (is_only_saturated) step_down_count = kMaxStepDownCount;
   return context_.now_ns - start_ns >= get_timeout_ns(step_down_count) && has_majority(may_be_healthy);
 }
 

@@ -30,13 +30,15 @@ class ProgressMonitor {
   void record_step_down();
 
  private:
-  struct PeerFaults {
-    bool has_exited = false;  // Since its last response.
-    Nanoseconds last_stall_ns = 0;
-  };
   struct IndexSample {
     Index index = 0;
     Nanoseconds time_ns = 0;
+  };
+  struct PeerFaults {
+    bool has_exited = false;  // Since its last response.
+    Nanoseconds last_stall_ns = 0;
+    IndexSample last_delivery;    // Its received index, and when that last changed or covered the whole log.
+    Nanoseconds last_gap_ns = 0;  // When last_delivery was last older than kMinDeliveryGapNs.
   };
 
   PeerFaults& get_faults(const Peer& peer) { return faults_[context_.peers.get_slot_index(peer)]; }
@@ -57,6 +59,7 @@ class ProgressMonitor {
   [[nodiscard]] bool is_step_down_due() const;
   void update_reachability();
   void update_stall();
+  void update_delivery_gap(const Peer& peer);
   void update_backoff();
 
   RaftContext& context_;
