@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** `RecoveryQuorumTest.VoterThatKeepsRestartingDelaysItOnlyIfItIsNeeded`.
+**Tests.** `RecoveryQuorumTest.VoterThatKeepsRestartingDelaysItOnlyIfItIsNeeded`,
+`RecoveryRuleScenario.RestartingVoterDoesNotBlockFourOthers`.

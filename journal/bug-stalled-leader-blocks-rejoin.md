@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** `RecoveryQuorumTest.RoundCommitsWithoutTheStalledDiskOfItsLeader`.
+**Tests.** `RecoveryQuorumTest.RoundCommitsWithoutTheStalledDiskOfItsLeader`,
+`RecoveryRuleScenario.LeaderWithAStalledDiskDoesNotBlockTheRejoinOfTwoVoters`.

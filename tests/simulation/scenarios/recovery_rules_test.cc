@@ -242,6 +242,33 @@ TEST_F(RecoveryRuleScenario, CompletedMoveDoesNotCountAfterARebootOfAnIdleCluste
   EXPECT_EQ(get_status(1).wait_reason, WaitReason::kBareMajority);
 }
 
+TEST_F(RecoveryRuleScenario, RestartingVoterDoesNotBlockFourOthers) {
+  start_voters(5);
+  power_off_nodes({1, 2, 3, 4, 5});
+  start_nodes({1, 2, 3, 4});
+  const Nanoseconds timeout_ns = get_cluster().get_config().recovery_timeout_ns;
+  for (int restart_count = 0; restart_count < 10; ++restart_count) {
+    start_nodes({5});
+    advance_time(timeout_ns * 3 / 4);
+    crash_nodes({5});
+    advance_time(timeout_ns / 2);
+  }
+  EXPECT_NE(get_cluster().find_leader(), 0);
+  recover_with({5});
+}
+
+TEST_F(RecoveryRuleScenario, LeaderWithAStalledDiskDoesNotBlockTheRejoinOfTwoVoters) {
+  start_voters(5);
+  power_off_nodes({4, 5});
+  commit_commands(1);
+  advance_time(kSecond);
+  stall_disks({1}, 1000 * kSecond);
+  start_nodes({4, 5});
+  advance_time(kSecond);
+  wait_for_leader(1);
+  commit_commands(1);
+}
+
 TEST_F(RecoveryRuleScenario, PartlyConnectedVoterWithALaterLogIsLeftOut) {
   start_voters(5);
   power_off_nodes({2, 3, 4, 5});
