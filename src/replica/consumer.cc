@@ -129,10 +129,15 @@ void Consumer::send_frame(const StreamRound& round, Bytes frame) {
   output_.reserve(remaining.size());
   output_.assign(remaining.begin(), remaining.end());
   heartbeat_time_ns_ = round.now_ns + heartbeat_interval_ns_;
+  sent_up_to_date_time_ns_ = round.now_ns - round.staleness_ns;
 }
 
 void Consumer::send_heartbeat_if_due(const StreamRound& round) {
-  if (round.now_ns < heartbeat_time_ns_) return;
+  // An observer forwards its source's heartbeat at once, or each level of a chain would add an interval of staleness.
+  const bool forwards_heartbeat =
+      is_node() && round.staleness_ns > heartbeat_interval_ns_ &&
+      round.now_ns - round.staleness_ns >= sent_up_to_date_time_ns_ + (heartbeat_interval_ns_ / 2);
+  if (round.now_ns < heartbeat_time_ns_ && !forwards_heartbeat) return;
   if (request_.includes_notices != 0) return send_struct(round, StreamFrameType::kHeartbeat, round.heartbeat_state);
   send_frame(round, view_bytes(round.make_header(StreamFrameType::kHeartbeat, 0)));
 }

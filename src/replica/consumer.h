@@ -35,6 +35,9 @@ struct ConsumerCursor {
   std::shared_ptr<LogReader> log_reader;  // The only owner.
   bool keeps_cache = false;               // log_reader has one of the FrameSender's cache slots.
   Bytes log_entries;                      // From next_index; read by log_reader and not yet sent.
+  Nanoseconds read_time_ns = 0;           // Of log_reader's last read.
+  std::size_t uncached_read_count = 0;
+  Nanoseconds slot_check_time_ns = 0;  // Of the last search for an idle cache slot.
   std::unique_ptr<SnapshotReader> snapshot_reader;
   std::uint64_t remaining_snapshot_bytes = 0;
   Index last_uncommitted_index = 0;  // 0 until kLogEnd is sent.
@@ -123,6 +126,7 @@ class Consumer {
   Nanoseconds progress_time_ns_;  // When bytes were last accepted.
   Nanoseconds retry_time_ns_ = 0;
   Nanoseconds liveness_check_time_ns_ = 0;
+  Nanoseconds sent_up_to_date_time_ns_ = 0;  // From which the staleness_ns of the last frame counted.
   Nanoseconds heartbeat_time_ns_ = 0;
 };
 

@@ -166,7 +166,8 @@ EntryBatch Fetcher::read_entries() {
   const Index first_index = stream_->get_next_index();
   const EntryBatch batch = stream_->read_entries(is_observer_ ? 5 * kPollIntervalNs : kPollIntervalNs);
   const double limited_bytes_per_s = batch.entries.empty() ? 0 : stream_->take_limited_rate();
-  if (limited_bytes_per_s > 0 && replica_.clock.get_monotonic_ns() >= next_parallel_fetch_ns_) {
+  if (limited_bytes_per_s > 0 && replica_.clock.get_monotonic_ns() >= next_parallel_fetch_ns_ &&
+      ParallelFetch::can_exceed_rate(limited_bytes_per_s, stream_->get_startup_duration_ns())) {
     const StreamSource source = stream_->get_source();
     EntryStreamOptions options =
         get_stream_options({{.id = source.id, .address = source.address, .avoids_leader = false}});
@@ -179,14 +180,20 @@ EntryBatch Fetcher::read_entries() {
 }
 
 EntryBatch Fetcher::read_parallel_entries() {
-  bool has_failed = parallel_fetch_->is_ineffective();
+  bool has_failed = false;
+  std::optional<DisconnectReason> reason;
   try {
-    const EntryBatch batch = has_failed ? EntryBatch() : parallel_fetch_->read_entries(stream_->get_commit_index());
+    const EntryBatch batch = parallel_fetch_->read_entries(stream_->get_commit_index());
     if (!batch.entries.empty()) return batch;
+  } catch (const StreamFailure& failure) {
+    has_failed = true;
+    reason = failure.get_reason();
   } catch (const Error&) {
     has_failed = true;  // stream_ meets the same cause, and has other sources.
   }
-  if (has_failed) next_parallel_fetch_ns_ = replica_.clock.get_monotonic_ns() + kParallelFetchRetryIntervalNs;
+  if ((has_failed && reason != DisconnectReason::kClosed) || parallel_fetch_->is_ineffective()) {
+    next_parallel_fetch_ns_ = replica_.clock.get_monotonic_ns() + kParallelFetchRetryIntervalNs;
+  }
   if (has_failed || parallel_fetch_->is_finished()) {
     parallel_fetch_.reset();
     stream_->seek_after_entry(target_.wait_for_committed_id());
@@ -197,8 +204,10 @@ EntryBatch Fetcher::read_parallel_entries() {
 
 // The submitted entries may wait in the queue for as long as the ring is full.
 void Fetcher::publish_up_to_date_time() {
-  replica_.published.up_to_date_time_ns = freshness_.update_time_ns(
-      stream_->get_next_index() - 1, stream_->get_up_to_date_time_ns(), replica_.published.commit_index);
+  const bool is_parallel = parallel_fetch_ && parallel_fetch_->get_commit_time_ns() != 0;
+  const Index index = is_parallel ? parallel_fetch_->get_commit_index() : stream_->get_next_index() - 1;
+  const Nanoseconds time_ns = is_parallel ? parallel_fetch_->get_commit_time_ns() : stream_->get_up_to_date_time_ns();
+  replica_.published.up_to_date_time_ns = freshness_.update_time_ns(index, time_ns, replica_.published.commit_index);
 }
 
 void Fetcher::fetch_snapshot() {

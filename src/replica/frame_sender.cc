@@ -137,13 +137,28 @@ std::size_t FrameSender::compute_max_heap_bytes(const Config& config) {
          ((2 * kCacheSlotCount + 1) * (batch_bytes + 20 * frame_bytes));
 }
 
-void FrameSender::open_log_reader(Consumer& consumer) {
+void FrameSender::evict_idle_reader(CacheSlots& slots, Nanoseconds min_read_time_ns) {
+  if (std::ranges::any_of(slots, [](const CacheSlot& slot) { return slot.reader.expired(); })) return;
+  ConsumerCursor& cursor =
+      *std::ranges::min_element(slots, {}, [](const CacheSlot& slot) { return slot.cursor->read_time_ns; })->cursor;
+  if (cursor.read_time_ns >= min_read_time_ns) return;
+  cursor.log_entries = {};
+  cursor.log_reader.reset();
+}
+
+void FrameSender::open_log_reader(const StreamRound& round, Consumer& consumer) {
   ConsumerCursor& cursor = consumer.get_cursor();
+  cursor.read_time_ns = round.now_ns;
   if (cursor.log_reader && cursor.keeps_cache) return;
-  for (std::weak_ptr<LogReader>& slot : consumer.is_node() ? node_slots_ : subscriber_slots_) {
-    if (!slot.expired()) continue;
+  CacheSlots& slots = consumer.is_node() ? node_slots_ : subscriber_slots_;
+  if (cursor.uncached_read_count++ % kEvictionReadCount == 0) {
+    evict_idle_reader(slots, std::exchange(cursor.slot_check_time_ns, round.now_ns));
+  }
+  for (CacheSlot& slot : slots) {
+    if (!slot.reader.expired()) continue;
     const ReadMode mode = consumer.is_node() ? ReadMode::kSynchronous : ReadMode::kReadAhead;
-    slot = cursor.log_reader = replica_.storage.create_log_reader(mode);
+    cursor.log_reader = replica_.storage.create_log_reader(mode);
+    slot = {cursor.log_reader, &cursor};
     cursor.keeps_cache = true;
     return;
   }
@@ -158,7 +173,7 @@ bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
       std::min({round.commit_index, storage.get_log_writer().get_durable_index(), consumer.get_request().last_index});
   LogReader::Result result{.status = ReadStatus::kNotRetained};
   if (cursor.next_index <= last_index) {
-    open_log_reader(consumer);
+    open_log_reader(round, consumer);
     result = cursor.log_reader->read_entries(cursor.next_index, last_index);
     if (!cursor.keeps_cache) cursor.log_reader->release_cache();
   }

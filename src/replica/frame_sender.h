@@ -31,7 +31,14 @@ class FrameSender {
  private:
   // Only this many subscribers, and as many nodes, keep disk blocks in memory between their frames.
   static constexpr std::size_t kCacheSlotCount = 4;
-  using CacheSlots = std::array<std::weak_ptr<LogReader>, kCacheSlotCount>;
+  // A consumer loses its slot to one that reads this often while it does not read. That amortizes the lost read-ahead.
+  static constexpr std::size_t kEvictionReadCount = 32;
+
+  struct CacheSlot {
+    std::weak_ptr<LogReader> reader;
+    ConsumerCursor* cursor = nullptr;  // The owner of `reader`, valid until that expires.
+  };
+  using CacheSlots = std::array<CacheSlot, kCacheSlotCount>;
 
   // The entries in buffer_.
   struct RingCopy {
@@ -45,7 +52,8 @@ class FrameSender {
   void send_entries(const StreamRound& round, Consumer& consumer, const EntryRing::Copy& copy);
   // Moves as many of the cursor's log_entries as fit into the payload buffer.
   EntryRing::Copy take_log_entries(Consumer& consumer);
-  void open_log_reader(Consumer& consumer);
+  static void evict_idle_reader(CacheSlots& slots, Nanoseconds min_read_time_ns);
+  void open_log_reader(const StreamRound& round, Consumer& consumer);
   bool read_log(const StreamRound& round, Consumer& consumer);
   void open_snapshot(const StreamRound& round, Consumer& consumer);
 

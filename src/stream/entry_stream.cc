@@ -115,9 +115,10 @@ std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
   EntryBatch batch;
   if (frame->get_type() == StreamFrameType::kHeartbeat) {
     handle_heartbeat(*frame);
-  } else if (previous_.term == 0 && !timing_.is_current(header.staleness_ns) && !is_pinned() &&
+  } else if (previous_.term == 0 && !is_source_healthy_ && !timing_.is_current(header.staleness_ns) && !is_pinned() &&
              !connection_->get_source().is_fallback) {
-    // No checksum ties the first entry to the cluster's history, and this node may have another one.
+    // No checksum ties the first entry to the cluster's history, and this node may have another one. A healthy
+    // source has already sent a current heartbeat on this connection.
     pass_.defer_fallback(std::exchange(connection_, nullptr)->get_source());
     return batch;
   } else {

@@ -85,7 +85,7 @@ class EntryStream {
   // The caller knows that `index` is committed.
   void raise_commit_index(Index index) { commit_index_ = std::max(commit_index_, index); }
   void add_members(const Membership& membership);
-  // Returns the source's bytes per second, once, if that does not gain on the log and no source is faster. Otherwise 0.
+  // Returns the source's bytes per second, once, if the stream stays on it below twice the log's rate. Otherwise 0.
   double take_limited_rate() { return std::exchange(limited_bytes_per_s_, 0); }
 
   [[nodiscard]] bool is_finished() const { return previous_.index >= options_.last_index; }
@@ -99,6 +99,8 @@ class EntryStream {
   [[nodiscard]] ReplicaId get_source_id() const { return connection_ ? connection_->get_source().id : 0; }
   // Precondition: get_source_id() is not 0.
   [[nodiscard]] const StreamSource& get_source() const { return connection_->get_source(); }
+  // See StreamConnection. Precondition: get_source_id() is not 0.
+  [[nodiscard]] Nanoseconds get_startup_duration_ns() const { return connection_->get_startup_duration_ns(); }
   // Whether the current source has continued the stream, or is up to date and has no further entry.
   [[nodiscard]] bool has_healthy_source() const { return is_source_healthy_ && commit_index_ >= previous_.index; }
   [[nodiscard]] bool is_source_current() const {

@@ -11,6 +11,8 @@ constexpr std::size_t kMaxRetryDoublingCount = 4;
 constexpr std::size_t kMaxReportedDisconnectCount = 9;
 constexpr std::size_t kMinConflictPassCount = 3;  // Corruption in transit does not recur.
 constexpr std::size_t kStaleSourceProbeCount = 4;
+constexpr double kMinLogTimeSpeedup = 1.1;  // From this value, a source gains on the log.
+constexpr double kSufficientLogTimeSpeedup = 2;
 
 std::string describe_disconnects(const std::map<ReplicaId, Disconnect>& disconnects) {
   std::string text;
@@ -172,12 +174,17 @@ void EntryStream::leave_slow_source() {
   if (previous_.index >= commit_index_ && !connection_->has_buffered_input()) return rate_meter_.discard_interval();
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const std::optional<SlowRate> rate = rate_meter_.find_slow_rate(*connection_, last_timestamp_ns_, now_ns);
-  // A subscriber that gains on the log stays, so that its replay does not move to the replicas' disks.
-  if (!rate || (rate->gains_on_log && !options_.expects_entries)) return;
-  const ReplicaId id =
-      source_rates_.select_source(options_.sources, leader_id_, get_source_id(), rate->bytes_per_s, now_ns);
-  if (id != get_source_id()) return switch_source(id, fmt::format("it sends only {:.0f} bytes/s", rate->bytes_per_s));
-  if (!rate->gains_on_log) limited_bytes_per_s_ = rate->bytes_per_s;
+  if (!rate) return;
+  // A subscriber that gains on the log stays, so that its replay does not move to the replicas' disks. A follower
+  // compares the sources once, since repeated trials could cost more than it gains.
+  const bool gains_on_log = rate->log_time_speedup >= kMinLogTimeSpeedup;
+  if (!gains_on_log || options_.expects_entries) {
+    if (gains_on_log) source_rates_.renew_rates(now_ns);
+    const ReplicaId id =
+        source_rates_.select_source(options_.sources, leader_id_, get_source_id(), rate->bytes_per_s, now_ns);
+    if (id != get_source_id()) return switch_source(id, fmt::format("it sends only {:.0f} bytes/s", rate->bytes_per_s));
+  }
+  if (rate->log_time_speedup < kSufficientLogTimeSpeedup) limited_bytes_per_s_ = rate->bytes_per_s;
 }
 
 // A probe is a second connection that asks for heartbeats only, so that the stream is not interrupted for a source that

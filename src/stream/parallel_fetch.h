@@ -17,14 +17,22 @@ class ParallelFetch {
   ParallelFetch(const Config& config, Network& network, Clock& clock, EntryStreamOptions options,
                 double single_bytes_per_s, std::size_t entry_size_bytes);
 
+  // Each range has a new connection. Returns whether they can be faster than an established one, whose
+  // StreamConnection::get_startup_duration_ns is `startup_duration_ns`.
+  static bool can_exceed_rate(double single_bytes_per_s, Nanoseconds startup_duration_ns);
+
   // Returns the next entries, or none. Does not block. The first entry of a range is not verified against its
-  // predecessor. Throws like EntryStream::read_entries.
+  // predecessor. Throws like EntryStream::read_entries, and StreamFailure if the source exits or is silent.
   EntryBatch read_entries(Index commit_index);
 
-  // True once it has returned all but a few of the committed entries.
+  // True once it has returned all but a few of the committed entries, or is ineffective and has no range left.
   [[nodiscard]] bool is_finished() const { return ranges_.empty(); }
-  // True if the connections together are hardly faster than one.
+  // True if the connections together are hardly faster than one. It then starts no further range.
   [[nodiscard]] bool is_ineffective() const { return is_ineffective_; }
+  // It covers everything that a leader had committed at get_commit_time_ns().
+  [[nodiscard]] Index get_commit_index() const { return commit_index_; }
+  // Monotonic, or 0 before the source's first heartbeat.
+  [[nodiscard]] Nanoseconds get_commit_time_ns() const { return commit_time_ns_; }
 
  private:
   struct StoredBatch {
@@ -38,6 +46,7 @@ class ParallelFetch {
     std::size_t stored_bytes = 0;
   };
 
+  void receive_heartbeats();
   void start_ranges();
   void receive_entries(Range& range);
   void check_rate();
@@ -49,6 +58,9 @@ class ParallelFetch {
   double single_bytes_per_s_;
   Index max_range_entry_count_;
   Index commit_index_ = 0;
+  Nanoseconds commit_time_ns_ = 0;
+  // Under packet loss, the timeout of a range's new connection does not show that the source has failed.
+  StreamConnection heartbeat_connection_;
   std::list<Range> ranges_;
   StoredBatch returned_batch_;
   Nanoseconds interval_start_ns_;

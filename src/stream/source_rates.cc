@@ -1,23 +1,41 @@
 #include "stream/source_rates.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 namespace flatlog {
+namespace {
+
+constexpr double kMinRateGrowthFactor = 1.25;
+// If this many sources are slow, the consumer's own link is the likely limit, and each trial costs a slow start.
+constexpr std::size_t kMaxTrialCount = 3;
+
+}  // namespace
 
 std::optional<SlowRate> RateMeter::find_slow_rate(const StreamConnection& connection, Nanoseconds log_time_ns,
                                                   Nanoseconds now_ns) {
   const Sample end{now_ns, log_time_ns, connection.get_wait_duration_ns(), connection.get_received_bytes()};
-  if (!start_) start_ = end;
-  const Sample start = *start_;
+  if (!start_) {
+    start_ = middle_ = end;
+    max_bytes_per_s_ = 0;
+  }
+  if (2 * (now_ns - middle_.time_ns) < interval_ns_) return std::nullopt;
+  const auto compute_rate = [&](const Sample& first) {
+    return static_cast<double>(end.received_bytes - first.received_bytes) * kSecond /
+           static_cast<double>(now_ns - first.time_ns);
+  };
+  const bool is_rising = compute_rate(middle_) > kMinRateGrowthFactor * max_bytes_per_s_;
+  max_bytes_per_s_ = std::max(max_bytes_per_s_, compute_rate(middle_));
+  const Sample start = std::exchange(*start_, std::exchange(middle_, end));
   const Nanoseconds duration_ns = now_ns - start.time_ns;
-  if (duration_ns < interval_ns_) return std::nullopt;
-  start_ = end;
-  const double bytes_per_s =
-      static_cast<double>(end.received_bytes - start.received_bytes) * kSecond / static_cast<double>(duration_ns);
+  if (is_rising || duration_ns < interval_ns_) return std::nullopt;
+  const double bytes_per_s = compute_rate(start);
   if (2 * (end.wait_duration_ns - start.wait_duration_ns) <= duration_ns || bytes_per_s >= min_bytes_per_s_) {
     return std::nullopt;
   }
-  return SlowRate{std::max(bytes_per_s, 1.0), log_time_ns / 2 - start.log_time_ns / 2 >= duration_ns};
+  const double log_duration_ns = static_cast<double>(log_time_ns) - static_cast<double>(start.log_time_ns);
+  return SlowRate{std::max(bytes_per_s, 1.0), log_duration_ns / static_cast<double>(duration_ns)};
 }
 
 ReplicaId SourceRates::select_source(SourceList sources, ReplicaId leader_id, ReplicaId current_id, double bytes_per_s,
@@ -26,13 +44,29 @@ ReplicaId SourceRates::select_source(SourceList sources, ReplicaId leader_id, Re
   rates_[current_id] = {bytes_per_s, now_ns};
   std::ranges::stable_partition(sources, [&](const StreamSource& source) { return source.id != leader_id; });
   double max_bytes_per_s = 0;
+  std::set<std::size_t> measured_ranks;
   for (const StreamSource& source : sources) {
-    const auto [rate, is_new] = rates_.try_emplace(source.id, Rate{.time_ns = now_ns});
-    if (is_new) return source.id;
-    max_bytes_per_s = std::max(max_bytes_per_s, rate->second.bytes_per_s);
+    if (!is_slow(source.id, now_ns)) continue;
+    max_bytes_per_s = std::max(max_bytes_per_s, rates_[source.id].bytes_per_s);
+    if (source.id != leader_id) measured_ranks.insert(source.rank);
   }
-  const auto is_fast = [&](const StreamSource& source) { return 2 * rates_[source.id].bytes_per_s >= max_bytes_per_s; };
-  return std::ranges::find_if(sources, is_fast)->id;
+  auto selected = std::ranges::find_if(sources, [&](const StreamSource& source) {
+    return !rates_.contains(source.id) &&
+           (rates_.size() < kMaxTrialCount || source.id == leader_id || !measured_ranks.contains(source.rank));
+  });
+  if (selected == sources.end()) {
+    selected = std::ranges::find_if(sources, [&](const StreamSource& source) {
+      return is_slow(source.id, now_ns) && 2 * rates_[source.id].bytes_per_s >= max_bytes_per_s;
+    });
+  }
+  if (selected->id != current_id) rates_[selected->id] = {.time_ns = now_ns};
+  return selected->id;
+}
+
+void SourceRates::renew_rates(Nanoseconds now_ns) {
+  for (auto& [id, rate] : rates_) {
+    if (rate.bytes_per_s > 0) rate.time_ns = now_ns;
+  }
 }
 
 void SourceRates::discard_attempt(ReplicaId id) {

@@ -180,6 +180,9 @@ bool StreamConnection::receive_bytes() {
   if (result.size_bytes > 0) {
     input_time_ns_ = clock_.get_monotonic_ns();
     received_bytes_ += result.size_bytes;
+    if (!startup_duration_ns_ && received_bytes_ >= kStartupSizeBytes) {
+      startup_duration_ns_ = input_time_ns_ - dial_time_ns_;
+    }
     return true;
   }
   if (result.is_closed) throw_failure(DisconnectReason::kClosed, "the connection closed");
@@ -195,6 +198,7 @@ std::optional<StreamFrame> StreamConnection::take_frame() {
   const StreamFrame frame{load_struct<StreamHeader>(result.frame), result.frame.subspan(sizeof(StreamHeader))};
   if (frame.header.staleness_ns < 0) throw_failure(DisconnectReason::kCorrupt, "negative staleness_ns");
   last_header_ = frame.header;
+  if (!startup_duration_ns_ && frame.get_type() == StreamFrameType::kHeartbeat) startup_duration_ns_ = 0;
   if (frame.get_type() != StreamFrameType::kError) return frame;
   if (frame.payload.size() != sizeof(StreamError)) throw_failure(DisconnectReason::kCorrupt, "invalid error frame");
   const auto error = load_struct<StreamError>(frame.payload);

@@ -54,6 +54,8 @@ struct StreamConnectionOptions {
 
 class StreamConnection {
  public:
+  static constexpr std::size_t kStartupSizeBytes = kMebibyte;
+
   // Starts dialing.
   StreamConnection(Network& network, Clock& clock, const StreamSource& source, const StreamConnectionOptions& options);
 
@@ -84,6 +86,8 @@ class StreamConnection {
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
   // The total time for which read_frame has blocked since the request.
   [[nodiscard]] Nanoseconds get_wait_duration_ns() const { return wait_duration_ns_; }
+  // The time from the dial until kStartupSizeBytes had arrived. 0 before that, or if a heartbeat came first.
+  [[nodiscard]] Nanoseconds get_startup_duration_ns() const { return startup_duration_ns_.value_or(0); }
   [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
 
   [[noreturn]] void throw_failure(DisconnectReason reason, std::string_view detail) const {
@@ -107,6 +111,7 @@ class StreamConnection {
   Nanoseconds input_time_ns_;
   Nanoseconds wait_duration_ns_ = 0;
   std::uint64_t received_bytes_ = 0;
+  std::optional<Nanoseconds> startup_duration_ns_;
   StreamHeader last_header_{.staleness_ns = kNoDeadline};
   std::optional<LeaderNotice> notice_;
   bool is_notice_new_ = false;

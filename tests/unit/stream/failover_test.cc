@@ -32,6 +32,15 @@ class FailoverTest : public ::testing::Test, public StreamCluster {
     nodes[id]->storage.statistics.first_retained_index = first_retained_index;
   }
 
+  // Returns whether replica 3 has opened parallel connections to replica 2.
+  bool start_parallel_fetch() {
+    for (const HostId id : {1, 2}) network.set_host_delay(id, 120 * kMillisecond);
+    commit_entries(1);
+    nodes[3]->needs_fetch = true;
+    commit_entries(60'000);
+    return scheduler.wait_until([&] { return nodes[2]->server.get_subscriber_count() >= 8; }, 10 * kSecond);
+  }
+
   static bool download_snapshot(EntryStream& stream) {
     const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
       ByteVector content(info.size_bytes);
@@ -268,6 +277,118 @@ TEST_F(FailoverTest, FewReplayingSubscribersKeepDiskBlocksInMemory) {
   scheduler.sleep_for(100 * kMillisecond);
   EXPECT_EQ(nodes[2]->storage.cache_token.use_count() - 1, 4);
   for (EntryStream& stream : streams) EXPECT_TRUE(read_to_end(stream, kSecond));
+}
+
+TEST_F(FailoverTest, BlockedSubscribersLoseTheirCacheSlotsToOneThatReads) {
+  commit_entries(20'000);
+  std::list<EntryStream> streams;
+  for (int count = 0; count < 5; ++count) streams.emplace_back(open_stream({2})).read_entries(kSecond);
+  ASSERT_TRUE(read_to_end(streams.back(), 5 * kSecond));
+  EXPECT_LT(nodes[2]->storage.uncached_read_count, 100);  // Of 200 reads.
+  for (EntryStream& stream : streams) EXPECT_TRUE(read_to_end(stream, 5 * kSecond));
+  EXPECT_THAT(reasons, IsEmpty());
+}
+
+TEST_F(FailoverTest, SourceThatWasCurrentOnTheConnectionServesTheFirstEntry) {
+  commit_entries(3);
+  EntryStream stream = open_stream({2, 3}, {.first_index = 4});
+  stream.read_entries(100 * kMillisecond);
+  nodes[2]->set_leader(0);
+  stream.read_entries(400 * kMillisecond);
+  commit_entries(1);
+  EXPECT_TRUE(read_to_end(stream, kSecond));
+}
+
+TEST_F(FailoverTest, ConsumerKeepsASourceWhoseRateStillRises) {
+  commit_entries(20'000);
+  EntryStream stream = open_stream({2, 3});
+  for (Nanoseconds delay_ns = 100 * kMillisecond; delay_ns > 0; delay_ns = delay_ns * 3 / 4) {
+    network.set_host_delay(2, delay_ns);
+    read_to_end(stream, 100 * kMillisecond);
+  }
+  EXPECT_EQ(stream.get_next_index(), ids.size());
+  EXPECT_THAT(reasons, IsEmpty());
+}
+
+TEST_F(FailoverTest, ConsumerKeepsASourceThatGainsSlowlyOnTheLog) {
+  commit_entries(10'000, 1400 * kMicrosecond);
+  network.set_host_delay(2, 100 * kMillisecond);
+  EntryStream stream = open_stream({2, 3});
+  EXPECT_TRUE(read_to_end(stream, 20 * kSecond));
+  EXPECT_THAT(reasons, IsEmpty());
+}
+
+TEST_F(FailoverTest, ConsumerTriesAFollowerAfterThreeSlowObservers) {
+  add_observers(std::vector<std::vector<ReplicaId>>(8, {2}));
+  commit_entries(20'000);
+  for (ReplicaId id = 4; id <= 11; ++id) ASSERT_TRUE(wait_for_catch_up(id, 5 * kSecond));
+  for (HostId id = 4; id <= 11; ++id) network.set_host_delay(id, 100 * kMillisecond);
+  EntryStream stream(config, client, clock,
+                     {.sources = get_subscriber_sources(config, 0, 1),
+                      .on_disconnect = [&](const Disconnect& disconnect) { reasons.push_back(disconnect.reason); }});
+  EXPECT_TRUE(read_to_end(stream, 20 * kSecond));
+  EXPECT_EQ(reasons.size(), 3);
+}
+
+TEST_F(FailoverTest, MeasuredSourceThatDiedIsSelectedOnlyOnce) {
+  SourceRates rates{StreamTiming(config)};
+  ASSERT_EQ(rates.select_source(get_sources({2, 3}), 1, 2, 1000, kSecond), 3);
+  ASSERT_EQ(rates.select_source(get_sources({2, 3}), 1, 3, 1000, 2 * kSecond), 2);
+  EXPECT_EQ(rates.select_source(get_sources({2, 3}), 1, 3, 1000, 3 * kSecond), 3);
+}
+
+TEST_F(FailoverTest, ParallelFetchLeavesASourceThatExits) {
+  ASSERT_TRUE(start_parallel_fetch());
+  nodes.erase(2);
+  network.set_host_delay(1, 0);
+  EXPECT_TRUE(scheduler.wait_until([&] { return nodes[3]->ring.get_last_index() > 10'000; }, 500 * kMillisecond));
+}
+
+TEST_F(FailoverTest, ParallelFetchLeavesASilentSource) {
+  ASSERT_TRUE(start_parallel_fetch());
+  scheduler.sleep_for(kSecond);
+  network.block_link(2, 3);
+  network.set_host_delay(1, 0);
+  EXPECT_TRUE(scheduler.wait_until([&] { return nodes[3]->ring.get_last_index() > 10'000; }, 1700 * kMillisecond));
+}
+
+TEST_F(FailoverTest, FreshnessAdvancesDuringAParallelFetch) {
+  ASSERT_TRUE(start_parallel_fetch());
+  const Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  scheduler.sleep_for(kSecond);
+  commit_entries(60'000);
+  ASSERT_TRUE(scheduler.wait_until([&] { return nodes[3]->ring.get_last_index() > 70'000; }, 30 * kSecond));
+  EXPECT_GE(nodes[3]->published.up_to_date_time_ns.load(), start_time_ns);
+}
+
+TEST_F(FailoverTest, IneffectiveParallelFetchFinishesItsRanges) {
+  commit_entries(60'000);
+  network.set_host_delay(2, 120 * kMillisecond);
+  ParallelFetch fetch(config, client, clock, {.sources = get_sources({2})}, 2e6, 256);
+  std::size_t entry_count = 0;
+  do {
+    for (Bytes entries = fetch.read_entries(60'000).entries; take_entry(entries);) ++entry_count;
+    scheduler.sleep_for(100 * kMicrosecond);
+  } while (!fetch.is_finished());
+  EXPECT_TRUE(fetch.is_ineffective());
+  EXPECT_EQ(entry_count, 8 * kMebibyte / 256);
+}
+
+TEST_F(FailoverTest, LastObserverOfADeepIdleChainIsCurrent) {
+  constexpr ReplicaId kLastId = 35;
+  std::vector<std::vector<ReplicaId>> parent_lists;
+  for (ReplicaId id = 3; id < kLastId; ++id) parent_lists.push_back({id});
+  commit_entries(1);
+  add_observers(parent_lists);
+  scheduler.sleep_for(5 * kSecond);
+  EntryStream stream = open_stream({kLastId});
+  int current_count = 0;
+  for (int count = 0; count < 40; ++count) {
+    stream.read_entries(50 * kMillisecond);
+    if (stream.is_source_current()) ++current_count;
+  }
+  EXPECT_EQ(current_count, 40);
+  for (ReplicaId id = 3; id < kLastId; ++id) EXPECT_EQ(nodes[id]->server.get_subscriber_count(), 1);
 }
 
 }  // namespace

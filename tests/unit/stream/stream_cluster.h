@@ -26,6 +26,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
       if (storage.is_unreadable) return {.status = ReadStatus::kCorrupt};
       last_index = std::min(last_index, first_index + 99);
       buffer.clear();
+      if (!cache) ++storage.uncached_read_count;
       cache = storage.cache_token;
       for (Index index = first_index; index <= last_index; ++index) append_bytes(buffer, storage.log.at(index));
       return {ReadStatus::kOk, buffer, last_index};
@@ -104,6 +105,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   Nanoseconds read_latency_ns = 100 * kMicrosecond;
   bool is_unreadable = false;
   bool is_damaged = false;
+  std::size_t uncached_read_count = 0;
   std::shared_ptr<int> cache_token = std::make_shared<int>();  // Shared with each reader that holds a cache.
 };
 
