@@ -180,9 +180,15 @@ void EntryStream::leave_slow_source() {
   const bool gains_on_log = rate->log_time_speedup >= kMinLogTimeSpeedup;
   if (!gains_on_log || options_.expects_entries) {
     if (gains_on_log) source_rates_.renew_rates(now_ns);
+    const SourceRates previous_rates = source_rates_;
     const ReplicaId id =
         source_rates_.select_source(options_.sources, leader_id_, get_source_id(), rate->bytes_per_s, now_ns);
-    if (id != get_source_id()) return switch_source(id, fmt::format("it sends only {:.0f} bytes/s", rate->bytes_per_s));
+    if (id != get_source_id()) {
+      switch_source(id, fmt::format("it sends only {:.0f} bytes/s", rate->bytes_per_s));
+      // A return to a measured source ends the trials, and needs no second measurement.
+      if (!gains_on_log) limited_bytes_per_s_ = previous_rates.get_bytes_per_s(id, now_ns);
+      return;
+    }
   }
   if (rate->log_time_speedup < kSufficientLogTimeSpeedup) limited_bytes_per_s_ = rate->bytes_per_s;
 }

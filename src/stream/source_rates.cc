@@ -73,9 +73,9 @@ void SourceRates::discard_attempt(ReplicaId id) {
   if (const auto rate = rates_.find(id); rate != rates_.end() && rate->second.bytes_per_s == 0) rates_.erase(rate);
 }
 
-bool SourceRates::is_slow(ReplicaId id, Nanoseconds now_ns) const {
+double SourceRates::get_bytes_per_s(ReplicaId id, Nanoseconds now_ns) const {
   const auto rate = rates_.find(id);
-  return rate != rates_.end() && rate->second.bytes_per_s > 0 && now_ns - rate->second.time_ns < lifetime_ns_;
+  return rate != rates_.end() && now_ns - rate->second.time_ns < lifetime_ns_ ? rate->second.bytes_per_s : 0;
 }
 
 }  // namespace flatlog

@@ -58,7 +58,9 @@ class SourceRates {
   void discard_attempt(ReplicaId id);
   // Restarts the lifetime of the measured rates.
   void renew_rates(Nanoseconds now_ns);
-  [[nodiscard]] bool is_slow(ReplicaId id, Nanoseconds now_ns) const;
+  // 0 without a recent rate.
+  [[nodiscard]] double get_bytes_per_s(ReplicaId id, Nanoseconds now_ns) const;
+  [[nodiscard]] bool is_slow(ReplicaId id, Nanoseconds now_ns) const { return get_bytes_per_s(id, now_ns) > 0; }
 
  private:
   struct Rate {

@@ -337,6 +337,12 @@ TEST_F(FailoverTest, MeasuredSourceThatDiedIsSelectedOnlyOnce) {
   EXPECT_EQ(rates.select_source(get_sources({2, 3}), 1, 3, 1000, 3 * kSecond), 3);
 }
 
+TEST_F(FailoverTest, ParallelFetchStartsAfterOneMeasurementOfEachSource) {
+  const Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  ASSERT_TRUE(start_parallel_fetch());
+  EXPECT_LT(clock.get_monotonic_ns() - start_time_ns, 2900 * kMillisecond);
+}
+
 TEST_F(FailoverTest, ParallelFetchLeavesASourceThatExits) {
   ASSERT_TRUE(start_parallel_fetch());
   nodes.erase(2);
