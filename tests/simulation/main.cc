@@ -45,7 +45,6 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--jobs", options.job_count, "Worker processes")->check(CLI::Range(1, 1024))->capture_default_str();
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->capture_default_str();
-  app.add_option("--count-only", options.counted_pattern, "Apply --max-failures only to messages with this pattern");
   app.add_flag("--verbose", is_verbose, "Print every fault and log message, and stop at the first failure");
   CLI11_PARSE(app, argument_count, arguments);
 

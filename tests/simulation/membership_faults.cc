@@ -34,7 +34,7 @@ void FaultInjector::change_membership(SimulatedNode& node) {
 }
 
 void FaultInjector::request_change(RequestType type, ReplicaId id) {
-  has_requested_change_ = true;
+  has_requested_change_ |= type != RequestType::kFixMembership;
   start_admin_fiber([this, type,
                      request = MemberRequest{id, cluster_.get_config().get_node(id).address}](AdminClient& admin) {
     const LeaderReply reply = admin.send_to_leader(type, view_bytes(request), kAdminTimeoutNs);

@@ -13,7 +13,6 @@
 #include <cstdio>
 #include <map>
 #include <memory>
-#include <regex>
 
 #include "base/check.h"
 
@@ -96,8 +95,7 @@ class Sweep {
     const auto [slot, error_descriptor] = node.mapped();
     if (status != 0) {
       failures_.push_back({shared_->current_seeds.at(slot), describe_failure(error_descriptor, status)});
-      if (std::regex_search(failures_.back().message, std::regex(options_.counted_pattern))) ++counted_failure_count_;
-      if (counted_failure_count_ >= options_.max_failure_count) shared_->is_stopped = true;
+      if (failures_.size() >= options_.max_failure_count) shared_->is_stopped = true;
       start_worker(slot);
     }
     close(error_descriptor);
@@ -115,7 +113,6 @@ class Sweep {
   SharedState* shared_;
   std::map<pid_t, Worker> workers_;
   std::vector<SeedFailure> failures_;
-  std::size_t counted_failure_count_ = 0;
 };
 
 }  // namespace

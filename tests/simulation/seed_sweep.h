@@ -13,7 +13,6 @@ struct SweepOptions {
   std::uint64_t last_seed = 1;  // Inclusive.
   std::size_t job_count = 1;
   std::size_t max_failure_count = 20;  // No more seeds start after this many have failed.
-  std::string counted_pattern;  // A regular expression. Only failures whose message contains it count toward that.
 };
 
 struct SeedFailure {
