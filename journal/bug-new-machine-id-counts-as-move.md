@@ -5,9 +5,8 @@ reported as moved.
 
 **Cause.** The directory hash included the host name only if there was a machine id, so both hashes of the host record changed.
 
-**Fix.** It always includes the host name. Without a machine id, the other hash covers the directory's inode alone, so a
-container may still change its name.
+**Fix.** A recovery set of all voters needs no unmoved majority ([recovery-rules.md](recovery-rules.md) names its test). With a
+voter down, such a reboot still needs `allow-bare-majority --previous-hosts-erased`.
 
-**Cost.** A block-level clone between two hosts with one name is now also unnoticed if just one of them has a machine id.
-
-**Test.** `HostIdentityTest.MachineIdMayBeAddedOrRemovedAtAReboot`.
+**Tried and undone.** Hashing the host name in both cases hid the change. It also hid a block-level clone between two hosts with
+one name, of which one has a machine id. That traded a wait for a possible loss.

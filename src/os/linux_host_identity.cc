@@ -22,11 +22,12 @@ HostIdentity read_host_identity(const std::filesystem::path& data_directory,
     throw_system_error("cannot examine data_directory={}", data_directory.native());
   }
   const std::string machine_id = read_first_line(root / "etc/machine-id");
-  const std::string inode = fmt::format("{} {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
   // A clone of the volume preserves the inode, so the host name must match too. A container has no machine id, and may
-  // get a new name at each start, so the inode alone replaces its machine id.
-  return {.machine_hash = compute_hash(machine_id.empty() ? inode : machine_id),
-          .directory_hash = compute_hash(read_first_line(root / "proc/sys/kernel/hostname") + " " + inode)};
+  // get a new name at each start.
+  const std::string host_name = machine_id.empty() ? "" : read_first_line(root / "proc/sys/kernel/hostname");
+  return {.machine_hash = machine_id.empty() ? 0 : compute_hash(machine_id),
+          .directory_hash = compute_hash(fmt::format("{} {} {}.{}", host_name, status.stx_ino, status.stx_btime.tv_sec,
+                                                     status.stx_btime.tv_nsec))};
 }
 
 }  // namespace flatlog

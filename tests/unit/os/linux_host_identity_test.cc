@@ -46,13 +46,6 @@ TEST_F(HostIdentityTest, OtherMarkerDirectoryIsAnotherHost) {
 
 TEST_F(HostIdentityTest, MachineIdMayChangeAtEachBoot) { EXPECT_TRUE(is_same_host({}, {.machine_id = "2"})); }
 
-TEST_F(HostIdentityTest, MachineIdMayBeAddedOrRemovedAtAReboot) {
-  EXPECT_TRUE(is_same_host({.machine_id = ""}, {}));
-  EXPECT_TRUE(is_same_host({}, {.machine_id = ""}));
-  EXPECT_FALSE(is_same_host({.machine_id = ""}, {.name = "second"}));
-  EXPECT_FALSE(is_same_host({.machine_id = ""}, {.data_directory = "copy"}));
-}
-
 TEST_F(HostIdentityTest, DirectoryDecidesWithoutAMachineId) {
   EXPECT_TRUE(is_same_host({.machine_id = ""}, {.machine_id = "", .name = "second"}));
   EXPECT_FALSE(is_same_host({.machine_id = ""}, {.machine_id = "", .data_directory = "copy"}));
