@@ -18,3 +18,7 @@ one that never will.
 **Tests.** `ProgressScenario.StalledMajorityCausesBusyUntilItWritesAgain`, `LeaderRefusesCommands*` and
 `PauseOf40MsCausesNoRefusal`; `NewLeaderScenario`; and
 `SessionScenario.AppendedCommandGetsOutcomeUnknownAndItsRetryIsAppliedOnce`, which again expects `not_leader` within 20 ms.
+
+With writes of 1.1 s on every disk, the first version refused each command that arrived in the second half of a write, although
+slow disks must not end service. The case of [slow commits](bug-no-session-with-slow-commits.md) showed it. After a commit that
+outlasted the stall timeout, refusals now start at four such timeouts (`ProgressScenario.UniformlySlowDisksCauseNoRefusal`).

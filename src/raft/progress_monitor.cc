@@ -14,6 +14,8 @@ constexpr int kMaxStepDownCount = 2;
 constexpr int kBackoffResetFactor = 4;
 // An election takes one write and one round trip of the fastest majority, and a commit may take several.
 constexpr int kElectionDurationFactor = 4;
+// After a slow commit, a stall causes refusals only after this many further disk stall timeouts.
+constexpr int kSlowDiskDelayFactor = 3;
 
 }  // namespace
 
@@ -121,6 +123,7 @@ void ProgressMonitor::update_backoff() {
   if (log.get_commit_index() < commit_sample_.index) return;
   commit_sample_ = {log.get_last_index() + 1, now_ns};
   if (!is_slow) min_timeout_ns_ = 0;
+  refusal_delay_ns_ = is_slow ? kSlowDiskDelayFactor * context_.options.disk_stall_timeout_ns : 0;
   if (now_ns - backoff.last_slow_commit_ns > kBackoffResetFactor * get_timeout_ns(backoff.step_down_count)) {
     backoff.step_down_count = 0;
   }

@@ -24,6 +24,10 @@ class ProgressMonitor {
   [[nodiscard]] bool is_quorum_stalled() const {
     return stall_start_ns_ != 0 && context_.log.get_commit_index() == last_commit_.index;
   }
+  // True if that stall is a reason to refuse commands. Disks that completed the last commit slowly get more time.
+  [[nodiscard]] bool is_refusal_due() const {
+    return is_quorum_stalled() && context_.now_ns - stall_start_ns_ >= refusal_delay_ns_;
+  }
 
   // Returns the voter that should replace this leader now, or null.
   [[nodiscard]] const Peer* find_successor() const;
@@ -67,8 +71,9 @@ class ProgressMonitor {
   PerPeer<PeerFaults> faults_{};
   bool has_reachable_quorum_ = true;
   Nanoseconds stall_start_ns_ = 0;  // When is_quorum_stalled became true, or 0.
-  Nanoseconds min_timeout_ns_;      // From the election's duration, until a commit is fast.
-  IndexSample last_commit_;         // The commit index, and when it last advanced.
+  Nanoseconds refusal_delay_ns_ = 0;
+  Nanoseconds min_timeout_ns_;  // From the election's duration, until a commit is fast.
+  IndexSample last_commit_;     // The commit index, and when it last advanced.
   // Each is an entry and the time of its append, and is replaced once a majority has received or committed it.
   IndexSample delivery_sample_;
   IndexSample commit_sample_;

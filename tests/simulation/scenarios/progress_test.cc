@@ -110,6 +110,16 @@ TEST_F(ProgressScenario, UniformlySlowDisksCauseNoElection) {
   }
 }
 
+TEST_F(ProgressScenario, UniformlySlowDisksCauseNoRefusal) {
+  start_with_default_timeouts(3);
+  delay_writes({1, 2, 3}, 1100 * kMillisecond);
+  commit_commands(1);
+  for (int pause_ms = 0; pause_ms < 1500; pause_ms += 150) {
+    advance_time(pause_ms * kMillisecond);
+    EXPECT_EQ(wait_for_outcome(get_client().submit_command()), Status::kOk) << "pause_ms=" << pause_ms;
+  }
+}
+
 TEST_F(ProgressScenario, MajorityThatNeedsASlowDiskHoldsAtMostOneElection) {
   for (const ReplicaId slow_id : {1, 2}) {
     start_with_default_timeouts(3);
