@@ -96,7 +96,7 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
     if (!has_intact_header && (!entry || header.payload_checksum != compute_payload_checksum(entry->payload))) continue;
     checksum = header.checksum;
     end_offset = std::min(offset + get_entry_size(header.payload_size_bytes), unread_bytes);
-    if (has_intact_header || end_offset == unread_bytes) {
+    if (has_intact_header) {
       max_index = std::min(max_index, header.index + ((unread_bytes - end_offset) / sizeof(EntryHeader)));
     }
   }

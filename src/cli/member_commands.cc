@@ -61,7 +61,9 @@ void promote_learner(AdminSession& session, ReplicaId id) {
 
 void remove_member(AdminSession& session, ReplicaId id) {
   const auto is_observer = [id](const NodeConfig& node) { return node.id == id && node.is_observer; };
-  if (std::ranges::any_of(session.get_config().nodes, is_observer)) {
+  const auto lists_member = [id](const NodeStatus& node) { return node.status.membership.find_member(id) != nullptr; };
+  if (std::ranges::any_of(session.get_config().nodes, is_observer) &&
+      std::ranges::none_of(session.poll_statuses(session.get_timeout_ns(), find_serving_leader), lists_member)) {
     throw_error("node {} is an observer, not a member; to remove it, stop it and delete its [[observer]] table", id);
   }
   change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");

@@ -73,7 +73,8 @@ void Snapshotter::check_for_deleted_files() {
 }
 
 bool Snapshotter::has_unreported_deletion() const {
-  return replica_.storage.get_log_writer().has_deleted_file() && !has_deleted_file();
+  const auto& writer = replica_.storage.get_log_writer();
+  return writer.is_file_check_due() || (writer.has_deleted_file() && !has_deleted_file());
 }
 
 void Snapshotter::report_deleted_file(const std::string& path) {

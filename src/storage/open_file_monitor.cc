@@ -37,8 +37,8 @@ void OpenFileMonitor::start_monitoring(const MetadataFile& metadata, const Segme
 // The lookup of one full path covers the directory and all above it. The other names can change only with the version.
 void OpenFileMonitor::check_after_batch(const BatchHeader& header) {
   last_probe_.store(make_probe(header));
-  // Only a read shows whether content was lost, so it counts as lost until check_all_files passes.
-  if (write_detector_ != nullptr && write_detector_->poll_external_write()) ++failure_count_;
+  // Only a read shows whether content was lost.
+  if (write_detector_ != nullptr && write_detector_->poll_external_write()) ++external_write_count_;
   if (segment_ == nullptr || segment_->sequence != header.position / segments_->get_segment_size_bytes()) {
     segment_ = segments_->find_segment(header.position);
     CHECK(segment_ != nullptr);
@@ -49,7 +49,7 @@ void OpenFileMonitor::check_after_batch(const BatchHeader& header) {
   } else {
     ++failure_count_;
   }
-  if (!has_deleted_file()) store_segment_probe(header);
+  if (!has_unchecked_write() && !has_deleted_file()) store_segment_probe(header);
 }
 
 void OpenFileMonitor::check_after_metadata_write() {
@@ -59,22 +59,27 @@ void OpenFileMonitor::check_after_metadata_write() {
 
 std::string OpenFileMonitor::check_all_files(Index snapshot_index) {
   const std::uint64_t failure_count = failure_count_;
+  const std::uint64_t write_count = external_write_count_;
   // Under load, the last batch is younger than an overwrite, so that of the previous check is read too.
   const BatchProbe probe = last_probe_.load();
   const BatchProbe previous_probe = std::exchange(previous_probe_, probe);
   const std::string* name = truncated_name_;
   if (name == nullptr) name = find_overwritten_segment(probe);
   if (name == nullptr && previous_probe.position != probe.position) name = find_overwritten_segment(previous_probe);
-  const std::size_t read_count = failure_count == cleared_failure_count_ ? kProbeReadsPerCheck : segment_probes_.size();
+  const std::size_t read_count = failure_count == cleared_failure_count_ && write_count == checked_write_count_
+                                     ? kProbeReadsPerCheck
+                                     : segment_probes_.size();
   if (name == nullptr) name = check_segment_probes(snapshot_index, read_count);
   if (name == nullptr && is_metadata_overwritten()) name = &metadata_name_;
   if (name != nullptr) truncated_name_ = name;
   if (name == nullptr) name = find_missing_file();
   if (name == nullptr) {
     cleared_failure_count_ = failure_count;
+    checked_write_count_ = write_count;
     return {};
   }
   ++failure_count_;
+  checked_write_count_ = write_count;
   return fmt::format("{}/{}", disk_.get_path(), *name);
 }
 

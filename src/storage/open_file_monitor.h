@@ -27,6 +27,8 @@ class OpenFileMonitor {
 
   void check_after_batch(const BatchHeader& header);
   void check_after_metadata_write();
+  // Sets has_deleted_file until check_all_files passes.
+  void assume_deleted_file() { ++failure_count_; }
 
   // ---- One Task ----
 
@@ -37,6 +39,8 @@ class OpenFileMonitor {
 
   // Any thread.
   [[nodiscard]] bool has_deleted_file() const { return failure_count_ != cleared_failure_count_; }
+  // Whether another process has had a file open for writing since check_all_files last began.
+  [[nodiscard]] bool has_unchecked_write() const { return external_write_count_ != checked_write_count_; }
 
  private:
   struct BatchProbe {
@@ -66,6 +70,8 @@ class OpenFileMonitor {
   const SegmentSet* segments_ = nullptr;
   std::atomic<std::uint64_t> failure_count_ = 0;
   std::atomic<std::uint64_t> cleared_failure_count_ = 0;  // failure_count_ before the last check_all_files that passed.
+  std::atomic<std::uint64_t> external_write_count_ = 0;
+  std::atomic<std::uint64_t> checked_write_count_ = 0;
   // A file that has lost content. It stays set, because later writes restore the size and replace the probes.
   std::atomic<const std::string*> truncated_name_ = nullptr;
   BatchProbe previous_probe_;  // last_probe_ at the previous check_all_files.

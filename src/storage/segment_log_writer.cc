@@ -97,6 +97,10 @@ void SegmentLogWriter::raise_log_start_index(Index index) {
 std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
   if (!is_writing()) return 0;
   std::size_t work_count = reap_completions(now_ns);
+  if (unpublished_index_ != 0) {
+    publish_durable_index(now_ns);
+    ++work_count;
+  }
   if (restart_request_.get_version() != restart_version_) accept_restart();
   if (const Index index = snapshots_.get_newest_info().last_id.index; index != snapshot_index_) {
     CHECK_GT(index, snapshot_index_);
@@ -150,10 +154,24 @@ void SegmentLogWriter::publish_durable_batch(const BatchHeader& header) {
   marker_.store_state(marker_state_);
   log_state_.publish_tail(header);
   file_monitor_.check_after_batch(header);
-  durable_index_.store(header.last_index, std::memory_order_release);
+  unpublished_index_ = header.last_index;
   if (header.position % segments_->get_segment_size_bytes() == 0) {
     allocator_->count_free_segments(snapshot_index_, marker_state_.log_position);
   }
+}
+
+// Another process has usually changed nothing, as with `touch`. So the acknowledgement waits for the check, and only a
+// late check makes the files count as deleted meanwhile.
+void SegmentLogWriter::publish_durable_index(Nanoseconds now_ns) {
+  constexpr Nanoseconds kFileCheckTimeoutNs = 2 * kSecond;
+  if (file_monitor_.has_unchecked_write()) {
+    if (file_check_deadline_ns_ == 0) file_check_deadline_ns_ = now_ns + kFileCheckTimeoutNs;
+    if (now_ns < file_check_deadline_ns_) return;
+    file_monitor_.assume_deleted_file();
+  } else {
+    file_check_deadline_ns_ = 0;
+  }
+  durable_index_.store(std::exchange(unpublished_index_, 0), std::memory_order_release);
 }
 
 std::size_t SegmentLogWriter::submit_next_batch(Nanoseconds now_ns) {

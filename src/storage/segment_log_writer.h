@@ -28,6 +28,7 @@ class SegmentLogWriter final : public LogWriter {
 
   [[nodiscard]] Index get_durable_index() const override { return durable_index_.load(std::memory_order_acquire); }
   [[nodiscard]] bool has_deleted_file() const override { return file_monitor_.has_deleted_file(); }
+  [[nodiscard]] bool is_file_check_due() const override { return file_monitor_.has_unchecked_write(); }
   void restart_after(Index index) override;
   void save_hard_state(const HardState& state) override;
   [[nodiscard]] bool is_hard_state_pending() const override { return hard_state_.is_pending(); }
@@ -45,6 +46,7 @@ class SegmentLogWriter final : public LogWriter {
   void accept_restart();
   std::size_t reap_completions(Nanoseconds now_ns);
   void publish_durable_batch(const BatchHeader& header);
+  void publish_durable_index(Nanoseconds now_ns);
   std::size_t submit_next_batch(Nanoseconds now_ns);
   void submit_last_batch(Bytes batch, Nanoseconds now_ns);
   void publish_oldest_write_time();
@@ -81,6 +83,8 @@ class SegmentLogWriter final : public LogWriter {
   // ---- To the ring's owner ----
   alignas(kCacheLineBytes) std::atomic<Index> durable_index_ = 0;
   std::atomic<Nanoseconds> oldest_write_time_ns_ = 0;
+  Index unpublished_index_ = 0;             // Durable, but not yet in durable_index_; or 0.
+  Nanoseconds file_check_deadline_ns_ = 0;  // 0 unless a file check is due.
 };
 
 }  // namespace flatlog

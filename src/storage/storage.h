@@ -62,6 +62,8 @@ class LogWriter : public Agent {
   // Whether the next start may not find what is durable, because a segment or the metadata file was deleted, replaced
   // or truncated. A false result holds for the durable index that was loaded before this call.
   [[nodiscard]] virtual bool has_deleted_file() const = 0;
+  // Any thread. Whether the durable index waits for Storage::find_deleted_file.
+  [[nodiscard]] virtual bool is_file_check_due() const { return false; }
 
   // Sets the durable index and continues from index + 1, after a truncation or a snapshot install.
   // Precondition: the durable index had reached the ring's published index, so no write is in flight.

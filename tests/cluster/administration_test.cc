@@ -190,8 +190,18 @@ TEST(AdministrationTest, FaultInjectionNeedsItsSetting) {
   EXPECT_EQ(cluster.deposit_amount(1, 5).at("available"), 5);
 }
 
+TEST(RemoveCommandTest, VoterThatTheFileListsAsAnObserverIsRemoved) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  std::string text = read_file(cluster.get_config_path());
+  const std::string_view table = "\n[[replica]]";
+  std::ofstream(cluster.get_config_path()) << text.replace(text.rfind(table), table.size(), "\n[[observer]]");
+  EXPECT_EQ(cluster.run_request({"admin", "remove", "--replica", "3"}).at("replica"), 3);
+}
+
 TEST(RemoveCommandTest, ObserverIsRefused) {
-  const TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  cluster.start_cluster();
   EXPECT_THAT(cluster.run_command({"admin", "remove", "--replica", "2"}), FailsWith("is an observer"));
 }
 

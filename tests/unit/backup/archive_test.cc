@@ -351,5 +351,20 @@ TEST_F(ArchiveTest, DamagedEndOrHeaderBelowTheSnapshotIsSkipped) {
   EXPECT_EQ(read_after_snapshot(32), 32);
 }
 
+TEST_F(ArchiveTest, CorruptLastHeaderDoesNotHideEntriesAfterTheSnapshot) {
+  const EntryId snapshot_id = write_archive(root / "history", 30);
+  write_snapshot(other_directory, snapshot_id);
+  write_archive(other_directory, 32);
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), kMebibyte);
+  append_entries(writer, 33);
+  writer.sync_entries();
+  // From entry 29 to the end of the index of entry 33.
+  const std::string zeros((4 * kEntryBytes) + offsetof(EntryHeader, term), '\0');
+  std::fstream(get_file_path(1)).seekp(sizeof(ArchiveHeader) + (28 * kEntryBytes)) << zeros;
+  ArchiveReader reader(std::vector{directory, other_directory});
+  EXPECT_THAT([&] { reader.read_entries(31, kMaxIndex, snapshot_id, [](const Entry&) {}); },
+              throws_error("stop at index 32"));
+}
+
 }  // namespace
 }  // namespace flatlog
