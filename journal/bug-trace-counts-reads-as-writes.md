@@ -11,3 +11,6 @@ traced, since any follower may fall behind on a loaded host. Then 18 of 18 runs 
 **Cost.** The trace needs ext4.
 
 **Test.** `test_trace_durability.py`.
+
+An independent model tester saw the changed trace fail in all 9 runs against servers that reply early or skip a sync. That tester also
+found that `--split-writes` with `aio` fails falsely in a PID namespace, where all kernel workers have thread id 0. That is open.
