@@ -15,6 +15,19 @@ constexpr Nanoseconds kRetryDelayDivisor = 4;
 constexpr Nanoseconds kLivenessCheckDivisor = 8;  // Of subscriber_timeout_ns.
 constexpr Nanoseconds kDrainingDurationNs = 2 * kMillisecond;
 
+std::vector<std::byte> encode_notice(const StreamRound& round) {
+  const TermStarts term_starts = round.term_starts->load();
+  const Bytes starts = std::as_bytes(term_starts.get_starts());
+  const StreamNotice notice{round.notice,
+                            term_starts.get_starts().size() | std::uint64_t{compute_payload_checksum(starts)} << 32};
+  const StreamHeader header = round.make_header(StreamFrameType::kNotice, sizeof(notice) + starts.size());
+  std::vector<std::byte> frame(header.frame.size_bytes);
+  store_struct(frame, header);
+  store_struct(MutableBytes(frame).subspan(sizeof(header)), notice);
+  copy_bytes(MutableBytes(frame).last(starts.size()), starts);
+  return frame;
+}
+
 }  // namespace
 
 Consumer::Consumer(ConnectionPointer connection, const Config& config, std::atomic<std::uint64_t>& active_count,
@@ -48,8 +61,7 @@ bool Consumer::poll_connection(const StreamRound& round) {
     if (round.now_ns <= request_time_ns_) return false;
     if (output_.empty() && notice_version_ < round.notice_version) {
       notice_version_ = round.notice_version;
-      const Term min_previous_term = round.term_starts->load().get_min_term(request_.first_index - 1);
-      send_struct(round, StreamFrameType::kNotice, StreamNotice{round.notice, min_previous_term});
+      send_frame(round, encode_notice(round));
       heartbeat_time_ns_ = 0;
     }
   }

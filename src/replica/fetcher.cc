@@ -32,6 +32,11 @@ Nanoseconds get_transfer_duration_ns(std::size_t size_bytes, std::size_t bytes_p
   return static_cast<Nanoseconds>(size_bytes * kSecond / bytes_per_s);
 }
 
+void seek_after_committed_entry(EntryStream& stream, FetchTarget& target, const PublishedState& published) {
+  const EntryId id = target.wait_for_committed_id();
+  stream.seek_after_entry(id, published.term_starts.load().find_start(id.term));
+}
+
 }  // namespace
 
 Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target)
@@ -105,7 +110,7 @@ void Fetcher::open_stream() {
   options.expects_entries = !is_observer_ && !is_probing_;
   options.is_fetcher = !is_probing_;
   stream_.emplace(replica_.config, replica_.network, replica_.clock, std::move(options));
-  if (!is_probing_) stream_->seek_after_entry(target_.wait_for_committed_id());
+  if (!is_probing_) seek_after_committed_entry(*stream_, target_, replica_.published);
   // This executable may be unable to reproduce the results of the oldest entries.
   needs_first_snapshot_ = stream_->get_next_index() == 1;
 }
@@ -143,7 +148,7 @@ void Fetcher::fetch_entries() {
   if (!target_.submit_entries(batch.term, batch.entries)) {
     parallel_fetch_.reset();
     const ReplicaId source_id = stream_->get_source_id();
-    stream_->seek_after_entry(target_.wait_for_committed_id());
+    seek_after_committed_entry(*stream_, target_, replica_.published);
     stream_->skip_source(source_id);
     replica_.clock.sleep_for(kPollIntervalNs);
     return;
@@ -196,7 +201,7 @@ EntryBatch Fetcher::read_parallel_entries() {
   }
   if (has_failed || parallel_fetch_->is_finished()) {
     parallel_fetch_.reset();
-    stream_->seek_after_entry(target_.wait_for_committed_id());
+    seek_after_committed_entry(*stream_, target_, replica_.published);
   }
   replica_.clock.sleep_for(kPollIntervalNs);
   return {};
@@ -211,15 +216,14 @@ void Fetcher::publish_up_to_date_time() {
 }
 
 void Fetcher::fetch_snapshot() {
-  const auto info = stream_->download_snapshot([&](Term term, const SnapshotInfo& snapshot, SnapshotInput& input) {
+  const auto info = stream_->download_snapshot([&](Term term, const SnapshotInfo& snapshot, SnapshotReader& input) {
     log_message(LogLevel::kInfo, "replica {} downloads a snapshot: index={} size_bytes={}", replica_.id,
                 snapshot.last_id.index, snapshot.size_bytes);
     const auto download = [&](SnapshotOutput& output) { copy_snapshot(snapshot, input, output); };
     if (!target_.install_snapshot(term, snapshot, download)) throw FetchInterrupted();
   });
-  if (!info) return;
-  const EntryId committed_id = target_.wait_for_committed_id();
-  if (committed_id != info->last_id) stream_->seek_after_entry(committed_id);
+  if (info && target_.wait_for_committed_id() != info->last_id)
+    seek_after_committed_entry(*stream_, target_, replica_.published);
 }
 
 void Fetcher::copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output) {

@@ -21,6 +21,11 @@ void FreshnessPublisher::update_freshness(Nanoseconds now_ns) {
   published_.freshness.store(freshness_);
 }
 
+void FreshnessPublisher::reset_term_starts(const TermStarts& term_starts) {
+  term_starts_ = term_starts;
+  published_.term_starts.store(term_starts_);
+}
+
 void FreshnessPublisher::publish_term_starts() {
   const EntryRing& ring = log_.get_ring();
   for (Index first_index = log_.get_base_index(); term_starts_.get_last_term() < freshness_.committed_id.term;) {
@@ -32,7 +37,8 @@ void FreshnessPublisher::publish_term_starts() {
         first_index = middle_index + 1;
       }
     }
-    term_starts_.add_term(ring.get_entry_id(first_index).term, first_index);
+    const Index previous_index = std::max(first_index - 1, log_.get_base_index());
+    term_starts_.add_start({ring.get_entry_id(first_index), ring.get_entry_id(previous_index).term});
   }
   published_.term_starts.store(term_starts_);
 }

@@ -19,6 +19,8 @@ class FreshnessPublisher {
     if (has_fetched || now_ns >= next_time_ns_) update_freshness(now_ns);
   }
   void publish_fetching_members(const ReplicaStatus& status);
+  // After a recovery or a snapshot install, sets the terms up to the first entry of the ring, or beyond.
+  void reset_term_starts(const TermStarts& term_starts);
 
  private:
   void update_freshness(Nanoseconds now_ns);

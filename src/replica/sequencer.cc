@@ -95,6 +95,7 @@ void Sequencer::recover() {
   parts_.published.restored_index = recovered.restored_id.index;
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
   check_recovered_results();
+  freshness_.reset_term_starts(parts_.state.get_term_starts());
   if (recovered.has_format_marker) raft_.record_format_marker();
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
@@ -118,7 +119,7 @@ void Sequencer::check_recovered_results() {
 
 void Sequencer::load_snapshot(SnapshotReader& reader) {
   ReplicatedState& state = parts_.state;
-  state.load_snapshot(reader);
+  state.load_snapshot(reader, reader.read_term_starts());
   applied_index_ = state.get_applied_id().index;
   log_.reset_to_snapshot(get_snapshot_base(state));
 }
@@ -269,6 +270,7 @@ std::size_t Sequencer::advance_install() {
   if (is_saving_hard_state_ || hard_state_.log_start_index != log_start_index_) return 0;
   const ReplicatedState& state = parts_.state;
   raft_.finish_install(get_snapshot_base(state));
+  freshness_.reset_term_starts(state.get_term_starts());
   applied_index_ = state.get_applied_id().index;
   is_installing_ = false;
   publish_log();

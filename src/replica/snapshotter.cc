@@ -112,7 +112,8 @@ void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
 }
 
 void Snapshotter::load_snapshot() {
-  state_.load_snapshot(*replica_.storage.get_snapshot_store().open_newest());
+  const std::unique_ptr<SnapshotReader> reader = replica_.storage.get_snapshot_store().open_newest();
+  state_.load_snapshot(*reader, reader->read_term_starts());
   applied_bytes_ = 0;
   is_snapshot_requested_ = false;
   snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
@@ -192,6 +193,7 @@ void Snapshotter::write_snapshot() {
     pacer.wait_before_write(size_bytes);
     written_bytes_.add(size_bytes);
   });
+  writer->write_term_starts(state_.get_term_starts());
   state_.save_snapshot(*writer);
   const SnapshotInfo info = writer->finish_content(state_.get_applied_id());
   if (replica_.published.has_diverged) return;

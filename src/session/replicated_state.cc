@@ -61,6 +61,9 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
 [[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
   const EntryHeader& header = entry.header;
   CHECK(header.index == progress_.applied_id.index + 1 && header.timestamp_ns >= progress_.timestamp_ns);
+  if (header.term != progress_.applied_id.term) [[unlikely]] {
+    term_starts_.add_start({entry.get_id(), progress_.applied_id.term});
+  }
   progress_.applied_id = entry.get_id();
   progress_.timestamp_ns = header.timestamp_ns;
   if (progress_.settings.state_machine_id != 0) state_machine_->advance_time(header.timestamp_ns);
@@ -181,7 +184,7 @@ void ReplicatedState::save_state(SnapshotOutput& output) const {
   if (progress_.settings.state_machine_id != 0) state_machine_->save_snapshot(output);
 }
 
-void ReplicatedState::load_snapshot(SnapshotInput& input) {
+void ReplicatedState::load_snapshot(SnapshotInput& input, const TermStarts& term_starts) {
   std::uint64_t version = 0;
   input.read_bytes(view_mutable_bytes(version));
   if (version != kBaseStateFormatVersion && version != kStateFormatVersion) {
@@ -192,6 +195,8 @@ void ReplicatedState::load_snapshot(SnapshotInput& input) {
   extension_ = {};
   if (version == kStateFormatVersion) load_extension(input);
   input.read_bytes(view_mutable_bytes(progress_));
+  term_starts_ = term_starts;
+  term_starts_.end_at_entry(progress_.applied_id);
   const bool has_settings = progress_.settings.state_machine_id != 0;
   result_checker_ = {};
   version_ = 0;

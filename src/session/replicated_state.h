@@ -7,6 +7,7 @@
 #include "protocol/entry.h"
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
+#include "protocol/term_starts.h"
 #include "session/result_checker.h"
 #include "session/session_table.h"
 
@@ -40,7 +41,8 @@ class ReplicatedState {
   std::size_t prefetch_entries(Bytes& entries) const;
 
   void save_snapshot(SnapshotOutput& output) const;
-  void load_snapshot(SnapshotInput& input);
+  // `term_starts` are not part of the content, because version 0.2 could not read that.
+  void load_snapshot(SnapshotInput& input, const TermStarts& term_starts = {});
   // Returns the checksum of the bytes that save_snapshot writes, without the membership and the incarnations, so
   // that a restored cluster has the checksum of its origin.
   [[nodiscard]] std::uint64_t compute_state_checksum() const;
@@ -70,6 +72,7 @@ class ReplicatedState {
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
   [[nodiscard]] const ClusterSettings& get_local_settings() const { return local_settings_; }
   [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   [[nodiscard]] const IncarnationTable& get_incarnations() const { return extension_.incarnations; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
@@ -108,6 +111,7 @@ class ReplicatedState {
   Membership membership_;
   SnapshotExtension extension_;
   mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.
+  TermStarts term_starts_;
 };
 
 }  // namespace flatlog

@@ -28,6 +28,13 @@ ChunkReader::ChunkReader(File& file, std::size_t start_offset, const SnapshotHea
       buffer_(header.chunk_size_bytes),
       unloaded_bytes_(header.info.size_bytes) {}
 
+TermStarts ChunkReader::read_term_starts() const {
+  const AlignedBuffer buffer(start_offset_);
+  const Bytes slot = buffer.read_file(file_, 0);
+  const Bytes record = slot.subspan(std::min(slot.size(), TermStartsRecord::kOffset));
+  return decode_record<TermStartsRecord>(record, header_.sequence).value_or(TermStartsRecord()).term_starts;
+}
+
 void ChunkReader::read_bytes(MutableBytes bytes) {
   while (bytes.size() > unread_bytes_.size()) {
     copy_bytes(bytes, unread_bytes_);

@@ -8,6 +8,16 @@
 
 namespace flatlog {
 
+// In the slot of the SnapshotHeader, whose sequence is its salt. Versions before 0.3 write zeros there.
+struct TermStartsRecord {
+  static constexpr std::uint32_t kMagic = 0x53544c46;  // "FLTS"
+  static constexpr std::size_t kOffset = kMinBlockSizeBytes;
+
+  RecordPrefix prefix;
+  TermStarts term_starts;
+};
+static_assert(TermStartsRecord::kOffset + sizeof(TermStartsRecord) <= kDiskBufferAlignment);
+
 class ChunkReader final : public SnapshotReader {
  public:
   // The chunks start at `start_offset`, which is the size of the header's slot.
@@ -16,6 +26,7 @@ class ChunkReader final : public SnapshotReader {
               std::function<void()> on_invalid_chunk = {});
 
   [[nodiscard]] const SnapshotInfo& get_info() const override { return header_.info; }
+  [[nodiscard]] TermStarts read_term_starts() const override;
   void read_bytes(MutableBytes bytes) override;
   // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one.
   void verify_chunks();

@@ -26,9 +26,18 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
       : chunks_(*slots.files_.at(contents.slot), get_slot_size_bytes(slots.disk_), contents.header,
                 std::move(before_write)),
         slots_(slots),
-        contents_(contents) {}
+        contents_(contents),
+        header_slot_(get_slot_size_bytes(slots.disk_)) {}
 
   void write_bytes(Bytes bytes) override { chunks_.write_bytes(bytes); }
+
+  // finish_content syncs them, so a torn write of the header's slot cannot publish the snapshot without them.
+  void write_term_starts(const TermStarts& term_starts) override {
+    CHECK(!is_finished_);
+    TermStartsRecord record{.term_starts = term_starts};
+    encode_record(record, contents_.header.sequence, header_slot_.get_bytes().subspan(TermStartsRecord::kOffset));
+    slots_.files_.at(contents_.slot)->write_at(0, header_slot_.get_bytes());
+  }
 
   SnapshotInfo finish_content(const EntryId& last_id) override {
     CHECK(!is_finished_);
@@ -44,8 +53,11 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     CHECK_NE(contents_.slot, slots_.newest_.load().slot);
     // The log before the newest snapshot may already be recycled.
     if (contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
-    write_record(*slots_.files_.at(contents_.slot), 0, get_slot_size_bytes(slots_.disk_), contents_.header, 0);
-    contents_.file_size_bytes = slots_.files_.at(contents_.slot)->get_size_bytes();
+    File& file = *slots_.files_.at(contents_.slot);
+    encode_record(contents_.header, 0, header_slot_.get_bytes());
+    file.write_at(0, header_slot_.get_bytes());
+    file.sync_data();
+    contents_.file_size_bytes = file.get_size_bytes();
     slots_.previous_.store(slots_.newest_.load());
     slots_.newest_.store(contents_);
   }
@@ -54,6 +66,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
   ChunkWriter chunks_;
   SnapshotSlots& slots_;
   SlotContents contents_;
+  AlignedBuffer header_slot_;
   bool is_finished_ = false;
 };
 

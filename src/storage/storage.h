@@ -17,6 +17,7 @@
 #include "io/host_identity.h"
 #include "protocol/admin_messages.h"
 #include "protocol/entry_ring.h"
+#include "protocol/term_starts.h"
 
 namespace flatlog {
 
@@ -137,12 +138,16 @@ class SnapshotUnreadable : public Error {
 class SnapshotReader : public SnapshotInput {
  public:
   [[nodiscard]] virtual const SnapshotInfo& get_info() const = 0;
+  // Returns those that were written with the snapshot, or none.
+  [[nodiscard]] virtual TermStarts read_term_starts() const { return {}; }
 };
 
 // Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it, which is also how
 // to continue after DiskFull.
 class SnapshotWriter : public SnapshotOutput {
  public:
+  // Optional, before finish_content.
+  virtual void write_term_starts(const TermStarts& term_starts) = 0;
   // Writes and syncs the remaining content. The snapshot is not valid yet.
   virtual SnapshotInfo finish_content(const EntryId& last_id) = 0;
   // Durably makes it the newest snapshot, and allows recycling of the segments that it covers.

@@ -55,8 +55,9 @@ void EntryStream::seek_to_index(Index index) {
   seek_after_entry({.index = index - 1});
 }
 
-void EntryStream::seek_after_entry(const EntryId& previous) {
+void EntryStream::seek_after_entry(const EntryId& previous, const TermStart& term_start) {
   previous_ = previous;
+  term_start_ = term_start;
   outage_ = {};
   retry_time_ns_ = 0;
   silent_nodes_.close_connections();
@@ -144,6 +145,7 @@ EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {
   const Index max_index = std::min(options_.last_index, frame.header.commit_index);
   EntryBatch batch{frame.payload, frame.header.term};
   EntryId previous = previous_;
+  TermStart term_start = term_start_;
   for (Bytes remaining = frame.payload; !remaining.empty();) {
     const std::optional<Entry> entry = take_entry(remaining);
     if (!entry || entry->header.index > max_index || !verify_successor(*entry, previous)) {
@@ -153,10 +155,16 @@ EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {
       }
       connection_->throw_failure(DisconnectReason::kCorrupt, fmt::format("entry {} is corrupt", previous.index + 1));
     }
+    if (entry->header.term != previous.term) {
+      term_start = is_index_only(previous) ? connection_->get_term_starts().find_start(entry->header.term)
+                                           : TermStart{entry->get_id(), previous.term};
+    }
     previous = entry->get_id();
     batch.last_timestamp_ns = entry->header.timestamp_ns;
   }
+  check_source_history(*connection_, previous);
   previous_ = previous;
+  term_start_ = term_start;
   last_timestamp_ns_ = batch.last_timestamp_ns;
   return batch;
 }
@@ -165,6 +173,12 @@ void EntryStream::throw_conflict(const StreamHeader& header) {
   if (timing_.is_current(header.staleness_ns)) ++outage_.conflict_count;
   connection_->throw_failure(DisconnectReason::kCorrupt,
                              fmt::format("entry {} is corrupt or does not continue the log", get_next_index()));
+}
+
+void EntryStream::check_source_history(const StreamConnection& connection, const EntryId& id) const {
+  if (timing_.is_current(connection.get_last_header().staleness_ns)) return;
+  if (!cluster_term_starts_.has_conflict(id, connection.get_term_starts().find_start(id.term))) return;
+  connection.throw_failure(DisconnectReason::kStale, fmt::format("its entry {} is not in the cluster's log", id.index));
 }
 
 void EntryStream::handle_heartbeat(const StreamFrame& frame) {
@@ -211,6 +225,8 @@ void EntryStream::check_log_end(const StreamFrame& frame) {
 void EntryStream::adopt_notice(StreamConnection& connection) {
   const LeaderNotice* notice = connection.take_new_notice();
   if (notice == nullptr) return;
+  if (timing_.is_current(connection.get_last_header().staleness_ns))
+    cluster_term_starts_ = connection.get_term_starts();
   if (notice->leader_id != 0) leader_id_ = notice->leader_id;
   add_members(notice->membership);
   if (options_.on_membership) options_.on_membership(notice->membership);

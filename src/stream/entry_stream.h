@@ -59,7 +59,7 @@ struct EntryBatch {
 
 // Reads exactly info.size_bytes from `content`, whose last read verifies info.checksum. It lets
 // exceptions propagate, and is called again from the start if a download fails.
-using SnapshotHandler = std::function<void(Term term, const SnapshotInfo& info, SnapshotInput& content)>;
+using SnapshotHandler = std::function<void(Term term, const SnapshotInfo& info, SnapshotReader& content)>;
 
 // For one thread or Task. It remains usable after IndexNotRetained and ClusterUnavailable.
 class EntryStream {
@@ -78,8 +78,9 @@ class EntryStream {
 
   // Continues at `index`, whose header checksum cannot be verified unless it is 1.
   void seek_to_index(Index index);
-  // Continues with the successor of `previous`, and verifies that it is one, as verify_successor does.
-  void seek_after_entry(const EntryId& previous);
+  // Continues with the successor of `previous`, and verifies that it is one, as verify_successor does. The start of its
+  // term reveals a conflict even after the nodes have recycled that successor.
+  void seek_after_entry(const EntryId& previous, const TermStart& term_start = {});
   // Reconnects, and tries the source `id` last.
   void skip_source(ReplicaId id) { restart_pass(0, id); }
   // The caller knows that `index` is committed.
@@ -133,6 +134,8 @@ class EntryStream {
   std::optional<EntryBatch> read_batch(Nanoseconds timeout_ns);
   EntryBatch verify_batch(const StreamFrame& frame);
   [[noreturn]] void throw_conflict(const StreamHeader& header);
+  // Throws StreamFailure if the node is not current, and a current one has reported a log without its entry `id`.
+  void check_source_history(const StreamConnection& connection, const EntryId& id) const;
   void handle_heartbeat(const StreamFrame& frame);
   void check_log_end(const StreamFrame& frame);
   void adopt_notice(StreamConnection& connection);
@@ -167,6 +170,8 @@ class EntryStream {
   ReplicaId retaining_id_ = 0;  // The node that last reported the lowest first available index.
 
   EntryId previous_;
+  TermStart term_start_;            // Of previous_.term, or zeros.
+  TermStarts cluster_term_starts_;  // As a current node last reported them.
   Nanoseconds last_timestamp_ns_ = 0;
   Index commit_index_ = 0;
   Nanoseconds up_to_date_time_ns_ = 0;

@@ -88,7 +88,7 @@ void EntryStream::handle_failure(const StreamFailure& failure) {
   if (was_healthy) skip_source(source.id);
   if (reason == kNotRetained && timing_.is_current(connection->get_last_header().staleness_ns)) {
     outage_.has_current_node = true;
-    if (previous_.term != 0 && previous_.term < connection->get_min_previous_term()) ++outage_.conflict_count;
+    if (connection->get_term_starts().has_conflict(previous_, term_start_)) ++outage_.conflict_count;
   }
   if (reason == kTimeout) {
     silent_nodes_.add_connection(std::move(connection), now_ns);

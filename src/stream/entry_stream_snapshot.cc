@@ -8,7 +8,7 @@ namespace flatlog {
 namespace {
 
 // Abandons a download that is slow, and would take far longer to finish than it has taken.
-class MonitoredDownload final : public SnapshotInput {
+class MonitoredDownload final : public SnapshotReader {
  public:
   MonitoredDownload(SnapshotDownload& download, StreamConnection& connection, const Clock& clock, RateMeter meter)
       : download_(download),
@@ -28,6 +28,8 @@ class MonitoredDownload final : public SnapshotInput {
     } while (!bytes.empty());
   }
 
+  [[nodiscard]] const SnapshotInfo& get_info() const override { return download_.get_info(); }
+  [[nodiscard]] TermStarts read_term_starts() const override { return download_.read_term_starts(); }
   // 0 unless it abandoned the download.
   [[nodiscard]] double get_slow_bytes_per_s() const { return slow_bytes_per_s_; }
 
@@ -119,10 +121,16 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
                                    fmt::format("its snapshot at index {} is beyond the log", info.last_id.index));
         }
       }
-      SnapshotInput* content = &*download;
+      check_source_history(connection, info.last_id);
+      if (verifies_position() && connection.get_term_starts().has_conflict(previous_, term_start_)) {
+        if (timing_.is_current(connection.get_last_header().staleness_ns)) throw LogConflict(previous_.index);
+        connection.throw_failure(DisconnectReason::kStale,
+                                 fmt::format("its snapshot does not continue entry {}", previous_.index));
+      }
+      SnapshotReader* content = &*download;
       if (is_monitored) content = &monitored.emplace(*download, connection, clock_, rate_meter_);
       handle_snapshot(download->get_term(), info, *content);
-      seek_after_entry(info.last_id);
+      seek_after_entry(info.last_id, connection.get_term_starts().find_start(info.last_id.term));
       restart_pass(source.id, 0);
       download_timeout_ns_ = timing_.max_staleness_ns;
       return info;

@@ -16,6 +16,7 @@ class SnapshotDownload final : public SnapshotReader {
   void read_bytes(MutableBytes bytes) override;
 
   [[nodiscard]] const SnapshotInfo& get_info() const override { return info_; }
+  [[nodiscard]] TermStarts read_term_starts() const override { return connection_.get_term_starts(); }
   [[nodiscard]] Term get_term() const { return term_; }
 
  private:

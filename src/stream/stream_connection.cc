@@ -142,8 +142,17 @@ std::optional<Nanoseconds> StreamConnection::get_confirmed_time_ns(const StreamF
 void StreamConnection::store_notice(Bytes payload) {
   if (payload.size() < sizeof(StreamNotice)) throw_failure(DisconnectReason::kCorrupt, "invalid notice frame");
   const auto notice = load_struct<StreamNotice>(payload);
+  Bytes starts = payload.subspan(sizeof(StreamNotice));
+  starts = starts.first(
+      std::min<std::size_t>(static_cast<std::uint32_t>(notice.min_previous_term), starts.size() / sizeof(TermStart)) *
+      sizeof(TermStart));
+  if (compute_payload_checksum(starts) != notice.min_previous_term >> 32) {
+    throw_failure(DisconnectReason::kCorrupt, "the term starts of a notice have a wrong checksum");
+  }
+  term_starts_ = {};
+  for (; !starts.empty(); starts = starts.subspan(sizeof(TermStart)))
+    term_starts_.add_start(load_struct<TermStart>(starts));
   notice_ = notice.leader_notice;
-  min_previous_term_ = notice.min_previous_term;
   is_notice_new_ = true;
 }
 

@@ -10,6 +10,7 @@
 #include "io/clock.h"
 #include "io/network.h"
 #include "protocol/stream_messages.h"
+#include "protocol/term_starts.h"
 #include "stream/connection_offers.h"
 #include "stream/sources.h"
 
@@ -71,7 +72,7 @@ class StreamConnection {
   [[nodiscard]] const StreamSource& get_source() const { return source_; }
   // The node's latest notice. A node before version 0.3 sends none.
   [[nodiscard]] const std::optional<LeaderNotice>& get_notice() const { return notice_; }
-  [[nodiscard]] Term get_min_previous_term() const { return min_previous_term_; }
+  [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   // Returns each notice once, and otherwise null.
   const LeaderNotice* take_new_notice() {
     return std::exchange(is_notice_new_, false) && notice_ ? &*notice_ : nullptr;
@@ -115,7 +116,7 @@ class StreamConnection {
   StreamHeader last_header_{.staleness_ns = kNoDeadline};
   std::optional<LeaderNotice> notice_;
   bool is_notice_new_ = false;
-  Term min_previous_term_ = 0;
+  TermStarts term_starts_;
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Dialer> dialer_;
   ConnectionPointer connection_;

@@ -103,6 +103,8 @@ class History {
   void record_status(const ReplicaStatus& status);
   // For a scenario beyond the fault bound, in which the log is expected to change.
   void exceed_fault_bound() { is_within_fault_bound_ = false; }
+  // For a rollback of a majority, after which terms are used again.
+  void clear_leaders() { leaders_.clear(); }
   [[nodiscard]] bool is_within_fault_bound() const { return is_within_fault_bound_; }
 
   [[nodiscard]] const std::vector<AppliedCommand>& get_applied_commands() const { return applied_commands_; }

@@ -47,14 +47,16 @@ class StreamScenario : public Scenario {
   }
 
   // Leaves replica 1 and the observers powered off with ten commands that replicas 2 and 3 have lost.
-  void lose_commands(std::size_t observer_count) {
+  void lose_commands(std::size_t observer_count, const std::function<void()>& before_commands = [] {}) {
     start_cluster({.replica_count = 3, .observer_count = observer_count});
     converge_cluster();
     const std::array images{get_node(2).get_disk().copy_image(), get_node(3).get_disk().copy_image()};
+    before_commands();
     commit_commands(10);
     converge_cluster();
     for (ReplicaId id = 1; id <= 3 + observer_count; ++id) power_off_nodes({id});
     get_history().exceed_fault_bound();
+    get_history().clear_leaders();
     reboot_with_disk(2, images[0]);
     reboot_with_disk(3, images[1]);
     advance_time(kSecond);
@@ -67,6 +69,15 @@ class StreamScenario : public Scenario {
     for (std::size_t number = 0; number < count; ++number) {
       send_request(wait_for_leader(), RequestType::kCheckpoint, view_bytes(CheckpointRequest{}));
     }
+  }
+
+  void wrap_logs_and_restart() {
+    while (std::min(get_status(2).first_retained_index, get_status(3).first_retained_index) < 100) {
+      commit_checkpoints(100);
+    }
+    crash_nodes({2, 3});
+    start_nodes({2, 3});
+    wait_for_leader();
   }
 
   void expect_conflict_exit(ReplicaId id) {
@@ -98,19 +109,35 @@ TEST_F(StreamScenario, ReplicaWithLostEntriesStopsInsteadOfInstallingASnapshot) 
   expect_conflict_exit(1);
 }
 
-// Expected to fail: a replica that restarts from a later snapshot no longer knows where the earlier terms start.
-TEST_F(StreamScenario, KnownIssueReplicaWithLostEntriesStopsAfterTheOthersWrappedAndRestarted) {
+TEST_F(StreamScenario, ReplicaWithLostEntriesStopsAfterTheOthersWrappedAndRestarted) {
   lose_commands(0);
-  while (std::min(get_status(2).first_retained_index, get_status(3).first_retained_index) < 100) {
-    commit_checkpoints(100);
-  }
-  crash_nodes({2, 3});
-  start_nodes({2, 3});
-  wait_for_leader();
-  start_nodes({1});
-  get_node(1).allow_error_exit();
-  advance_time(5 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_node(1).is_running()), "is_running");
+  wrap_logs_and_restart();
+  expect_conflict_exit(1);
+}
+
+TEST_F(StreamScenario, NodeWithLostEntriesStopsIfBothHistoriesHaveItsTerm) {
+  Term lost_term = 0;
+  lose_commands(1, [&] {
+    ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+    lost_term = get_status(wait_for_leader(1)).term;
+  });
+  ASSERT_EQ(get_status(wait_for_leader()).term, lost_term);
+  wrap_logs_and_restart();
+  expect_conflict_exit(1);
+  expect_conflict_exit(4);
+}
+
+TEST_F(StreamScenario, IsolatedObserverServesNoLostEntryThatTheReplicasHaveRecycled) {
+  lose_commands(1);
+  const Index first_index = get_history().get_applied_commands().front().index;
+  wrap_logs_and_restart();
+  set_partition({4});
+  start_nodes({4});
+  advance_time(200 * kMillisecond);
+  ASSERT_GE(get_status(4).commit_index, first_index);
+  EntryStream stream = open_stream({4, 2, 3}, first_index);
+  EXPECT_THROW(stream.read_entries(20 * kSecond), Error);
+  EXPECT_EQ(stream.get_next_index(), first_index);
 }
 
 TEST_F(StreamScenario, ObserverWithALongerHistoryStops) {

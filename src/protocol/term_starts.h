@@ -1,0 +1,46 @@
+// Identifies a history of committed entries after the entries themselves are recycled.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "protocol/entry.h"
+
+namespace flatlog {
+
+// The first known committed entry of a term. Its checksum tells apart two leaders that a rollback gave the same term.
+// Zeros if none is known.
+struct TermStart {
+  EntryId id;
+  Term max_previous_term = 0;  // Of the entry before it. Equals id.term if the term may start earlier.
+};
+static_assert(sizeof(TermStart) == 32);
+
+// Where the committed terms of one log start. Any of them may be unknown.
+class TermStarts {
+ public:
+  // With the leader notice, they fit in the smallest frame that a consumer may request.
+  static constexpr std::size_t kCapacity = 90;
+
+  // Does nothing unless the term exceeds get_last_term(). Does not allocate.
+  void add_start(const TermStart& start);
+  // Makes this the table of the log that ends with `last_id`.
+  void end_at_entry(const EntryId& last_id);
+
+  [[nodiscard]] std::span<const TermStart> get_starts() const { return std::span(starts_).first(count_); }
+  [[nodiscard]] Term get_last_term() const { return count_ == 0 ? 0 : get_starts().back().id.term; }
+  // Returns zeros if the start of `term` is unknown.
+  [[nodiscard]] TermStart find_start(Term term) const;
+  // Returns whether this log provably differs from one that has committed `id` and `term_start`. Either may be unknown,
+  // which is term 0.
+  [[nodiscard]] bool has_conflict(const EntryId& id, const TermStart& term_start) const;
+
+ private:
+  void remove_shortest_old_term();
+
+  std::uint64_t count_ = 0;
+  std::array<TermStart, kCapacity> starts_{};  // By index.
+};
+
+}  // namespace flatlog
