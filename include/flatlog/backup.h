@@ -24,6 +24,9 @@ struct BackupResult {
   Index last_index = 0;
   Index commit_index = 0;           // Below last_index if no leader confirmed the entries above it.
   std::vector<ReplicaId> node_ids;  // The nodes whose logs were compared.
+  // Not empty if damaged nodes store entries after a hole above last_index, which cannot be restored. These are
+  // archives of them in the backup's directory, for reconciliation.
+  std::vector<std::filesystem::path> detached_directories = {};
 };
 
 // Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command

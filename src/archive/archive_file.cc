@@ -46,6 +46,13 @@ std::uint64_t compute_header_checksum(const ArchiveHeader& header) {
   return compute_checksum(view_bytes(header).first(offsetof(ArchiveHeader, header_checksum)));
 }
 
+bool is_only_version_corrupt(ArchiveHeader header) {
+  for (header.version = kArchiveVersion; header.version <= kArchiveVersionAfterGap; ++header.version) {
+    if (header.header_checksum == compute_header_checksum(header)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 ArchiveOrigin make_archive_origin(ClusterId cluster_id, std::string_view state_machine) {
@@ -79,15 +86,18 @@ FileDescriptor lock_directory(const fs::path& directory) {
 }
 
 ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
-    : path_(name.path), file_(open_file(path_, access == Access::kRead ? "re" : "r+e")) {
+    : path_(name.path), file_(open_file(path_, access == Access::kReadWrite ? "r+e" : "re")) {
   const bool is_complete = read_bytes(view_mutable_bytes(header_)) == sizeof(ArchiveHeader);
   position_ = 0;
-  if (is_complete && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap) {
+  if (is_complete && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap &&
+      (access != Access::kReadChain || !is_only_version_corrupt(header_))) {
     throw_error("{} has archive format version {}, and this build reads up to version {}; upgrade flatlog",
                 path_.string(), header_.version, kArchiveVersionAfterGap);
   }
-  if (!is_complete || header_.header_checksum != compute_header_checksum(header_) ||
-      path_.filename() != format_file_name(header_.type, header_.base_id.index)) {
+  const bool is_intact = is_complete && header_.header_checksum == compute_header_checksum(header_);
+  if (is_complete && !is_intact && access == Access::kReadChain) {
+    reconstruct_header(name.base_index);
+  } else if (!is_intact || path_.filename() != format_file_name(header_.type, header_.base_id.index)) {
     throw_error("{} has a corrupt header or was renamed; replace it with an intact copy", path_.string());
   }
 }
@@ -156,6 +166,18 @@ void ArchiveFile::check_path() const {
       "{} was deleted, moved, replaced or truncated while entries were appended to it; run the command again, which "
       "continues where the files end",
       path_.string());
+}
+
+void ArchiveFile::reconstruct_header(Index base_index) {
+  EntryHeader first_header;
+  read_bytes(view_mutable_bytes(first_header));
+  seek_to_position(0);
+  header_ = {.version = kArchiveVersionAfterGap,
+             .type = ArchiveFileType::kEntries,
+             .base_id = {.index = base_index},
+             .synced_size_bytes = fs::file_size(path_) - sizeof(ArchiveHeader),
+             .content_checksum = compute_checksum(view_bytes(first_header))};
+  is_header_reconstructed_ = true;
 }
 
 void ArchiveFile::write_header() {

@@ -75,7 +75,14 @@ FileDescriptor lock_directory(const std::filesystem::path& directory);
 // All methods throw Error with the path and the cause.
 class ArchiveFile {
  public:
-  enum class Access : std::uint8_t { kRead, kReadWrite };
+  enum class Access : std::uint8_t {
+    kRead,
+    kReadWrite,
+    // For a reader of an .entries file that verifies the checksum chain from a known entry. A corrupt header is
+    // replaced by one without an origin, whose base_id has only the index of the name, and for which all content is
+    // synced.
+    kReadChain,
+  };
 
   // Verifies the header, and is positioned at the content.
   ArchiveFile(const ArchiveFileName& name, Access access);
@@ -83,6 +90,7 @@ class ArchiveFile {
   ArchiveFile(const std::filesystem::path& directory, const ArchiveHeader& header);
 
   [[nodiscard]] const ArchiveHeader& get_header() const { return header_; }
+  [[nodiscard]] bool is_header_reconstructed() const { return is_header_reconstructed_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_position() const { return position_; }  // In the content.
 
@@ -103,6 +111,7 @@ class ArchiveFile {
   void check_path() const;
 
  private:
+  void reconstruct_header(Index base_index);
   void write_header();
   void check_result(bool has_succeeded, const char* operation) const;
 
@@ -110,6 +119,7 @@ class ArchiveFile {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   ArchiveHeader header_;
   std::uint64_t position_ = 0;
+  bool is_header_reconstructed_ = false;
 };
 
 }  // namespace flatlog

@@ -11,6 +11,11 @@
 namespace flatlog {
 namespace {
 
+// Every release starts a backup's next file with the first batch that it appends at or above this size. It is also the
+// default of an archive.
+constexpr std::uint64_t kFullFileSizeBytes = 256 * kMebibyte;
+constexpr std::uint64_t kMaxBatchSizeBytes = 128 * kKibibyte;
+
 class FileInput final : public SnapshotInput {
  public:
   explicit FileInput(ArchiveFile& file) : file_(file) {}
@@ -33,17 +38,18 @@ void verify_snapshot(ArchiveFile file) {
   }
 }
 
-// A read that needs a file with a corrupt header reports it.
-const ArchiveFileName& find_intact_header(std::span<const ArchiveFileName> names) {
-  const auto name = std::ranges::find_if(names, [](const ArchiveFileName& candidate) {
-    try {
-      const ArchiveFile file(candidate, ArchiveFile::Access::kRead);
-      return true;
-    } catch (const Error&) {
-      return false;
+std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& directory) {
+  for (const auto type : {ArchiveFileType::kEntries, ArchiveFileType::kSnapshot, ArchiveFileType::kUncommitted}) {
+    for (const ArchiveFileName& name : list_archive_files(directory, type)) {
+      try {
+        const ArchiveFile file(name, ArchiveFile::Access::kRead);
+        return name;
+      } catch (const Error&) {
+        continue;  // A read that needs this header reports it.
+      }
     }
-  });
-  return name == names.end() ? names.front() : *name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -116,12 +122,16 @@ bool EntryFileReader::match_last_id(const EntryId& id) {
 
 ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories) {
   if (directories.empty()) throw_error("no backup or archive directory was given");
+  bool has_origin = false;
   for (const std::filesystem::path& directory : directories) {
     const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
-    const ArchiveFileName& intact_name = find_intact_header(names);
-    if (entry_files_.empty()) origin_ = ArchiveFile(intact_name, ArchiveFile::Access::kRead).get_header().origin;
-    const Index backup_last_index = open_file(intact_name).get_header().get_backup_last_index();
+    Index backup_last_index = 0;
+    if (const std::optional<ArchiveFileName> name = find_intact_header(directory)) {
+      if (!std::exchange(has_origin, true))
+        origin_ = ArchiveFile(*name, ArchiveFile::Access::kRead).get_header().origin;
+      backup_last_index = open_file(*name).get_header().get_backup_last_index();
+    }
     directory_files_.push_back(names);
     for (std::size_t index = 0; index < names.size(); ++index) {
       entry_files_.push_back({names[index], index + 1 < names.size() ? names[index + 1].base_index : kMaxIndex});
@@ -133,13 +143,15 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories)
     required_end_ =
         std::max(required_end_, {uncommitted.empty() ? backup_last_index : uncommitted.back().base_index, directory});
   }
+  // Nothing else identifies the cluster, so this reports the corrupt header.
+  if (!has_origin) origin_ = ArchiveFile(entry_files_.front().name, ArchiveFile::Access::kRead).get_header().origin;
   std::ranges::stable_sort(entry_files_, {}, [](const EntryFile& file) { return file.name.base_index; });
   std::ranges::stable_sort(snapshot_files_, {}, &ArchiveFileName::base_index);
 }
 
-ArchiveFile ArchiveReader::open_file(const ArchiveFileName& name) const {
-  ArchiveFile file(name, ArchiveFile::Access::kRead);
-  if (file.get_header().origin.cluster_id != origin_.cluster_id) {
+ArchiveFile ArchiveReader::open_file(const ArchiveFileName& name, ArchiveFile::Access access) const {
+  ArchiveFile file(name, access);
+  if (!file.is_header_reconstructed() && file.get_header().origin.cluster_id != origin_.cluster_id) {
     throw_error("{} belongs to cluster {:016x}, and the other files to {:016x}; use the files of one cluster",
                 name.path.string(), file.get_header().origin.cluster_id, origin_.cluster_id);
   }
@@ -177,7 +189,7 @@ EntryId ArchiveReader::find_last_id(std::span<const ArchiveFileName> names, Inde
   EntryId id;
   if (end == names.begin()) return id;
   try {
-    ArchiveFile file = open_file(*std::prev(end));
+    ArchiveFile file = open_file(*std::prev(end), ArchiveFile::Access::kReadChain);
     EntryFileReader reader(file);
     if (!is_index_only(reader.get_last_id())) id = reader.get_last_id();
     while (reader.get_last_id().index < max_index && reader.read_entry()) id = reader.get_last_id();
@@ -207,6 +219,29 @@ void ArchiveReader::check_backups_are_complete(Index last_index) const {
   throw ArchiveGap(
       fmt::format("the backup {} is incomplete: entries {} to {} are missing; copy all its files, or stop at index {}",
                   directory.string(), last_index + 1, required_index, last_index));
+}
+
+void ArchiveReader::check_last_file_is_present(Index last_index) const {
+  const ArchiveFileName* full_name = nullptr;
+  for (const std::vector<ArchiveFileName>& names : directory_files_) {
+    const ArchiveHeader header = open_file(names.back(), ArchiveFile::Access::kReadChain).get_header();
+    if (header.get_backup_last_index() >= last_index || names.back().base_index >= last_index) return;
+    if (header.get_backup_last_index() == 0 && header.synced_size_bytes >= kFullFileSizeBytes &&
+        header.synced_size_bytes < kFullFileSizeBytes + kMaxBatchSizeBytes &&
+        find_last_id(names, kMaxIndex).index == last_index) {
+      full_name = &names.back();
+    }
+  }
+  if (full_name == nullptr) return;
+  throw ArchiveGap(
+      fmt::format("{} is full, so the file with the entries from index {} is probably missing; copy all files, or stop "
+                  "at index {} with --to",
+                  full_name->path.string(), last_index + 1, last_index));
+}
+
+bool ArchiveReader::starts_with_backup() const {
+  const EntryId base_id = open_file(entry_files_.front().name, ArchiveFile::Access::kReadChain).get_header().base_id;
+  return !snapshot_files_.empty() && snapshot_files_.front().base_index == base_id.index && !is_index_only(base_id);
 }
 
 const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& committed_id) const {
@@ -241,6 +276,8 @@ Index ArchiveReader::read_entries(Index first_index, Index last_index, std::opti
   if (last_index != kMaxIndex && next_index <= last_index) {
     throw_error("index {} was requested, but the files end before index {}", last_index, next_index);
   }
+  // The final files of an archive may be stored apart from its newest one.
+  if (last_index == kMaxIndex && starts_with_backup()) check_last_file_is_present(next_index - 1);
   return next_index - 1;
 }
 
@@ -303,7 +340,7 @@ bool ArchiveCursor::open_next_file() {
                       "indexes on one side of the gap",
                       next_index_, name.base_index, name.path.string()));
     }
-    reader_.emplace(file_.emplace(archive_.open_file(name)));
+    reader_.emplace(file_.emplace(archive_.open_file(name, access_)));
     file_max_last_index_ = max_last_index;
     ++next_file_position_;
     return true;

@@ -77,6 +77,12 @@ class ArchiveReader {
   // Verifies the snapshots from `first_index` - 1 to `last_index`. If the files start with a backup, it must have one.
   void verify_snapshots(Index first_index, Index last_index) const;
 
+  // Throws if the entries end at `last_index` with a full file, after which the writer of an archive, or of a backup
+  // before version 0.3, has most likely started another one.
+  void check_last_file_is_present(Index last_index) const;
+  // Whether the first file follows a snapshot of its directory, as only that of a backup does.
+  [[nodiscard]] bool starts_with_backup() const;
+
   // Throws if two directories have different entries at or below `last_index`, also where no read would compare them.
   void check_one_history(Index last_index) const;
 
@@ -94,7 +100,8 @@ class ArchiveReader {
     Index max_last_index = kMaxIndex;  // The base index of the next file in its directory.
   };
 
-  [[nodiscard]] ArchiveFile open_file(const ArchiveFileName& name) const;
+  [[nodiscard]] ArchiveFile open_file(const ArchiveFileName& name,
+                                      ArchiveFile::Access access = ArchiveFile::Access::kRead) const;
   // Returns the last intact entry at or below `max_index` in the file of `names` that would hold that index, or zeros.
   [[nodiscard]] EntryId find_last_id(std::span<const ArchiveFileName> names, Index max_index) const;
   // Returns null if no file continues `committed_id`.
@@ -115,9 +122,13 @@ class ArchiveReader {
 // Reads the entries of an ArchiveReader, which outlives it, one at a time.
 class ArchiveCursor {
  public:
-  // The entry at `first_index` must follow `previous`, if given.
+  // The entry at `first_index` must follow `previous`, if given. The checksum chain then replaces corrupt file headers.
   ArchiveCursor(const ArchiveReader& archive, Index first_index, std::optional<EntryId> previous)
-      : archive_(archive), next_index_(first_index), previous_(previous), highest_id_(previous.value_or(EntryId{})) {}
+      : archive_(archive),
+        access_(previous ? ArchiveFile::Access::kReadChain : ArchiveFile::Access::kRead),
+        next_index_(first_index),
+        previous_(previous),
+        highest_id_(previous.value_or(EntryId{})) {}
   ArchiveCursor(const ArchiveCursor&) = delete;
   ArchiveCursor& operator=(const ArchiveCursor&) = delete;
 
@@ -138,6 +149,7 @@ class ArchiveCursor {
   void check_skipped_damage() const;
 
   const ArchiveReader& archive_;
+  ArchiveFile::Access access_;
   Index next_index_;
   std::optional<EntryId> previous_;
   EntryId highest_id_;  // Of all entries read, those before first_index included.

@@ -69,15 +69,17 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
 
   // A follower learns of a commit after the client does, so without a leader these may be acknowledged commands.
   Bytes entries = select_uncommitted_entries(log_ends, writer.get_last_id());
-  std::vector<std::byte> salvaged_tail;
+  SalvageResult salvaged;
   if (!logs.has_majority(log.get_config()) && std::ranges::any_of(log_ends, &LogEnd::is_damaged)) {
-    salvaged_tail = salvage_entries(log, log_ends, options.source_directories, writer);
-    entries = salvaged_tail;
+    salvaged = salvage_entries(log, log_ends, options.source_directories, writer);
+    entries = salvaged.tail;
+    result.detached_directories = salvaged.detached_directories;
   }
   writer.store_uncommitted_entries(entries);
   result.last_index = result.commit_index = writer.get_last_id().index;
   while (take_entry(entries)) ++result.last_index;
-  if (result.last_index == 0) throw_error("no replica has an entry yet; check `flatlog status`");
+  if (result.last_index == 0 && result.detached_directories.empty())
+    throw_error("no replica has an entry yet; check `flatlog status`");
   writer.record_backup_end(result.last_index);
   return result;
 }
@@ -101,6 +103,7 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
       BackupResult result = write_backup(log, temporary.get_path(), logs, options, min_snapshot_index);
       fs::rename(temporary.get_path(), path);
       sync_directory_entries(path.parent_path());
+      for (fs::path& detached_directory : result.detached_directories) detached_directory = path / detached_directory;
       return result;
     } catch (const IndexNotRetained& error) {
       // The snapshot may have come from a node that is far behind.

@@ -19,6 +19,7 @@ class EntryTree {
   std::vector<std::byte> take_committed_entries();
   // Returns the entries of the history with the highest TailRank.
   [[nodiscard]] std::vector<std::byte> select_tail() const;
+  [[nodiscard]] bool contains_entry(const EntryId& id) const { return nodes_.contains({id.index, id.checksum}); }
 
  private:
   using Key = std::pair<Index, std::uint64_t>;  // An entry's index and checksum.

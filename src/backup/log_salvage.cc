@@ -3,6 +3,7 @@
 #include "archive/archive_reader.h"
 #include "backup/entry_tree.h"
 #include "base/logging.h"
+#include "protocol/entry_chain.h"
 
 namespace flatlog {
 namespace {
@@ -47,19 +48,82 @@ void read_archived_entries(const ArchiveReader& archive, EntryId previous,
   on_entries(entries);
 }
 
+// Makes `writer` continue after the newest snapshot of the damaged nodes. Returns false if none is above `index`.
+bool append_stored_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, Index index, ArchiveWriter& writer) {
+  bool has_appended = false;
+  for (const LogEnd& log_end : log_ends) {
+    if (!log_end.is_damaged()) continue;
+    has_appended |=
+        log.read_stored_snapshot(log_end.node_id, std::max(index, writer.get_last_id().index) + 1,
+                                 [&](SnapshotReader& content) { writer.append_snapshot(content.get_info(), content); });
+  }
+  return has_appended;
+}
+
+// Writes each chain of one node's entries to an archive of its own, since no checksum connects it to the others.
+class DetachedEntryWriter {
+ public:
+  DetachedEntryWriter(std::filesystem::path directory, const Config& config, ReplicaId node_id)
+      : directory_(std::move(directory)),
+        origin_(make_archive_origin(config.cluster_id, config.state_machine)),
+        node_id_(node_id) {}
+
+  // `bytes` is `entry` in wire format.
+  void append_entry(const Entry& entry, Bytes bytes) {
+    if (!writer_ || !verify_entry(entry, writer_->get_last_id())) {
+      if (!verify_successor(entry, {.index = entry.header.index - 1})) return;
+      if (writer_) writer_->sync_entries();
+      names_.emplace_back(fmt::format("detached-node-{}-{}", node_id_, names_.size() + 1));
+      writer_.emplace(directory_ / names_.back(), origin_, std::numeric_limits<std::uint64_t>::max())
+          .start_at_index(entry.header.index);
+    }
+    writer_->append_entries(bytes);
+  }
+
+  // Returns the names of the archives.
+  std::vector<std::filesystem::path> finish_archives() {
+    if (writer_) writer_->sync_entries();
+    return names_;
+  }
+
+ private:
+  std::filesystem::path directory_;
+  ArchiveOrigin origin_;
+  ReplicaId node_id_;
+  std::vector<std::filesystem::path> names_;
+  std::optional<ArchiveWriter> writer_;
+};
+
+// Saves the entries of node `id` above `last_index` that may follow the root of `tree` after a hole.
+std::vector<std::filesystem::path> save_detached_entries(RemoteLog& log, ReplicaId id, Index last_index,
+                                                         const EntryTree& tree, const ArchiveWriter& writer) {
+  DetachedEntryWriter detached(writer.get_directory(), log.get_config(), id);
+  log.read_stored_entries(id, last_index + 1, [&](Bytes entries) {
+    for (Bytes remaining = entries; const std::optional<Entry> entry = take_entry(remaining); entries = remaining) {
+      if (entry->header.term < writer.get_last_id().term || tree.contains_entry(entry->get_id())) continue;
+      detached.append_entry(*entry, entries.first(entries.size() - remaining.size()));
+    }
+  });
+  return detached.finish_archives();
+}
+
 }  // namespace
 
-std::vector<std::byte> salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
-                                       const std::vector<std::filesystem::path>& source_directories,
-                                       ArchiveWriter& writer) {
+SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
+                              const std::vector<std::filesystem::path>& source_directories, ArchiveWriter& writer) {
   std::optional<ArchiveReader> archive;
   if (!source_directories.empty()) archive = open_sources(source_directories, log.get_config().cluster_id, writer);
   EntryTree tree(writer.get_last_id());
   bool has_progress = true;
-  Index max_stored_index = 0;
   const auto add_entries = [&](Bytes entries) {
     has_progress |= tree.add_entries(entries);
     writer.append_entries(tree.take_committed_entries());
+  };
+  const auto get_last_index = [&] {
+    const std::vector<std::byte> tail = tree.select_tail();
+    Index index = writer.get_last_id().index;
+    for (Bytes entries = tail; take_entry(entries);) ++index;
+    return index;
   };
   // One node's entries may fill a hole in those that another has already sent.
   while (std::exchange(has_progress, false)) {
@@ -67,29 +131,24 @@ std::vector<std::byte> salvage_entries(RemoteLog& log, const std::vector<LogEnd>
     for (const LogEnd& log_end : log_ends) add_entries(log_end.entries);
     for (const LogEnd& log_end : log_ends) {
       if (!log_end.is_damaged()) continue;
-      log.read_stored_entries(log_end.node_id, writer.get_last_id().index + 1, [&](Bytes entries) {
-        add_entries(entries);
-        while (const std::optional<Entry> entry = take_entry(entries)) {
-          max_stored_index = std::max(max_stored_index, entry->header.index);
-        }
-      });
+      log.read_stored_entries(log_end.node_id, writer.get_last_id().index + 1, add_entries);
     }
+    // A snapshot skips entries, so it is used only where none continues the log.
+    if (has_progress || !append_stored_snapshot(log, log_ends, get_last_index(), writer)) continue;
+    tree = EntryTree(writer.get_last_id());
+    has_progress = true;
   }
-  std::vector<std::byte> tail = tree.select_tail();
-  Index last_index = writer.get_last_id().index;
-  for (Bytes entries = tail; take_entry(entries);) ++last_index;
-  if (max_stored_index > last_index) {
-    log_message(LogLevel::kWarning,
-                "the damaged nodes store entries up to index {}, but no intact one follows entry {}", max_stored_index,
-                last_index);
-  }
+  SalvageResult result{.tail = tree.select_tail()};
+  const Index last_index = get_last_index();
   // The end of a log can be lost without a trace, as with a deleted or truncated segment.
   for (const LogEnd& log_end : log_ends) {
     if (!log_end.is_damaged()) continue;
     log_message(LogLevel::kWarning, "node {} is damaged, and may have held entries above the last recovered index, {}",
                 log_end.node_id, last_index);
+    std::ranges::copy(save_detached_entries(log, log_end.node_id, last_index, tree, writer),
+                      std::back_inserter(result.detached_directories));
   }
-  return tail;
+  return result;
 }
 
 }  // namespace flatlog

@@ -7,11 +7,15 @@
 
 namespace flatlog {
 
+struct SalvageResult {
+  std::vector<std::byte> tail;  // The best entries after those that are known to be committed.
+  std::vector<std::filesystem::path> detached_directories;  // See BackupResult. Relative to the writer's directory.
+};
+
 // Continues the last entry of `writer` with the backups and archives in `source_directories`, with `log_ends`, and with
-// the intact entries that the damaged nodes among them store after their damage. Appends those that are known to be
-// committed, and returns the best tail after them.
-std::vector<std::byte> salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
-                                       const std::vector<std::filesystem::path>& source_directories,
-                                       ArchiveWriter& writer);
+// the snapshots and the intact entries that the damaged nodes among them store after their damage. Appends those that
+// are known to be committed.
+SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
+                              const std::vector<std::filesystem::path>& source_directories, ArchiveWriter& writer);
 
 }  // namespace flatlog

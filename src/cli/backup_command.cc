@@ -9,6 +9,7 @@
 #include "cli/command_json.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/detached_entries.h"
 #include "cli/standard_output.h"
 #include "flatlog/backup.h"
 #include "os/linux_clock.h"
@@ -68,10 +69,12 @@ void run_backup(const CreateBackupArguments& arguments) {
                 {"nodes", result.node_ids}});
   } else {
     fmt::print("Backed up to index {} in {}.\n", result.last_index, arguments.directory.string());
-    if (result.last_index == result.commit_index) return;
-    fmt::print("No leader confirmed the entries from index {}, which come from the best log of nodes {}.\n",
-               result.commit_index + 1, fmt::join(result.node_ids, ", "));
+    if (result.last_index > result.commit_index) {
+      fmt::print("No leader confirmed the entries from index {}, which come from the best log of nodes {}.\n",
+                 result.commit_index + 1, fmt::join(result.node_ids, ", "));
+    }
   }
+  check_no_detached_entries(result);
 }
 
 void run_archive_command(ArchiveArguments arguments) {

@@ -8,6 +8,7 @@
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
+#include "cli/detached_entries.h"
 #include "cli/init_options.h"
 #include "config/config_keys.h"
 #include "flatlog/backup.h"
@@ -111,7 +112,7 @@ void print_result(const RecoverArguments& arguments, const fs::path& config_path
       config_path.string(), sources, options.last_index);
 }
 
-void create_cluster(const RecoverArguments& arguments, const Config& old_config) {
+BackupResult create_cluster(const RecoverArguments& arguments, const Config& old_config) {
   const StateMachineType& type = get_built_in_type(old_config);
   ClusterInitOptions init_options = arguments.init_options;
   const std::vector<std::string> settings = get_inherited_settings(old_config, init_options.peak_rate);
@@ -120,15 +121,17 @@ void create_cluster(const RecoverArguments& arguments, const Config& old_config)
   const fs::path config_path = run_init(init_options);
 
   const fs::path backup_directory = init_options.directory / "backup";
-  const BackupResult backup = create_backup(arguments.config_path, backup_directory, arguments.backup_options);
+  BackupResult backup = create_backup(arguments.config_path, backup_directory, arguments.backup_options);
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
+  if (backup.last_index == 0) return backup;
   RestoreOptions options{.source_directories = arguments.backup_options.source_directories};
   options.source_directories.push_back(backup_directory);
   options.last_index = init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
                                                   : verify_restore(config_path, options, type);
   print_result(arguments, config_path, options);
+  return backup;
 }
 
 [[noreturn]] void throw_directory_exists(const fs::path& directory) {
@@ -158,13 +161,15 @@ void run_recover(const RecoverArguments& arguments) {
   check_majority_is_lost(nodes);
   check_survivors_have_entries(nodes, arguments);
   const fs::path created_path = create_new_directory(directory);
+  BackupResult backup;
   try {
     save_restore_intent(created_path / kConfigFileName);
-    create_cluster(arguments, old_config);
+    backup = create_cluster(arguments, old_config);
   } catch (const std::exception&) {
     fs::remove_all(created_path);
     throw;
   }
+  check_no_detached_entries(backup);
 }
 
 }  // namespace

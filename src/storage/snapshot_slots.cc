@@ -18,6 +18,19 @@ bool has_valid_chunk_size(const SnapshotHeader& header, std::size_t slot_size_by
          header.chunk_size_bytes % slot_size_bytes == 0;
 }
 
+class FileOwningReader final : public SnapshotReader {
+ public:
+  FileOwningReader(std::unique_ptr<File> file, std::size_t start_offset, const SnapshotHeader& header)
+      : file_(std::move(file)), chunks_(*file_, start_offset, header) {}
+
+  [[nodiscard]] const SnapshotInfo& get_info() const override { return chunks_.get_info(); }
+  void read_bytes(MutableBytes bytes) override { chunks_.read_bytes(bytes); }
+
+ private:
+  std::unique_ptr<File> file_;
+  ChunkReader chunks_;
+};
+
 }  // namespace
 
 class SnapshotSlots::SlotWriter final : public SnapshotWriter {
@@ -190,6 +203,20 @@ std::unique_ptr<SnapshotReader> SnapshotSlots::open_slot(const SlotContents& con
   };
   return std::make_unique<ChunkReader>(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header,
                                        count_corrupt_read);
+}
+
+// It opens the files again, because a repair on another thread changes files_ and headers_.
+std::unique_ptr<SnapshotReader> SnapshotSlots::open_for_salvage(Index max_index) {
+  SnapshotSlots slots(options_, disk_);
+  slots.load_headers();
+  const auto get_index = [&](std::size_t slot) {
+    const Index index = slots.headers_.at(slot).info.last_id.index;
+    return index <= max_index ? index : 0;
+  };
+  const std::size_t slot = get_index(0) > get_index(1) ? 0 : 1;
+  if (get_index(slot) == 0) return nullptr;
+  return std::make_unique<FileOwningReader>(std::move(slots.files_.at(slot)), get_slot_size_bytes(disk_),
+                                            slots.headers_.at(slot));
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(std::size_t)> before_write) {

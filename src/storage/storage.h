@@ -164,6 +164,9 @@ class SnapshotStore {
   virtual std::unique_ptr<SnapshotReader> open_newest() = 0;
   // Returns the snapshot before the newest, or null. Its content is unverified, and the next writer overwrites it.
   virtual std::unique_ptr<SnapshotReader> open_previous() = 0;
+  // Returns the newest snapshot at or below `max_index` whose file has an intact header, or null. It needs no metadata
+  // file, without which recovery loads no snapshot.
+  virtual std::unique_ptr<SnapshotReader> open_for_salvage(Index /*max_index*/) { return nullptr; }
   // `before_write` is called with the size of each disk write. It paces by sleeping, and may throw.
   virtual std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) = 0;
   // Durably copies each file that was deleted while open back to its name. Counts as a writer.

@@ -70,7 +70,7 @@ Index LogEndSet::get_max_acknowledged_index() const {
 }
 
 std::vector<Membership> LogEndSet::list_memberships() const {
-  std::vector<Membership> memberships;
+  std::vector<Membership> memberships = logged_memberships;
   Index commit_index = 0;
   for (const LogEnd& log_end : log_ends) {
     if (log_end.state) commit_index = std::max(commit_index, log_end.commit_index);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "stream/snapshot_download.h"
+
 namespace flatlog {
 namespace {
 
@@ -10,19 +12,15 @@ constexpr Nanoseconds kMaxQueryIntervalNs = 25 * kMillisecond;
 
 }  // namespace
 
-StreamConnection RemoteLog::connect_to_node(const NodeConfig& node, StreamFrameType type, Index first_index) {
-  return {*network_,
-          clock_,
-          {.id = node.id, .address = node.address, .avoids_leader = false},
-          {.type = type,
-           .first_index = first_index,
-           .max_payload_bytes = EntryStreamOptions().max_batch_bytes,
-           .silence_timeout_ns = StreamTiming(config_).probe_interval_ns}};
+StreamConnection RemoteLog::connect_to_node(const NodeConfig& node, StreamConnectionOptions options) {
+  options.max_payload_bytes = EntryStreamOptions().max_batch_bytes;
+  options.silence_timeout_ns = StreamTiming(config_).probe_interval_ns;
+  return {*network_, clock_, {.id = node.id, .address = node.address, .avoids_leader = false}, options};
 }
 
 // A subscription from kMaxIndex gets only heartbeats.
 LogEnd RemoteLog::query_node(const NodeConfig& node) {
-  StreamConnection connection = connect_to_node(node, StreamFrameType::kSubscribe);
+  StreamConnection connection = connect_to_node(node, {.first_index = kMaxIndex});
   for (;;) {
     if (const std::optional<StreamFrame> frame = connection.read_frame(kNoDeadline)) {
       return {node.id, frame->header.commit_index, frame->header.staleness_ns};
@@ -71,12 +69,35 @@ Index RemoteLog::query_commit_index(Nanoseconds timeout_ns, Index sufficient_ind
 }
 
 void RemoteLog::read_stored_entries(ReplicaId id, Index first_index, const std::function<void(Bytes)>& on_entries) {
-  StreamConnection connection = connect_to_node(config_.get_node(id), StreamFrameType::kSalvageEntries, first_index);
+  StreamConnection connection =
+      connect_to_node(config_.get_node(id), {.type = StreamFrameType::kSalvageEntries, .first_index = first_index});
   try {
     for (;;) on_entries(connection.wait_for_frame(StreamFrameType::kEntries).payload);
   } catch (const StreamFailure& failure) {
     if (failure.get_reason() != DisconnectReason::kNotRetained) throw;
   }
+}
+
+bool RemoteLog::read_stored_snapshot(ReplicaId id, Index min_index,
+                                     const std::function<void(SnapshotReader&)>& on_snapshot) {
+  for (Index max_index = kMaxIndex; max_index >= min_index;) {
+    StreamConnection connection = connect_to_node(config_.get_node(id), {.type = StreamFrameType::kDownloadSnapshot,
+                                                                         .first_index = min_index,
+                                                                         .last_index = max_index,
+                                                                         .salvages_snapshot = true});
+    max_index = 0;
+    try {
+      SnapshotDownload download(connection, min_index);
+      max_index = download.get_info().last_id.index - 1;
+      on_snapshot(download);
+      return true;
+    } catch (const StreamFailure& failure) {
+      if (failure.get_reason() != DisconnectReason::kNoSnapshot &&
+          failure.get_reason() != DisconnectReason::kUnreadable)
+        throw;
+    }
+  }
+  return false;
 }
 
 void RemoteLog::add_members(const Membership& membership) {
@@ -89,7 +110,8 @@ void RemoteLog::add_members(const Membership& membership) {
 void RemoteLog::read_node(const NodeConfig& node, LogEndSet& result) {
   try {
     try {
-      StreamConnection connection = connect_to_node(node, StreamFrameType::kReadUncommitted);
+      StreamConnection connection =
+          connect_to_node(node, {.type = StreamFrameType::kReadUncommitted, .first_index = kMaxIndex});
       result.log_ends.push_back(read_log_end(connection));
     } catch (const StreamFailure& failure) {
       if (failure.get_reason() != DisconnectReason::kInvalidRequest) throw;
@@ -105,6 +127,17 @@ void RemoteLog::read_node(const NodeConfig& node, LogEndSet& result) {
     result.has_refusal |= reason != DisconnectReason::kUnreachable && reason != DisconnectReason::kTimeout &&
                           reason != DisconnectReason::kRejected;
   }
+}
+
+void RemoteLog::read_logged_memberships(LogEndSet& result) {
+  const auto reports_membership = [&](const LogEnd& log_end) {
+    return log_end.state && StreamTiming(config_).is_current(log_end.staleness_ns);
+  };
+  if (std::ranges::any_of(result.log_ends, reports_membership)) return;
+  const auto may_count = [](const LogEnd& log_end) { return !log_end.state && log_end.has_leader(); };
+  if (std::ranges::none_of(result.log_ends, may_count)) return;
+  membership_scan_.advance_to_index(open_stream({.expects_entries = true}), result.get_commit_index());
+  result.logged_memberships = membership_scan_.list_memberships(result.log_ends);
 }
 
 LogEndSet RemoteLog::read_log_ends(Index sufficient_index) {
@@ -124,6 +157,7 @@ LogEndSet RemoteLog::read_log_ends(Index sufficient_index) {
     read_node(*node, result);
     // A node that is behind may name members that were removed long ago, so all known replicas are asked first.
     if (find_next_node(/*is_observer=*/false) != config_.nodes.end()) continue;
+    if (result.get_commit_index() < sufficient_index) read_logged_memberships(result);
     for (const Membership& membership : result.list_memberships()) add_members(membership);
   }
   return result;

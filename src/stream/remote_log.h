@@ -8,6 +8,7 @@
 #include "stream/archive_reporter.h"
 #include "stream/entry_stream.h"
 #include "stream/log_end_set.h"
+#include "stream/membership_scan.h"
 
 namespace flatlog {
 
@@ -46,6 +47,10 @@ class RemoteLog {
   // Passes what the damaged node `id` stores from `first_index` on to `on_entries`, unverified. Throws StreamFailure.
   void read_stored_entries(ReplicaId id, Index first_index, const std::function<void(Bytes)>& on_entries);
 
+  // Passes the newest intact snapshot from `min_index` on that the damaged node `id` stores to `on_snapshot`, even if
+  // the node has not loaded it. Returns false if there is none. Throws StreamFailure.
+  bool read_stored_snapshot(ReplicaId id, Index min_index, const std::function<void(SnapshotReader&)>& on_snapshot);
+
   // Adds the members that get_config() lacks to its nodes.
   void add_members(const Membership& membership);
 
@@ -54,11 +59,13 @@ class RemoteLog {
   [[nodiscard]] const Config& get_config() const { return config_; }
 
  private:
-  StreamConnection connect_to_node(const NodeConfig& node, StreamFrameType type, Index first_index = kMaxIndex);
+  StreamConnection connect_to_node(const NodeConfig& node, StreamConnectionOptions options);
   LogEnd query_node(const NodeConfig& node);
   void read_node(const NodeConfig& node, LogEndSet& result);
+  void read_logged_memberships(LogEndSet& result);
 
   Config config_;
+  MembershipScan membership_scan_;
   LinuxClock clock_;
   std::unique_ptr<Network> network_;
 };

@@ -7,7 +7,9 @@ namespace flatlog {
 SnapshotDownload::SnapshotDownload(StreamConnection& connection, Index min_index) : connection_(connection) {
   const StreamFrame frame = connection_.wait_for_frame(StreamFrameType::kSnapshotInfo);
   if (frame.payload.size() == sizeof(SnapshotInfo)) info_ = load_struct<SnapshotInfo>(frame.payload);
-  if (info_.last_id.index < min_index || info_.last_id.index > frame.header.commit_index || info_.size_bytes == 0) {
+  const Index max_index =
+      connection.get_request().reserved != 0 ? connection.get_request().last_index : frame.header.commit_index;
+  if (info_.last_id.index < min_index || info_.last_id.index > max_index || info_.size_bytes == 0) {
     connection_.throw_failure(DisconnectReason::kCorrupt, "invalid snapshot info frame");
   }
   term_ = frame.header.term;

@@ -82,6 +82,7 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
                .max_payload_bytes = static_cast<std::uint32_t>(options.max_payload_bytes),
                .avoids_leader = static_cast<std::uint8_t>(source.avoids_leader),
                .includes_notices = 1,
+               .reserved = static_cast<std::uint8_t>(options.salvages_snapshot),
                .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted)},
       silence_timeout_ns_(options.silence_timeout_ns),
       stop_token_(options.stop_token),

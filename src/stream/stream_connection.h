@@ -51,6 +51,7 @@ struct StreamConnectionOptions {
   Nanoseconds silence_timeout_ns = 0;
   ConnectionOffers* offers = nullptr;  // If set, it outlives the connection.
   std::stop_token stop_token;          // After a stop request, wait_for_frame throws Error.
+  bool salvages_snapshot = false;
 };
 
 class StreamConnection {
@@ -70,6 +71,7 @@ class StreamConnection {
   bool poll_input() { return finish_request() && receive_bytes(); }
 
   [[nodiscard]] const StreamSource& get_source() const { return source_; }
+  [[nodiscard]] const StreamRequest& get_request() const { return request_; }
   // The node's latest notice. A node before version 0.3 sends none.
   [[nodiscard]] const std::optional<LeaderNotice>& get_notice() const { return notice_; }
   [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }

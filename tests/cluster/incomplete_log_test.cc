@@ -86,8 +86,8 @@ TEST(IncompleteLogTest, DamagedLogsFillEachOthersHoles) {
   restart_only(cluster, {1});
   const CommandResult partial =
       cluster.run_command({"backup", "--directory", backup + "-partial", "--lost-replicas", "1,2,3"});
-  EXPECT_THAT(partial, Succeeds());
-  EXPECT_THAT(partial.error, testing::HasSubstr("no intact one follows entry"));
+  EXPECT_THAT(partial, FailsWith("no intact one follows entry"));
+  EXPECT_THAT(run_flatlog({"read-archive", "--directory", backup + "-partial"}), Succeeds());
   restart_only(cluster, {1, 2});
   ASSERT_THAT(cluster.run_command({"backup", "--directory", backup, "--lost-replicas", "1,2,3"}), Succeeds());
   TestCluster restored({.replica_count = 1});
@@ -241,6 +241,42 @@ TEST_F(SalvageTest, DirectoryWithoutMetadataIsRead) {
   run_load_and_kill();
   ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
   expect_all_deposits();
+}
+
+TEST_F(SalvageTest, WrappedDirectoryWithoutMetadataIsRead) {
+  while (cluster.get_node_status(1).at("first_retained_index") <= 1) {
+    deposit_count += run_deposits(cluster, kLogWrapDepositCount);
+  }
+  run_load_and_kill();
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
+  expect_all_deposits();
+}
+
+TEST_F(SalvageTest, OlderSnapshotReplacesACorruptOneWithoutMetadata) {
+  submit_marker();
+  for (int count = 0; count < 2; ++count) cluster.run_request({"admin", "snapshot"});
+  run_load_and_kill();
+  corrupt_command(cluster, 1, marker);
+  flip_bit(cluster.get_node(1).snapshot_directory / "snapshot-1", kDiskBufferAlignment + 100);
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
+  expect_all_deposits();
+}
+
+TEST_F(SalvageTest, CommandsAfterAHoleAreKeptAndFailTheRecovery) {
+  submit_marker();
+  run_load_and_kill();
+  corrupt_command(cluster, 1, marker);
+  restart_only(cluster, {1});
+  const fs::path output_directory = directory.get_path() / "new";
+  const fs::path detached_directory = output_directory / "backup/detached-node-1-1";
+  EXPECT_THAT(cluster.run_command({"recover", "--survivors", "1", "--lost-replicas", "1", "--hosts", "127.0.0.1",
+                                   "--directory", output_directory}),
+              FailsWith(detached_directory.string()));
+  const CommandResult result = run_flatlog({"read-archive", "--directory", detached_directory});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(parse_json_lines(result.output).size(), deposit_count);
+  const TestCluster restored({.replica_count = 1});
+  EXPECT_THAT(restored.run_command({"restore", "--from", output_directory / "backup"}), Succeeds());
 }
 
 TEST_F(SalvageTest, BackupSuppliesACorruptEntry) {

@@ -351,6 +351,54 @@ TEST_F(ArchiveTest, DamagedEndOrHeaderBelowTheSnapshotIsSkipped) {
   EXPECT_EQ(read_after_snapshot(32), 32);
 }
 
+TEST_F(ArchiveTest, ChecksumChainReplacesTheCorruptHeaderOfANewestFile) {
+  const EntryId snapshot_id = write_archive(root / "history", 25);
+  write_snapshot(other_directory, snapshot_id);
+  write_archive(other_directory, 27);
+  for (const Index archived_index : {24, 25, 29}) {
+    write_archive(directory, archived_index);
+    for (const fs::path& path : {get_file_path(21), other_directory / get_file_path(26).filename()}) {
+      for (std::size_t offset = 0; offset < sizeof(ArchiveHeader); ++offset) {
+        flip_bit(path, offset);
+        const ArchiveReader reader(std::vector{other_directory, directory});
+        ASSERT_EQ(reader.read_entries(26, kMaxIndex, snapshot_id, [](const Entry&) {}),
+                  std::max<Index>(archived_index, 27));
+        EXPECT_THROW(read_archive({path.parent_path()}, path == get_file_path(21) ? 1 : 26), Error);
+        flip_bit(path, offset);
+      }
+    }
+  }
+}
+
+TEST_F(ArchiveTest, CorruptHeaderHidesNeitherAnotherHistoryNorALostEnd) {
+  const EntryId snapshot_id = write_archive(root / "history", 25);
+  write_snapshot(other_directory, snapshot_id);
+  const auto read_after_snapshot = [&] {
+    ArchiveReader(std::vector{other_directory, directory}).read_entries(26, kMaxIndex, snapshot_id, [](const Entry&) {
+    });
+  };
+  write_archive(directory, 29, /*history=*/1);
+  flip_bit(get_file_path(21), 0);
+  EXPECT_THAT(read_after_snapshot, throws_error("one history"));
+  fs::resize_file(get_file_path(21), 0);
+  EXPECT_THAT(read_after_snapshot, throws_error("corrupt header"));
+}
+
+TEST_F(ArchiveTest, BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull) {
+  write_snapshot(directory, write_archive(root / "history", 5));
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
+  const ByteVector payload(kMaxCommandBytes);
+  const Index full_index = 5 + (256 * kMebibyte / kMaxEntryBytes) + 1;
+  while (writer.get_last_id().index <= full_index) {
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+  }
+  writer.sync_entries();
+  EXPECT_EQ(read_archive({directory}, 6), full_index + 1);
+  ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
+  EXPECT_THAT([&] { read_archive({directory}, 6); }, throws_error("is full"));
+  EXPECT_EQ(read_archive({directory}, 6, full_index), full_index);
+}
+
 TEST_F(ArchiveTest, CorruptLastHeaderDoesNotHideEntriesAfterTheSnapshot) {
   const EntryId snapshot_id = write_archive(root / "history", 30);
   write_snapshot(other_directory, snapshot_id);
