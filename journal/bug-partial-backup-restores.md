@@ -9,6 +9,13 @@ Found by an independent model tester that followed a lead from reading the code.
 separate manifest could be the missing file. The header's `content_checksum` was unused in those files, so the format
 version is unchanged and 0.2.0 still reads them.
 
-**Cost.** One more sync per file. A backup of an earlier release has no such record, and is accepted as before.
+A backup of an earlier release has no such record. But every release starts the next file with the first batch after
+256 MiB, so a smaller file is the last one, and a full one almost never is. `restore` refuses to end at a full file without `--to`.
 
-**Test.** `ArchiveTest.BackupWithoutItsLastFileIsIncomplete`.
+A missing `.uncommitted` file of such a backup cannot be detected. Take one backup without a leader, with entries up to N
+committed and more after them, and one of an idle cluster that ends at N. Their other files are equal byte for byte, so
+refusing the first would refuse every earlier backup.
+
+**Cost.** One more sync per file. An archive or an earlier backup that really ends with a full file needs `--to`.
+
+**Tests.** `ArchiveTest.BackupWithoutItsLastFileIsIncomplete`, `.BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull`.

@@ -11,7 +11,11 @@ batch headers, and needed the salt in `metadata` to verify those.
 continue the checksum chain. A lost end of the log leaves no trace, so the tool also names each damaged node in a
 warning.
 
-**Cost.** Without `metadata`, each pass reads the whole log. Such a node still serves no snapshot, so after a wrap its
-entries need another node or `--from` below them.
+Recovery loads no snapshot without `metadata`, so after a wrap nothing connected those entries. Where no entry continues the
+log, the tool now asks each damaged node for a snapshot straight from its files, the older one if the newer is corrupt. A
+snapshot's checksums need no salt, and its header names the cluster.
 
-**Test.** `SalvageTest.TruncatedSegmentIsRead`, `.BatchWithACorruptHeaderIsRead` and `.DirectoryWithoutMetadataIsRead`.
+**Cost.** Without `metadata`, each pass reads the whole log.
+
+**Test.** `SalvageTest.TruncatedSegmentIsRead`, `.BatchWithACorruptHeaderIsRead`, `.DirectoryWithoutMetadataIsRead`,
+`.WrappedDirectoryWithoutMetadataIsRead` and `.OlderSnapshotReplacesACorruptOneWithoutMetadata`.

@@ -9,6 +9,11 @@ before a growth or a replacement, `recover`, `backup` and `ledger list` succeede
 most advanced logs name, until none is new, and a majority is one of each such membership. Without one, those members
 must be read or named as lost too.
 
-**Cost.** Nodes of 0.2.0 send no membership, so the file decides until one node is upgraded.
+Nodes of 0.2.0 send none. With five of them and a file of three, two just partitioned followers still gave 100 of 200
+deposits. `MembershipScan` now reads it from a snapshot and the entries after it. The client channel reports it too, but needs
+another certificate than a backup has.
 
-**Test.** `IncompleteLogTest.MembersThatTheConfigurationLacksAreRead`, `LogEndSetTest.MajorityIsOfTheNewestMembership`.
+**Cost.** Until one node is upgraded, `backup` and `ledger list` read the snapshot and the log twice.
+
+**Test.** `IncompleteLogTest.MembersThatTheConfigurationLacksAreRead`, `LogEndSetTest.MajorityIsOfTheNewestMembership`,
+`MembershipScanTest`.
