@@ -17,8 +17,9 @@ constexpr std::array kReasonOrder{WaitReason::kFirstElection, WaitReason::kNoMaj
 
 // A replica with an old disk or an outdated membership may ask for a command that loses what another one holds.
 auto get_rank(const ReplicaStatus* status) {
-  return std::tuple(status->wait_reason != WaitReason::kAwaitingRepair, status->wait_reason != WaitReason::kLaterLog,
-                    status->commit_index, std::ranges::find(kReasonOrder, status->wait_reason));
+  return std::tuple(status->wait_reason != WaitReason::kRemoved, status->wait_reason != WaitReason::kAwaitingRepair,
+                    status->wait_reason != WaitReason::kLaterLog, status->commit_index,
+                    std::ranges::find(kReasonOrder, status->wait_reason));
 }
 
 }  // namespace
@@ -38,6 +39,11 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
       std::ranges::count(statuses, WaitReason::kLaterLog, &ReplicaStatus::wait_reason) > 0) {
     reason = WaitReason::kLaterLog;
   }
+  const auto is_removed_voter = [&](const ReplicaStatus* status) {
+    return status->wait_reason == WaitReason::kRemoved && reference.membership.has_voter(status->id);
+  };
+  if (reason != WaitReason::kAwaitingRepair && std::ranges::any_of(statuses, is_removed_voter))
+    reason = WaitReason::kRemoved;
   std::string advice = get_explanation(reason);
   if (reason == WaitReason::kBareMajority && reference.membership.count_voters() <= kMaxFixedVoters) {
     advice += ". One or two voters need this after every reboot; see \"One or two voters\" in docs/runbook.md";

@@ -217,7 +217,10 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
   if (tls_) connection.get_tls()->set_certificate_use(state_.tls->record_client_certificate(tls_->get_ssl()));
   // The stream server has its own timeout, and must be able to tell a stalled consumer the reason.
   if (request.channel == Channel::kStream) allow_stalled_reader(connection.get_socket());
-  connection.set_info({request.channel, request.sender_id, subject ? subject->compute_identity() : 0});
+  connection.set_info({.channel = request.channel,
+                       .remote_id = request.sender_id,
+                       .identity = subject ? subject->compute_identity() : 0,
+                       .has_observer_certificate = subject && subject->is_observer()});
   return {DialStatus::kConnected};
 }
 

@@ -42,6 +42,7 @@ enum class WaitReason : std::uint8_t {
   kMovedReplica,     // A majority answers only with a voter that has arrived on another host.
   kReturnedReplica,  // The same, and a voter is on a host that it had left.
   kLaterLog,         // A replica that cannot be elected has a later log.
+  kRemoved,          // This replica knows that its removal is committed.
 };
 
 const char* get_name(Role role) noexcept;

@@ -56,6 +56,9 @@ struct Membership {
     return member != nullptr && member->is_voter != 0;
   }
 
+  // Ids are never reused, so this is final if the membership is committed.
+  [[nodiscard]] bool has_removed(ReplicaId id) const { return id <= highest_used_id && find_member(id) == nullptr; }
+
   [[nodiscard]] std::size_t count_voters() const {
     return std::ranges::count_if(get_members(), [](const Member& member) { return member.is_voter != 0; });
   }

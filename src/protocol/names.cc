@@ -49,7 +49,7 @@ const char* get_recovery_state_name(const ReplicaStatus& status) noexcept {
 
 const char* get_name(WaitReason reason) noexcept {
   return find_name(reason, std::array{"none", "election", "no_majority", "bare_majority", "first_election",
-                                      "awaiting_repair", "moved_replica", "returned_replica", "later_log"});
+                                      "awaiting_repair", "moved_replica", "returned_replica", "later_log", "removed"});
 }
 
 const char* get_explanation(WaitReason reason) noexcept {
@@ -80,6 +80,10 @@ const char* get_explanation(WaitReason reason) noexcept {
     case WaitReason::kLaterLog:
       return "the replica with the latest log cannot be elected; repair its disk if that is stalled, and start or "
              "reconnect the voters that it lists. See \"Later log\" in docs/runbook.md";
+    case WaitReason::kRemoved:
+      return "a replica was removed from the cluster, and a log that still lists it is outdated; use a cluster.toml "
+             "with the current members, and stop and erase each removed replica. See \"Removed replica\" in "
+             "docs/runbook.md";
   }
   return "unknown";
 }

@@ -25,6 +25,9 @@ enum class StreamFrameType : std::uint16_t {
   // StreamRequest. A damaged node answers with kEntries frames from Storage::create_salvage_reader, which are neither
   // consecutive nor known to be committed. Every node ends with kNotRetained.
   kSalvageEntries = 6,
+  // StreamRequest between replicas, whose indexes are ignored. The answer is kRemoval or one heartbeat.
+  kQueryRemoval = 7,
+  kReportRemoval = 8,  // The same, and the sender knows that the recipient's removal is committed.
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
@@ -36,6 +39,7 @@ enum class StreamFrameType : std::uint16_t {
   kLogEnd = 21,
   // StreamNotice, if the request includes_notices. It is the first frame, and is repeated when the notice changes.
   kNotice = 22,
+  kRemoval = 23,  // No payload. The node knows that the requester's removal is committed.
 };
 
 struct StreamRequest {
@@ -96,7 +100,7 @@ static_assert(sizeof(StreamError) == 16);
 inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
   return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
-         type <= StreamFrameType::kSalvageEntries && request.first_index >= 1 &&
+         type <= StreamFrameType::kReportRemoval && request.first_index >= 1 &&
          (request.first_index <= request.last_index || type == StreamFrameType::kReportArchive) &&
          request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
 }

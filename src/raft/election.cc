@@ -26,6 +26,14 @@ void Raft::stop_campaigning() {
   context_.is_stopping = true;
 }
 
+void Raft::handle_removal() {
+  // A leader that has removed itself hands over first.
+  if (context_.is_removed || (is_leader() && !context_.peers.get_local().is_member)) return;
+  context_.is_removed = true;
+  context_.is_fetch_needed = false;
+  become_follower(0);
+}
+
 void Raft::allow_bare_majority(Nanoseconds duration_ns, Permission permission) {
   recovery_.allow_bare_majority(duration_ns, permission);
   if (is_leader()) get_leader().request_commit_check();
@@ -49,6 +57,7 @@ bool Raft::is_awaiting_recovery_set() const {
 }
 
 void Raft::run_election() {
+  if (context_.is_removed) return;
   if (timer_.is_expired() && !is_awaiting_recovery_set()) {
     timer_.handle_expiry();
     if (can_campaign()) {

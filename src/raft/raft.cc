@@ -149,6 +149,10 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
   Peer& peer = context_.peers.get_or_add_peer(sender_id);
   record_message(peer, header);
+  if (context_.is_removed) {
+    refuse_request(context_, peer, frame);
+    return InputStatus::kDone;
+  }
   if (has_missed_first_election(header, frame)) {
     log_message(LogLevel::kWarning,
                 "replica {} is damaged: it has never voted, but the cluster has already had a leader",

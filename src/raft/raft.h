@@ -88,6 +88,8 @@ class Raft {
   void handle_peer_exit(ReplicaId id);
   // A leader also stops serving, and starts a transfer in this cycle.
   void stop_campaigning();
+  // This replica's removal is committed, whatever its log says. It refuses all further requests. Call repeatedly.
+  void handle_removal();
   void allow_bare_majority(Nanoseconds duration_ns, Permission permission = Permission::kCurrentDisk);
 
   // ---- Leading. Leader and its parts document these. ----

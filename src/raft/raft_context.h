@@ -87,6 +87,7 @@ struct RaftContext {
   Nanoseconds last_announcement_ns = 0;  // The latest Peer::announcement_ns.
   std::uint8_t min_ring_size_log2 = 0;   // Of all members, as the last leader knew it; or 0.
   bool is_stopping = false;
+  bool is_removed = false;       // For good. The role is follower, without a leader.
   bool is_fetch_needed = false;  // From the last leader, so that a fetch continues through an election.
   bool is_installing = false;    // The log is frozen, and the role is follower.
 };

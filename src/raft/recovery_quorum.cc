@@ -152,6 +152,7 @@ bool RecoveryQuorum::is_set_complete(VoterSet set, VoterSet responders) const {
 
 WaitReason RecoveryQuorum::get_wait_reason() const {
   const PeerTable& peers = context_.peers;
+  if (context_.is_removed) return WaitReason::kRemoved;
   if (peers.get_local().is_damaged() || !context_.log.may_be_voter(context_.options.id))
     return WaitReason::kAwaitingRepair;
   const VoterSet set = select_voters([this](const Peer& peer) { return is_eligible(peer); });

@@ -8,9 +8,18 @@ void ReplicatedLog::apply_control_entry(EntryHeader header, Bytes payload) {
   if (const auto record = decode_incarnation_record(header)) add_incarnation_record(header.index, *record);
   if (header.type != EntryType::kMembership) return;
   previous_membership_ = membership_;
-  membership_ = load_struct<Membership>(payload);
+  replace_membership(load_struct<Membership>(payload));
   membership_index_ = header.index;
   ++membership_version_;
+}
+
+void ReplicatedLog::replace_membership(const Membership& membership) {
+  for (const Member& member : membership_.get_members()) {
+    if (membership.find_member(member.id) != nullptr) continue;
+    if (former_members_.member_count == kMaxMembers) former_members_.remove_member(former_members_.members[0].id);
+    former_members_.add_member(member);
+  }
+  membership_ = membership;
 }
 
 void ReplicatedLog::add_incarnation_record(Index index, const IncarnationRecord& record) {
@@ -73,7 +82,7 @@ void ReplicatedLog::reset_to_snapshot(const SnapshotBase& base) {
   incarnations_index_ = base.last_id.index;
   recent_count_ = 0;
   ++incarnation_version_;
-  membership_ = base.membership;
+  replace_membership(base.membership);
   membership_index_ = 0;
   ++membership_version_;
 }

@@ -40,6 +40,8 @@ class ReplicatedLog {
   [[nodiscard]] const Membership& get_committed_membership() const {
     return has_uncommitted_membership() ? previous_membership_ : membership_;
   }
+  // The last members that a later membership lacked, since the start of this process. That one may be uncommitted.
+  [[nodiscard]] const Membership& get_former_members() const { return former_members_; }
   [[nodiscard]] bool may_be_voter(ReplicaId id) const {
     return membership_.has_voter(id) || get_committed_membership().has_voter(id);
   }
@@ -84,6 +86,7 @@ class ReplicatedLog {
 
   // `header` is passed by value, so that the caller's copy can stay in registers.
   void apply_control_entry(EntryHeader header, Bytes payload);
+  void replace_membership(const Membership& membership);
   void add_incarnation_record(Index index, const IncarnationRecord& record);
   [[nodiscard]] std::span<const RecentRecord> get_recent_records() const {
     return std::span(recent_records_).first(recent_count_);
@@ -96,6 +99,7 @@ class ReplicatedLog {
   // says so. At most one is therefore not known to be committed.
   Membership membership_;
   Membership previous_membership_;
+  Membership former_members_;
   Index membership_index_ = 0;
   std::uint64_t membership_version_ = 0;
   // A leader appends at most one record per member at a time, and only after all earlier ones are committed.

@@ -16,8 +16,7 @@ bool is_sender_authorized(const RaftContext& context, ReplicaId sender_id, Bytes
   if (sender_id == live_leader_id) return term <= context.state.term;
   const bool is_learner = latest.find_member(sender_id) != nullptr;
   // Before the first commit, the membership comes from a cluster.toml, which proves no removal.
-  const bool is_removed = !is_learner && context.log.get_commit_index() != 0 &&
-                          sender_id <= committed.highest_used_id && committed.find_member(sender_id) == nullptr;
+  const bool is_removed = !is_learner && context.log.get_commit_index() != 0 && committed.has_removed(sender_id);
   if (is_removed || term > context.state.term + kMaxNonVoterTermStep) return false;
   // Entries that this log lacks may have made the sender a voter. A leader that is heard sends those entries.
   if (live_leader_id == 0) return true;

@@ -31,6 +31,11 @@ struct ObserverPoll {
   Nanoseconds time_ns = 0;  // Monotonic; 0 before the first poll.
 };
 
+struct KnownMemberships {
+  Membership committed;  // Empty before the first commit.
+  Membership former;     // ReplicatedLog::get_former_members.
+};
+
 // The sequencer stores these; any thread loads them.
 struct PublishedState {
   // Every entry up to this index is committed, and is in the ring, or durable, or covered by a snapshot.
@@ -49,6 +54,11 @@ struct PublishedState {
   // Of the snapshot with which `restore` created the directory, or 0.
   std::atomic<Index> restored_index = 0;
   NodeLimits local_limits;  // Constant once the threads run.
+
+  // Refreshed with the status.
+  Seqlock<KnownMemberships> memberships;
+  // Set for good, at the start or by the RemovalMonitor, once this replica's removal is known to be committed.
+  mutable std::atomic<bool> is_removed = false;
 
   // The sequencer requests a poll, and the ObserverMonitor stores it.
   mutable std::atomic<bool> is_observer_poll_requested = false;

@@ -75,6 +75,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void publish_log();
   std::size_t publish_notice();
   void run_timers(Nanoseconds now_ns);
+  void synchronize_removals();
   void publish_status(Nanoseconds now_ns);
   void log_wait_reason(Nanoseconds now_ns);
 
@@ -105,6 +106,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
     Index commit_index = 0;
     bool is_fetch_needed = false;
   } published_;
+  Membership published_membership_;  // The committed one.
   LeaderNotice notice_;
   std::uint64_t notice_membership_version_ = 0;
   ReplicaStatus status_;

@@ -23,7 +23,16 @@ std::size_t Sequencer::publish_notice() {
   return 1;
 }
 
+void Sequencer::synchronize_removals() {
+  if (parts_.published.is_removed) raft_.handle_removal();
+  // Before the first commit, the membership comes from a cluster.toml, which proves no removal.
+  if (log_.get_commit_index() == 0 || published_membership_ == log_.get_committed_membership()) return;
+  published_membership_ = log_.get_committed_membership();
+  parts_.published.memberships.store({published_membership_, log_.get_former_members()});
+}
+
 void Sequencer::publish_status(Nanoseconds now_ns) {
+  synchronize_removals();
   raft_.fill_status(status_);
   parts_.published.recovery_state.store(status_.recovery_state, std::memory_order_release);
   // Readiness checks and rolling restarts wait for the verified state.

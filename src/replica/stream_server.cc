@@ -9,6 +9,7 @@
 #include "replica/archive_monitor.h"
 #include "replica/frame_sender.h"
 #include "replica/offer_sender.h"
+#include "replica/removal_monitor.h"
 
 namespace flatlog {
 namespace {
@@ -155,6 +156,7 @@ class LiveTask final : public ConsumerTask {
       : ConsumerTask(replica, shared.live_queue, shared.history_queue),
         shared_(shared),
         offer_sender_(replica),
+        removal_monitor_(replica),
         listener_(replica.network.create_listener(std::array{Channel::kStream})) {}
 
  private:
@@ -170,6 +172,7 @@ class LiveTask final : public ConsumerTask {
       if (is_full) consumer.finish_with_error(round, DisconnectReason::kTooManySubscribers);
     }
     offer_connection(round);
+    removal_monitor_.poll_requests(round);
     if (round.now_ns >= queue_check_time_ns_) {
       queue_check_time_ns_ = round.now_ns + config.election_timeout_ns;
       shared_.history_queue.remove_closed_consumers();
@@ -224,6 +227,7 @@ class LiveTask final : public ConsumerTask {
 
   Outcome serve_request(const StreamRound& round, Consumer& consumer) {
     if (consumer.is_snapshot_download() || consumer.is_salvage()) return Outcome::kNeedsOtherTask;
+    if (removal_monitor_.try_answer_request(round, consumer)) return Outcome::kWaiting;
     if (consumer.is_offer()) {
       accept_offer(round, consumer);
       return Outcome::kWaiting;
@@ -253,6 +257,7 @@ class LiveTask final : public ConsumerTask {
 
   SharedState& shared_;
   OfferSender offer_sender_;
+  RemovalMonitor removal_monitor_;
   Nanoseconds queue_check_time_ns_ = 0;
   std::unique_ptr<Listener> listener_;
 };

@@ -19,6 +19,7 @@
 #include "os/thread_stall.h"
 #include "provision/directory_record_file.h"
 #include "provision/format_note.h"
+#include "provision/removal_record.h"
 #include "replica/frame_sender.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
@@ -113,6 +114,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
   take_format_note(config_path, config, id, *marker);
   const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
+  RemovalRecord removal_record(config_path, config.cluster_id, id);
+  published->is_removed = removal_record.load_record();
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -150,6 +153,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
+    if (published->is_removed) removal_record.save_record();
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
 }

@@ -36,7 +36,6 @@ class FaultInjector {
   [[nodiscard]] bool is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) const;
   // Returns false if more than a minority may have lost data, so that only safety is promised.
   bool is_recovery_promised();
-  [[nodiscard]] bool has_requested_change() const { return has_requested_change_; }
   // Call before the first election. Blocks.
   void omit_founder();
 

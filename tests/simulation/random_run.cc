@@ -168,7 +168,7 @@ class RandomRun {
   // A cluster needs no operator if a majority is verified, or more than a majority is undamaged.
   void check_recovery_without_minority() {
     const Membership membership = cluster_.get_config().get_founding_membership();
-    if (membership.member_count < 3 || injector_->has_requested_change()) return;
+    if (membership.member_count < 3) return;
     Random& random = cluster_.get_scheduler().get_random();
     ReplicaIds absent_ids;
     while (absent_ids.size() < membership.member_count - membership.get_quorum_size()) {
@@ -183,10 +183,20 @@ class RandomRun {
           const ReplicaId leader_id = cluster_.find_leader();
           return (leader_id != 0 && std::ranges::count(absent_ids, leader_id) == 0 &&
                   cluster_.get_node(leader_id).get_status().commit_index >= commit_index) ||
-                 needs_operator(membership, absent_ids);
+                 needs_operator(membership, absent_ids) || has_other_voters(membership);
         },
         Operator::kAbsent);
     cluster_.get_network().unblock_all_links();
+  }
+
+  // Returns whether any log has a change of the voters. A request that was refused leaves none.
+  bool has_other_voters(const Membership& membership) {
+    return std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+      const ReplicaStatus status = node.get_status();
+      const auto is_voter = [&](const Member& member) { return status.membership.has_voter(member.id); };
+      return status.id != 0 && (status.membership.count_voters() != membership.count_voters() ||
+                                !std::ranges::all_of(membership.get_members(), is_voter));
+    });
   }
 
   bool needs_operator(const Membership& membership, const ReplicaIds& absent_ids) {

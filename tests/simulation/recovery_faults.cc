@@ -197,9 +197,7 @@ void FaultInjector::roll_back_several_disks(SimulatedNode& /*node*/) {
     return;
 
   has_several_old_disks_ = true;
-  // No member sends to a removed replica, so one that still runs counts as unreachable.
-  const std::size_t minority_size = (get_min_voter_count() - 1) / 2;
-  const std::size_t max_loss_count = minority_size - std::min(minority_size, removal_targets_.size());
+  const std::size_t max_loss_count = (get_min_voter_count() - 1) / 2;
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (node.get_start_count() == 0) continue;
     node.lose_power();

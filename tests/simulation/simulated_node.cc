@@ -116,6 +116,7 @@ void SimulatedNode::start_process() {
 Config SimulatedNode::get_local_config() const {
   Config config = environment_.config;
   config.ring_size_bytes *= ring_size_factor_;
+  std::erase_if(config.nodes, [this](const NodeConfig& node) { return std::ranges::count(omitted_ids_, node.id) > 0; });
   return config;
 }
 

@@ -68,6 +68,8 @@ class SimulatedNode {
   void set_executable_id(std::uint64_t id) { executable_id_ = id; }
   // From the next start, this node's ring is `factor` times as large as the configured one.
   void set_ring_size_factor(std::size_t factor) { ring_size_factor_ = factor; }
+  // From the next start, this node's cluster.toml lacks the tables of `ids`.
+  void omit_config_tables(std::vector<ReplicaId> ids) { omitted_ids_ = std::move(ids); }
   // Runs after the process exits by itself: after a shutdown, a disk error or a SimulatedCrash.
   void set_exit_callback(std::function<void()> callback) { exit_callback_ = std::move(callback); }
 
@@ -136,6 +138,7 @@ class SimulatedNode {
   std::function<void()> exit_callback_;
   std::uint64_t start_count_ = 0;
   std::size_t ring_size_factor_ = 1;
+  std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;
   Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
   bool is_polling_ = false;

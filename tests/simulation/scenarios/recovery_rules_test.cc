@@ -1,6 +1,5 @@
 // For each rule of the recovery quorum, a history that loses commands without it.
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -196,25 +195,6 @@ TEST_F(RecoveryRuleScenario, OldDisksFromBeforeTheGrowthWaitForTheNewVoters) {
   add_voters({4, 5});
   commit_commands(3);
   recover_with_two_old_disks(images, {4, 5});
-}
-
-TEST_F(RecoveryRuleScenario, KnownIssueRemovedReplicasWithOldDisksElectALeader) {
-  start_voters(3, 5);
-  const std::array images{copy_disk(1), copy_disk(2)};
-  crash_nodes({3});
-  add_voters({4, 5, 6, 7, 8});
-  for (const ReplicaId id : {3, 2, 1}) ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, id).is_ok());
-  wait_for_leader(1);
-  commit_commands(3);
-  get_history().exceed_fault_bound();
-  for (const ReplicaId id : {1, 2}) reboot_with_disk(id, images[id - 1]);
-  start_nodes({3});
-  try {
-    advance_time(10 * kSecond);
-    check_known_issue(get_status(3).leader_id == 0, "a removed replica leads");
-  } catch (const Violation& violation) {
-    check_known_issue(false, violation.what());
-  }
 }
 
 TEST_F(RecoveryRuleScenario, VoterThatWasOnceDamagedIsWaitedFor) {

@@ -1,0 +1,130 @@
+// Replicas that have missed or forgotten their removal.
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+class RemovedReplicaScenario : public Scenario {
+ protected:
+  // Starts replicas 1 to `voter_count`, and saves the disks of 1 and 2. The founders in `absent_ids` are down while
+  // the others up to kLastId are added and `removed_ids` are removed, of which the last is 1.
+  void replace_founders(ReplicaId voter_count = 3, const ReplicaIds& absent_ids = {3},
+                        const ReplicaIds& removed_ids = {3, 2, 1}) {
+    start_cluster({.replica_count = voter_count,
+                   .spare_count = kLastId - voter_count,
+                   .network = {.drops_frames_on_blocked_link = true}});
+    images_ = {get_node(1).get_disk().copy_image(), get_node(2).get_disk().copy_image()};
+    crash_nodes(absent_ids);
+    get_history().set_min_quorum_size((std::min<std::size_t>(voter_count, kLastId - removed_ids.size()) / 2) + 1);
+    for (ReplicaId id = voter_count + 1; id <= kLastId; ++id) {
+      start_nodes({id});
+      ASSERT_TRUE(send_member_request(1, RequestType::kAddLearner, id).is_ok());
+      wait_until("the learner is promoted",
+                 [&] { return send_member_request(1, RequestType::kPromoteLearner, id).is_ok(); });
+    }
+    for (const ReplicaId id : removed_ids) ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, id).is_ok());
+    wait_for_leader(1);
+    commit_commands(3);
+  }
+
+  void restart_without_tables(const ReplicaIds& ids, const ReplicaIds& omitted_ids) {
+    crash_nodes(ids);
+    for (const ReplicaId id : ids) get_node(id).omit_config_tables(omitted_ids);
+    start_nodes(ids);
+  }
+
+  // After this, no log has the entries of the membership changes.
+  void recycle_logs() { commit_commands(150, 2000); }
+
+  void start_old_disks() {
+    for (const ReplicaId id : {1, 2}) reboot_with_disk(id, images_[id - 1]);
+  }
+
+  // Expects that none of `removed_ids` is elected, and that the members still serve.
+  void expect_single_leader(const ReplicaIds& removed_ids = {1, 2, 3}) {
+    advance_time(10 * get_cluster().get_config().recovery_timeout_ns);
+    for (const ReplicaId id : removed_ids) {
+      EXPECT_EQ(get_status(id).election_count, 0) << "replica " << id;
+      EXPECT_EQ(get_status(id).wait_reason, WaitReason::kRemoved) << "replica " << id;
+    }
+    converge_cluster();
+  }
+
+ private:
+  static constexpr ReplicaId kLastId = 8;
+
+  std::array<DiskImage, 2> images_;
+};
+
+TEST_F(RemovedReplicaScenario, OldDisksElectNoLeaderAfterARebootOfAllHosts) {
+  replace_founders();
+  power_off_nodes({1, 2, 3, 4, 5, 6, 7, 8});
+  start_old_disks();
+  start_nodes({3, 4, 5, 6, 7, 8});
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, ReplicasAskTheMembersOfTheirConfiguration) {
+  replace_founders();
+  recycle_logs();
+  restart_without_tables({4, 5, 6, 7, 8}, {1, 2, 3});
+  start_old_disks();
+  start_nodes({3});
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, MembersReportToTheReplicasOfTheirConfiguration) {
+  replace_founders();
+  recycle_logs();
+  restart_without_tables({4, 5, 6, 7, 8}, {});
+  restart_without_tables({1, 2, 3}, {4, 5, 6, 7, 8});
+  // The members' dials stay unanswered meanwhile.
+  power_off_nodes({1, 2, 3});
+  advance_time(kSecond);
+  start_old_disks();
+  start_nodes({3});
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, MembersReportToTheAddressesInTheirLogs) {
+  replace_founders();
+  restart_without_tables({4, 5, 6, 7, 8}, {1, 2, 3});
+  restart_without_tables({1, 2, 3}, {4, 5, 6, 7, 8});
+  start_old_disks();
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, ReplicasAskAMemberThatIgnoresTheirPreVotes) {
+  replace_founders(5, {3, 4}, {4, 3, 2, 1});
+  recycle_logs();
+  restart_without_tables({5, 6, 7, 8}, {1, 2, 3, 4});
+  restart_without_tables({1, 2, 3, 4}, {6, 7, 8});
+  start_old_disks();
+  expect_single_leader({1, 2, 3, 4});
+}
+
+TEST_F(RemovedReplicaScenario, OneReplicaThatKnowsOfItsRemovalBlocksTheOthers) {
+  replace_founders(5, {3, 4}, {5, 4, 3, 2, 1});
+  wait_until("replica 5 knows of its removal", [&] { return get_status(5).wait_reason == WaitReason::kRemoved; });
+  set_partition({6, 7, 8});
+  start_old_disks();
+  start_nodes({3, 4});
+  advance_time(10 * get_cluster().get_config().recovery_timeout_ns);
+  heal_network();
+  expect_single_leader({1, 2, 3, 4, 5});
+}
+
+TEST_F(RemovedReplicaScenario, UncommittedRemovalIsNotReported) {
+  start_cluster();
+  set_partition({1, 5});
+  EXPECT_FALSE(send_member_request(1, RequestType::kRemoveMember, 5).is_ok());
+  ASSERT_FALSE(get_status(1).membership.has_voter(5));
+  advance_time(4 * get_cluster().get_config().recovery_timeout_ns);
+  heal_network();
+  converge_cluster();
+  EXPECT_TRUE(get_status(1).membership.has_voter(5));
+  EXPECT_NE(get_status(5).leader_id, 0);
+}
+
+}  // namespace
+}  // namespace flatlog
