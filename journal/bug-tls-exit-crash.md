@@ -15,6 +15,7 @@ The test then showed that an open in an exit handler read the destroyed table of
 the ledger's type are now never destroyed.
 
 **Cost.** OpenSSL is initialized before `main`, so `CRYPTO_set_mem_functions` comes too late there. After such a late
-load, a client must not be used or closed once OpenSSL's cleanup has run.
+load, nothing can disable or undo the cleanup. An open then fails with an error, a C client refuses calls, and closing
+it does nothing. A process without TLS is not affected. Subscriptions and C++ objects have no such check.
 
-**Test.** The first two tests of tests/clients/test_lifecycle.py.
+**Test.** The tests of exit handlers and OpenSSL in tests/clients/test_lifecycle.py.

@@ -1,6 +1,7 @@
 #include "base/process_token.h"
 #include "c_api/errors.h"
 #include "c_api/shared_session.h"
+#include "tls/openssl_cleanup.h"
 
 static_assert(sizeof(flatlog_client_options) == 64 && sizeof(flatlog_completion) == 96);
 static_assert(FLATLOG_MAX_COMMAND_BYTES == flatlog::kMaxCommandBytes &&
@@ -11,6 +12,7 @@ struct flatlog_client : flatlog::SharedSession {  // NOLINT(readability-identifi
 
   // A forked child shares the session and its sockets with the parent, and has none of the threads.
   [[nodiscard]] bool is_inherited() const { return process_token_ != flatlog::get_process_token(); }
+  [[nodiscard]] bool is_disabled() const { return is_inherited() || flatlog::has_openssl_cleanup_started(); }
 
  private:
   std::uint64_t process_token_ = flatlog::get_process_token();
@@ -38,27 +40,29 @@ flatlog_client* flatlog_client_open(const char* config_path, const flatlog_clien
 
 int32_t flatlog_client_submit(flatlog_client* client, const void* payload, size_t size_bytes, uint64_t token,
                               int64_t timeout_ns, uint32_t flags) {
-  if (client->is_inherited()) return FLATLOG_SHUT_DOWN;
+  if (client->is_disabled()) return FLATLOG_SHUT_DOWN;
   return client->submit_request({static_cast<const std::byte*>(payload), size_bytes}, token, timeout_ns, flags);
 }
 
 int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completions, size_t capacity,
                             int64_t timeout_ns) {
-  if (client->is_inherited()) return FLATLOG_SHUT_DOWN;
+  if (client->is_disabled()) return FLATLOG_SHUT_DOWN;
   return client->poll_completions({completions, capacity}, timeout_ns);
 }
 
 void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error) {
-  if (!client->is_inherited()) return client->describe_cluster(error);
-  flatlog::set_error(error, FLATLOG_ERROR_UNAVAILABLE, "the client belongs to the parent; open a new one after fork()");
+  if (!client->is_disabled()) return client->describe_cluster(error);
+  flatlog::set_error(error, FLATLOG_ERROR_UNAVAILABLE,
+                     client->is_inherited() ? "the client belongs to the parent; open a new one after fork()"
+                                            : "OpenSSL's exit handler has run");
 }
 
 void flatlog_client_shut_down(flatlog_client* client) {
-  if (!client->is_inherited()) client->shut_down();
+  if (!client->is_disabled()) client->shut_down();
 }
 
 void flatlog_client_close(flatlog_client* client) {
-  if (client == nullptr || client->is_inherited()) return;
+  if (client == nullptr || client->is_disabled()) return;
   const std::unique_ptr<flatlog_client> owner(client);
   owner->close_session();
 }

@@ -4,6 +4,12 @@
 
 namespace flatlog {
 
+// Call before the first use of OpenSSL. Throws Error if its cleanup has started.
+void register_openssl_use();
+
+// Returns whether this library uses OpenSSL, and its cleanup has started. No thread may call OpenSSL then.
+bool has_openssl_cleanup_started();
+
 // Held by a background thread while it may call OpenSSL. A cleanup that runs nevertheless waits for it.
 class OpensslCleanupGuard {
  public:
@@ -12,7 +18,7 @@ class OpensslCleanupGuard {
   OpensslCleanupGuard(const OpensslCleanupGuard&) = delete;
   OpensslCleanupGuard& operator=(const OpensslCleanupGuard&) = delete;
 
-  // If true, the thread must not call OpenSSL again.
+  // The value of has_openssl_cleanup_started once the guard was held.
   [[nodiscard]] bool has_cleanup_started() const { return has_cleanup_started_; }
 
  private:

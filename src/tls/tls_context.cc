@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "os/code_pages.h"
+#include "tls/openssl_cleanup.h"
 #include "tls/tls_handshake.h"
 
 namespace flatlog {
@@ -138,6 +139,7 @@ void TlsContext::reload_changed_files() {
 }
 
 TlsContext::ContextPointer TlsContext::load_context() const {
+  register_openssl_use();
   ERR_clear_error();
   ContextPointer context(SSL_CTX_new(TLS_method()));
   configure_protocol(context.get());

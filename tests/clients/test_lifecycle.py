@@ -24,8 +24,16 @@ import ctypes, os, ssl, struct, sys
 ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 library = ctypes.CDLL(sys.argv[1])
 library.flatlog_client_open.restype = ctypes.c_void_p
+arguments = sys.argv[2].encode(), struct.pack("<8xq48x", 60 * 10**9)
+client = ctypes.c_void_p(library.flatlog_client_open(*arguments, None))
+assert client
 ctypes.CDLL("libcrypto.so.3").OPENSSL_cleanup()
-os._exit(not library.flatlog_client_open(sys.argv[2].encode(), struct.pack("<8xq48x", 5 * 10**9), None))
+error = ctypes.create_string_buffer(2048)
+assert not library.flatlog_client_open(*arguments, error) and b"exit handler" in error.raw
+one, zero = ctypes.c_int64(1), ctypes.c_int64(0)
+assert library.flatlog_client_submit(client, b"x", one, one, zero, 0) < 0
+library.flatlog_client_close(client)
+os._exit(0)
 """
 
 
@@ -62,7 +70,6 @@ def test_java_client_completes_every_future_and_closes(installation, start_clust
             process.kill()
 
 
-@pytest.mark.xfail(reason="a library that is loaded late cannot disable OpenSSL's exit handler")
-def test_known_issue_tls_client_fails_after_the_exit_handler_of_openssl(installation, start_cluster, tmp_path):
+def test_tls_client_refuses_calls_after_the_exit_handler_of_openssl(installation, start_cluster, tmp_path):
     command = [sys.executable, "-c", LATE_OPEN_SOURCE, installation.library_path, start_cluster(tls="true").config_path]
     assert subprocess.run(command, cwd=tmp_path, timeout=2 * TIMEOUT_S).returncode == 0

@@ -20,6 +20,8 @@ _HOLD = struct.Struct("<BQQq")
 _REQUIRES_VERSION_2 = 1
 _TIME_ORDERED_MARKER = 0xF1A71D
 _SOURCE_BITS = 40
+# Above the usual delay between two clock reads, because the ledger tracks a limited number of sources.
+_MAX_OFFSET_CHANGE_NS = 500_000_000
 
 
 class Operation(IntEnum):
@@ -101,16 +103,22 @@ class Result(NamedTuple):
 
 
 class _IdGenerator:
-    def __init__(self) -> None:
-        self.fork_detector = ForkDetector()
+    def __init__(self, last_time_ns: int = 0) -> None:
+        self._fork_detector = ForkDetector()
+        self._clock_offset_ns = time.time_ns() - time.monotonic_ns()
         self._lock = threading.RLock()
         self._low_half = _TIME_ORDERED_MARKER << _SOURCE_BITS | secrets.randbits(_SOURCE_BITS)
-        self._last_time_ns = 0
+        self.last_time_ns = last_time_ns
+
+    def may_be_copied(self) -> bool:
+        """The resumption of a saved process image changes the difference between the two clocks."""
+        offset_change_ns = time.time_ns() - time.monotonic_ns() - self._clock_offset_ns
+        return self._fork_detector.has_forked() or abs(offset_change_ns) > _MAX_OFFSET_CHANGE_NS
 
     def generate_id(self) -> int:
         now_ns = time.time_ns()
         with self._lock:  # The block has no call, at which a signal handler could generate an id.
-            time_ns = self._last_time_ns = now_ns if now_ns > self._last_time_ns else self._last_time_ns + 1
+            time_ns = self.last_time_ns = now_ns if now_ns > self.last_time_ns else self.last_time_ns + 1
         return time_ns << 64 | self._low_half
 
 
@@ -126,9 +134,9 @@ _REPEAT_CODES = {
 def generate_id() -> int:
     """Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry."""
     global _ID_GENERATOR
-    # A child that kept its parent's source could generate the same ids. Threads that race here get different sources.
-    if _ID_GENERATOR.fork_detector.has_forked():
-        _ID_GENERATOR = _IdGenerator()
+    # A copy of a process that kept its source could generate the same ids. Threads that race here get different sources.
+    if _ID_GENERATOR.may_be_copied():
+        _ID_GENERATOR = _IdGenerator(_ID_GENERATOR.last_time_ns)
     return _ID_GENERATOR.generate_id()
 
 

@@ -11,7 +11,7 @@ from local_cluster import TIMEOUT_S
 from flatlog import Client, RequestError, ledger
 
 
-@pytest.mark.xfail(reason="copies of a process image share the source of their ids")
+@pytest.mark.xfail(reason="copies of a process image whose clocks do not step share the source of their ids")
 def test_copies_of_a_process_image_generate_different_ids(monkeypatch):
     ledger.generate_id()
     saved_generator, now_ns = ledger._ID_GENERATOR, time.time_ns()

@@ -1,5 +1,6 @@
 """Ledger ids and results. Only the last test needs a cluster."""
 
+import copy
 import ctypes
 import os
 import time
@@ -7,7 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from flatlog import Client, Completion, Ledger, OutcomeUnknownError, Status
+from flatlog import Client, Completion, Ledger, OutcomeUnknownError, Status, ledger
 from flatlog.ledger import (
     Code, Operation, Request, Result, decode_request, encode_request, generate_id, is_time_ordered, was_applied,
 )
@@ -49,6 +50,17 @@ def test_forked_child_has_another_source(fork, keeps_process_id, monkeypatch):
     if (child_pid := fork()) == 0:
         os._exit(generate_id() % 2**64 == parent_id % 2**64)
     assert os.waitpid(child_pid, 0)[1] == 0
+
+
+def test_copies_of_a_resumed_process_image_generate_different_ids(monkeypatch):
+    generate_id()
+    saved_generator, resumption_ns = ledger._ID_GENERATOR, time.time_ns() + 60 * 10**9
+    monkeypatch.setattr(time, "time_ns", lambda: resumption_ns)
+    generated_ids = set()
+    for _ in range(2):
+        monkeypatch.setattr(ledger, "_ID_GENERATOR", copy.copy(saved_generator))
+        generated_ids.add(generate_id())
+    assert len(generated_ids) == 2
 
 
 def test_only_commands_that_version_1_could_repeat_have_the_flag():

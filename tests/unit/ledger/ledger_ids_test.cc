@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/checksum.h"
+#include "ledger/id_generator.h"
 #include "ledger/source_table.h"
 #include "test_ledger.h"
 
@@ -376,6 +377,15 @@ TEST(GenerateIdTest, IdsIncreaseAndAreUniqueAcrossThreads) {
   }
   EXPECT_EQ(distinct.size(), 40'000);
   EXPECT_TRUE(is_time_ordered(generate_id()));
+}
+
+TEST(GenerateIdTest, ResumedProcessImageHasAnotherSource) {
+  IdGenerator generator;
+  const std::uint64_t saved_low = generator.generate_id(1000 * kSecond, kSecond).low;
+  EXPECT_EQ(generator.generate_id(2000 * kSecond, 1001 * kSecond + 100 * kMillisecond).low, saved_low);
+  const std::uint64_t resumed_low = generator.generate_id(2002 * kSecond, 1002 * kSecond).low;
+  EXPECT_NE(resumed_low, saved_low);
+  EXPECT_EQ(generator.generate_id(2003 * kSecond, 1003 * kSecond).low, resumed_low);
 }
 
 TEST(GenerateIdTest, ForkedChildHasAnotherSource) {
