@@ -9,6 +9,7 @@
 #include "protocol/client_messages.h"
 #include "protocol/entry.h"
 #include "protocol/frame.h"
+#include "protocol/term_starts.h"
 
 namespace flatlog {
 
@@ -45,11 +46,11 @@ enum class StreamFrameType : std::uint16_t {
 struct StreamRequest {
   FrameHeader frame;
   Index first_index = 0;
-  Index last_index = kMaxIndex;         // Inclusive.
-  std::uint32_t max_payload_bytes = 0;  // Of each frame from the node; at least kMaxEntryBytes.
-  std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
-  std::uint8_t includes_notices = 0;    // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
-  std::uint8_t reserved = 0;
+  Index last_index = kMaxIndex;          // Inclusive.
+  std::uint32_t max_payload_bytes = 0;   // Of each frame from the node; at least kMaxEntryBytes.
+  std::uint8_t avoids_leader = 0;        // 1: end with kNodeIsLeader if the node is or becomes the leader.
+  std::uint8_t includes_notices = 0;     // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
+  std::uint8_t salvages_snapshot = 0;    // 1: kDownloadSnapshot uses Storage::open_salvage_snapshot.
   std::uint8_t includes_node_state = 0;  // 1: a kLogEnd frame includes a LogEndState. Version 0.2 ignores it.
 };
 static_assert(sizeof(StreamRequest) == 32);
@@ -67,9 +68,11 @@ static_assert(sizeof(StreamHeader) == 32);
 // Later versions may append fields to these two.
 struct StreamNotice {
   LeaderNotice leader_notice;
-  Term min_previous_term = 0;  // If entry first_index - 1 is committed, its term is at least this.
+  std::uint32_t term_start_count = 0;      // As many TermStart follow.
+  std::uint32_t term_starts_checksum = 0;  // compute_payload_checksum of those.
 };
 static_assert(sizeof(StreamNotice) == 1256);
+static_assert(sizeof(StreamNotice) + (TermStarts::kCapacity * sizeof(TermStart)) <= kMaxEntryBytes);
 
 struct HeartbeatState {
   EntryId committed_id;  // A recent one; at most commit_index.

@@ -18,8 +18,8 @@ constexpr Nanoseconds kDrainingDurationNs = 2 * kMillisecond;
 std::vector<std::byte> encode_notice(const StreamRound& round) {
   const TermStarts term_starts = round.term_starts->load();
   const Bytes starts = std::as_bytes(term_starts.get_starts());
-  const StreamNotice notice{round.notice,
-                            term_starts.get_starts().size() | std::uint64_t{compute_payload_checksum(starts)} << 32};
+  const StreamNotice notice{round.notice, static_cast<std::uint32_t>(term_starts.get_starts().size()),
+                            compute_payload_checksum(starts)};
   const StreamHeader header = round.make_header(StreamFrameType::kNotice, sizeof(notice) + starts.size());
   std::vector<std::byte> frame(header.frame.size_bytes);
   store_struct(frame, header);

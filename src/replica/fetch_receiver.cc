@@ -45,7 +45,7 @@ Stage FetchReceiver::exchange_stage(Stage stage) {
   return channel_.install_stage;
 }
 
-bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
+bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info, const TermStarts& term_starts,
                                      const std::function<void(SnapshotOutput&)>& download) {
   if (info.last_id.index <= wait_for_committed_id().index) return true;
   // The unwritten entries may need log space, which only the snapshotter can free.
@@ -56,6 +56,7 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
   {
     const Snapshotter::WriterLock lock(snapshotter_);
     const std::unique_ptr<SnapshotWriter> writer = store.create_writer([](std::size_t /*size_bytes*/) {});
+    writer->write_term_starts(term_starts);
     download(*writer);
     const SnapshotInfo stored = writer->finish_content(info.last_id);
     if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;
@@ -66,7 +67,7 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info,
     reader = store.open_newest();
   }
   // The snapshotter loads its own instance meanwhile.
-  serving_state_.load_snapshot(*reader);
+  serving_state_.load_snapshot(*reader, term_starts);
   CHECK(serving_state_.get_applied_id() == info.last_id);
   exchange_stage(Stage::kLoaded);
   log_message(LogLevel::kInfo, "replica {} installed a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,

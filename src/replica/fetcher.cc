@@ -220,7 +220,7 @@ void Fetcher::fetch_snapshot() {
     log_message(LogLevel::kInfo, "replica {} downloads a snapshot: index={} size_bytes={}", replica_.id,
                 snapshot.last_id.index, snapshot.size_bytes);
     const auto download = [&](SnapshotOutput& output) { copy_snapshot(snapshot, input, output); };
-    if (!target_.install_snapshot(term, snapshot, download)) throw FetchInterrupted();
+    if (!target_.install_snapshot(term, snapshot, input.read_term_starts(), download)) throw FetchInterrupted();
   });
   if (info && target_.wait_for_committed_id() != info->last_id)
     seek_after_committed_entry(*stream_, target_, replica_.published);

@@ -216,7 +216,7 @@ void FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consume
 void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
   SnapshotStore& store = replica_.storage.get_snapshot_store();
   const bool is_newest_too_new = store.get_newest_info().last_id.index > consumer.get_request().last_index;
-  const bool is_salvage = consumer.get_request().reserved != 0 && replica_.storage.is_read_only();
+  const bool is_salvage = consumer.get_request().salvages_snapshot != 0 && replica_.storage.is_read_only();
   std::unique_ptr<SnapshotReader> reader = is_newest_too_new ? store.open_previous() : store.open_newest();
   if (is_salvage) reader = store.open_for_salvage(consumer.get_request().last_index);
   const SnapshotInfo info = reader ? reader->get_info() : SnapshotInfo{};

@@ -11,7 +11,7 @@
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
 #include "protocol/node_limits.h"
-#include "replica/term_starts.h"
+#include "protocol/term_starts.h"
 #include "storage/storage.h"
 
 namespace flatlog {
@@ -113,7 +113,7 @@ class FetchTarget {
   // Stores the snapshot that `download` writes, verifies it against `info`, and installs it unless the
   // log has reached it meanwhile. Returns false if the content does not match `info`. An exception
   // from `download` abandons the snapshot and propagates.
-  virtual bool install_snapshot(Term term, const SnapshotInfo& info,
+  virtual bool install_snapshot(Term term, const SnapshotInfo& info, const TermStarts& term_starts,
                                 const std::function<void(SnapshotOutput&)>& download) = 0;
 };
 

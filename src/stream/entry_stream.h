@@ -157,6 +157,8 @@ class EntryStream {
   [[noreturn]] static void throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects);
 
   // entry_stream_snapshot.cc
+  // Throws LogConflict or StreamFailure if the snapshot is of another history than the stream or the cluster.
+  void check_snapshot_history(const StreamConnection& connection, const EntryId& last_id) const;
   std::optional<SnapshotInfo> run_download_pass(const SnapshotHandler& handle_snapshot,
                                                 std::map<ReplicaId, Disconnect>& disconnects);
 

@@ -89,6 +89,15 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
   }
 }
 
+void EntryStream::check_snapshot_history(const StreamConnection& connection, const EntryId& last_id) const {
+  check_source_history(connection, last_id);
+  if (verifies_position() && connection.get_term_starts().has_conflict(previous_, term_start_)) {
+    if (timing_.is_current(connection.get_last_header().staleness_ns)) throw LogConflict(previous_.index);
+    connection.throw_failure(DisconnectReason::kStale,
+                             fmt::format("its snapshot does not continue entry {}", previous_.index));
+  }
+}
+
 std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler& handle_snapshot,
                                                            std::map<ReplicaId, Disconnect>& disconnects) {
   SourceList sources = options_.sources;
@@ -121,12 +130,7 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
                                    fmt::format("its snapshot at index {} is beyond the log", info.last_id.index));
         }
       }
-      check_source_history(connection, info.last_id);
-      if (verifies_position() && connection.get_term_starts().has_conflict(previous_, term_start_)) {
-        if (timing_.is_current(connection.get_last_header().staleness_ns)) throw LogConflict(previous_.index);
-        connection.throw_failure(DisconnectReason::kStale,
-                                 fmt::format("its snapshot does not continue entry {}", previous_.index));
-      }
+      check_snapshot_history(connection, info.last_id);
       SnapshotReader* content = &*download;
       if (is_monitored) content = &monitored.emplace(*download, connection, clock_, rate_meter_);
       handle_snapshot(download->get_term(), info, *content);

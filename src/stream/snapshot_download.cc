@@ -8,7 +8,7 @@ SnapshotDownload::SnapshotDownload(StreamConnection& connection, Index min_index
   const StreamFrame frame = connection_.wait_for_frame(StreamFrameType::kSnapshotInfo);
   if (frame.payload.size() == sizeof(SnapshotInfo)) info_ = load_struct<SnapshotInfo>(frame.payload);
   const Index max_index =
-      connection.get_request().reserved != 0 ? connection.get_request().last_index : frame.header.commit_index;
+      connection.get_request().salvages_snapshot != 0 ? connection.get_request().last_index : frame.header.commit_index;
   if (info_.last_id.index < min_index || info_.last_id.index > max_index || info_.size_bytes == 0) {
     connection_.throw_failure(DisconnectReason::kCorrupt, "invalid snapshot info frame");
   }

@@ -82,7 +82,7 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
                .max_payload_bytes = static_cast<std::uint32_t>(options.max_payload_bytes),
                .avoids_leader = static_cast<std::uint8_t>(source.avoids_leader),
                .includes_notices = 1,
-               .reserved = static_cast<std::uint8_t>(options.salvages_snapshot),
+               .salvages_snapshot = static_cast<std::uint8_t>(options.salvages_snapshot),
                .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted)},
       silence_timeout_ns_(options.silence_timeout_ns),
       stop_token_(options.stop_token),
@@ -144,10 +144,9 @@ void StreamConnection::store_notice(Bytes payload) {
   if (payload.size() < sizeof(StreamNotice)) throw_failure(DisconnectReason::kCorrupt, "invalid notice frame");
   const auto notice = load_struct<StreamNotice>(payload);
   Bytes starts = payload.subspan(sizeof(StreamNotice));
-  starts = starts.first(
-      std::min<std::size_t>(static_cast<std::uint32_t>(notice.min_previous_term), starts.size() / sizeof(TermStart)) *
-      sizeof(TermStart));
-  if (compute_payload_checksum(starts) != notice.min_previous_term >> 32) {
+  starts = starts.first(std::min<std::size_t>(notice.term_start_count, starts.size() / sizeof(TermStart)) *
+                        sizeof(TermStart));
+  if (compute_payload_checksum(starts) != notice.term_starts_checksum) {
     throw_failure(DisconnectReason::kCorrupt, "the term starts of a notice have a wrong checksum");
   }
   term_starts_ = {};

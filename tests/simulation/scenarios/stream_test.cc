@@ -127,6 +127,27 @@ TEST_F(StreamScenario, NodeWithLostEntriesStopsIfBothHistoriesHaveItsTerm) {
   expect_conflict_exit(4);
 }
 
+TEST_F(StreamScenario, InstalledSnapshotIdentifiesTheHistoryBeforeIt) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  crash_nodes({4});
+  const Term first_term = get_status(1).term;
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+  commit_checkpoints(5);
+  const EntryId other_id{get_status(2).commit_index, first_term, 1};
+  wrap_logs_and_restart();
+  while (get_status(1).first_retained_index < 100) commit_checkpoints(100);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_nodes({4});
+    converge_cluster();
+    ASSERT_GT(get_status(4).first_retained_index, other_id.index + 1);
+    EntryStream stream = open_stream({4}, 1);
+    stream.seek_after_entry(other_id);
+    EXPECT_THROW(stream.read_entries(8 * kSecond), LogConflict);
+    EXPECT_THROW(stream.download_snapshot([](Term, const SnapshotInfo&, SnapshotInput&) {}), LogConflict);
+    crash_nodes({4});
+  }
+}
+
 TEST_F(StreamScenario, IsolatedObserverServesNoLostEntryThatTheReplicasHaveRecycled) {
   lose_commands(1);
   const Index first_index = get_history().get_applied_commands().front().index;

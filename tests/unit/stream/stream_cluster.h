@@ -182,7 +182,7 @@ struct StreamNode final : FetchTarget {
     return true;
   }
 
-  bool install_snapshot(Term /*term*/, const SnapshotInfo& info,
+  bool install_snapshot(Term /*term*/, const SnapshotInfo& info, const TermStarts& /*term_starts*/,
                         const std::function<void(SnapshotOutput&)>& download) override {
     VectorOutput output;
     download(output);

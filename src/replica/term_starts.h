@@ -1,3 +1,0 @@
-#pragma once
-
-#include "protocol/term_starts.h"
