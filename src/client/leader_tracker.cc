@@ -51,11 +51,16 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
   watch.read_notices(now_ns);
   next_deadline_ns_ = now_ns;
 
+  if (const LeaderNotice* latest = watch.get_notice(); latest != nullptr && latest->is_serving != 0) {
+    for (const Member& member : latest->membership.get_members()) {
+      if (member.is_voter != 0) highest_voter_id_ = std::max(highest_voter_id_, member.id);
+    }
+  }
   // Delayed notices look like a rollback too, so only new connections can confirm one.
-  if (watch.get_notice() != nullptr && is_rolled_back(*watch.get_notice())) {
+  if (get_current_notice(watch) != nullptr && is_rolled_back(*watch.get_notice())) {
     for (ReplicaWatch& other_watch : watches_) other_watch.discard_outdated_notice(now_ns);
   }
-  const LeaderNotice* notice = watch.get_notice();
+  const LeaderNotice* notice = get_current_notice(watch);
   if (notice != nullptr && is_rolled_back(*notice)) {
     leader_term_ = notice->term;
     ++rollback_count_;
@@ -85,12 +90,18 @@ void LeaderTracker::report_not_leader(std::size_t slot_index, Nanoseconds now_ns
   select_leader();
 }
 
+// A voter's addition is committed. Removed replicas that have forgotten it may elect a leader of any term.
+const LeaderNotice* LeaderTracker::get_current_notice(const ReplicaWatch& watch) const {
+  const LeaderNotice* notice = watch.get_notice();
+  return notice != nullptr && notice->membership.highest_used_id >= highest_voter_id_ ? notice : nullptr;
+}
+
 // A majority voted in leader_term_, so a majority in an earlier term has returned to earlier disks.
 bool LeaderTracker::is_rolled_back(const LeaderNotice& notice) const {
   if (notice.is_serving == 0 || notice.term >= leader_term_) return false;
   std::size_t voter_count = 0;
   for (const ReplicaWatch& watch : watches_) {
-    if (watch.get_notice() == nullptr) continue;
+    if (get_current_notice(watch) == nullptr) continue;
     if (watch.get_notice()->term > notice.term) return false;
     if (notice.membership.has_voter(watch.get_id())) ++voter_count;
   }
@@ -100,7 +111,7 @@ bool LeaderTracker::is_rolled_back(const LeaderNotice& notice) const {
 void LeaderTracker::select_leader() {
   std::optional<Leader> leader;
   for (std::size_t index = 0; index < watches_.size(); ++index) {
-    const LeaderNotice* notice = watches_[index].get_notice();
+    const LeaderNotice* notice = get_current_notice(watches_[index]);
     if (notice != nullptr && notice->is_serving != 0 && notice->term == leader_term_) {
       leader = Leader{index, watches_[index].get_id()};
     }

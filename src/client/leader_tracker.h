@@ -48,6 +48,8 @@ class LeaderTracker {
   bool take_member_removal() { return std::exchange(has_removed_member_, false); }
 
  private:
+  // Returns null if `watch` has no notice, or one from a log that is known to lack committed entries.
+  [[nodiscard]] const LeaderNotice* get_current_notice(const ReplicaWatch& watch) const;
   [[nodiscard]] bool is_rolled_back(const LeaderNotice& notice) const;
   void select_leader();
   void remove_former_members(const Membership& membership);
@@ -59,7 +61,8 @@ class LeaderTracker {
   std::optional<Leader> leader_;
   bool has_leader_changed_ = false;
   bool has_removed_member_ = false;
-  Term leader_term_ = 0;  // The highest term known to have a leader. Earlier leaders are deposed.
+  Term leader_term_ = 0;            // The highest term known to have a leader. Earlier leaders are deposed.
+  ReplicaId highest_voter_id_ = 0;  // Of all serving leaders' memberships.
   std::uint32_t rollback_count_ = 0;
   Nanoseconds next_deadline_ns_ = 0;
 };

@@ -2,6 +2,7 @@
 // separate from the marker, which is private, because root may format for the user that runs the replica.
 #pragma once
 
+#include <array>
 #include <filesystem>
 
 #include "config/config.h"
@@ -9,7 +10,8 @@
 
 namespace flatlog {
 
-std::filesystem::path get_format_note_path(const Config& config, ReplicaId id);
+// The second path, in the default marker_directory, is used if the first cannot be created.
+std::array<std::filesystem::path, 2> get_format_note_paths(const Config& config, ReplicaId id);
 
 void save_format_note(const Config& config, ReplicaId id);
 

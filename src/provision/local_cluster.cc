@@ -127,7 +127,7 @@ void LocalCluster::wipe_node(ReplicaId id) {
 void LocalCluster::remove_marker(ReplicaId id) {
   CHECK(!is_running(id));
   std::filesystem::remove(get_marker_path(config_.marker_directory, config_.cluster_id, id));
-  std::filesystem::remove(get_format_note_path(config_, id));
+  for (const std::filesystem::path& path : get_format_note_paths(config_, id)) std::filesystem::remove(path);
 }
 
 void LocalCluster::remove_data() {

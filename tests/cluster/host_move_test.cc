@@ -109,7 +109,18 @@ TEST(FormatGuardTest, FormatLeavesTheMarkerToServe) {
   EXPECT_FALSE(std::filesystem::exists(get_marker_path(config.marker_directory, config.cluster_id, 1)));
   cluster.get_nodes().start_nodes();
   EXPECT_EQ(cluster.wait_for_leader(), 1);
-  EXPECT_FALSE(std::filesystem::exists(get_format_note_path(config, 1)));
+  EXPECT_FALSE(std::filesystem::exists(get_format_note_paths(config, 1)[0]));
+}
+
+TEST(FormatGuardTest, FormatLeavesTheMarkerDirectoryToServe) {
+  const ScopedDirectory parent(create_unique_directory("/dev/shm", "flatlog-host-"));
+  const std::filesystem::path marker_directory = parent.get_path() / "run";
+  TestCluster cluster({.replica_count = 1, .overrides = {"marker_directory=" + marker_directory.string()}});
+  cluster.get_nodes().format_replicas();
+  EXPECT_FALSE(std::filesystem::exists(marker_directory));
+  cluster.get_nodes().start_nodes();
+  EXPECT_EQ(cluster.wait_for_leader(), 1);
+  EXPECT_FALSE(std::filesystem::exists(get_format_note_paths(cluster.get_nodes().get_config(), 1)[1]));
 }
 
 TEST(FormatGuardTest, SecondRestoreIsRefused) {

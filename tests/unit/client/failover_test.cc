@@ -133,6 +133,22 @@ TEST_F(ClientFailoverTest, ConfiguredReplicaIsFoundAfterAllKnownMembersWereRepla
   EXPECT_EQ(wait_for_completion().status, Status::kOk);
 }
 
+TEST_F(ClientFailoverTest, LeaderThatLacksTheAdditionOfAKnownVoterIsIgnored) {
+  config_.nodes.push_back({.id = 4, .address = get_address(4)});
+  const Membership old_membership = log_.membership;
+  log_.membership.add_member({4, 1, get_address(4)});
+  for (ReplicaId id = 1; id <= 3; ++id) log_.membership.remove_member(id);
+  start_replica(4);
+  elect_leader(4);
+  open_ready_session();
+  kill_replica(4);
+  log_.membership = old_membership;
+  elect_leader(1);
+  submit_command("a");
+  collect_completions(kSecond);
+  EXPECT_THAT(get_replica(1).get_requests(RequestType::kCommand), IsEmpty());
+}
+
 TEST_F(ClientFailoverTest, LeaderOfALowerTermIsUsedAfterARollbackOfAllReplicas) {
   term_ = 10;
   elect_leader(1);

@@ -34,5 +34,13 @@ TEST(RecoveryAdviceTest, ReplicaThatOnlyWaitsForOthersDoesNotDecide) {
   EXPECT_THAT(advise_beside(WaitReason::kLaterLog, 10), HasSubstr("`flatlog admin allow-bare-majority`"));
 }
 
+TEST(RecoveryAdviceTest, RemovedReplicaDecidesOnlyIfTheOthersStillListIt) {
+  std::array nodes{create_node(WaitReason::kBareMajority, 10), create_node(WaitReason::kRemoved, 20)};
+  nodes[1].status.id = 3;
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("allow-bare-majority"));
+  nodes[0].status.membership.add_member({.id = 3, .is_voter = 1});
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("was removed"));
+}
+
 }  // namespace
 }  // namespace flatlog
