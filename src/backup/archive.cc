@@ -149,7 +149,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
   check_cluster_access(source->log, options);
   ArchiveWriter writer(directory, make_archive_origin(config.cluster_id, config.state_machine),
                        options.file_size_bytes);
-  source->stream.seek_after_entry(writer.get_last_id());
+  source->stream.seek_after_entry(writer.get_last_id(), writer.read_last_term_start());
   Index decidable_index = 0;  // A gap at this index is final, since the cluster was up before the last attempt.
   bool has_matched_log = false;
   do {
@@ -177,7 +177,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       log_message(LogLevel::kWarning, "{}", error.what());
       if (std::unique_ptr<ArchiveSource> new_source = reload_source(*source, config_path, options)) {
         source = std::move(new_source);
-        source->stream.seek_after_entry(writer.get_last_id());
+        source->stream.seek_after_entry(writer.get_last_id(), writer.read_last_term_start());
       }
     }
     // An archive that no node's log continues must count as stopped, but one that waits for a leader must not.

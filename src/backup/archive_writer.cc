@@ -60,6 +60,24 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
   missing_snapshot_index_ = find_missing_snapshot_index(directory, names);
 }
 
+TermStart ArchiveWriter::read_last_term_start() const {
+  std::vector<ArchiveFileName> names = list_archive_files(directory_, ArchiveFileType::kEntries);
+  for (; !names.empty(); names.pop_back()) {
+    try {
+      ArchiveFile file(names.back(), ArchiveFile::Access::kRead);
+      EntryId previous = file.get_header().base_id;
+      if (previous.term == last_id_.term) continue;
+      EntryFileReader reader(file);
+      while (reader.read_entry() && reader.get_last_id().term < last_id_.term) previous = reader.get_last_id();
+      if (reader.get_last_id().term != last_id_.term) return {};
+      if (!is_index_only(previous)) return {reader.get_last_id(), previous.term};
+    } catch (const Error& error) {
+      log_message(LogLevel::kWarning, "{}", error.what());
+    }
+  }
+  return {};
+}
+
 Index ArchiveWriter::find_gap_index() {
   std::erase_if(gap_names_, [](const ArchiveFileName& name) { return !std::filesystem::exists(name.path); });
   return gap_names_.empty() ? 0 : gap_names_.front().base_index + 1;

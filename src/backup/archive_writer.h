@@ -17,6 +17,8 @@ class ArchiveWriter {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   // Has only an index until the first entry after a gap is appended.
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
+  // Returns the start of the last entry's term, or zeros if no intact file has it. Reads up to one file.
+  [[nodiscard]] TermStart read_last_term_start() const;
   // Of the last entry at the time of the last sync_entries, or of the construction.
   [[nodiscard]] Index get_synced_index() const { return synced_index_; }
   // The last index of the newest gap if no snapshot is at or above it, and otherwise 0.

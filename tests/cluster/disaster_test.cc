@@ -314,7 +314,11 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   EXPECT_THAT([&] { audit.read_events(kTimeoutNs); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("was rolled back")));
   run_deposits(cluster, 2 * kLogWrapDepositCount);
-  EXPECT_THAT(cluster.run_command(arguments), FailsWith("the log has wrapped since"));
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("was rolled back"));
+  ASSERT_TRUE(std::filesystem::remove(fmt::format("{}/{:020}.conflict", archive, archived_index + 1)));
+  cluster.restart_node(1);
+  cluster.wait_for_leader();
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("was rolled back"));
 }
 
 TEST(DisasterTest, AllowGapWaitsForReplicasThatHaveNotStartedYet) {

@@ -23,6 +23,7 @@ from .stream_protocol import (
     decode_heartbeat,
     encode_subscribe,
 )
+from .term_starts import TermStart, decode_term_starts, has_conflict
 
 
 class Subscription:
@@ -54,6 +55,8 @@ class Subscription:
         self._last_index = last_index
         self._commit_index = 0  # The highest that a node has reported.
         self._previous_checksum = 0 if first_index == 1 else previous_checksum
+        self._source_term_starts: list[TermStart] = []
+        self._cluster_term_starts: list[TermStart] = []  # As a current node last reported them.
         self._commands: deque[Command] = deque()
         self._is_reading = False
         self._was_interrupted = False
@@ -137,6 +140,7 @@ class Subscription:
         try:
             self._connection = self._connector.connect(attempt.node,
                                                        time.monotonic() + self._selector.connect_timeout_s)
+            self._source_term_starts = []
             self._request_time_s = self._progress_time_s = time.monotonic()
             self._connection.send(
                 encode_subscribe(self._next_index, self._last_index, attempt.avoids_leader, includes_notices=True))
@@ -165,6 +169,9 @@ class Subscription:
             elif frame.type == FrameType.HEARTBEAT:
                 self._handle_heartbeat(frame, is_current)
             elif frame.type == FrameType.NOTICE:
+                self._source_term_starts = decode_term_starts(frame.payload)
+                if is_current:
+                    self._cluster_term_starts = self._source_term_starts
                 self._selector.add_members(decode_members(frame.payload[:LEADER_NOTICE_SIZE_BYTES]))
             elif frame.type == FrameType.ERROR:
                 raise StreamEndedError(*decode_error(frame.payload))
@@ -180,6 +187,8 @@ class Subscription:
         if not (self._previous_checksum or is_current or selector.attempt.is_fallback):
             raise UnverifiableEntriesError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
         commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
+        if not is_current:
+            self._check_source_history(commands, next_index)
         # One assignment, which a signal handler cannot interrupt. The queue is empty.
         self._commands, self._next_index, self._previous_checksum = deque(commands), next_index, checksum
         self._commit_index = max(self._commit_index, frame.commit_index)
@@ -191,6 +200,12 @@ class Subscription:
               and self._progress_time_s - self._stale_exit_time_s >= selector.probe_interval_s):
             self._stale_exit_time_s = self._progress_time_s
             raise TransportError(f"far behind the leader, staleness_ns={frame.staleness_ns}")
+
+    def _check_source_history(self, commands: list[Command], next_index: int) -> None:
+        starts = [start for start in self._source_term_starts if start.log_index < next_index][-1:]
+        starts += [TermStart(last.log_index, last.term, last.checksum, last.term) for last in commands[-1:]]
+        if has_conflict(self._cluster_term_starts, starts):
+            raise TransportError(f"its entry at index={next_index - 1} is not in the cluster's log")
 
     def _handle_heartbeat(self, frame: Frame, is_current: bool) -> None:
         selector, previous_index, staleness_s = self._selector, self._next_index - 1, frame.staleness_ns / 1e9

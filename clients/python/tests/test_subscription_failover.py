@@ -5,6 +5,7 @@ import time
 
 import pytest
 from scripted_node import load_vectors, make_config, serve_node
+from xxhash import xxh3_64_intdigest
 
 from flatlog import BeyondLogError, ChecksumError, NotRetainedError, Subscription, source_selector
 from flatlog.stream_protocol import ErrorReason
@@ -120,6 +121,23 @@ def test_first_entries_come_from_a_current_node_if_there_is_one():
           serve_node(serve_entries) as replica):
         assert next(Subscription(make_config(replica, observers=(observer,)), 3, 3)).checksum != 0
         assert next(Subscription(make_config(observer), 3, 3)).checksum == 0
+
+
+@pytest.mark.parametrize("is_same_history", [True, False])
+def test_stale_node_serves_only_the_history_of_a_current_one(is_same_history):
+    def build_term_notice(checksum, staleness_ns):
+        start = struct.pack("<QQQQ", 1, term, checksum, 0)
+        payload = struct.pack("<1248xII", 1, xxh3_64_intdigest(start) & 0xFFFFFFFF) + start
+        return build_frame(22, payload, staleness_ns)
+
+    checksum, term = struct.unpack_from("<Q8xQ", ENTRIES[0])
+    stale_output = build_term_notice(checksum, 10**12) + build_frame(16, b"".join(ENTRIES), 10**12)
+    current_output = build_term_notice(checksum if is_same_history else 1, 0) + build_error(ErrorReason.NOT_RETAINED, 9)
+    if is_same_history:
+        assert read_indexes(lambda request: stale_output, lambda request: current_output) == [2, 3]
+    else:
+        with pytest.raises(NotRetainedError):
+            read_indexes(lambda request: stale_output, lambda request: current_output)
 
 
 def test_stale_node_that_still_sends_entries_is_left():

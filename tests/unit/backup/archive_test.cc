@@ -81,6 +81,14 @@ TEST_F(ArchiveTest, ResumesAndReadsAnyRangeAcrossFiles) {
   EXPECT_THAT([&] { read_archive({directory}, 1, 36); }, throws_error("end before index 36"));
 }
 
+TEST_F(ArchiveTest, StartOfTheLastTermIsReadFromAnEarlierFile) {
+  const EntryId first_id = write_archive(directory, 1);
+  write_archive(directory, 35);
+  EXPECT_EQ(open_writer(directory).read_last_term_start().id, first_id);
+  fs::remove(get_file_path(1));
+  EXPECT_EQ(open_writer(directory).read_last_term_start().id, EntryId());
+}
+
 TEST_F(ArchiveTest, InterruptedWriteIsIgnoredAndReplaced) {
   for (std::size_t size_bytes = 0; size_bytes < 2 * kEntryBytes; size_bytes += 7) {
     write_archive(directory, 3);
