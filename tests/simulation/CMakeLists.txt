@@ -117,7 +117,7 @@ flatlog_add_random_mutation_test(serve_before_no_op "CHECK|${lost_commit}|refuse
 flatlog_add_random_mutation_test(skip_deduplication "applied twice|CHECK")
 flatlog_add_random_mutation_test(skip_log_comparison ${lost_commit})
 flatlog_add_random_mutation_test(skip_request_ordering "send order changed" DATAGRAM_FAULTS)
-flatlog_add_random_mutation_test(verify_before_commit ${lost_commit} OTHER_SYMPTOMS)
+flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
 flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 # One for each rule of the recovery quorum.
@@ -127,6 +127,11 @@ foreach(name exempt_small_membership formatted_replica_votes share_permission co
 endforeach()
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation RoundDoesNotCountALaterIncarnation "get_commit_index")
+# The wait of a recovery set also prevents this loss, although the scenario passes without only that wait.
+flatlog_add_scenario_mutation_test(count_unrecorded_incarnation,skip_wait_for_later_logs
+                                   DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks ${lost_commit})
+flatlog_add_scenario_mutation_test(skip_wait_for_later_logs DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks
+                                   "PASSED  . 1 test")
 flatlog_add_scenario_mutation_test(skip_wait_for_later_logs VoterThatWasOnceDamagedIsWaitedFor ${lost_commit})
 flatlog_add_scenario_mutation_test(ignore_later_logs FollowerReportsALaterLogFromOutsideItsMembership "kLaterLogFlag")
 flatlog_add_scenario_mutation_test(ignore_follower_log_space LeaderRefusesCommandsWhileNoMajorityHasLogSpace
