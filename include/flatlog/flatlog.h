@@ -203,7 +203,8 @@ const char* flatlog_ledger_get_code_name(uint8_t code);
 
 // Subscriptions
 
-// Reads the committed log in order, and fails over without a gap or duplicate. Not thread-safe.
+// Reads the committed log in order, and fails over without a gap or duplicate. Not thread-safe. In a forked child,
+// reading fails and closing leaves the parent's subscription intact.
 typedef struct flatlog_subscription flatlog_subscription;
 
 typedef struct flatlog_subscription_options {

@@ -5,6 +5,7 @@
 
 #include "audit/log_replay.h"
 #include "stream/command_reader.h"
+#include "stream/owning_process.h"
 
 namespace flatlog {
 
@@ -35,6 +36,7 @@ class AuditReader::Implementation {
 
   [[nodiscard]] bool is_finished() const { return replay_.is_finished(); }
   [[nodiscard]] Index get_next_index() const { return next_index_; }
+  [[nodiscard]] const OwningProcess& get_owner() const { return owner_; }
 
  private:
   void record_events(const Entry& entry) {
@@ -57,6 +59,7 @@ class AuditReader::Implementation {
     events_.push_back({.context = command.context, .payload = command.payload, .result = copy});
   }
 
+  OwningProcess owner_;
   std::vector<ledger::Expiry> expiries_;  // Of the entry that is being applied.
   StateMachineType type_;
   LogReplay replay_;
@@ -73,11 +76,20 @@ AuditReader::AuditReader(AuditSource source, Index first_index, Index last_index
   implementation_ = std::make_unique<Implementation>(std::move(source), first_index, last_index);
 }
 
-AuditReader::~AuditReader() = default;
+AuditReader::~AuditReader() {
+  if (implementation_ && !implementation_->get_owner().is_current()) std::ignore = implementation_.release();
+}
+
 AuditReader::AuditReader(AuditReader&& other) noexcept = default;
-AuditReader& AuditReader::operator=(AuditReader&& other) noexcept = default;
+
+AuditReader& AuditReader::operator=(AuditReader&& other) noexcept {
+  AuditReader previous(std::move(other));
+  implementation_.swap(previous.implementation_);
+  return *this;
+}
 
 std::span<const AuditEvent> AuditReader::read_events(Nanoseconds timeout_ns) {
+  implementation_->get_owner().check_is_current();
   return implementation_->read_events(timeout_ns);
 }
 

@@ -2,6 +2,7 @@
 
 #include "config/config_file.h"
 #include "stream/command_reader.h"
+#include "stream/owning_process.h"
 #include "stream/remote_log.h"
 
 namespace flatlog {
@@ -17,6 +18,7 @@ struct Subscriber::Implementation {
                                options.node_id),
                log.get_config(), options.state_machine_type) {}
 
+  OwningProcess owner;
   RemoteLog log;
   CommandReader reader;
 };
@@ -28,11 +30,20 @@ Subscriber::Subscriber(const std::filesystem::path& config_path, SubscriberOptio
   implementation_ = std::make_unique<Implementation>(config_path, std::move(options));
 }
 
-Subscriber::~Subscriber() = default;
+Subscriber::~Subscriber() {
+  if (implementation_ && !implementation_->owner.is_current()) std::ignore = implementation_.release();
+}
+
 Subscriber::Subscriber(Subscriber&& other) noexcept = default;
-Subscriber& Subscriber::operator=(Subscriber&& other) noexcept = default;
+
+Subscriber& Subscriber::operator=(Subscriber&& other) noexcept {
+  Subscriber previous(std::move(other));
+  implementation_.swap(previous.implementation_);
+  return *this;
+}
 
 std::span<const CommittedCommand> Subscriber::read_commands(Nanoseconds timeout_ns) {
+  implementation_->owner.check_is_current();
   return implementation_->reader.read_commands(timeout_ns);
 }
 
@@ -44,7 +55,10 @@ Index Subscriber::get_commit_index() const { return implementation_->reader.get_
 
 void Subscriber::seek_to_index(Index index) { implementation_->reader.seek_to_index(index); }
 
-Index Subscriber::load_snapshot() { return implementation_->reader.load_snapshot(); }
+Index Subscriber::load_snapshot() {
+  implementation_->owner.check_is_current();
+  return implementation_->reader.load_snapshot();
+}
 
 const StateMachine& Subscriber::get_state_machine() const { return implementation_->reader.get_state_machine(); }
 

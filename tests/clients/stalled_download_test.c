@@ -1,8 +1,12 @@
-// Usage: stalled_download_test CLUSTER_TOML. Reads results from index 3 until standard input ends, and then closes.
+// Usage: stalled_download_test CLUSTER_TOML. Reads results from index 3 until standard input ends, and then closes,
+// first in a forked child.
 #define _POSIX_C_SOURCE 200809L
 #include <flatlog/flatlog.h>
 #include <poll.h>
 #include <stdio.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 int main(int argument_count, char** arguments) {
   const flatlog_subscription_options options = {
@@ -17,6 +21,19 @@ int main(int argument_count, char** arguments) {
       return 1;
     }
   } while (poll(&input, 1, 0) == 0);
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    alarm(20);
+    const flatlog_event* events = NULL;
+    const bool is_refused = flatlog_subscription_read(subscription, &events, 0, &error) < 0;
+    flatlog_subscription_close(subscription);
+    _exit(is_refused && strstr(error.message, "fork") != NULL ? 0 : 1);
+  }
+  int child_status = 0;
+  if (child_id < 0 || waitpid(child_id, &child_status, 0) != child_id || child_status != 0) {
+    fprintf(stderr, "child_id=%d child_status=%d\n", child_id, child_status);
+    return 1;
+  }
   flatlog_subscription_close(subscription);
   return 0;
 }
