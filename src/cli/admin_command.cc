@@ -4,15 +4,18 @@
 #include <cerrno>
 #include <map>
 
+#include "base/logging.h"
 #include "cli/admin_session.h"
 #include "cli/certificate_commands.h"
 #include "cli/commands.h"
 #include "cli/member_commands.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {
 
 constexpr std::uint32_t kMillion = 1'000'000;
+constexpr Nanoseconds kObserverStallTimeoutNs = 3 * kSecond;
 
 struct BareMajorityArguments {
   std::uint32_t duration_ms = 60'000;
@@ -78,29 +81,54 @@ void add_wall_clock_subcommand(CLI::App& admin) {
       ->add_flag("--cancel", *is_cancellation, "Let log time that was slowed run at full speed again");
 }
 
-// Returns the answering nodes that apply the entry at `index`: observers, and the leader's members unless they lack
-// it and are cut off from the leader.
-NodeStatuses select_active_nodes(NodeStatuses nodes, Index index) {
-  const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
-  if (leader == nodes.end()) return {};
-  std::erase_if(nodes, [index, membership = leader->status.membership](const NodeStatus& node) {
-    if (!has_answered(node)) return true;
-    if (node.status.role == Role::kObserver) return false;
-    const bool is_cut_off = node.status.leader_id == 0 && node.status.commit_index < index;
-    return is_cut_off || membership.find_member(node.id) == nullptr;
+// Waits until `is_complete` holds for the answering nodes that apply the entry at `index`, and returns them. Those are
+// the observers and the leader's members, unless they lack the entry and are cut off.
+NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index index,
+                                 const std::function<bool(const NodeStatuses&)>& is_complete) {
+  struct Progress {
+    Index commit_index = 0;
+    Nanoseconds time_ns = 0;  // When commit_index was first reported.
+  };
+  std::map<ReplicaId, Progress> observer_progress;
+  const auto is_cut_off = [&](const ReplicaStatus& status) {
+    if (status.role != Role::kObserver) return status.leader_id == 0;
+    // An observer never knows a leader.
+    const Nanoseconds now_ns = read_monotonic_ns();
+    Progress& progress = observer_progress[status.id];
+    if (progress.time_ns == 0 || progress.commit_index != status.commit_index) progress = {status.commit_index, now_ns};
+    return now_ns - progress.time_ns >= kObserverStallTimeoutNs;
+  };
+  NodeStatuses active_nodes;
+  std::vector<ReplicaId> omitted_ids;
+  session.wait_until(goal, [&](const NodeStatuses& nodes) {
+    const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
+    if (leader == nodes.end()) return false;
+    active_nodes.clear();
+    omitted_ids.clear();
+    for (const NodeStatus& node : nodes) {
+      if (!has_answered(node)) continue;
+      if (node.status.role != Role::kObserver && leader->status.membership.find_member(node.id) == nullptr) continue;
+      if (node.status.commit_index < index && is_cut_off(node.status)) {
+        omitted_ids.push_back(node.id);
+      } else {
+        active_nodes.push_back(node);
+      }
+    }
+    return !active_nodes.empty() && is_complete(active_nodes);
   });
-  return nodes;
+  for (const ReplicaId id : omitted_ids) {
+    log_message(LogLevel::kWarning, "node {} is omitted, because it lacks entry {} and receives no entries", id, index);
+  }
+  return active_nodes;
 }
 
 void save_snapshots(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{.saves_snapshot = 1}).index;
-  const NodeStatuses nodes = session.wait_until("the snapshots", [index](const NodeStatuses& all_nodes) {
-    const NodeStatuses active = select_active_nodes(all_nodes, index);
-    return !active.empty() &&
-           std::ranges::all_of(active, [index](const NodeStatus& node) { return node.status.snapshot_index >= index; });
+  const NodeStatuses nodes = wait_for_checkpoint(session, "the snapshots", index, [index](const NodeStatuses& active) {
+    return std::ranges::all_of(active, [index](const NodeStatus& node) { return node.status.snapshot_index >= index; });
   });
   std::vector<ReplicaId> ids;
-  for (const NodeStatus& node : select_active_nodes(nodes, index)) ids.push_back(node.id);
+  for (const NodeStatus& node : nodes) ids.push_back(node.id);
   session.print_result({{"index", index}, {"replicas", ids}},
                        fmt::format("Nodes {} have a snapshot at or above index {}.", fmt::join(ids, ", "), index));
 }
@@ -108,16 +136,13 @@ void save_snapshots(AdminSession& session) {
 void compare_checksums(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{}).index;
   // Another checkpoint may follow this one, so any common index at or above it will do.
-  const NodeStatuses nodes = select_active_nodes(
-      session.wait_until("the state checksums",
-                         [index](const NodeStatuses& all_nodes) {
-                           const NodeStatuses active = select_active_nodes(all_nodes, index);
-                           return !active.empty() && std::ranges::all_of(active, [&](const NodeStatus& node) {
-                             return node.status.state_checksum_index >= index &&
-                                    node.status.state_checksum_index == active.front().status.state_checksum_index;
-                           });
-                         }),
-      index);
+  const NodeStatuses nodes =
+      wait_for_checkpoint(session, "the state checksums", index, [index](const NodeStatuses& active) {
+        return std::ranges::all_of(active, [&](const NodeStatus& node) {
+          return node.status.state_checksum_index >= index &&
+                 node.status.state_checksum_index == active.front().status.state_checksum_index;
+        });
+      });
   const ReplicaStatus& first = nodes.front().status;
   Json checksums = Json::array();
   std::string text = fmt::format("State checksums at index {}:", first.state_checksum_index);

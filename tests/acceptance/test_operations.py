@@ -158,11 +158,12 @@ def test_nothing_is_written_below_an_unmounted_volume(cluster: LocalCluster, tmp
     assert list(mount_point.iterdir()) == []
 
 
-@pytest.mark.xfail(reason="the command waits for an observer that answers but gets no entries", raises=AssertionError)
-def test_known_issue_checksum_waits_for_a_partitioned_observer(tmp_path: Path) -> None:
+def test_checksum_and_snapshot_omit_a_partitioned_observer(tmp_path: Path) -> None:
     config_path = create_cluster(EXECUTABLE, tmp_path, ["--replicas=3", "--observers=1"], SETTINGS)
     with LocalCluster(EXECUTABLE, config_path) as cluster:
         cluster.wait_until_recovered()
         cluster.retry_admin_command("inject-fault", f"--replica={cluster.file.observer_ids[0]}", "--partition")
-        result = cluster.run_command("admin", "checksum", "--timeout-ms=5000")
-        assert result.returncode == 0, result.stderr
+        for command in ("checksum", "snapshot"):
+            result = cluster.run_command("admin", command, "--timeout-ms=20000")
+            assert result.returncode == 0, result.stderr
+            assert "node 4 is omitted" in result.stderr
