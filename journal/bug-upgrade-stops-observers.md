@@ -11,10 +11,15 @@ within the lowest answer. The log and `status` name that observer. The request i
 channel: a node's certificate may not ask for a status. An observer before 0.3 reports no limits, and so holds back every
 increase. The campaign has its random order again.
 
-**What remains.** An observer that is down or silent for `recovery_timeout_ms` is not waited for, or a dead host would keep
-a full table from growing. It exits when it returns, and names the value that it needs. Incarnation records protect
-committed data and do not wait either, so an observer of 0.1.2 cannot install a snapshot once all members are upgraded.
+At first, an observer that did not answer was not waited for, so that a dead host could not keep a full table from growing.
+One that was down or cut off during the upgrade then exited at its return. It now holds every increase back, as a member
+does. An increase needs a restart of each member anyway, at which the table of a dead observer can be deleted.
 
-**Cost.** One more sleeping thread on the replicas of a cluster with observers, and up to 0.6 s until a change takes effect.
+**What remains.** The leader knows only the observers of its own file. Incarnation records protect committed data and do
+not wait, so an observer of 0.1.2 cannot install a snapshot once all members are upgraded.
 
-**Test.** `VersionScenario.RunningObserverHoldsTheVersionAndCapacitiesBack`.
+**Cost.** No version or capacity rises while the leader cannot reach an observer of its file. One more sleeping thread on the
+replicas of a cluster with observers, and up to 0.6 s until a change takes effect.
+
+**Tests.** In `VersionScenario`: `RunningObserverHoldsTheVersionAndCapacitiesBack`, `PartitionedObserverHoldsTheVersionBack`,
+`StoppedObserverHoldsACapacityBackButNoParameter`. `StatusHealthTest.UnreachableObserverIsNamedOnlyWhileAnIncreaseIsPending`.

@@ -76,13 +76,14 @@ Json check_settings(const Json& report, Warnings& warnings) {
     if (values.size() == 1 && (effective == setting["configured"] || effective == 0)) continue;
     warnings.push_back(
         fmt::format("{}={} is in force, but the files have {}. Give every member the same value and "
-                    "restart the ones that change, and check that every member is running",
+                    "restart the ones that change, and check that every member is running, and that the leader reaches "
+                    "every observer",
                     key, effective.dump(), describe_values(values)));
   }
   return effective_values;
 }
 
-// The leader raises no version or capacity above that of a running observer.
+// The leader raises no version or capacity above that of an observer.
 void check_observers(const Json& report, Warnings& warnings) {
   const Nodes replicas = select_nodes(report, {"replicas"}, "settings");
   const Json tables = report.value("tables", Json::object());
@@ -96,15 +97,15 @@ void check_observers(const Json& report, Warnings& warnings) {
         return node.value(pointer, Json()) > observer.value(pointer, Json());
       };
       if (std::ranges::none_of(replicas, is_higher)) continue;
-      warnings.push_back(fmt::format(
-          "observer {} has a lower {} than a replica, and holds the cluster back while it runs. Restart it with the "
-          "executable and the capacities of the members",
-          observer["id"].dump(), key));
+      warnings.push_back(
+          fmt::format("observer {} has a lower {} than a replica, and holds the cluster back. Restart it with the "
+                      "executable and the capacities of the members",
+                      observer["id"].dump(), key));
     }
   }
 }
 
-// An observer before 0.3 does not report its limits to the leader, which then raises nothing.
+// An observer that is down or before 0.3 does not report its limits to the leader, which then raises nothing.
 void check_old_observers(const Json& report, Warnings& warnings) {
   const Json tables = report.value("tables", Json::object());
   bool is_increase_pending = false;
@@ -115,12 +116,19 @@ void check_old_observers(const Json& report, Warnings& warnings) {
     }
   }
   if (!is_increase_pending) return;
+  for (const Json& observer : report["observers"]) {
+    if (!observer["version"].is_null()) continue;
+    warnings.push_back(
+        fmt::format("observer {} does not answer, and holds back every higher capacity and state machine version. "
+                    "Start it, or delete its table from the members' files and restart them",
+                    observer["id"].dump()));
+  }
   for (const Json& observer : select_nodes(report, {"observers"}, "version")) {
     const std::string version = observer["version"];
     if (version != "0.1" && !version.starts_with("0.2.")) continue;
     warnings.push_back(
-        fmt::format("observer {} has version {}, and holds back every higher capacity and state machine version while "
-                    "it runs. Upgrade it",
+        fmt::format("observer {} has version {}, and holds back every higher capacity and state machine version. "
+                    "Upgrade it",
                     observer["id"].dump(), version));
   }
 }

@@ -38,34 +38,34 @@ void ObserverMonitor::run_step() {
   if (!published.is_observer_poll_requested) return replica_.clock.sleep_for(replica_.config.election_timeout_ns);
   NodeLimits lowest = published.local_limits;
   for (const NodeConfig& node : replica_.config.nodes) {
-    const std::optional<NodeLimits> limits = node.is_observer ? fetch_limits(node) : std::nullopt;
-    if (!limits || intersect_limits(published.local_limits, *limits) == published.local_limits) {
+    if (!node.is_observer) continue;
+    const NodeLimits limits = fetch_limits(node);
+    if (intersect_limits(published.local_limits, limits) == published.local_limits) {
       limiting_ids_.erase(node.id);
       continue;
     }
-    lowest = intersect_limits(lowest, *limits);
-    if (!limiting_ids_.insert(node.id).second) continue;
-    log_message(
-        LogLevel::kWarning,
-        "replica {} postpones a higher version or capacity, which would stop observer {}; restart that observer "
-        "with the executable and the capacities of the members",
-        replica_.id, node.id);
+    lowest = intersect_limits(lowest, limits);
+    if (limiting_ids_.insert(node.id).second) {
+      log_message(LogLevel::kWarning,
+                  "replica {} postpones a higher version or capacity, which could stop observer {}; run that observer "
+                  "with the executable and the capacities of the members, or restart them without its table",
+                  replica_.id, node.id);
+    }
+    if (limits == NodeLimits()) break;  // No other answer can lower the result.
   }
   published.observer_poll.store({lowest, replica_.clock.get_monotonic_ns()});
   published.is_observer_poll_requested = false;
 }
 
-std::optional<NodeLimits> ObserverMonitor::fetch_limits(const NodeConfig& observer) const {
+NodeLimits ObserverMonitor::fetch_limits(const NodeConfig& observer) const {
   try {
     StreamConnection connection(
         replica_.network, replica_.clock, {.id = observer.id, .address = observer.address},
         {.type = StreamFrameType::kReadUncommitted, .silence_timeout_ns = replica_.config.recovery_timeout_ns});
     const Bytes payload = connection.wait_for_frame(StreamFrameType::kLogEnd).payload;
     return load_extended_struct<NodeLimits>(payload.subspan(std::min(payload.size(), kNodeLimitsOffset)));
-  } catch (const StreamFailure& failure) {
-    return failure.get_reason() == DisconnectReason::kInvalidRequest ? std::optional(NodeLimits()) : std::nullopt;
   } catch (const Error&) {
-    return NodeLimits();  // This replica lacks a descriptor or another resource.
+    return {};
   }
 }
 

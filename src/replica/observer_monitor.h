@@ -8,7 +8,7 @@
 
 namespace flatlog {
 
-// Asks the observers of cluster.toml what they can apply, so that a leader logs nothing that stops a running one.
+// Asks the observers of cluster.toml what they can apply, so that a leader logs nothing that stops one.
 class ObserverMonitor final : public Task {
  public:
   explicit ObserverMonitor(const ReplicaView& replica) : replica_(replica) {}
@@ -21,8 +21,8 @@ class ObserverMonitor final : public Task {
   void run_step() override;
 
  private:
-  // Returns nullopt if `observer` does not answer, and zeros if it runs a version before 0.3.
-  [[nodiscard]] std::optional<NodeLimits> fetch_limits(const NodeConfig& observer) const;
+  // Returns zeros if `observer` does not answer, or runs a version before 0.3.
+  [[nodiscard]] NodeLimits fetch_limits(const NodeConfig& observer) const;
 
   ReplicaView replica_;
   std::set<ReplicaId> limiting_ids_;  // The observers about which a warning was logged.

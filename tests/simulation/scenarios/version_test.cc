@@ -59,6 +59,15 @@ class PaymentScenario : public testing::Test {
     for (const ReplicaId id : ids) restart_node(id, build);
   }
 
+  // The simulated nodes share one configuration, whose last node is the observer. It must be stopped or paused.
+  void upgrade_members_without_observer() {
+    std::vector<NodeConfig>& nodes = cluster_->get_config().nodes;
+    const NodeConfig observer = nodes.back();
+    nodes.pop_back();
+    restart_nodes({1, 2, 3}, kVersion2);
+    nodes.push_back(observer);
+  }
+
   PaymentResult pay_amount(std::uint64_t amount) {
     RawClient client(*cluster_, wait_for_leader());
     const SessionId session_id = client.register_session();
@@ -264,7 +273,7 @@ TEST_F(VersionScenario, ExecutableThatLacksTheVersionExits) {
   start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
   pay_2400();
   get_node(4).crash_process();
-  restart_nodes({1, 2, 3}, kVersion2);
+  upgrade_members_without_observer();
   expect_refusal(4, kVersion1, "has version 2");
   expect_refusal(1, kVersion1, "this executable implements versions 1 to 1; run one that implements version 2");
   expect_refusal(1, kOnlyVersion2, "`flatlog admin snapshot`");
@@ -279,7 +288,7 @@ TEST_F(VersionScenario, PausedObserverThatLacksTheVersionExitsWhenItResumes) {
   pay_2400();
   get_node(4).allow_error_exit("has version 2");
   get_node(4).pause_process(20 * kSecond);
-  restart_nodes({1, 2, 3}, kVersion2);
+  upgrade_members_without_observer();
   wait_until("version 2 is in force", [&] { return get_version(1) == 2; });
   ASSERT_TRUE(get_node(4).is_running());
   get_cluster().advance_time(20 * kSecond);
@@ -603,7 +612,7 @@ TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
   check_known_issue(read_total() == 2400, "the leader's query result differs from the majority's");
 }
 
-TEST_F(VersionScenario, KnownIssuePartitionedObserverExitsAfterAnUpgrade) {
+TEST_F(VersionScenario, PartitionedObserverHoldsTheVersionBack) {
   start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
   pay_amount(1);
   get_cluster().partition_nodes({4});
@@ -612,7 +621,21 @@ TEST_F(VersionScenario, KnownIssuePartitionedObserverExitsAfterAnUpgrade) {
   get_node(4).allow_error_exit("has version 2");
   get_cluster().get_network().unblock_all_links();
   get_cluster().advance_time(5 * kSecond);
-  check_known_issue(get_node(4).is_running(), get_node(4).get_last_error());
+  EXPECT_TRUE(get_node(4).is_running()) << get_node(4).get_last_error();
+  EXPECT_EQ(pay_amount(1).version, 1);
+  restart_node(4, kVersion2);
+  EXPECT_EQ(pay_amount(1).version, 2);
+}
+
+TEST_F(VersionScenario, StoppedObserverHoldsACapacityBackButNoParameter) {
+  constexpr PaymentBuild kLarger{.settings = {.capacities = {5}, .parameters = {7}}};
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_amount(1);
+  get_node(4).crash_process();
+  restart_nodes({1, 2, 3}, kLarger);
+  EXPECT_EQ(get_settings(1), StateMachineSettings{.parameters = {7}});
+  restart_node(4, kLarger);
+  EXPECT_EQ(get_settings(1), kLarger.settings);
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ class StatusHealthTest : public testing::Test {
     return details ? *details : details.emplace();
   }
 
+  void set_unreachable(ReplicaId id) { nodes_.at(id - 1) = {.id = id}; }
   void set_version_0_1(ReplicaId id) { nodes_.at(id - 1) = {.id = id, .is_version_0_1 = true}; }
 
   std::vector<std::string> get_warnings(ReplicaId observer_id = 0) {
@@ -75,6 +76,13 @@ TEST_F(StatusHealthTest, OldObserverIsNamedOnlyWhileAnIncreaseIsPending) {
   EXPECT_THAT(get_warnings(3), testing::Not(names_observer));
   set_version_0_1(3);
   EXPECT_THAT(get_warnings(3), names_observer);
+}
+
+TEST_F(StatusHealthTest, UnreachableObserverIsNamedOnlyWhileAnIncreaseIsPending) {
+  set_unreachable(3);
+  EXPECT_THAT(get_warnings(3), IsEmpty());
+  get_details(1).local_settings.max_sessions = 16;
+  EXPECT_THAT(get_warnings(3), testing::Contains(HasSubstr("observer 3 does not answer")));
 }
 
 TEST_F(StatusHealthTest, OnlyRecentDeclinesForSpaceWarn) {
