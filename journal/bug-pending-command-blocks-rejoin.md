@@ -1,13 +1,18 @@
-# A pending command blocks the rejoin of the only intact voter
+# Pending commands committed on deleted files, or blocked a rejoin
 
-Found by an independent model tester of the fixes. It is open.
+**Found by.** The model that added the commit limit, and an independent model tester of the fixes.
 
-**Symptom.** With deleted files on two of three voters, the third stayed unverified after a reboot, and the next restart left
-no leader. 0.2.0 recovers.
+**Symptom.** With deleted files on a majority, a rebuild or an election committed the pending commands, and reads saw them.
+A reboot of the only intact voter left it unverified, and the next restart left no leader.
 
-**Cause.** Its rejoin no-op waits behind a command that may not commit on deleted files. `commit_limit.cc` exempts only
-damaged voters.
+**Cause.** A rejoin round was complete only when the commit index passed its no-op, which follows the pending commands. So
+the commit limit needed an exemption for each use of a round. It had two, and lacked the third.
 
-**Fix.** None yet. The limit stays, because acknowledging commands on deleted files is worse.
+**Fix.** The exemptions are gone. A round is complete once a quorum has stored its no-op in the leader's term, which is
+Raft's commit condition; the commit index may lag. An incarnation record before that no-op counts likewise. The log holds at
+most nine uncommitted records, also in 0.2.0, so the leader appends no more.
 
-**Tests.** None yet.
+**Cost.** A leader that is elected with such a command pending serves no reads until a majority is rebuilt. It cannot tell
+whether its predecessor acknowledged the command. `backup` needs no leader.
+
+**Tests.** `DeletedFileScenario`.

@@ -14,5 +14,7 @@ its predecessor acknowledged them, so it can neither drop them nor answer a read
 
 **Cost.** Reads and subscribers see those commands while they are only in open descriptors, as the earlier ones are.
 
-**Tests.** `DeletedFileScenario.PendingCommandIsAcknowledgedOnlyOnceAMajorityIsRebuilt` and
+A [later fix](bug-pending-command-blocks-rejoin.md) replaced both rules.
+
+**Tests at the time.** `DeletedFileScenario.PendingCommandIsAcknowledgedOnlyOnceAMajorityIsRebuilt` and
 `NewLeaderServesButAcknowledgesNoCommandOnDeletedFiles`.

@@ -115,7 +115,7 @@ void Leader::advance_commit() {
   const Index quorum_index = limit_commit_index(context_, replicator_, stored_index);
   // An entry of an earlier term can be replaced although a majority stores it (Raft paper, section 5.4.2).
   if (quorum_index >= term_start_index_) context_.log.advance_commit(quorum_index);
-  rounds_.complete_round();
+  rounds_.complete_round(stored_index);
 }
 
 // A majority was still in this term after the read arrived, so no later leader had committed anything by then

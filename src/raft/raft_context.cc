@@ -56,7 +56,8 @@ void RaftContext::verify_incarnation(Index rejoin_index, std::uint64_t recorded_
   // No entry may commit with this incarnation before a majority knows that it supersedes the earlier ones.
   if (log.has_incarnation_records()) {
     if (log.find_incarnation_id(options.id) != state.incarnation_id) return;
-    if (log.has_uncommitted_incarnation(options.id)) return;
+    // A record before the no-op of a complete round is on a quorum, even if limit_commit_index delays its commit.
+    if (log.has_uncommitted_incarnation(options.id) && log.get_last_record_index() > rejoin_index) return;
   }
   state.recovery_state = RecoveryState::kVerified;
 }

@@ -49,8 +49,10 @@ void RejoinRounds::handle_acknowledgement(const Peer& peer) {
   if (replicator_.get_progress(peer).match_index >= rejoin_index_) recovery_.record_completion(peer);
 }
 
-void RejoinRounds::complete_round() {
+void RejoinRounds::complete_round(Index stored_index) {
+  if (stored_index >= rejoin_index_) completed_index_ = rejoin_index_;
   if (is_round_pending() && recovery_.has_quorum([&](const Peer& peer) { return has_stored_round(peer); })) {
+    completed_index_ = rejoin_index_;
     context_.log.advance_commit(limit_commit_index(context_, replicator_, rejoin_index_));
   }
   if (context_.is_verified()) return;
@@ -73,8 +75,8 @@ bool RejoinRounds::needs_record(const Peer& peer) const {
   const ReplicatedLog& log = context_.log;
   // A verified member may have moved before records started. One that is superseded takes a new id first.
   if (peer.header.recovery_state == RecoveryState::kVerified && log.find_incarnation_id(peer.id) != 0) return false;
-  return peer.is_member && rejoin_index_ != 0 &&
-         std::min(replicator_.get_progress(peer).match_index, log.get_commit_index()) >= rejoin_index_ &&
+  return peer.is_member && rejoin_index_ != 0 && log.can_append_incarnation_record() &&
+         std::min(replicator_.get_progress(peer).match_index, completed_index_) >= rejoin_index_ &&
          log.has_incarnation_records() && log.find_incarnation_id(peer.id) != peer.header.incarnation_id;
 }
 

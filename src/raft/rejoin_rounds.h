@@ -22,9 +22,11 @@ class RejoinRounds {
   void run_timer();
 
   void handle_acknowledgement(const Peer& peer);
-  // Commits the round if its recovery set has stored it, and then verifies this replica.
-  void complete_round();
-  [[nodiscard]] bool is_round_pending() const { return context_.log.get_commit_index() < rejoin_index_; }
+  // Completes the round if its no-op is at most `stored_index`, which a normal quorum has stored, or if its recovery
+  // set has stored it. Then verifies this replica. No later leader lacks that no-op, so the round counts as committed
+  // also while limit_commit_index keeps the commit index below it.
+  void complete_round(Index stored_index);
+  [[nodiscard]] bool is_round_pending() const { return completed_index_ < rejoin_index_; }
   // Returns 0 while the round is pending.
   [[nodiscard]] Index get_committed_index() const { return is_round_pending() ? 0 : rejoin_index_; }
 
@@ -37,7 +39,8 @@ class RejoinRounds {
   RaftContext& context_;
   RecoveryQuorum& recovery_;
   const Replicator& replicator_;
-  Index rejoin_index_ = 0;  // The latest round's no-op, which has the current term. 0 before the first.
+  Index rejoin_index_ = 0;     // The latest round's no-op, which has the current term. 0 before the first.
+  Index completed_index_ = 0;  // The no-op of the latest complete round.
   bool is_round_needed_ = false;
   bool has_recorded_move_ = false;  // No entry says yet that the record is committed.
   Nanoseconds next_round_ns_ = 0;

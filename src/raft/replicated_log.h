@@ -52,6 +52,9 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t find_incarnation_id(ReplicaId id) const;
   [[nodiscard]] bool has_incarnation_records() const { return recent_count_ > 0 || !incarnations_.is_empty(); }
   [[nodiscard]] bool has_uncommitted_incarnation(ReplicaId id) const;
+  [[nodiscard]] bool can_append_incarnation_record() const {
+    return recent_count_ < recent_records_.size() || recent_records_.front().index <= commit_index_;
+  }
   // Returns whether the latest committed record of `id`, or a later one, has another location id.
   [[nodiscard]] bool has_other_location(ReplicaId id, std::uint64_t incarnation_id) const;
   // No incarnation record follows this index.

@@ -55,7 +55,6 @@ void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot
   if (slot.outcome.payload_checksum != requester.payload_checksum) {
     return send_reply(requester, Status::kInvalidRequest, Reason::kSequenceReused);
   }
-  if (slot.outcome.index > acknowledgement_limit_) return send_reply(requester, Status::kOutcomeUnknown);
   send_or_hold_reply(requester, slot.outcome.index, slot.get_result());
 }
 
@@ -71,20 +70,7 @@ void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, By
   if (!requester.is_datagram()) send_reply(requester, Status::kOutcomeUnknown);
 }
 
-// See limit_commit_index. A limit outlasts the restart of the voters with deleted files, until enough are rebuilt.
-void ReplyRouter::update_acknowledgement_limit(Index commit_index) {
-  const Replicator& replicator = raft_.get_replicator();
-  const auto get_intact_index = [&](const Peer& peer) { return replicator.get_progress(peer).intact_match_index; };
-  const auto has_deleted_entries = [&](const Peer& peer) {
-    return replicator.get_progress(peer).match_index > get_intact_index(peer);
-  };
-  if (acknowledgement_limit_ == kMaxIndex && raft_.get_peers().count_voters(has_deleted_entries) == 0) return;
-  const Index intact_index = raft_.get_peers().get_quorum_value(get_intact_index);
-  acknowledgement_limit_ = intact_index < commit_index ? intact_index : kMaxIndex;
-}
-
-std::size_t ReplyRouter::release_held_replies(Index commit_index) {
-  update_acknowledgement_limit(commit_index);
+std::size_t ReplyRouter::release_held_replies() {
   held_.update_agreed_index();
   std::size_t count = 0;
   for (; held_.has_agreed_reply(); ++count) {

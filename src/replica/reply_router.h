@@ -40,7 +40,7 @@ class ReplyRouter {
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
 
   // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
-  std::size_t release_held_replies(Index commit_index);
+  std::size_t release_held_replies();
   // Returns whether a reply waits for the results of other voters, or may have to.
   [[nodiscard]] bool awaits_results() const {
     return held_.get_count() > 0 || (held_.may_hold() && !deferred_.empty());
@@ -65,7 +65,6 @@ class ReplyRouter {
     Requester requester;
   };
 
-  void update_acknowledgement_limit(Index commit_index);
   // Answers kOk, once enough voters agree with the results so far.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
@@ -80,8 +79,7 @@ class ReplyRouter {
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;
   HeldReplies held_;
-  Index acknowledgement_limit_ = kMaxIndex;  // The later entries are in the files of no majority.
-  Nanoseconds commit_time_ns_ = 0;           // Nonzero while committed requests are being answered.
+  Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.
   LatencyCounters commit_latency_;
 };
 

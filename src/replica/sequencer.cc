@@ -168,7 +168,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
                                 log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
   const bool applies_entries = !is_installing_ && !yields_to_writer;
   if (applies_entries) {
-    if (leader_term_ != 0) work_count += replies_.release_held_replies(log_.get_commit_index());
+    if (leader_term_ != 0) work_count += replies_.release_held_replies();
     work_count += apply_entries();
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();

@@ -1,6 +1,4 @@
 // Replicas whose files are deleted while they run.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -19,6 +17,27 @@ class DeletedFileScenario : public Scenario {
   void expect_no_acknowledgement(CommandId id) {
     advance_time(kSecond);
     EXPECT_NE(get_history().get_outcome(id), Status::kOk);
+  }
+
+  void expect_no_commit(Index index) {
+    for (const ReplicaId id : {1, 2, 3}) EXPECT_LT(get_status(id).commit_index, index);
+  }
+
+  void start_and_verify_node(ReplicaId id) {
+    start_nodes({id});
+    wait_until("the rejoin", [&] { return get_status(id).recovery_state == RecoveryState::kVerified; });
+  }
+
+  void rebuild_node(ReplicaId id) {
+    crash_nodes({id});
+    start_and_verify_node(id);
+  }
+
+  void force_election() {
+    const Term term = get_status(2).term;
+    get_node(1).pause_process(kSecond);
+    wait_until("an election", [&] { return get_status(2).term > term; });
+    advance_time(kSecond);
   }
 };
 
@@ -39,16 +58,25 @@ TEST_F(DeletedFileScenario, LeaderWithADeletedFileDoesNotCount) {
   wait_for_leader(1);
 }
 
-TEST_F(DeletedFileScenario, NewLeaderServesButAcknowledgesNoCommandOnDeletedFiles) {
+TEST_F(DeletedFileScenario, NewLeaderCommitsAPendingCommandOnlyOnceAMajorityIsRebuilt) {
   const CommandId id = submit_after_deletion({1, 2, 3});
   expect_no_acknowledgement(id);
-  const Term term = get_status(2).term;
-  get_node(1).pause_process(kSecond);
-  wait_until("an election", [&] { return get_status(2).term > term; });
-  advance_time(kSecond);
-  expect_no_acknowledgement(id);
-  wait_for_leader();
-  expect_no_acknowledgement(id);
+  const Index pending_index = get_status(1).last_index;
+  force_election();
+  for (const ReplicaId rebuilt_id : {2, 3}) {
+    expect_no_acknowledgement(id);
+    expect_no_commit(pending_index);
+    rebuild_node(rebuilt_id);
+  }
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+}
+
+TEST_F(DeletedFileScenario, NewLeaderServesIfNoCommandIsPending) {
+  commit_commands(1);
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).get_disk().delete_file("segment-0000");
+  advance_time(2 * kSecond);
+  force_election();
+  wait_for_leader(1);
 }
 
 TEST_F(DeletedFileScenario, PendingCommandIsAcknowledgedOnlyOnceAMajorityIsRebuilt) {
@@ -72,14 +100,33 @@ TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRebuildOfAllReplicas)
   converge_cluster();
 }
 
-TEST_F(DeletedFileScenario, KnownIssueRebuildCommitsAPendingCommandOnDeletedFiles) {
-  const CommandId id = submit_after_deletion({1, 2, 3});
+TEST_F(DeletedFileScenario, RebuildCommitsNoPendingCommandOnDeletedFiles) {
+  expect_no_acknowledgement(submit_after_deletion({1, 2, 3}));
+  const Index pending_index = get_status(1).last_index;
+  rebuild_node(3);
+  advance_time(kSecond);
+  expect_no_commit(pending_index);
+}
+
+TEST_F(DeletedFileScenario, UncommittedIncarnationRecordsAreBounded) {
+  const CommandId id = submit_after_deletion({1, 2});
+  for (std::size_t count = 0; count <= kMaxMembers; ++count) {
+    expect_no_acknowledgement(id);
+    power_off_nodes({3});
+    start_nodes({3});
+  }
+  expect_no_acknowledgement(id);
+}
+
+TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRejoinOfTheOnlyIntactVoter) {
+  const CommandId id = submit_after_deletion({1, 2});
   expect_no_acknowledgement(id);
   const Index pending_index = get_status(1).last_index;
-  crash_nodes({3});
-  start_nodes({3});
-  advance_time(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_status(1).commit_index, pending_index), "pending_index");
+  power_off_nodes({3});
+  start_and_verify_node(3);
+  expect_no_commit(pending_index);
+  rebuild_node(2);
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
 }
 
 }  // namespace
