@@ -136,13 +136,17 @@ def parse_time_ns(time_s: str) -> int:
 
 def find_file_syncs(trace: str) -> dict[int, list[tuple[int, int]]]:
     """Returns, by inode, the start and end time of each successful fdatasync."""
-    start_times_ns: dict[str, int] = {}
+    # In a PID namespace, all kernel workers have thread id 0. A file's overlapping syncs get the first start.
+    start_times_ns: dict[tuple[str, str], list[int]] = defaultdict(list)
     syncs = defaultdict(list)
     for thread_id, time_s, phase, inode, details in FILE_SYNC.findall(trace):
+        pending_times_ns = start_times_ns[thread_id, inode]
         if phase == "enter":
-            start_times_ns[thread_id] = parse_time_ns(time_s)
-        elif details == "ret 0" and thread_id in start_times_ns:
-            syncs[int(inode)].append((start_times_ns.pop(thread_id), parse_time_ns(time_s)))
+            pending_times_ns.append(parse_time_ns(time_s))
+        elif pending_times_ns:
+            if details == "ret 0":
+                syncs[int(inode)].append((pending_times_ns[0], parse_time_ns(time_s)))
+            pending_times_ns.pop()
     return syncs
 
 

@@ -1,6 +1,7 @@
 #include "sync_recorder.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
@@ -13,11 +14,11 @@ namespace flatlog {
 namespace {
 
 thread_local std::vector<std::string> disk_requests;
-// Other tests count allocations.
-thread_local bool is_recording = false;
+// Only this test records, because others in the same process count allocations.
+thread_local const testing::TestInfo* recording_test = nullptr;
 
 void record_request(std::string_view operation, int descriptor) {
-  if (!is_recording) return;
+  if (recording_test == nullptr || recording_test != testing::UnitTest::GetInstance()->current_test_info()) return;
   const std::filesystem::path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
   disk_requests.push_back(fmt::format("{} {}", operation, path.filename().native()));
 }
@@ -29,7 +30,7 @@ void record_write(int descriptor, int flags) {
 }  // namespace
 
 std::vector<std::string> take_disk_requests() {
-  is_recording = true;
+  recording_test = testing::UnitTest::GetInstance()->current_test_info();
   return std::exchange(disk_requests, {});
 }
 
