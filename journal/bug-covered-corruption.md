@@ -15,7 +15,10 @@ is never a torn write, because a snapshot covers only durable entries.
 A related lead is left as it is: a covered block that fails two reads in a row drops the older entries from the node's
 retained range until a restart. No answer is wrong, and consumers continue at another node.
 
-**Cost.** After an install with no later batch, a start reads the rest of one segment. A corrupt first header of that
-segment, or a corrupt last batch of the log, still makes the replica damaged.
+A segment with a corrupt first header takes its sequence number from its next intact header. A corrupt last batch is
+accepted if its header, or the last index that the marker now holds, shows that the snapshot covers it.
+
+**Cost.** After an install with no later batch, a start reads the rest of one segment. Without a marker that has the index,
+a corrupt header at the end of the log can still mean damage: it may have been that of a batch above the snapshot.
 
 **Tests.** `CoveredCorruptionTest`.

@@ -64,6 +64,10 @@ bool is_memory_filesystem(const std::filesystem::path& path) {
   return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
 }
 
+bool is_temporary_filesystem(const std::filesystem::path& path) {
+  return is_memory_filesystem(path) || get_filesystem_type(path) == OVERLAYFS_SUPER_MAGIC;
+}
+
 bool is_volatile_storage(const std::filesystem::path& directory) {
   if (get_filesystem_type(directory) != OVERLAYFS_SUPER_MAGIC) return is_memory_filesystem(directory);
   return has_volatile_option(directory) ||

@@ -47,6 +47,15 @@ class DirectoryRecordStore {
   [[nodiscard]] virtual std::optional<DirectoryRecord> load_record() const = 0;
   // Replaces the record atomically and durably. Throws Error.
   virtual void save_record(const DirectoryRecord& record) = 0;
+
+  // The rebuild record is a second DirectoryRecord, in a location that does not depend on the configuration. It exists
+  // only after a rebuild, and remains if the first one is hidden by a volume, temporary or removed.
+  [[nodiscard]] virtual std::string get_rebuild_path() const = 0;
+  // Returns nullopt if there is no valid rebuild record.
+  [[nodiscard]] virtual std::optional<std::uint64_t> load_rebuilt_salt_hash() const = 0;
+  // Precedes save_record. Throws Error if the rebuild must not begin, because no record would outlast it.
+  virtual void save_rebuilt_salt_hash(std::uint64_t salt_hash) = 0;
+  virtual void remove_rebuild_record() = 0;
 };
 
 }  // namespace flatlog

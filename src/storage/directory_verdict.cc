@@ -13,6 +13,15 @@ std::string compare_marker(const MarkerState& marker, const MetadataRecord& reco
                      record.sequence, end_position, marker.metadata_sequence, marker.log_position);
 }
 
+// A version before 0.3 updates the marker, but no record.
+bool has_marker_of_earlier_version(const DirectoryContents& contents, const std::optional<MarkerState>& marker) {
+  const MetadataRecord& metadata = contents.metadata.get_record();
+  const auto start =
+      read_record_file<StartRecord>(contents.log_disk, kStartFileName, contents.metadata.get_identity().salt);
+  return (!start || start->write_generation != metadata.write_generation) && marker &&
+         compare_marker(*marker, metadata, contents.scan.last_batch.get_end_position()).empty();
+}
+
 // Under another mount point, a copy is accepted only if it is from the recorded run, or from a later one that could not
 // save its record. Under the same one, the generations also differ after a run on another host; the recovery protocol
 // covers an old copy.
@@ -22,12 +31,25 @@ bool matches_record(const DirectoryContents& contents, const std::optional<Marke
   const MetadataRecord& metadata = contents.metadata.get_record();
   const LogPosition end_position = contents.scan.last_batch.get_end_position();
   const auto start = read_record_file<StartRecord>(contents.log_disk, kStartFileName, identity.salt);
-  // A version before 0.3 updates the marker, but neither record.
-  const bool is_from_earlier_version = !start || start->write_generation != metadata.write_generation;
-  if (is_from_earlier_version && marker && compare_marker(*marker, metadata, end_position).empty()) return true;
+  if (has_marker_of_earlier_version(contents, marker)) return true;
   return record.salt_hash == compute_salt_hash(identity) && record.log_position <= end_position &&
          (record.mount_point_hash == mount_point_hash || record.write_generation == metadata.write_generation ||
           (start && record.write_generation == start->recorded_generation));
+}
+
+// A directory that has never started is of a new cluster with the same id and paths.
+bool matches_rebuild_record(const DirectoryContents& contents, const std::optional<MarkerState>& marker,
+                            const DirectoryRecordStore& record_store) {
+  const std::optional<std::uint64_t> salt_hash = record_store.load_rebuilt_salt_hash();
+  return !salt_hash || *salt_hash == compute_salt_hash(contents.metadata.get_identity()) ||
+         contents.metadata.get_record().incarnation_id == 0 || has_marker_of_earlier_version(contents, marker);
+}
+
+DirectoryVerdict make_replaced_verdict(const std::string& record_path) {
+  return {.damage = fmt::format("it is not the directory on which this replica last ran, according to {} "
+                                "(see \"Missing volume\" in the runbook, which says when to delete that file)",
+                                record_path),
+          .replaces_directory = true};
 }
 
 // Whether the directory is known to have run after `marker` was stored, as it can with another marker_directory.
@@ -56,17 +78,21 @@ DirectoryVerdict assess_directory(const StorageOptions& options, const Directory
   if (!metadata.has_file()) return {.damage = "it has no readable metadata file", .replaces_directory = true};
   const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
   if (record && !matches_record(contents, marker, *record, record_store->get_mount_point_hash())) {
-    return {.damage = fmt::format("it is not the directory on which this replica last ran, according to {} "
-                                  "(see \"Missing volume\" in the runbook, which says when to delete that file)",
-                                  record_store->get_path()),
-            .replaces_directory = true};
+    return make_replaced_verdict(record_store->get_path());
+  }
+  if (record_store != nullptr && !matches_rebuild_record(contents, marker, *record_store)) {
+    return make_replaced_verdict(record_store->get_rebuild_path());
   }
   if (std::string damage = describe_evident_damage(options, contents); !damage.empty()) return {std::move(damage)};
   if (!marker || (record && is_marker_obsolete(*marker, contents, *record))) {
     return {find_damage_without_marker(contents.segments, metadata, contents.scan, options.transfer_size_bytes)};
   }
-  const std::string damage =
-      compare_marker(*marker, metadata.get_record(), contents.scan.last_batch.get_end_position());
+  // The end of the log is not needed if the snapshot covers every durable entry.
+  const Index last_index = marker->get_last_index();
+  const bool is_covered = last_index != 0 && last_index <= contents.snapshots.get_newest_info().last_id.index &&
+                          contents.scan.last_batch.last_index < last_index;
+  const std::string damage = compare_marker(
+      *marker, metadata.get_record(), is_covered ? marker->log_position : contents.scan.last_batch.get_end_position());
   return {.damage = damage, .is_marker_current = damage.empty()};
 }
 

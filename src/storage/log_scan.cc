@@ -13,6 +13,10 @@ bool is_of_expected_generation(const BatchHeader& header, const MetadataRecord& 
   return header.position < record.generation_position || header.write_generation == record.write_generation;
 }
 
+bool is_next_batch(const BatchHeader& header, const BatchHeader& previous, const MetadataRecord& record) {
+  return header.previous_checksum == previous.prefix.checksum && is_of_expected_generation(header, record);
+}
+
 // Returns the first intact batch from `position` to the end of its segment, if that starts at or below the snapshot's
 // index + 1. The log needs nothing that precedes such a batch.
 std::optional<Batch> skip_covered_corruption(const SegmentSet& segments, const MetadataRecord& record,
@@ -33,9 +37,7 @@ std::optional<Batch> read_next_batch(const SegmentSet& segments, const MetadataR
   if (!batch && previous.last_index < snapshot_index) {
     return skip_covered_corruption(segments, record, snapshot_index, previous.get_end_position(), reader);
   }
-  const bool is_chained = batch && batch->header.previous_checksum == previous.prefix.checksum &&
-                          is_of_expected_generation(batch->header, record);
-  return is_chained ? batch : std::nullopt;
+  return batch && is_next_batch(batch->header, previous, record) ? batch : std::nullopt;
 }
 
 // Returns the first intact batch of the newest segment that leaves no entry above the snapshot in an older one.
@@ -81,6 +83,12 @@ void replay_batches(const SegmentSet& segments, const MetadataRecord& record, In
     batch = read_next_batch(segments, record, snapshot_index, scan.last_batch, reader);
   } while (batch);
   if (scan.last_batch.size_bytes == 0) return;
+  // Of a last batch that the snapshot covers, the log needs only the header.
+  while (scan.damage.empty() && scan.last_batch.last_index < snapshot_index) {
+    const std::optional<BatchHeader> header = reader.read_header(scan.last_batch.get_end_position());
+    if (!header || header->last_index > snapshot_index || !is_next_batch(*header, scan.last_batch, record)) break;
+    scan.last_batch = *header;
+  }
 
   set_segment_range(segments, start_header.position, scan);
   scan.log_start_index = std::max(record.log_start_index, scan.last_batch.log_start_index);
@@ -102,8 +110,9 @@ std::string find_missing_file(const SegmentSet& segments, const MetadataRecord& 
 // A power loss leaves a segment's first header entirely old or entirely new. So if the log ends with a full segment,
 // one without an intact header is no torn tail, and may have continued the log.
 std::string find_erased_segment(const SegmentSet& segments, const MetadataRecord& record, LogPosition end_position) {
-  if (end_position % segments.get_segment_size_bytes() != 0 || segments.find_segment(end_position) != nullptr)
-    return {};
+  const Segment* next_segment = segments.find_segment(end_position);
+  if (end_position % segments.get_segment_size_bytes() != 0) return {};
+  if (next_segment != nullptr && next_segment->is_header_intact) return {};
   for (const Segment& segment : segments.get_segments() | std::views::take(record.segment_count)) {
     if (segment.is_header_intact) continue;
     return fmt::format("{} has no intact header, and may have held the log from position {}", segment.name,

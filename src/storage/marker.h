@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 
 #include "storage/disk_format.h"
@@ -14,7 +15,18 @@ struct MarkerState {
   std::uint64_t metadata_sequence = 0;
   LogPosition log_position = 0;
   RecoveryState recovery_state = RecoveryState::kDamaged;
-  std::array<std::uint8_t, 7> reserved{};
+  // The last index of the batch that ends at log_position, or 0 if it is unknown, as before version 0.3.
+  std::array<std::byte, 7> last_index_bytes{};
+
+  void set_last_index(Index index) {
+    const Index stored_index = index >> (8 * last_index_bytes.size()) == 0 ? index : 0;
+    std::memcpy(last_index_bytes.data(), &stored_index, last_index_bytes.size());
+  }
+  [[nodiscard]] Index get_last_index() const {
+    Index index = 0;
+    std::memcpy(&index, last_index_bytes.data(), last_index_bytes.size());
+    return index;
+  }
 };
 
 // From `kOffsetBytes` on, the page holds a store count and two alternating states, so a kill never leaves a partial

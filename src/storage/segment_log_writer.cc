@@ -151,6 +151,7 @@ void SegmentLogWriter::publish_durable_batch(const BatchHeader& header) {
   CHECK_EQ(header.position, marker_state_.log_position);
   // The marker comes first, so that a disk without an acknowledged entry is known to be old.
   marker_state_.log_position = header.get_end_position();
+  marker_state_.set_last_index(header.last_index);
   marker_.store_state(marker_state_);
   log_state_.publish_tail(header);
   file_monitor_.check_after_batch(header);

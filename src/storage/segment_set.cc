@@ -36,6 +36,25 @@ void SegmentSet::load_headers() {
       segment.set_contents(header->position / segment_size_bytes_, header->first_index);
     }
   }
+  for (Segment& segment : segments_) {
+    if (segment.file && !segment.is_header_intact) load_later_header(segment);
+  }
+}
+
+// A snapshot may cover the batches before the first intact header. A free segment can have leftovers with the sequence
+// number of a live one.
+void SegmentSet::load_later_header(Segment& segment) const {
+  const AlignedBuffer buffer(round_up(kMebibyte, block_size_bytes_));
+  for (std::uint64_t offset = 0; offset < segment_size_bytes_; offset += buffer.get_bytes().size()) {
+    const Bytes bytes = buffer.read_file(*segment.file, offset);
+    for (std::size_t start = 0; start < bytes.size(); start += block_size_bytes_) {
+      const auto header = decode_batch_header(bytes.subspan(start), offset + start);
+      if (!header) continue;
+      if (find_segment(header->position) != nullptr) return;
+      segment.first_batch = *header;
+      return segment.set_contents(header->position / segment_size_bytes_, header->first_index);
+    }
+  }
 }
 
 void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end_sequence) {

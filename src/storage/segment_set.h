@@ -20,7 +20,7 @@ struct Segment {
   std::string name;
   std::unique_ptr<File> file;  // Null if the file is missing or too short.
   bool is_header_intact = false;
-  BatchHeader first_batch;  // As found at startup.
+  BatchHeader first_batch;  // The first intact header, as found at startup.
 
   // After startup only the log writer changes these.
   std::atomic<std::uint64_t> sequence = kNoSequence;  // kNoSequence if the segment is free.
@@ -67,6 +67,7 @@ class SegmentSet {
   [[nodiscard]] std::optional<BatchHeader> decode_batch_header(Bytes bytes, std::uint64_t offset) const;
 
  private:
+  void load_later_header(Segment& segment) const;
   void write_whole_file(Segment& segment, const StorageOptions& options);
 
   Disk& disk_;

@@ -93,7 +93,10 @@ class DirectoryStorage final : public Storage {
       metadata.save_record(flagged_record);
     }
     // From here on, the directory that this one replaces counts as damaged if it returns.
-    if (replaces_directory_) save_directory_record();
+    if (replaces_directory_ && devices_.directory_record_store != nullptr) {
+      devices_.directory_record_store->save_rebuilt_salt_hash(compute_salt_hash(metadata.get_identity()));
+      save_directory_record();
+    }
     // A directory counts as damaged until it has a metadata file.
     if (!metadata.has_file()) snapshots_.clear_slots();
     start_writing();
@@ -183,8 +186,10 @@ class DirectoryStorage final : public Storage {
 
   // Precedes the new write generation, so that the directory record accepts the directory after a crash at any point.
   void save_start_record() {
-    const DirectoryRecordStore* store = devices_.directory_record_store;
+    DirectoryRecordStore* store = devices_.directory_record_store;
     if (store == nullptr) return;
+    const std::uint64_t salt_hash = compute_salt_hash(directory_->metadata.get_identity());
+    if (store->load_rebuilt_salt_hash().value_or(salt_hash) != salt_hash) store->remove_rebuild_record();
     save_record_file(
         kStartFileName,
         StartRecord{.write_generation = record_.write_generation,

@@ -5,6 +5,8 @@
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "config/config_file.h"
+#include "provision/directory_record_file.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -84,6 +86,15 @@ TEST(DirectoryRecordTest, VolumesThatReturnAfterARebuildOfAllReplicasAreDamaged)
 
   reboot_all(".rebuilt", ".volume");
   for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    wait_until("the damaged state",
+               [&] { return cluster.get_node_status(id).value("recovery_state", Json()) == "damaged"; });
+  }
+  // The rebuild records suffice.
+  const ClusterId cluster_id = load_config(cluster.get_config_path()).cluster_id;
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    cluster.reboot_node(id);
+    ASSERT_TRUE(std::filesystem::remove(get_directory_record_path(cluster.get_config_path(), cluster_id, id)));
+    cluster.get_nodes().start_node(id);
     wait_until("the damaged state",
                [&] { return cluster.get_node_status(id).value("recovery_state", Json()) == "damaged"; });
   }

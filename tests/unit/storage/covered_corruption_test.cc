@@ -1,5 +1,4 @@
 // Recovery from a log with corrupt entries that the snapshot makes unnecessary.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/storage_harness.h"
@@ -22,6 +21,14 @@ class CoveredCorruptionTest : public testing::Test, public StorageHarness {
   void corrupt_batch(Index index, std::size_t offset) {
     const BatchLocation location = find_batch(index);
     disk.flip_bit(location.file_name, location.offset + offset);
+  }
+
+  void expect_intact_log_after(Index snapshot_index) {
+    ASSERT_EQ(start_process(), kVerified);
+    commit_batches(2);
+    reboot_host(1);
+    ASSERT_EQ(start_process(), kUnverified);
+    EXPECT_EQ(read_ids(snapshot_index + 1, 32), get_appended_ids(snapshot_index + 1, 32));
   }
 };
 
@@ -53,9 +60,28 @@ TEST_F(CoveredCorruptionTest, SnapshotThatWasUnreadableAtOneStartDoesNotSupersed
   EXPECT_EQ(loaded_snapshot_id.index, 30);
 }
 
-TEST_F(CoveredCorruptionTest, KnownIssueCorruptSegmentHeaderIsNotSkipped) {
+TEST_F(CoveredCorruptionTest, CorruptSegmentHeaderIsSkipped) {
   corrupt_batch(1, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start_process(), kVerified), "kVerified");
+  expect_intact_log_after(20);
+}
+
+TEST_F(CoveredCorruptionTest, CorruptBodyOfTheLastBatchIsSkipped) {
+  save_snapshot(appended_ids[30]);
+  ASSERT_EQ(start_process(), kVerified);
+  corrupt_batch(30, kBodyOffset);
+  expect_intact_log_after(30);
+}
+
+TEST_F(CoveredCorruptionTest, CorruptHeaderOfTheLastBatchIsSkipped) {
+  save_snapshot(appended_ids[30]);
+  corrupt_batch(30, 0);
+  expect_intact_log_after(30);
+}
+
+TEST_F(CoveredCorruptionTest, CorruptLastBatchAboveTheSnapshotMeansDamaged) {
+  save_snapshot(appended_ids[29]);
+  corrupt_batch(30, kBodyOffset);
+  EXPECT_EQ(start_process(), kDamaged);
 }
 
 }  // namespace

@@ -18,7 +18,12 @@ struct MemoryRecordStore final : DirectoryRecordStore {
     if (is_read_only) throw Error("read-only");
     saved_record = record;
   }
+  [[nodiscard]] std::string get_rebuild_path() const override { return "rebuild record"; }
+  [[nodiscard]] std::optional<std::uint64_t> load_rebuilt_salt_hash() const override { return rebuilt_salt_hash; }
+  void save_rebuilt_salt_hash(std::uint64_t salt_hash) override { rebuilt_salt_hash = salt_hash; }
+  void remove_rebuild_record() override { rebuilt_salt_hash.reset(); }
 
+  std::optional<std::uint64_t> rebuilt_salt_hash;
   std::optional<DirectoryRecord> saved_record;
   std::uint64_t mount_point_hash = 1;
   bool is_read_only = false;
@@ -62,6 +67,26 @@ TEST_F(DirectoryVerdictTest, VolumeThatReturnsAfterARebuildIsDamaged) {
 
   EXPECT_EQ(reboot_with_image(volume), kDamaged);
   EXPECT_EQ(reboot_with_image(rebuilt), kUnverified);
+}
+
+TEST_F(DirectoryVerdictTest, VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged) {
+  const DiskImage volume = disk.copy_image();
+  const std::array visible_records = {std::optional<DirectoryRecord>(), store_.saved_record};
+  ASSERT_EQ(reboot_with_image({}), kDamaged);
+  storage->begin_repair();
+  for (const std::optional<DirectoryRecord>& record : visible_records) {
+    store_.saved_record = record;
+    EXPECT_EQ(reboot_with_image(volume), kDamaged);
+  }
+}
+
+TEST_F(DirectoryVerdictTest, NewClusterIgnoresTheRebuildRecordOfItsPredecessor) {
+  MemoryRecordStore store;
+  store.rebuilt_salt_hash = 1;
+  StorageHarness harness;
+  harness.directory_record_store = &store;
+  harness.format_directory();
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(harness.start_without_leader(), kUnverified);
 }
 
 TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {

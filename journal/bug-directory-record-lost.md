@@ -1,0 +1,21 @@
+# A hidden, temporary or removed directory record protected nothing
+
+**Found by.** The model that added the record.
+
+**Symptom.** Replicas were rebuilt below unmounted volumes. When the volumes returned, with their own records or none, the
+cluster resumed from the old log.
+
+**Cause.** The only evidence of the rebuild was in a directory that the operator chooses and deploys.
+
+**Fix.** A rebuild is also recorded in `/var/tmp`, which needs no setting or privilege. If that and the state directory are
+both temporary, and the data directory is on no volume, the rebuild is refused. Refusing every rebuild that finds no earlier
+record was rejected: it needs an operator for each replaced one-disk host, and misses a record that is removed afterwards.
+
+**What cannot be fixed.** A container that keeps nothing but its volume sees the same in two histories: (1) it gets a new,
+empty volume, and later all containers restart on their volumes; (2) its bind mount shows the host's empty mount point, and
+later all restart with the old volumes. Refusing the first step would forbid new disks and members, and refusing the second
+every full restart. The same holds on a host that has lost both records, as when `/var/tmp` is cleaned too.
+
+**Cost.** One small file and two syncs per rebuild.
+
+**Tests.** `DirectoryVerdictTest.VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged`, `DirectoryRecordTest`, `DirectoryRecordFileTest`.
