@@ -10,7 +10,7 @@ second. A `cp` onto an earlier segment or onto `metadata` showed only at the nex
 **Fix.** Before it reports a batch, the writer polls inotify for `IN_CLOSE_WRITE`, which its own writes do not cause.
 After an event the node counts as having a deleted file, until the snapshotter has read the metadata and the last batch
 header of each segment above the snapshot. So a `touch` costs only a pause. The periodic check reads the metadata and
-four of those headers in turn.
+four of those headers in turn. It also reads the newest snapshot's header, and saves a new snapshot if that has changed.
 
 **Cost.** One system call per log write, and one inotify instance. Only the periodic check finds `truncate(2)` on a path
 or a writer that keeps the file open, and it is all that a node without an inotify instance has.

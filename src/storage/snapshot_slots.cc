@@ -157,7 +157,7 @@ void SnapshotSlots::clear_slots() {
 std::string SnapshotSlots::find_deleted_file() const {
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     const std::string name = get_snapshot_name(slot);
-    if (!disk_.find_file_size(name, *files_[slot]) || (slot == newest_.load().slot && is_newest_truncated())) {
+    if (!disk_.find_file_size(name, *files_[slot]) || (slot == newest_.load().slot && is_newest_lost())) {
       return fmt::format("{}/{}", disk_.get_path(), name);
     }
   }
@@ -169,9 +169,21 @@ bool SnapshotSlots::is_newest_truncated() const {
   return files_.at(newest.slot)->get_size_bytes() < newest.file_size_bytes;
 }
 
+bool SnapshotSlots::is_newest_overwritten() const {
+  const SlotContents newest = newest_.load();
+  if (newest.header.sequence == 0) return false;
+  const AlignedBuffer buffer(get_slot_size_bytes(disk_));
+  const auto header = decode_record<SnapshotHeader>(buffer.read_file(*files_.at(newest.slot), 0), 0);
+  const bool is_unchanged = header && header->replica_id == newest.header.replica_id &&
+                            header->sequence == newest.header.sequence &&
+                            header->info.checksum == newest.header.info.checksum;
+  // The slot may have been reused during the read.
+  return !is_unchanged && get_newest_sequence() == newest.header.sequence;
+}
+
 void SnapshotSlots::restore_deleted_files() {
-  // Only a new snapshot can replace a truncated one.
-  if (statistics_ != nullptr && is_newest_truncated()) ++statistics_->corrupt_read_count;
+  // Only a new snapshot can replace a truncated or overwritten one.
+  if (statistics_ != nullptr && is_newest_lost()) ++statistics_->corrupt_read_count;
   const AlignedBuffer buffer(get_chunk_size_bytes());
   for (const std::size_t slot : {newest_.load().slot, 1 - newest_.load().slot}) {
     const std::string name = get_snapshot_name(slot);

@@ -65,6 +65,9 @@ class SnapshotSlots final : public SnapshotStore {
 
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
   [[nodiscard]] bool is_newest_truncated() const;
+  // Reads only the header.
+  [[nodiscard]] bool is_newest_overwritten() const;
+  [[nodiscard]] bool is_newest_lost() const { return is_newest_truncated() || is_newest_overwritten(); }
   std::unique_ptr<SnapshotReader> open_slot(const SlotContents& contents);
 
   StorageOptions options_;

@@ -98,6 +98,16 @@ TEST_F(OpenFileTest, OlderCopyOntoAnEarlierSegmentIsFoundAlsoAfterARestart) {
   }
 }
 
+TEST_F(OpenFileTest, OverwrittenSnapshotIsReportedUntilTheNextOneIsSaved) {
+  for (int count = 0; count < 2; ++count) save_snapshot(ring->get_last_id());
+  disk.overwrite_file("snapshot-1", disk.copy_image().at("snapshot-0"));
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("snapshot-1"));
+  storage->get_snapshot_store().restore_deleted_files();
+  EXPECT_EQ(get_statistics().corrupt_read_count, 1);
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+}
+
 TEST_F(OpenFileTest, OlderCopyOntoTheMetadataIsFound) {
   const DiskImage old_image = disk.copy_image();
   save_hard_state();
