@@ -1,12 +1,14 @@
-# The build id omitted a shared library whose `create` is a plain function
+# The build id omitted shared libraries
 
-Found by an independent model tester of upgrades: a leader with a changed library gave 200 of 200 results that the
-majority contradicted.
+Found by an independent model tester of upgrades.
 
-**Cause.** The library was found by the address of the target's `type_info`. That of a function pointer lies with the code
-that assigns the pointer.
+**Symptom.** A leader with a changed library gave 200 of 200 results that the majority contradicted.
 
-**Fix.** For a pointer, the function's address is used. It has no cost. An executable that is not position-independent has
-its own address for a library's function, so there the library must assign `create` a lambda.
+**Cause.** The id covered only the library that an address of `create` lay in. No address identifies it in an executable that
+is not position-independent, and a rule may be in any other library.
 
-**Test.** `ExecutableIdTest.TargetAddressOfAFunctionPointerIsTheFunction`.
+**Fix.** The id of an embedded state machine covers every library that is loaded at the start. So its replies take one more
+round trip while the leader's system libraries differ from the majority's. The built-in state machines use no library for
+their results, and keep the id of the executable alone.
+
+**Tests.** `ExecutableIdTest.CoversEveryLibraryOrNone`.

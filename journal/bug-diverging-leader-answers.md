@@ -24,7 +24,7 @@ entries before it, which had suspended the check for as long as the voters lagge
 
 **What remains.** A leader still answers until the next check, typically 25 to 55 ms, in these cases:
 
-- The cause is outside the build id: nondeterminism, a memory error, or a rule from an argument, a file or another library.
+- The cause is outside the build id: nondeterminism, a memory error, or a rule from an argument, a file or a library that is loaded later.
 - The other voters run 0.2.0 or earlier.
 - They have [diverged or were never heard](bug-changed-leader-answers-alone.md).
 - The voter that agreed gets another executable before it reports the next probe.

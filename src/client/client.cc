@@ -9,8 +9,11 @@ namespace flatlog {
 
 struct Client::Implementation {
   Implementation(const std::filesystem::path& config_path, const ClientOptions& options)
-      : config(load_config(config_path)), network(create_client_network(config, options.certificate_name)) {}
+      : config_reloader(config_path),
+        config(load_config(config_path)),
+        network(create_client_network(config, options.certificate_name)) {}
 
+  ConfigReloader config_reloader;
   Config config;
   std::unique_ptr<Network> network;
   LinuxClock clock;
@@ -22,8 +25,8 @@ Client::Client(const std::filesystem::path& config_path, const ClientOptions& op
 Client::~Client() = default;
 
 std::unique_ptr<EventLoop> Client::create_event_loop(const EventLoopOptions& options) {
-  return flatlog::create_event_loop(implementation_->config, *implementation_->network, implementation_->clock,
-                                    options);
+  return flatlog::create_event_loop(implementation_->config, *implementation_->network, implementation_->clock, options,
+                                    kDefaultChannelNumberLimit, implementation_->config_reloader);
 }
 
 }  // namespace flatlog

@@ -29,8 +29,10 @@ void validate_options(const EventLoopOptions& options) {
 class PollingEventLoop final : public EventLoop {
  public:
   PollingEventLoop(const Config& config, Network& network, Clock& clock, const EventLoopOptions& options,
-                   std::uint32_t channel_number_limit)
+                   std::uint32_t channel_number_limit, ConfigReloader config_reloader)
       : clock_(clock),
+        cluster_id_(config.cluster_id),
+        config_reloader_(std::move(config_reloader)),
         context_(config, network, options, channel_number_limit),
         completions_(std::min(options.max_requests, kMaxCompletionsPerPoll)) {}
 
@@ -198,6 +200,7 @@ class PollingEventLoop final : public EventLoop {
   // Input comes before timers, so that a reply that waited in the socket is not taken for a timeout.
   void run_step(Nanoseconds deadline_ns) {
     read_connections(std::min(deadline_ns, get_next_deadline()));
+    if (!context_.tracker.get_leader()) reload_addresses();
     const bool may_dial =
         context_.now_ns >= std::min(context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline());
     context_.tracker.advance_time(context_.now_ns);
@@ -209,6 +212,11 @@ class PollingEventLoop final : public EventLoop {
     }
     if (may_dial) advance_dials();
     run_timers();
+  }
+
+  void reload_addresses() {
+    const std::optional<Config> config = config_reloader_.load_changed_config(context_.now_ns);
+    if (config && config->cluster_id == cluster_id_) context_.tracker.set_configured_members(*config);
   }
 
   // The dialer acts only at its deadline, or on a change in the tracker, which makes the tracker's deadline due.
@@ -266,6 +274,8 @@ class PollingEventLoop final : public EventLoop {
   }
 
   Clock& clock_;
+  ClusterId cluster_id_;
+  ConfigReloader config_reloader_;
   std::uint64_t process_token_ = get_process_token();
   LoopContext context_;
   IntrusiveList<ClientSession> deferred_sessions_;
@@ -278,9 +288,10 @@ class PollingEventLoop final : public EventLoop {
 }  // namespace
 
 std::unique_ptr<EventLoop> create_event_loop(const Config& config, Network& network, Clock& clock,
-                                             const EventLoopOptions& options, std::uint32_t channel_number_limit) {
+                                             const EventLoopOptions& options, std::uint32_t channel_number_limit,
+                                             const ConfigReloader& config_reloader) {
   validate_options(options);
-  return std::make_unique<PollingEventLoop>(config, network, clock, options, channel_number_limit);
+  return std::make_unique<PollingEventLoop>(config, network, clock, options, channel_number_limit, config_reloader);
 }
 
 }  // namespace flatlog

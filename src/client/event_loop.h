@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "client/config_reloader.h"
 #include "config/config.h"
 #include "flatlog/client.h"
 #include "io/clock.h"
@@ -20,6 +21,7 @@ inline constexpr EventLoopOptions kBlockingLoopOptions{
 // `network` and `clock` outlive the loop, which blocks only in its Poller. Throws Error for invalid options.
 std::unique_ptr<EventLoop> create_event_loop(const Config& config, Network& network, Clock& clock,
                                              const EventLoopOptions& options = {},
-                                             std::uint32_t channel_number_limit = kDefaultChannelNumberLimit);
+                                             std::uint32_t channel_number_limit = kDefaultChannelNumberLimit,
+                                             const ConfigReloader& config_reloader = {});
 
 }  // namespace flatlog

@@ -6,9 +6,7 @@ namespace flatlog {
 
 LeaderTracker::LeaderTracker(const Config& config, Network& network, Poller& poller,
                              const ReplicaWatch::Options& options) {
-  for (const NodeConfig& node : config.nodes) {
-    if (!node.is_observer) configured_members_.push_back({.id = node.id, .address = node.address});
-  }
+  set_configured_members(config);
   if (configured_members_.empty()) throw_error("the configuration has no replica; create one with `flatlog init`");
   const std::size_t slot_count = configured_members_.size() + kMaxMembers;
   watches_.reserve(slot_count);
@@ -35,6 +33,14 @@ std::string LeaderTracker::describe_replicas() const {
     description += watch.describe_state();
   }
   return description;
+}
+
+void LeaderTracker::set_configured_members(const Config& config) {
+  configured_members_.clear();
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.is_observer) configured_members_.push_back({.id = node.id, .address = node.address});
+  }
+  next_deadline_ns_ = 0;
 }
 
 void LeaderTracker::advance_time(Nanoseconds now_ns) {
@@ -130,11 +136,16 @@ void LeaderTracker::remove_former_members(const Membership& membership) {
 
 void LeaderTracker::add_new_members(std::span<const Member> members) {
   for (const Member& member : members) {
-    ReplicaWatch* unused_watch = find_watch(0);
-    if (unused_watch == nullptr || find_watch(member.id) != nullptr) continue;
     const auto configured = std::ranges::find(configured_members_, member.id, &Member::id);
-    unused_watch->assign_replica(member.id,
-                                 configured == configured_members_.end() ? member.address : configured->address);
+    const bool is_configured = configured != configured_members_.end();
+    const Address& address = is_configured ? configured->address : member.address;
+    ReplicaWatch* watch = find_watch(member.id);
+    if (watch == nullptr) {
+      watch = find_watch(0);
+    } else if (!is_configured || watch->get_address() == address || watch->get_notice() != nullptr) {
+      continue;
+    }
+    if (watch != nullptr) watch->assign_replica(member.id, address);
   }
 }
 

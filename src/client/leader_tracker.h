@@ -34,6 +34,9 @@ class LeaderTracker {
   [[nodiscard]] ClusterState get_cluster_state() const;
   [[nodiscard]] std::string describe_replicas() const;
 
+  // Adopts the replicas and addresses of `config`. A replica keeps its previous address while it answers there.
+  void set_configured_members(const Config& config);
+
   // Call advance_time after each wait, and wait no longer than get_next_deadline.
   void advance_time(Nanoseconds now_ns);
   [[nodiscard]] Nanoseconds get_next_deadline() const { return next_deadline_ns_; }

@@ -1,10 +1,10 @@
 #include "os/executable_id.h"
 
 #include <link.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <random>
 #include <span>
 #include <vector>
@@ -23,21 +23,19 @@ int append_object(dl_phdr_info* object, std::size_t /*size_bytes*/, void* object
 
 }  // namespace
 
-std::uint64_t compute_executable_id(const void* address) {
+std::uint64_t compute_executable_id(bool includes_libraries) {
   std::vector<dl_phdr_info> objects;
   dl_iterate_phdr(append_object, &objects);
   std::uint64_t checksum = 0;
   for (const dl_phdr_info& object : objects) {
     const bool is_executable = &object == objects.data();
-    const std::uintptr_t offset = std::bit_cast<std::uintptr_t>(address) - object.dlpi_addr;
-    bool contains_address = false;
+    const bool is_vdso = object.dlpi_addr == getauxval(AT_SYSINFO_EHDR);
+    if (!is_executable && (!includes_libraries || is_vdso)) continue;
     std::size_t size_bytes = 0;  // Debug information follows the segments.
     for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
       if (segment.p_type != PT_LOAD) continue;
-      contains_address |= offset - segment.p_vaddr < segment.p_memsz;
       size_bytes = std::max<std::size_t>(size_bytes, segment.p_offset + segment.p_filesz);
     }
-    if (!is_executable && !contains_address) continue;
     const char* path = is_executable ? "/proc/self/exe" : object.dlpi_name;
     if (eaccess(path, R_OK) != 0) {
       log_message(LogLevel::kWarning,

@@ -9,6 +9,7 @@
 #include "client/endpoint.h"
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
+#include "flatlog/ledger.h"
 #include "flatlog/server.h"
 #include "os/address_space_holder.h"
 #include "os/code_pages.h"
@@ -74,6 +75,9 @@ void log_environment(const NodeConfig& node, const CpuMap& cpu_map) {
               node.address.port, cpu_map.is_dedicated ? "dedicated" : "compact", describe_disk(node.data_directory));
 }
 
+// The results of these depend on no shared library.
+bool is_built_in(const StateMachineType& type) { return &type == &get_ledger_type() || &type == &get_sequencer_type(); }
+
 }  // namespace
 
 void run_server(const std::filesystem::path& config_path, ReplicaId id, const StateMachineType& type) {
@@ -136,7 +140,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .peer_agent_count = counts.peer_agent_count,
                    .is_alone_on_host = is_alone_on_host(config, node),
                    .is_spinning = cpu_map.is_dedicated,
-                   .executable_id = compute_executable_id(get_target_address(type.create))});
+                   .executable_id = compute_executable_id(!is_built_in(type))});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config));

@@ -1,12 +1,14 @@
 """Leader discovery."""
 
+import contextlib
 import functools
+import os
 import time
 
 from .background_call import BackgroundCall
-from .config import Node
+from .config import Node, load_config
 from .connection import NODE_ERRORS, Connection, Connector
-from .errors import HandshakeError, ProtocolError, TransportTimeoutError
+from .errors import ConfigError, HandshakeError, ProtocolError, TransportTimeoutError
 from .protocol import (
     SESSION_GRANT,
     Reply,
@@ -21,6 +23,7 @@ from .protocol import (
 RETRY_PAUSE_S = 0.005
 
 _MAX_SILENCE_TIMEOUT_S = 10.0
+_RELOAD_INTERVAL_S = 1.0
 _WATCH_REQUEST = encode_request(RequestType.WATCH_LEADER, 0, 0, 0, b"")
 
 
@@ -48,6 +51,7 @@ class LeaderLink:
         self._connect_errors: dict[Node, Exception] = {}
         self._move_count = 0
         self._timeout_count = 0
+        self._next_reload_s = time.monotonic() + _RELOAD_INTERVAL_S
         # `leader_id` and `is_serving` of the connection's latest notice.
         self._leadership: tuple[int, bool] | None = None
         self._pending_dial: BackgroundCall[Connection] | None = None
@@ -178,7 +182,22 @@ class LeaderLink:
     def _pause_after_round(self) -> None:
         if self._move_count >= len(self.replicas):
             self._move_count = 0
+            self._reload_addresses()
             time.sleep(RETRY_PAUSE_S)
+
+    def _reload_addresses(self) -> None:
+        """Only `cluster.toml` has the new address of a replica that has moved."""
+        path = self._connector.config.path
+        if path is not None and time.monotonic() >= self._next_reload_s and os.path.isfile(path):
+            self._next_reload_s = time.monotonic() + _RELOAD_INTERVAL_S
+            with contextlib.suppress(ConfigError):
+                config = load_config(path)
+                for node in config.replicas if config.cluster_id == self._connector.config.cluster_id else ():
+                    self._connector.config.check_transport(node)
+                    self.replicas[node.id] = node
+        self._node = self.replicas[self._node.id]
+        self._connect_errors = {
+            node: error for node, error in self._connect_errors.items() if self.replicas[node.id] == node}
 
     def _read_leadership(self, connection: Connection, deadline_s: float) -> tuple[int, bool]:
         """Reads all input. That detects a closed connection now, because after a send the outcome would be unknown."""

@@ -134,7 +134,7 @@ _REPEAT_CODES = {
 def generate_id() -> int:
     """Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry."""
     global _ID_GENERATOR
-    # A copy of a process that kept its source could generate the same ids. Threads that race here get different sources.
+    # A copy of a process that kept its source could generate the same ids. Racing threads get different sources.
     if _ID_GENERATOR.may_be_copied():
         _ID_GENERATOR = _IdGenerator(_ID_GENERATOR.last_time_ns)
     return _ID_GENERATOR.generate_id()

@@ -6,40 +6,47 @@
 #include <link.h>
 #include <unistd.h>
 
-#include <bit>
 #include <filesystem>
 
 namespace flatlog {
 namespace {
 
-TEST(ExecutableIdTest, CoversALibraryOnlyIfItContainsTheAddress) {
-  const std::uint64_t id = compute_executable_id("a string of the executable");
-  EXPECT_NE(id, 0);
-  EXPECT_EQ(compute_executable_id(nullptr), id);
-  EXPECT_NE(compute_executable_id(gnu_get_libc_version()), id);
+class ExecutableIdTest : public testing::Test {
+ protected:
+  void load_library() {
+    Dl_info libc{};
+    ASSERT_NE(dladdr(gnu_get_libc_version(), &libc), 0);
+    std::filesystem::copy_file(std::filesystem::path(libc.dli_fname).replace_filename("libdl.so.2"), library_path_);
+    library_ = dlopen(library_path_.c_str(), RTLD_NOW);
+    ASSERT_NE(library_, nullptr);
+  }
+
+  void remove_library_file() const { std::filesystem::remove(library_path_); }
+
+  void TearDown() override {
+    remove_library_file();
+    if (library_ != nullptr) dlclose(library_);
+  }
+
+ private:
+  std::filesystem::path library_path_ = testing::TempDir() + "flatlog-library-" + std::to_string(getpid());
+  void* library_ = nullptr;
+};
+
+TEST_F(ExecutableIdTest, CoversEveryLibraryOrNone) {
+  const std::uint64_t id_without_libraries = compute_executable_id(false);
+  const std::uint64_t id_with_libraries = compute_executable_id(true);
+  EXPECT_NE(id_without_libraries, 0);
+  load_library();
+  EXPECT_EQ(compute_executable_id(false), id_without_libraries);
+  EXPECT_NE(compute_executable_id(true), id_with_libraries);
+  EXPECT_EQ(compute_executable_id(true), compute_executable_id(true));
 }
 
-TEST(ExecutableIdTest, TargetAddressOfAFunctionPointerIsTheFunction) {
-  const auto* expected = std::bit_cast<const void*>(&gnu_get_libc_version);
-  EXPECT_EQ(get_target_address(std::function<const char*()>(gnu_get_libc_version)), expected);
-  EXPECT_EQ(get_target_address(std::function<std::string()>(gnu_get_libc_version)), expected);
-  const std::function<int()> lambda = [] { return 0; };
-  EXPECT_EQ(get_target_address(lambda), &lambda.target_type());
-}
-
-TEST(ExecutableIdTest, UnreadableFileGivesAUniqueId) {
-  namespace fs = std::filesystem;
-  Dl_info libc{};
-  ASSERT_NE(dladdr(gnu_get_libc_version(), &libc), 0);
-  const fs::path path = testing::TempDir() + "flatlog-library-" + std::to_string(getpid());
-  fs::copy_file(fs::path(libc.dli_fname).replace_filename("libdl.so.2"), path);
-  void* library = dlopen(path.c_str(), RTLD_NOW);
-  fs::remove(path);  // Root could read it with any mode.
-  ASSERT_NE(library, nullptr);
-  link_map* map = nullptr;
-  ASSERT_EQ(dlinfo(library, RTLD_DI_LINKMAP, static_cast<void*>(&map)), 0);
-  EXPECT_NE(compute_executable_id(map->l_ld), compute_executable_id(map->l_ld));
-  dlclose(library);
+TEST_F(ExecutableIdTest, UnreadableFileGivesAUniqueId) {
+  load_library();
+  remove_library_file();  // Root could read it with any mode.
+  EXPECT_NE(compute_executable_id(true), compute_executable_id(true));
 }
 
 }  // namespace
