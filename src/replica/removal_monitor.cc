@@ -46,6 +46,8 @@ void RemovalMonitor::start_due_requests(const StreamRound& round) {
     Exchange& exchange = exchanges_[id];
     if (id == replica_.id || exchange.connection || round.now_ns < exchange.request_time_ns) continue;
     const bool is_removed = memberships.committed.has_removed(id);
+    // A replica that has not joined cannot campaign.
+    if (!is_removed && round.notice.membership.find_member(replica_.id) == nullptr) continue;
     const bool has_member_address =
         std::ranges::any_of(round.notice.membership.get_members(),
                             [&](const Member& member) { return config.get_address(member) == address; });
