@@ -10,8 +10,8 @@ namespace flatlog::ledger {
 // The state of generate_id. Thread-safe.
 class IdGenerator {
  public:
-  // Draws a new source whenever the difference between the two clocks has changed. That is how the resumption of a saved
-  // process image shows, and its copies must not share a source.
+  // Draws a new source whenever the difference between the two clocks has changed. That is how the resumption of a
+  // saved process image shows, and its copies must not share a source.
   HoldId generate_id(Nanoseconds wall_ns, Nanoseconds monotonic_ns) noexcept;
 
  private:
