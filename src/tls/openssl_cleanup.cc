@@ -41,8 +41,8 @@ void wait_for_guards() {
 }  // namespace
 
 void register_openssl_use() {
-  if (((get_state() |= kUseFlag) & kCleanupFlag) != 0)
-    throw_error("cannot use TLS after OpenSSL's exit handler has run");
+  get_state() |= kUseFlag;
+  if (has_openssl_cleanup_started()) throw_error("cannot use TLS after OpenSSL's exit handler has run");
 }
 
 bool has_openssl_cleanup_started() { return (get_state() & kFlags) == kFlags; }
