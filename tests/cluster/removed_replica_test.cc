@@ -42,8 +42,12 @@ TEST(RemovedReplicaTest, ReportOfAnObserverOrSubscriberIsRefused) {
         {.cluster_id = config.cluster_id, .node_id = id, .tls = get_tls_files(config.tls.directory, name)});
     StreamConnection connection(*network, clock, {.id = 1, .address = cluster.get_node(1).address},
                                 {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = kTimeoutNs});
-    EXPECT_THAT([&] { connection.read_frame(kTimeoutNs); },
-                testing::ThrowsMessage<StreamFailure>(testing::HasSubstr("invalid_request")));
+    try {
+      connection.read_frame(kTimeoutNs);
+      ADD_FAILURE() << "the report of " << name << " was accepted";
+    } catch (const StreamFailure& failure) {
+      EXPECT_EQ(failure.get_reason(), DisconnectReason::kInvalidRequest) << failure.what();
+    }
   }
   cluster.deposit_amount(1, 5);
 }
