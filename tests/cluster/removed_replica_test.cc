@@ -40,7 +40,8 @@ TEST(RemovedReplicaTest, ReportOfAnObserverOrSubscriberIsRefused) {
   for (const auto& [id, name] : {std::pair(0U, "subscriber"), std::pair(2U, "node-2")}) {
     const std::unique_ptr<Network> network = create_linux_network(
         {.cluster_id = config.cluster_id, .node_id = id, .tls = get_tls_files(config.tls.directory, name)});
-    StreamConnection connection(*network, clock, {.id = 1, .address = cluster.get_node(1).address},
+    StreamConnection connection(*network, clock,
+                                {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
                                 {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = kTimeoutNs});
     try {
       connection.read_frame(kTimeoutNs);
