@@ -67,7 +67,9 @@ struct Entry {
 
 struct SessionRegistration {
   std::uint64_t identity = 0;  // ConnectionInfo::identity of the owner.
-  std::uint64_t window_size = 0;
+  std::uint32_t window_size = 0;
+  // From feature level 2; see session/session_id.h. Version 0.2 reads it as part of window_size, and refuses the entry.
+  std::uint32_t uses_counter = 0;
 };
 
 // Asks every replica's background instance to act at this entry's index.

@@ -8,7 +8,7 @@ namespace flatlog {
 struct NodeLimits {
   ClusterSettings settings;  // From its own file.
   std::uint32_t max_state_machine_version = 0;
-  std::uint32_t reserved = 0;
+  std::uint32_t feature_level = 0;
 
   bool operator==(const NodeLimits&) const = default;
 };

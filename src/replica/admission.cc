@@ -241,7 +241,9 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kWindowSizeOutOfRange);
   }
   refresh_registrations();
-  const SessionRegistration registration{identity, SessionTable::round_window_size(request.window_size)};
+  const SessionRegistration registration{
+      identity, static_cast<std::uint32_t>(SessionTable::round_window_size(request.window_size)),
+      check_session_counter() ? 1U : 0U};
   while (registrations_.session_count >= settings.max_sessions ||
          registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
     if (!evict_session()) return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);

@@ -63,6 +63,8 @@ class Admission {
   void expire_sessions();
   void advance_log_time();
   std::size_t drain_overdue_timers();
+  // Returns whether a new session's id must come from the SessionCounter. May request a poll of the observers.
+  bool check_session_counter();
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
   [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;

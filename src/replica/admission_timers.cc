@@ -11,8 +11,16 @@ void Admission::run_timers() {
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
+  check_session_counter();  // So that a registration finds a recent poll.
   expire_sessions();
   advance_log_time();
+}
+
+bool Admission::check_session_counter() {
+  constexpr std::uint8_t kMinFeatureLevel = 2;
+  if (state_.has_session_counter()) return true;
+  return log_.get_last_index() >= kSessionCounterStartIndex && raft_.has_cluster_feature_level(kMinFeatureLevel) &&
+         ObserverMonitor::request_limits(replica_, now_ns_).value_or(NodeLimits()).feature_level >= kMinFeatureLevel;
 }
 
 void Admission::update_settings() {

@@ -13,6 +13,7 @@ constexpr Nanoseconds kPollLifetimeNs = 500 * kMillisecond;
 NodeLimits intersect_limits(NodeLimits limits, const NodeLimits& other) {
   combine_capacities(limits.settings, other.settings, std::ranges::min);
   limits.max_state_machine_version = std::min(limits.max_state_machine_version, other.max_state_machine_version);
+  limits.feature_level = std::min(limits.feature_level, other.feature_level);
   return limits;
 }
 

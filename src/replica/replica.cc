@@ -104,7 +104,7 @@ struct Replica::Parts final : StatusSource {
     agents.tasks = {{"snapshotter", &snapshotter, true},
                     {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
-    environment.published.local_limits = {serving_state.get_local_settings(), type.max_version};
+    environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
   }
 

@@ -78,7 +78,7 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
       apply_settings(load_struct<ClusterSettings>(entry.payload));
       break;
     case EntryType::kRegisterSession:
-      return sessions_.register_session(header.index, load_struct<SessionRegistration>(entry.payload));
+      return apply_registration(entry);
     case EntryType::kCloseSession: {
       Session* session = sessions_.find_session(header.session_id);
       CHECK(session != nullptr);
@@ -113,6 +113,15 @@ void ReplicatedState::apply_command(const Entry& entry) {
                   static_cast<std::uint32_t>(result_size_bytes)};
   progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
   last_result_slot_ = &slot;
+}
+
+// The entry selects the kind of id, so all versions that accept it compute the same one.
+SessionId ReplicatedState::apply_registration(const Entry& entry) {
+  const auto registration = load_struct<SessionRegistration>(entry.payload);
+  const Index index = entry.header.index;
+  const std::uint64_t number =
+      registration.uses_counter != 0 ? extension_.session_counter.take_number(index, entry.header.timestamp_ns) : index;
+  return sessions_.register_session(index, number, registration);
 }
 
 [[gnu::noinline]] void ReplicatedState::check_results(const EntryHeader& header) {
@@ -172,8 +181,10 @@ void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
   output.write_bytes(view_bytes(has_extension ? kStateFormatVersion : kBaseStateFormatVersion));
   output.write_bytes(view_bytes(membership_));
   if (has_extension) {
-    output.write_bytes(view_bytes(std::uint64_t{sizeof(extension_)}));
-    output.write_bytes(view_bytes(extension_));
+    // Version 0.2 reads only the incarnations.
+    const std::uint64_t size_bytes = has_session_counter() ? sizeof(extension_) : sizeof(IncarnationTable);
+    output.write_bytes(view_bytes(size_bytes));
+    output.write_bytes(view_bytes(extension_).first(size_bytes));
   }
   save_state(output);
 }

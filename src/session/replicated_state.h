@@ -57,7 +57,10 @@ class ReplicatedState {
   }
 
   // For a restored cluster, whose first entry is `index`, and continues the checksum chain.
-  void skip_to_index(Index index) { progress_.applied_id.index = index - 1; }
+  void skip_to_index(Index index) {
+    progress_.applied_id.index = index - 1;
+    extension_.session_counter.start_if_due(index);
+  }
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
   [[nodiscard]] Nanoseconds get_timestamp_ns() const { return progress_.timestamp_ns; }
@@ -75,6 +78,7 @@ class ReplicatedState {
   [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   [[nodiscard]] const IncarnationTable& get_incarnations() const { return extension_.incarnations; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
+  [[nodiscard]] bool has_session_counter() const { return extension_.session_counter.has_started(); }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
 
@@ -89,11 +93,13 @@ class ReplicatedState {
   // The fields that state format 2 adds. New ones go at the end, and are zero in an earlier snapshot.
   struct SnapshotExtension {
     IncarnationTable incarnations;
+    SessionCounter session_counter;
 
     bool operator==(const SnapshotExtension&) const = default;
   };
 
   void apply_command(const Entry& entry);
+  SessionId apply_registration(const Entry& entry);
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
   void load_extension(SnapshotInput& input);

@@ -25,26 +25,24 @@ SessionTable::SessionTable(Arena& arena, std::size_t max_sessions, std::size_t m
       used_bitmap_(arena.allocate_array<std::uint64_t>(max_sessions / kBitsPerWord + 1)),
       window_slots_(arena.allocate_array<WindowSlot>(max_window_slots)),
       free_pages_(arena.allocate_array<std::uint32_t>(max_window_slots / kPageSlotCount)) {
-  CHECK(max_sessions <= std::size_t{1} << kSlotIdBits);
+  CHECK(max_sessions <= std::size_t{1} << kSessionSlotBits);
 }
 
 std::uint64_t SessionTable::round_window_size(std::uint64_t requested_size) {
   return std::bit_ceil(std::max<std::uint64_t>(requested_size, kPageSlotCount));
 }
 
-SessionId SessionTable::register_session(Index index, const SessionRegistration& registration) {
+SessionId SessionTable::register_session(Index index, std::uint64_t number, const SessionRegistration& registration) {
   // The lowest free slot is the same on every replica, whatever its capacity.
   const auto word = std::ranges::find_if(used_bitmap_, [](std::uint64_t bits) { return ~bits != 0; });
   const std::size_t slot_index = (word - used_bitmap_.begin()) * kBitsPerWord + std::countr_one(*word);
-  SessionId id = index << kSlotIdBits | slot_index;
-  // Only the low 44 bits of the index fit, and 0 is not a session id.
-  if (id == 0) id = SessionId{1} << 63;
+  const SessionId id = make_session_id(number, slot_index ^ (registration.uses_counter != 0 ? kSessionCounterBit : 0));
   insert_session({id, index, registration.identity, registration.window_size, 1});
   return id;
 }
 
 Session& SessionTable::insert_session(const Session::Replicated& replicated) {
-  const std::size_t slot_index = get_slot_index(replicated.id);
+  const std::size_t slot_index = get_session_slot_index(replicated.id, replicated.registration_index);
   const std::uint64_t window_size = replicated.window_size;
   if (replicated.id == 0 || slot_index >= sessions_.size() || sessions_[slot_index].replicated.id != 0 ||
       window_size > kMaxWindowSize || window_size != round_window_size(window_size) ||
@@ -62,7 +60,7 @@ Session& SessionTable::insert_session(const Session::Replicated& replicated) {
 }
 
 void SessionTable::close_session(Session& session) {
-  const std::size_t slot_index = get_slot_index(session.replicated.id);
+  const std::size_t slot_index = get_slot_index(session);
   const std::uint64_t window_size = session.replicated.window_size;
   for (const std::uint32_t page : std::span(page_tables_[slot_index]).first(window_size / kPageSlotCount)) {
     free_pages_[free_page_count_++] = page;

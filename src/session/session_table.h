@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "flatlog/state_machine.h"
 #include "protocol/entry.h"
+#include "session/session_id.h"
 
 namespace flatlog {
 
@@ -53,7 +54,6 @@ struct alignas(kCacheLineBytes) Session {
 class SessionTable {
  public:
   static constexpr std::size_t kPageSlotCount = 64;
-  static constexpr int kSlotIdBits = 20;  // A session id is its registration index above its table slot.
 
   SessionTable(Arena& arena, std::size_t max_sessions, std::size_t max_window_slots);
 
@@ -61,18 +61,20 @@ class SessionTable {
   static std::uint64_t round_window_size(std::uint64_t requested_size);
 
   // Precondition: the table and the pool have room, and the window size is rounded.
-  SessionId register_session(Index index, const SessionRegistration& registration);
+  // `number` is from the SessionCounter if registration.uses_counter is set, and otherwise `index`.
+  SessionId register_session(Index index, std::uint64_t number, const SessionRegistration& registration);
   void close_session(Session& session);
 
   [[nodiscard]] Session* find_session(SessionId id) const {
-    const std::size_t slot_index = get_slot_index(id);
-    if (id == 0 || slot_index >= sessions_.size() || sessions_[slot_index].replicated.id != id) return nullptr;
-    return &sessions_[slot_index];
+    if (id == 0) return nullptr;
+    const std::size_t slot_index = get_likely_slot_index(id);
+    Session* session = find_in_slot(id, slot_index);
+    return session != nullptr ? session : find_in_slot(id, slot_index | kSessionCounterBit);
   }
 
   [[nodiscard]] WindowSlot& get_window_slot(const Session& session, Sequence sequence) const {
     const std::size_t position = sequence & (session.replicated.window_size - 1);
-    const std::size_t page = page_tables_[get_slot_index(session.replicated.id)][position / kPageSlotCount];
+    const std::size_t page = page_tables_[get_slot_index(session)][position / kPageSlotCount];
     return window_slots_[page * kPageSlotCount + position % kPageSlotCount];
   }
 
@@ -94,7 +96,7 @@ class SessionTable {
 
   // Any thread. Loads the session and the window slot of `sequence` into the cache, whether or not `id` exists.
   void preload_window_slot(SessionId id, Sequence sequence) const {
-    const std::size_t slot_index = get_slot_index(id);
+    const std::size_t slot_index = get_likely_slot_index(id);
     if (slot_index >= sessions_.size()) return;
     prefetch_for_read(&page_tables_[slot_index]);
     const auto window_size = load_optimistically<std::uint64_t>(&sessions_[slot_index].replicated.window_size);
@@ -115,7 +117,13 @@ class SessionTable {
  private:
   using PageTable = std::array<std::uint32_t, kMaxWindowSize / kPageSlotCount>;
 
-  static std::size_t get_slot_index(SessionId id) { return id & ((SessionId{1} << kSlotIdBits) - 1); }
+  // The lower of the two slots that can hold `id`.
+  static std::size_t get_likely_slot_index(SessionId id) { return id & (kSessionCounterBit - 1); }
+  [[nodiscard]] std::size_t get_slot_index(const Session& session) const { return &session - sessions_.data(); }
+  [[nodiscard]] Session* find_in_slot(SessionId id, std::size_t slot_index) const {
+    return slot_index < sessions_.size() && sessions_[slot_index].replicated.id == id ? &sessions_[slot_index]
+                                                                                      : nullptr;
+  }
   Session& insert_session(const Session::Replicated& replicated);
   void save_session(const Session& session, SnapshotOutput& output) const;
   void load_session(SnapshotInput& input);

@@ -2,9 +2,9 @@
 #include "session/replicated_state.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "support/property.h"
@@ -142,8 +142,9 @@ class ModelRun {
   }
 
   void register_session() {
-    const SessionRegistration registration{generate_uniform<std::uint64_t>(0, 9),
-                                           SessionTable::round_window_size(generate_uniform<std::uint64_t>(1, 160))};
+    const SessionRegistration registration{
+        generate_uniform<std::uint64_t>(0, 9),
+        static_cast<std::uint32_t>(SessionTable::round_window_size(generate_uniform<std::uint64_t>(1, 160)))};
     if (sessions_.size() == kLimits.max_sessions ||
         window_slot_count_ + registration.window_size > kLimits.max_window_slots) {
       return;
@@ -206,16 +207,46 @@ TEST(ReplicatedStateTest, SessionRegistersAtIndexWhoseLowBitsAreZero) {
   EXPECT_NE(copy.state.get_sessions().find_session(id), nullptr);
 }
 
-// An expected failure; see journal/bug-session-ids-repeat.md.
+SessionId register_and_close_session(Instance& instance) {
+  const SessionRegistration registration{1, 64, instance.state.has_session_counter() ? 1U : 0U};
+  const SessionId id = instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(registration));
+  instance.load_snapshot(instance.save_snapshot());
+  instance.apply_entry({.session_id = id, .type = EntryType::kCloseSession}, {});
+  return id;
+}
+
 TEST(ReplicatedStateTest, SessionIdsDoNotRepeatWhenIndexesExceed44Bits) {
   Instance instance(kLimits);
-  const SessionRegistration registration{.identity = 1, .window_size = 64};
-  const SessionId first_id = instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(registration));
-  const Index first_index = instance.state.get_applied_id().index;
-  instance.apply_entry({.session_id = first_id, .type = EntryType::kCloseSession}, {});
-  instance.state.skip_to_index(first_index + (Index{1} << 44));
-  const SessionId second_id = instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(registration));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(second_id, first_id), "second_id");
+  const Index first_index = instance.state.get_applied_id().index + 1;
+  std::set<SessionId> ids;
+  for (Index wrap_count = 1; wrap_count <= 3; ++wrap_count) {
+    for (int count = 0; count < 10; ++count) EXPECT_TRUE(ids.insert(register_and_close_session(instance)).second);
+    instance.state.skip_to_index(first_index + (wrap_count << 44));
+  }
+}
+
+TEST(ReplicatedStateTest, RegistrationOfAnEarlierVersionKeepsItsIdAfterTheCounterStarts) {
+  Instance instance(kLimits);
+  instance.state.skip_to_index((Index{1} << 44) + 5);
+  register_and_close_session(instance);
+  EXPECT_EQ(instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(SessionRegistration{1, 64})),
+            7U << 20);
+}
+
+TEST(SessionCounterTest, RestoreDoesNotRepeatLostNumbers) {
+  SessionCounter counter{1};
+  SessionCounter backup = counter;
+  for (Index index = 1; index <= 1000; ++index) counter.take_number(index, kSecond);
+  EXPECT_GT(backup.take_number(1, 2 * kSecond), counter.last_number);
+}
+
+TEST(SessionCounterTest, SlotIsUnambiguousWhenTheCounterReachesTheIndex) {
+  constexpr Index kIndex = (Index{1} << 44) + 7;
+  const std::uint64_t number = SessionCounter{6}.take_number(kIndex, 0);
+  for (const std::size_t slot_index : {0, 1 << 19, (1 << 20) - 1}) {
+    EXPECT_EQ(get_session_slot_index(make_session_id(number, slot_index ^ kSessionCounterBit), kIndex), slot_index);
+    EXPECT_EQ(get_session_slot_index(make_session_id(kIndex, slot_index), kIndex), slot_index);
+  }
 }
 
 TEST(ReplicatedStateTest, IncompatibleSnapshotIsRefusedWithTheCause) {
