@@ -32,4 +32,5 @@ A learner's or spare's key can now stop a replica that hears a leader.
 
 **Clients.** The C++ client, and those built on it, also ignore a replica whose log lacks the addition of a voter that a serving
 leader has listed (`ClientFailoverTest.LeaderThatLacksTheAdditionOfAKnownVoterIsIgnored`). So they must be restarted after a
-rollback of all disks to before that addition. The Python client has no such rule.
+rollback of all disks to before that addition. The Python client has the same rule
+(`test_leader_that_lacks_the_addition_of_a_known_voter_is_ignored`).

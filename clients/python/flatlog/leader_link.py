@@ -54,6 +54,7 @@ class LeaderLink:
         self._next_reload_s = time.monotonic() + _RELOAD_INTERVAL_S
         # `leader_id` and `is_serving` of the connection's latest notice.
         self._leadership: tuple[int, bool] | None = None
+        self._highest_voter_id = 0  # Of all serving leaders' memberships.
         self._pending_dial: BackgroundCall[Connection] | None = None
         self._silence_deadline_s: float | None = None  # From the start of a wait until the next input.
         self._is_probing = False
@@ -231,4 +232,9 @@ class LeaderLink:
     def _handle_notice(self, notice: bytes) -> None:
         members = [self.replicas.setdefault(member.id, member) for member in decode_members(notice)]
         self._connector.resolver.prefetch_addresses(members)
-        self._leadership = decode_leadership(notice)
+        leadership = decode_leadership(notice)
+        if leadership.is_serving:
+            self._highest_voter_id = max(self._highest_voter_id, leadership.highest_voter_id)
+        # A voter's addition is committed. Removed replicas that have forgotten it may elect a leader of any term.
+        is_current = leadership.highest_used_id >= self._highest_voter_id
+        self._leadership = (leadership.leader_id, leadership.is_serving) if is_current else (0, False)

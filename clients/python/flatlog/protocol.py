@@ -2,6 +2,7 @@
 
 import struct
 from enum import IntEnum
+from typing import NamedTuple
 
 from .config import Node
 from .errors import HandshakeError, ProtocolError
@@ -22,8 +23,8 @@ SESSION_GRANT = struct.Struct("<QQq")
 _MAGIC = b"FLOG"
 _VERSION = 1
 _LEADER_NOTICE = struct.Struct("<16xI4x1224s")
-_LEADERSHIP = struct.Struct("<8xII")
-_MEMBER = struct.Struct("<I4x126sH")
+_LEADERSHIP = struct.Struct("<8xIIII")
+_MEMBER = struct.Struct("<II126sH")
 
 # type, session_id, sequence, index, leader_id, status, reason, payload. A plain tuple is the cheapest to create.
 Reply = tuple[int, int, int, int, int, int, int, bytes]
@@ -134,11 +135,20 @@ def decode_members(leader_notice: bytes) -> list[Node]:
     member_count, members = _LEADER_NOTICE.unpack(leader_notice)
     return [
         Node(member_id, host.rstrip(b"\0").decode(errors="replace"), port)
-        for member_id, host, port in _MEMBER.iter_unpack(members[: member_count * _MEMBER.size])
+        for member_id, _, host, port in _MEMBER.iter_unpack(members[: member_count * _MEMBER.size])
     ]
 
 
-def decode_leadership(leader_notice: bytes) -> tuple[int, bool]:
-    """Returns `leader_id` and `is_serving` of a notice that decode_members has accepted."""
-    leader_id, is_serving = _LEADERSHIP.unpack_from(leader_notice)
-    return leader_id, is_serving != 0
+class Leadership(NamedTuple):
+    leader_id: int
+    is_serving: bool
+    highest_used_id: int
+    highest_voter_id: int
+
+
+def decode_leadership(leader_notice: bytes) -> Leadership:
+    """Precondition: decode_members has accepted the notice."""
+    leader_id, is_serving, member_count, highest_used_id = _LEADERSHIP.unpack_from(leader_notice)
+    members = _MEMBER.iter_unpack(leader_notice[_LEADERSHIP.size :][: member_count * _MEMBER.size])
+    voter_ids = [member_id for member_id, is_voter, _, _ in members if is_voter]
+    return Leadership(leader_id, is_serving != 0, highest_used_id, max(voter_ids, default=0))

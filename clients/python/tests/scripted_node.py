@@ -35,8 +35,8 @@ def build_reply(request, status=0, payload=b"", leader_id=0):
     return header + payload
 
 
-def build_notice(request, is_serving=True, leader_id=0, members=()):
-    notice = struct.pack("<8xIII4x", leader_id, is_serving, len(members))
+def build_notice(request, is_serving=True, leader_id=0, members=(), highest_used_id=9):
+    notice = struct.pack("<8xIIII", leader_id, is_serving, len(members), highest_used_id)
     notice += b"".join(struct.pack("<II126sH", node.id, 1, node.host.encode(), node.port) for node in members)
     return build_reply(request, payload=notice.ljust(1248, b"\0"))
 

@@ -56,6 +56,27 @@ def test_member_that_the_leader_announced_is_tried_after_the_leader_fails():
             assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
 
 
+def test_leader_that_lacks_the_addition_of_a_known_voter_is_ignored():
+    leader, highest_used_id = ScriptedLeader(OK), 4
+
+    def answer_frame(frame):
+        """After its first command, it has forgotten the addition of voter 4."""
+        nonlocal highest_used_id
+        request = parse_request(frame)
+        if request.type == RequestType.COMMAND:
+            highest_used_id = 3
+        elif request.type != RequestType.WATCH_LEADER:
+            return leader(frame)
+        members = [node, dataclasses.replace(node, id=highest_used_id)]
+        notice = build_notice(Request(RequestType.WATCH_LEADER, 0, 0, 0, b""), True, 1, members, highest_used_id)
+        return notice + leader(frame) if request.type == RequestType.COMMAND else notice
+
+    with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+        client.execute_command(b"a")
+        assert client.execute_commands([b"b"], timeout_s=0.2)[0].status is Status.NOT_LEADER
+    assert len(leader.attempts) == 1
+
+
 def test_slow_registration_is_not_repeated_while_the_leader_answers():
     leader, frames = ScriptedLeader(OK), {}
 
