@@ -5,9 +5,7 @@ whose first index was just above 2^44. Without restores that takes 679 days at 3
 
 **Cause.** An id is the low 44 bits of the registration's index, above the table slot.
 
-**Not fixed.** Open sessions differ in their slot, so the replicas stay correct. Consumers can use the index as a key.
-
-**The attempt.** From index 2^44 − 2^41 on, those bits counted registrations. A no-op or a restore started the counter, and
+**A first attempt.** From index 2^44 − 2^41 on, those bits counted registrations. A no-op or a restore started the counter, and
 snapshots held it. An independent model tester of upgrades found effects that were worse than the bug, so it was removed
 before any release:
 
@@ -16,7 +14,15 @@ before any release:
   the session's first command. After a snapshot, neither version could start them.
 - Ids still repeated in a cluster that 0.2.0 had restored above 2^44.
 
-Every instance computes the id from the entry, so any other formula needs a log format that 0.2.0 refuses. A restore that
-avoids the used ids would need another first index, which existing consumers compute themselves.
+**Fix.** Every instance computes the id from the entry, so each registration now says which formula applies, in the upper half of its
+window size. 0.2.0 refuses such an entry instead of computing another id. The leader sets the flag from index 2^44 − 2^36 on, once all
+members and observers understand it, and always after the first such entry. The counter is at least log time in units of 262 µs, so a restore
+does not repeat the numbers of lost entries. Its ids have bit 19 inverted, which separates them from all ids that 0.2.0 gave to
+the first 524,288 slots, also in a cluster that 0.2.0 restored above 2^44. Restoring to an unused index instead would need another first
+index, which existing consumers compute themselves.
 
-**Test.** `ReplicatedStateTest.SessionIdsDoNotRepeatWhenIndexesExceed44Bits` is the expected failure.
+**Cost.** A cluster above that index cannot return to 0.2.0, and programs of 0.2.0 cannot apply its log or load its snapshots. About one
+first restore in 15 starts that high. On real processes, a member that returned to 0.2.0 exited at the entry, or at the snapshot, while the
+others kept serving; with 0.3.0 it rejoined and had the same state checksum.
+
+**Tests.** `ReplicatedStateTest.SessionIdsDoNotRepeatWhenIndexesExceed44Bits`, `SessionCounterTest`, `SessionIdScenario`.
