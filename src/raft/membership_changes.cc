@@ -3,12 +3,35 @@
 #include "raft/leader.h"
 
 namespace flatlog {
+namespace {
+
+// Such a replica counts toward no commit of a command or a change, and is damaged at its next start.
+bool has_deleted_file(const RaftContext& context, const Peer& peer) {
+  return context.is_local(peer) ? context.disk.has_deleted_file : peer.header.is_log_full == kLogHasDeletedFile;
+}
+
+// Returns whether a majority of the voters of `membership` have all their files and satisfy `is_working`.
+template <typename Predicate>
+bool has_working_majority(const RaftContext& context, const Membership& membership, Predicate is_working) {
+  const std::size_t count = std::ranges::count_if(membership.get_members(), [&](const Member& member) {
+    const Peer* peer = context.peers.find_peer(member.id);
+    return member.is_voter != 0 && peer != nullptr && !has_deleted_file(context, *peer) && is_working(*peer);
+  });
+  return count >= membership.get_quorum_size();
+}
+
+}  // namespace
 
 Reason Leader::append_membership(const Membership& membership) {
   // Two changes that are uncommitted together, also from leaders of different terms, can have disjoint majorities.
   CHECK_GE(context_.log.get_commit_index(), term_start_index_);
   if (context_.log.has_uncommitted_membership()) return Reason::kChangeInProgress;
   if (!has_room_for(sizeof(Membership))) return Reason::kRingFull;
+  // The change applies at once, and no later entry commits before it.
+  if (!has_working_majority(context_, membership,
+                            [&](const Peer& peer) { return !peer.is_damaged() && context_.is_answering(peer); })) {
+    return Reason::kReplicaNotCaughtUp;
+  }
   context_.append_entry(EntryType::kMembership, view_bytes(membership));
   context_.peers.set_membership(membership);
   needs_commit_check_ = true;
@@ -38,7 +61,8 @@ Reason Leader::promote_learner(ReplicaId id) {
   if (membership.has_voter(id)) return Reason::kNone;
   if (membership.count_voters() >= kMaxVoters) return Reason::kMemberCountOutOfRange;
   // The larger majority may need it at once.
-  if (!replicator_.is_keeping_up(context_.peers.get_or_add_peer(id))) return Reason::kReplicaNotCaughtUp;
+  const Peer& learner = context_.peers.get_or_add_peer(id);
+  if (!replicator_.is_keeping_up(learner) || has_deleted_file(context_, learner)) return Reason::kReplicaNotCaughtUp;
   std::ranges::find(membership.members, id, &Member::id)->is_voter = 1;
   return append_membership(membership);
 }
@@ -51,9 +75,8 @@ Reason Leader::remove_member(ReplicaId id) {
   membership.remove_member(id);
   if (membership.count_voters() == 0 || membership.is_fixed()) return Reason::kMemberCountOutOfRange;
   // Removing a working voter while others are down would stop the cluster.
-  const std::size_t working_count = context_.peers.count_voters(
-      [&](const Peer& peer) { return peer.id != id && (context_.is_local(peer) || replicator_.is_keeping_up(peer)); });
-  if (working_count < membership.get_quorum_size()) return Reason::kReplicaNotCaughtUp;
+  const auto is_working = [&](const Peer& peer) { return context_.is_local(peer) || replicator_.is_keeping_up(peer); };
+  if (!has_working_majority(context_, membership, is_working)) return Reason::kReplicaNotCaughtUp;
   return append_membership(membership);
 }
 

@@ -8,6 +8,25 @@ class DeletedFileScenario : public Scenario {
  protected:
   void SetUp() override { start_cluster({.replica_count = 3}); }
 
+  void start_with_learner() {
+    start_cluster({.replica_count = 3, .spare_count = 2});
+    start_nodes({4});
+    ASSERT_TRUE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+    converge_cluster();
+  }
+
+  void delete_files(const ReplicaIds& ids) {
+    for (const ReplicaId id : ids) get_node(id).get_disk().delete_file("segment-0000");
+    advance_time(2 * kSecond);
+  }
+
+  void expect_refused_change(RequestType type, ReplicaId id) {
+    const ReplicaId leader_id = wait_for_leader();
+    const Membership membership = get_status(leader_id).membership;
+    EXPECT_FALSE(send_member_request(leader_id, type, id).is_ok());
+    EXPECT_EQ(get_status(leader_id).membership, membership);
+  }
+
   // Returns a command that reaches the leader before any replica knows of the deletion.
   CommandId submit_after_deletion(const ReplicaIds& ids) {
     for (const ReplicaId id : ids) get_node(id).get_disk().delete_file("segment-0000");
@@ -127,6 +146,39 @@ TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRejoinOfTheOnlyIntact
   expect_no_commit(pending_index);
   rebuild_node(2);
   EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+}
+
+TEST_F(DeletedFileScenario, RemovalLeavesAMajorityWithoutDeletedFiles) {
+  delete_files({2});
+  expect_refused_change(RequestType::kRemoveMember, 3);
+  commit_commands(1);
+  EXPECT_TRUE(send_member_request(1, RequestType::kRemoveMember, 2).is_ok());
+}
+
+TEST_F(DeletedFileScenario, RemovalDoesNotCountALeaderWithADeletedFile) {
+  delete_files({1, 2});
+  expect_refused_change(RequestType::kRemoveMember, 2);
+  rebuild_node(2);
+  converge_cluster();
+}
+
+TEST_F(DeletedFileScenario, LearnerWithADeletedFileIsNotPromoted) {
+  start_with_learner();
+  delete_files({2, 4});
+  expect_refused_change(RequestType::kPromoteLearner, 4);
+  commit_commands(1);
+  rebuild_node(4);
+  wait_until("the promotion", [&] { return send_member_request(1, RequestType::kPromoteLearner, 4).is_ok(); });
+  commit_commands(1);
+}
+
+TEST_F(DeletedFileScenario, NoChangeIsAppendedThatCannotCommit) {
+  start_with_learner();
+  delete_files({2, 3});
+  expect_refused_change(RequestType::kPromoteLearner, 4);
+  expect_refused_change(RequestType::kAddLearner, 5);
+  rebuild_node(2);
+  converge_cluster();
 }
 
 }  // namespace
