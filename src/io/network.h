@@ -21,7 +21,7 @@ struct ConnectionInfo {
   std::uint64_t identity = 0;  // Checksum of the remote certificate's subject; 0 without TLS.
   IpEndpoint local;
   IpEndpoint remote;
-  bool has_observer_certificate = false;  // Of the remote side of an accepted connection.
+  bool has_observer_certificate = false;  // Of the remote side.
 };
 
 struct TransferResult {

@@ -65,6 +65,19 @@ std::string check_compatibility(const Hello& remote, ClusterId cluster_id, Repli
   return {};
 }
 
+ConnectionInfo make_connection_info(Channel channel, ReplicaId remote_id,
+                                    const std::optional<CertificateSubject>& subject) {
+  return {.channel = channel,
+          .remote_id = remote_id,
+          .identity = subject ? subject->compute_identity() : 0,
+          .has_observer_certificate = subject && subject->is_observer()};
+}
+
+// Both sides of a peer connection send consensus frames.
+std::string check_peer_channel(Channel channel, const CertificateSubject& subject) {
+  return channel == Channel::kPeer && subject.is_observer() ? "an observer cannot use the peer channel" : "";
+}
+
 // A node uses only the peer and stream channels, and only under the id in its certificate.
 std::string check_permission(const Hello& request, const CertificateSubject& subject) {
   const ClusterId cluster_id = request.cluster_id;
@@ -73,7 +86,7 @@ std::string check_permission(const Hello& request, const CertificateSubject& sub
   }
   if (request.channel == Channel::kClient) return subject.check_role(cluster_id, CertificateRole::kClient);
   if (request.channel == Channel::kAdmin) return subject.check_role(cluster_id, CertificateRole::kAdmin);
-  if (request.channel == Channel::kPeer && subject.is_observer()) return "an observer cannot use the peer channel";
+  if (std::string cause = check_peer_channel(request.channel, subject); !cause.empty()) return cause;
   if (subject.check_role(cluster_id, CertificateRole::kPeer).empty()) return {};
   return subject.check_role(
       cluster_id, request.channel == Channel::kStream ? CertificateRole::kSubscriber : CertificateRole::kPeer);
@@ -163,9 +176,10 @@ HandshakeResult DialingHandshake::read_answer(LinuxConnection& connection) {
     cause = fmt::format("node {} answered instead of node {}", answer.sender_id, request_.recipient_id);
   }
   if (cause.empty() && subject) cause = subject->check_node(request_.cluster_id, answer.sender_id);
+  if (cause.empty() && subject) cause = check_peer_channel(request_.channel, *subject);
   if (cause.empty()) cause = check_remote_user(state_, connection);
   if (!cause.empty()) return reject_handshake(std::move(cause));
-  connection.set_info({request_.channel, answer.sender_id, subject ? subject->compute_identity() : 0});
+  connection.set_info(make_connection_info(request_.channel, answer.sender_id, subject));
   return {DialStatus::kConnected};
 }
 
@@ -217,10 +231,7 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
   if (tls_) connection.get_tls()->set_certificate_use(state_.tls->record_client_certificate(tls_->get_ssl()));
   // The stream server has its own timeout, and must be able to tell a stalled consumer the reason.
   if (request.channel == Channel::kStream) allow_stalled_reader(connection.get_socket());
-  connection.set_info({.channel = request.channel,
-                       .remote_id = request.sender_id,
-                       .identity = subject ? subject->compute_identity() : 0,
-                       .has_observer_certificate = subject && subject->is_observer()});
+  connection.set_info(make_connection_info(request.channel, request.sender_id, subject));
   return {DialStatus::kConnected};
 }
 

@@ -81,9 +81,9 @@ const char* get_explanation(WaitReason reason) noexcept {
       return "the replica with the latest log cannot be elected; repair its disk if that is stalled, and start or "
              "reconnect the voters that it lists. See \"Later log\" in docs/runbook.md";
     case WaitReason::kRemoved:
-      return "a replica was removed from the cluster, and a log that still lists it is outdated; use a cluster.toml "
-             "with the current members, and stop and erase each removed replica. See \"Removed replica\" in "
-             "docs/runbook.md";
+      return "a replica was removed from the cluster, or a higher id was added before it, and a log that still lists "
+             "it is outdated; use a cluster.toml with the current members, and stop and erase each removed replica. "
+             "See \"Removed replica\" in docs/runbook.md";
   }
   return "unknown";
 }

@@ -6,6 +6,7 @@
 #include "provision/directory_record_file.h"
 #include "provision/format_note.h"
 #include "provision/format_record.h"
+#include "provision/removal_record.h"
 #include "replica/replica.h"
 #include "storage/marker.h"
 
@@ -20,6 +21,10 @@ void check_replica_is_new(const std::filesystem::path& config_path, const Config
   }
   if (const auto path = get_directory_record_path(config_path, config.cluster_id, id); std::filesystem::exists(path)) {
     throw_error("replica {} has already run ({} exists); {}", id, path.string(), kUsedReplicaRemedy);
+  }
+  if (const RemovalRecord record(config_path, config.cluster_id, id); std::filesystem::exists(record.get_path())) {
+    throw_error("replica {} was removed from this cluster ({} exists); create a new cluster with `flatlog init`", id,
+                record.get_path().string());
   }
   const std::filesystem::path record_path = get_format_record_path(config_path, config.cluster_id, id);
   if (std::filesystem::exists(record_path)) {

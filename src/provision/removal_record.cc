@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/units.h"
 #include "os/small_file.h"
 #include "provision/directory_record_file.h"
 
@@ -18,11 +19,13 @@ bool RemovalRecord::load_record() {
   return true;
 }
 
-void RemovalRecord::save_record() {
-  if (!std::exchange(needs_save_, false)) return;
+void RemovalRecord::save_record(Nanoseconds now_ns) {
+  if (!needs_save_ || now_ns < retry_time_ns_) return;
   try {
     replace_file(path_, {}, std::filesystem::perms{0644});
+    needs_save_ = false;
   } catch (const Error& error) {
+    if (std::exchange(retry_time_ns_, now_ns + kSecond) != 0) return;
     log_message(LogLevel::kWarning, "cannot record the removal of this replica: {}", error.what());
   }
 }

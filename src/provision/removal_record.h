@@ -13,12 +13,14 @@ class RemovalRecord {
 
   // Returns whether the file exists, and logs a warning if so.
   bool load_record();
-  // Makes one attempt per process, and logs a failure. Blocks.
-  void save_record();
+  // Call repeatedly. Makes one attempt per second until one succeeds, and logs the first failure. Blocks.
+  void save_record(Nanoseconds now_ns);
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
   std::filesystem::path path_;
   bool needs_save_ = true;
+  Nanoseconds retry_time_ns_ = 0;  // 0 until an attempt has failed.
 };
 
 }  // namespace flatlog

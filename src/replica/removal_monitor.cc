@@ -5,12 +5,12 @@
 namespace flatlog {
 namespace {
 
-// Fractions and multiples of the recovery timeout.
+// Fractions of the recovery timeout.
 constexpr int kRequestIntervalDivisor = 8;
 // A new dial reaches a host that has just booted sooner than the retransmissions of an earlier one.
 constexpr int kRequestTimeoutDivisor = 2;
-// Another process has taken over the address, and logs each attempt.
-constexpr int kRejectionIntervalFactor = 30;
+// Another process has taken over the address, and logs each attempt. The removed replica may return at any time.
+constexpr int kRejectionIntervalDivisor = 2;
 
 // Returns the replicas of cluster.toml and of `memberships`.
 std::map<ReplicaId, Address> collect_addresses(const Config& config, const KnownMemberships& memberships) {
@@ -28,7 +28,7 @@ std::map<ReplicaId, Address> collect_addresses(const Config& config, const Known
 
 void RemovalMonitor::poll_requests(const StreamRound& round) {
   for (auto& [id, exchange] : exchanges_) {
-    if (exchange.connection) read_response(exchange, round.now_ns);
+    if (exchange.connection) read_response(round, exchange);
   }
   if (round.now_ns < check_time_ns_) return;
   check_time_ns_ = round.now_ns + (replica_.config.recovery_timeout_ns / kRequestIntervalDivisor);
@@ -53,26 +53,26 @@ void RemovalMonitor::start_due_requests(const StreamRound& round) {
                             [&](const Member& member) { return config.get_address(member) == address; });
     if (has_member_address && (is_removed || !is_recovering)) continue;
     exchange.connection = std::make_unique<StreamConnection>(
-        replica_.network, replica_.clock, StreamSource{.id = id, .address = address},
+        replica_.network, replica_.clock, StreamSource{.id = id, .address = address, .avoids_leader = false},
         StreamConnectionOptions{.type = is_removed ? StreamFrameType::kReportRemoval : StreamFrameType::kQueryRemoval,
                                 .silence_timeout_ns = config.recovery_timeout_ns / kRequestTimeoutDivisor});
   }
 }
 
-void RemovalMonitor::read_response(Exchange& exchange, Nanoseconds now_ns) const {
+void RemovalMonitor::read_response(const StreamRound& round, Exchange& exchange) {
   try {
     const std::optional<StreamFrame> frame = exchange.connection->read_frame(0);
     if (!frame) return;
-    if (frame->get_type() == StreamFrameType::kRemoval) record_removal(exchange.connection->get_source().id);
+    if (frame->get_type() == StreamFrameType::kRemoval) handle_report(round, exchange.connection->get_source().id);
   } catch (const StreamFailure& failure) {
     if (failure.get_reason() == DisconnectReason::kRejected) {
-      exchange.request_time_ns = now_ns + (kRejectionIntervalFactor * replica_.config.recovery_timeout_ns);
+      exchange.request_time_ns = round.now_ns + (replica_.config.recovery_timeout_ns / kRejectionIntervalDivisor);
     }
   }
   exchange.connection.reset();
 }
 
-bool RemovalMonitor::try_answer_request(const StreamRound& round, Consumer& consumer) const {
+bool RemovalMonitor::try_answer_request(const StreamRound& round, Consumer& consumer) {
   const auto type = static_cast<StreamFrameType>(consumer.get_request().frame.type);
   if (type != StreamFrameType::kQueryRemoval && type != StreamFrameType::kReportRemoval) return false;
   const ReplicaId sender_id = consumer.get_node_id();
@@ -81,7 +81,7 @@ bool RemovalMonitor::try_answer_request(const StreamRound& round, Consumer& cons
     consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
     return true;
   }
-  if (type == StreamFrameType::kReportRemoval && !round.is_partitioned) record_removal(sender_id);
+  if (type == StreamFrameType::kReportRemoval && !round.is_partitioned) handle_report(round, sender_id);
   const bool is_removed = replica_.published.memberships.load().committed.has_removed(sender_id);
   const StreamHeader response =
       round.make_header(is_removed ? StreamFrameType::kRemoval : StreamFrameType::kHeartbeat, 0);
@@ -95,9 +95,25 @@ bool RemovalMonitor::is_observer(ReplicaId id) const {
                              [id](const NodeConfig& node) { return node.id == id && node.is_observer; });
 }
 
-void RemovalMonitor::record_removal(ReplicaId source_id) const {
+// An unverified replica may follow a leader of removed replicas that has yet to commit anything.
+bool RemovalMonitor::has_working_leader(const StreamRound& round) const {
+  return replica_.published.recovery_state == RecoveryState::kVerified && round.notice.leader_id != 0 &&
+         (!round.is_leader || round.notice.is_serving != 0);
+}
+
+void RemovalMonitor::handle_report(const StreamRound& round, ReplicaId source_id) {
   // The key of a removed replica has no authority.
-  if (source_id != replica_.id && replica_.published.memberships.load().committed.has_removed(source_id)) return;
+  if (replica_.published.memberships.load().committed.has_removed(source_id)) return;
+  // Any other sender may have become a voter after the end of this log. But the key of one learner or spare must not
+  // stop a working cluster, whereas the members all report to removed replicas that have elected a leader.
+  if (!round.notice.membership.has_voter(source_id) && has_working_leader(round)) {
+    if (unconfirmed_source_id_ == 0) unconfirmed_source_id_ = source_id;
+    if (unconfirmed_source_id_ == source_id) return;
+  }
+  record_removal(source_id);
+}
+
+void RemovalMonitor::record_removal(ReplicaId source_id) const {
   if (replica_.published.is_removed.exchange(true)) return;
   log_message(LogLevel::kWarning, "replica {} leaves the cluster: its removal is committed in the log of replica {}",
               replica_.id, source_id);

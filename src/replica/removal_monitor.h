@@ -18,7 +18,7 @@ class RemovalMonitor {
   // Starts the requests that are due, and reads their responses. Does not block.
   void poll_requests(const StreamRound& round);
   // Answers and finishes `consumer`, and returns true, if it has sent another replica's request.
-  bool try_answer_request(const StreamRound& round, Consumer& consumer) const;
+  bool try_answer_request(const StreamRound& round, Consumer& consumer);
 
  private:
   struct Exchange {
@@ -27,14 +27,17 @@ class RemovalMonitor {
   };
 
   void start_due_requests(const StreamRound& round);
-  void read_response(Exchange& exchange, Nanoseconds now_ns) const;
+  void read_response(const StreamRound& round, Exchange& exchange);
   [[nodiscard]] bool is_observer(ReplicaId id) const;
+  [[nodiscard]] bool has_working_leader(const StreamRound& round) const;
+  void handle_report(const StreamRound& round, ReplicaId source_id);
   void record_removal(ReplicaId source_id) const;
 
   ReplicaView replica_;
   std::map<ReplicaId, Exchange> exchanges_;
-  Nanoseconds check_time_ns_ = 0;  // Of the next start_due_requests.
-  bool had_leader_ = true;         // At the last one. After an ordinary restart, the next one has a leader.
+  ReplicaId unconfirmed_source_id_ = 0;  // The first non-voter whose report was ignored.
+  Nanoseconds check_time_ns_ = 0;        // Of the next start_due_requests.
+  bool had_leader_ = true;               // At the last one. After an ordinary restart, the next one has a leader.
 };
 
 }  // namespace flatlog

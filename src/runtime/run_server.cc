@@ -157,7 +157,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
-    if (published->is_removed) removal_record.save_record();
+    if (published->is_removed) removal_record.save_record(clock.get_monotonic_ns());
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
 }

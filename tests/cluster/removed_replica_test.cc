@@ -1,14 +1,68 @@
 // What a removed replica records, and who may report a removal.
+#include <fstream>
+
+#include "client/endpoint.h"
 #include "cluster/test_cluster.h"
 #include "net/linux_network.h"
 #include "os/linux_clock.h"
+#include "provision/directory_record_file.h"
 #include "stream/stream_connection.h"
 
 namespace flatlog::cluster_test {
 namespace {
 
+bool is_removed(const TestCluster& cluster, ReplicaId id) {
+  return cluster.get_node_status(id).at("wait_reason") == "removed";
+}
+
 void wait_for_removal(const TestCluster& cluster, ReplicaId id) {
-  wait_until("the removal", [&] { return cluster.get_node_status(id).at("wait_reason") == "removed"; });
+  wait_until("the removal", [&] { return is_removed(cluster, id); });
+}
+
+std::filesystem::path get_removal_record_path(TestCluster& cluster, ReplicaId id) {
+  return get_directory_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, id)
+      .concat(".removed");
+}
+
+TEST(RemovedReplicaTest, ReplicaLearnsOfItsRemovalFromTheLeader) {
+  TestCluster cluster({.replica_count = 2, .init_arguments = {"--tls"}});
+  cluster.start_cluster();
+  cluster.run_request({"admin", "transfer-leadership", "--replica", "1"});
+  wait_until("the transfer", [&] { return cluster.wait_for_leader() == 1; });
+  cluster.wait_for_convergence();
+  cluster.run_request({"admin", "remove", "--replica", "2"});
+  cluster.get_nodes().kill_node(2);
+  // After this restart, the leader has no address of replica 2, which can only ask.
+  cluster.run_request({"admin", "snapshot"});
+  const std::string text = read_file(cluster.get_config_path());
+  std::ofstream(cluster.get_config_path()) << text.substr(0, text.rfind("[[replica]]"));
+  cluster.get_nodes().kill_node(1);
+  cluster.get_nodes().start_node(1);
+  cluster.deposit_amount(1, 5);
+  std::ofstream(cluster.get_config_path()) << text;
+  std::filesystem::remove(get_removal_record_path(cluster, 2));
+  cluster.get_nodes().start_node(2);
+  wait_for_removal(cluster, 2);
+}
+
+TEST(RemovedReplicaTest, FailedWriteOfTheRecordIsRepeated) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  const ReplicaId id = cluster.find_follower();
+  const std::filesystem::path path = get_removal_record_path(cluster, id);
+  std::filesystem::create_directory(path);
+  cluster.run_request({"admin", "remove", "--replica", std::to_string(id)});
+  wait_until("the failed write", [&] {
+    return read_file(cluster.get_nodes().get_log_path(id)).find("cannot record the removal") != std::string::npos;
+  });
+  std::filesystem::remove(path);
+  wait_until("the record", [&] { return std::filesystem::exists(path); });
+}
+
+TEST(RemovedReplicaTest, FormatRefusesARemovedReplica) {
+  TestCluster cluster({.replica_count = 1});
+  const std::ofstream record(get_removal_record_path(cluster, 1));
+  EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("was removed"));
 }
 
 TEST(RemovedReplicaTest, RemovalSurvivesARollbackOfTheVolume) {

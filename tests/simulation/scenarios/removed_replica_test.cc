@@ -1,5 +1,8 @@
 // Replicas that have missed or forgotten their removal.
+#include <list>
+
 #include "simulation/scenarios/scenario.h"
+#include "stream/stream_connection.h"
 
 namespace flatlog {
 namespace {
@@ -49,6 +52,18 @@ class RemovedReplicaScenario : public Scenario {
     }
     converge_cluster();
   }
+
+  // Sends a removal report with the id of `sender_id`, which is not running, and waits for the response.
+  void report_removal(ReplicaId sender_id, ReplicaId recipient_id) {
+    SimulatedEndpoint endpoint(get_network(), {.host_id = sender_id, .replica_id = sender_id});
+    StreamConnection connection(endpoint, get_node(sender_id).get_clock(),
+                                {.id = recipient_id, .address = get_address(recipient_id), .avoids_leader = false},
+                                {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = kSecond});
+    EXPECT_TRUE(connection.read_frame(kSecond));
+    advance_time(kSecond);
+  }
+
+  Address get_address(ReplicaId id) { return get_cluster().get_config().get_node(id).address; }
 
  private:
   static constexpr ReplicaId kLastId = 8;
@@ -112,6 +127,60 @@ TEST_F(RemovedReplicaScenario, OneReplicaThatKnowsOfItsRemovalBlocksTheOthers) {
   advance_time(10 * get_cluster().get_config().recovery_timeout_ns);
   heal_network();
   expect_single_leader({1, 2, 3, 4, 5});
+}
+
+TEST_F(RemovedReplicaScenario, ReplicasAskTheLeader) {
+  replace_founders();
+  recycle_logs();
+  restart_without_tables({4, 5, 6, 7, 8}, {1, 2, 3});
+  ReplicaIds follower_ids = {4, 5, 6, 7, 8};
+  std::erase(follower_ids, wait_for_leader());
+  restart_without_tables({1, 2, 3}, follower_ids);
+  start_old_disks();
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, MembersReportSoonAfterAnotherProcessHasLeftTheAddress) {
+  replace_founders();
+  crash_nodes({1, 2});
+  {
+    std::list<SimulatedEndpoint> endpoints;
+    for (const ReplicaId id : {1, 2, 3}) {
+      endpoints
+          .emplace_back(get_network(), EndpointOptions{.host_id = id, .replica_id = 99, .address = get_address(id)})
+          .start_listening();
+    }
+    advance_time(kSecond);
+  }
+  restart_without_tables({1, 2, 3}, {4, 5, 6, 7, 8});
+  start_old_disks();
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, OneSpareCannotStopAReplicaThatHasALeader) {
+  start_cluster({.replica_count = 3, .spare_count = 2});
+  for (const ReplicaId id : {1, 2, 3, 1, 2, 3}) {
+    report_removal(4, id);
+    EXPECT_EQ(get_status(id).leader_id, 1);
+  }
+  converge_cluster();
+}
+
+TEST_F(RemovedReplicaScenario, LeaderAcceptsTheReportsOfTwoUnknownReplicas) {
+  start_cluster({.replica_count = 3, .spare_count = 2});
+  for (const ReplicaId id : {4, 5}) report_removal(id, 1);
+  EXPECT_EQ(get_status(1).wait_reason, WaitReason::kRemoved);
+}
+
+TEST_F(RemovedReplicaScenario, OnlyASpareThatCanNeverJoinCountsAsRemoved) {
+  start_cluster({.replica_count = 3, .spare_count = 3});
+  start_nodes({4, 5, 6});
+  ASSERT_TRUE(send_member_request(1, RequestType::kAddLearner, 5).is_ok());
+  advance_time(4 * get_cluster().get_config().recovery_timeout_ns);
+  EXPECT_EQ(get_status(4).wait_reason, WaitReason::kRemoved);
+  EXPECT_FALSE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+  ASSERT_TRUE(send_member_request(1, RequestType::kAddLearner, 6).is_ok());
+  converge_cluster();
 }
 
 TEST_F(RemovedReplicaScenario, UncommittedRemovalIsNotReported) {

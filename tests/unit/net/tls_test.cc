@@ -65,6 +65,15 @@ TEST_F(TlsTest, ObserverOpensOnlyTheStreamChannel) {
   EXPECT_EQ(dial_server(add_network(options), Channel::kStream).status, DialStatus::kConnected);
 }
 
+TEST_F(TlsTest, ObserverIsDialedOnlyOnTheStreamChannel) {
+  server_options_.tls =
+      issue_files({.cluster_id = kClusterId, .name = get_node_certificate_name(1), .is_observer = true});
+  start_server();
+  Network& network = add_network(make_dialer_options(Role::kPeer));
+  EXPECT_EQ(dial_server(network, Channel::kPeer).status, DialStatus::kRejected);
+  EXPECT_TRUE(connect_pair(network, Channel::kStream)[0]->get_info().has_observer_certificate);
+}
+
 TEST_F(TlsTest, ClientKeepsItsCertificateIfTheNewOneHasExpired) {
   TlsContext context(issue_files({kClusterId, Role::kClient, "client"}), kClusterId, 0);
   static_cast<void>(issue_files({kClusterId, Role::kClient, "client", -1}));
