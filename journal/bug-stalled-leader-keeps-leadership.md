@@ -11,9 +11,8 @@ to be stalled are a majority. A report from followers that hear a candidate woul
 link that fails only towards the leader, so it was not built. A receipt by a stalled voter does not count as a delivery, so a
 lossy link in place of the dead one also ends the leadership.
 
-**Cost.** A leader cannot tell a voter that is down from one behind a dead link. So a bare majority with a stalled disk holds
-a useless election, and serves no reads until that disk writes again. A backoff and the election's duration keep a disk
-that stays slow from causing more.
+**Cost.** This leader could not tell a voter that is down from one behind a dead link, so the report was
+[built later](bug-step-down-without-successor.md).
 
 **Tests.** `ProgressScenario.LeaderWithAStalledDisk*` and `LeaderThatNeedsAStalledFollowerIsReplaced`.
 `UniformlySlowDisksCauseNoElection` and `MajorityThatNeedsASlowDiskHoldsAtMostOneElection` bound the cost.

@@ -43,6 +43,7 @@ inline constexpr std::uint16_t kLaterLogFlag = 8;      // In a response: it know
 inline constexpr std::uint16_t kFirstStartFlag = 16;   // It started before its first vote, with a FormatMarker.
 inline constexpr std::uint16_t kFoundingLogFlag = 32;  // It has no entry after its formatted or restored state.
 inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less than the recovery timeout.
+inline constexpr std::uint16_t kUnheardFlag = 128;     // In an append request: the recipient's responses do not arrive.
 
 // A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.
 inline constexpr std::uint8_t kLogHasDeletedFile = 2;
@@ -126,11 +127,13 @@ struct MemberReport {
   std::uint64_t max_state_machine_version = 0;
   ResultProbe probe;
   Nanoseconds wall_time_ns = 0;
-  Term clock_term = 0;           // Of its ClockAnchor.
-  Nanoseconds monotonic_ns = 0;  // Absent before 0.3.
+  Term clock_term = 0;  // Of its ClockAnchor.
+  // Both are absent before 0.3.
+  Nanoseconds monotonic_ns = 0;
+  std::uint64_t heard_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
 };
 
-// A follower's local settings, from which the leader derives the cluster's.
+// A follower's local settings, from which the leader derives the cluster's. After kUnheardFlag it goes to all voters.
 struct SettingsReport {
   PeerHeader header;
   ClusterSettings settings;

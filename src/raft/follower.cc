@@ -20,6 +20,18 @@ void prefetch_ahead(Bytes& unprefetched, Bytes unread) {
   }
 }
 
+// A voter that the leader does not hear sends pre-votes, or one report per election timeout.
+std::uint64_t compute_heard_voter_mask(const RaftContext& context) {
+  const Nanoseconds oldest_ns = context.now_ns - 3 * context.options.election_timeout_ns / 2;
+  std::uint64_t mask = 0;
+  for (std::size_t index = 0; index < context.peers.get_voters().size(); ++index) {
+    const Peer& peer = *context.peers.get_voters()[index];
+    const bool has_usable_disk = peer.header.is_disk_stalled == 0 && peer.header.is_log_full == 0;
+    if (peer.last_message_ns >= oldest_ns && peer.is_verified() && has_usable_disk) mask |= std::uint64_t{1} << index;
+  }
+  return mask;
+}
+
 }  // namespace
 
 void Follower::handle_append_request(const Peer& leader, const AppendRequest& request, Bytes entries) {
@@ -32,6 +44,7 @@ void Follower::handle_append_request(const Peer& leader, const AppendRequest& re
   context_.is_fetch_needed = request.is_fetch_needed != 0 || needs_snapshot;
   stream_id_ = request.stream_id;
   needs_results_ = request.needs_results != 0;
+  is_unheard_ = request.header.has_flag(kUnheardFlag);
   leader_commit_ = {request.commit_index, context_.monotonic_ns};
   // Heartbeats and read rounds are answered without waiting for the disk, so a slow write causes no election.
   is_response_due_ |= request.read_round > read_round_ || context_.now_ns >= next_response_ns_ || entries.empty();
@@ -137,11 +150,17 @@ void Follower::send_response(const Peer& leader, AppendStatus status) {
 
 void Follower::send_report(const Peer& leader) {
   const RaftOptions& options = context_.options;
-  const SettingsReport report{context_.make_header(PeerMessageType::kSettingsReport, sizeof(SettingsReport)),
-                              options.local_settings,
-                              {options.max_state_machine_version, context_.result_probe, context_.host.get_wall_ns(),
-                               context_.log_clock.get_anchor().term, context_.monotonic_ns}};
+  const SettingsReport report{
+      context_.make_header(PeerMessageType::kSettingsReport, sizeof(SettingsReport)),
+      options.local_settings,
+      {options.max_state_machine_version, context_.result_probe, context_.host.get_wall_ns(),
+       context_.log_clock.get_anchor().term, context_.monotonic_ns, compute_heard_voter_mask(context_)}};
   context_.host.send_frame(leader, view_bytes(report));
+  // The other followers then tell the leader that this replica is running.
+  for (const Peer* peer : context_.peers.get_voters()) {
+    if (is_unheard_ && peer != &leader && !context_.is_local(*peer))
+      context_.host.send_frame(*peer, view_bytes(report));
+  }
   next_report_ns_ = context_.now_ns + options.election_timeout_ns;
 }
 

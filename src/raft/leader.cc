@@ -32,7 +32,7 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
       transfer_(context, replicator_),
       reports_(context),
       clock_steering_(context, reports_, candidate.get_ballot()),
-      monitor_(context, replicator_, get_election_duration_ns(candidate)),
+      monitor_(context, replicator_, reports_, get_election_duration_ns(candidate)),
       term_start_index_(context.log.get_last_index() + 1),
       // The first responses take a round trip, as the votes did.
       first_quorum_check_ns_(context.now_ns + context.options.election_timeout_ns +
@@ -154,7 +154,7 @@ Leader::Verdict Leader::check_progress() {
   if (successor == nullptr) return Verdict::kContinue;
   log_message(LogLevel::kWarning, "replica {} asks replica {} to campaign, because {}", context_.options.id,
               successor->id,
-              monitor_.is_quorum_stalled() ? "every majority that it reaches has a stalled disk"
+              monitor_.is_quorum_stalled() ? "every majority that it reaches has a voter that cannot store entries"
                                            : "its entries do not reach a majority in time");
   monitor_.record_step_down();
   transfer_.send_timeout_now(*successor);

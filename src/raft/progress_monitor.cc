@@ -19,9 +19,11 @@ constexpr int kSlowDiskDelayFactor = 3;
 
 }  // namespace
 
-ProgressMonitor::ProgressMonitor(RaftContext& context, const Replicator& replicator, Nanoseconds election_duration_ns)
+ProgressMonitor::ProgressMonitor(RaftContext& context, const Replicator& replicator, const MemberReports& reports,
+                                 Nanoseconds election_duration_ns)
     : context_(context),
       replicator_(replicator),
+      reports_(reports),
       min_timeout_ns_(kElectionDurationFactor * election_duration_ns),
       delivery_sample_{context.log.get_last_index() + 1, context.now_ns},
       commit_sample_(delivery_sample_) {}
@@ -33,6 +35,13 @@ Nanoseconds ProgressMonitor::get_silence_ns(const Peer& peer) const {
 // Returns whether `peer` responds in the verified state.
 bool ProgressMonitor::is_responding(const Peer& peer) const {
   return context_.now_ns - replicator_.get_progress(peer).verified_response_ns <= context_.options.election_timeout_ns;
+}
+
+// Returns whether `peer` would count toward the commit of a new command once its disk has written it.
+bool ProgressMonitor::is_eligible(const Peer& peer) const {
+  if (!is_responding(peer)) return false;
+  if (context_.is_local(peer)) return !context_.disk.is_log_full && !context_.disk.has_deleted_file;
+  return peer.header.is_log_full == 0 && !replicator_.get_progress(peer).is_fetching;
 }
 
 bool ProgressMonitor::is_stalled(const Peer& peer) const {
@@ -47,8 +56,7 @@ bool ProgressMonitor::has_stalled_recently(const Peer& peer) const {
 
 // Returns whether `peer` is a follower that takes entries as fast as they arrive.
 bool ProgressMonitor::is_replicating(const Peer& peer) const {
-  return !context_.is_local(peer) && is_responding(peer) && !has_stalled_recently(peer) &&
-         !replicator_.get_progress(peer).is_fetching;
+  return !context_.is_local(peer) && is_eligible(peer) && !has_stalled_recently(peer);
 }
 
 bool ProgressMonitor::has_received_sample(const Peer& peer) const {
@@ -72,7 +80,11 @@ void ProgressMonitor::run_timer() {
   update_stall();
   update_backoff();
   for (const Peer* peer : context_.peers.get_voters()) update_delivery_gap(*peer);
-  if (has_majority([&](const Peer& peer) { return has_received_sample(peer) && !is_stalled(peer); })) {
+  // Without a writing majority, a late delivery is not the fault of this replica's links.
+  const auto is_delivered = [&](const Peer& peer) {
+    return has_received_sample(peer) && is_eligible(peer) && !is_stalled(peer);
+  };
+  if (!has_writing_quorum_ || has_majority(is_delivered)) {
     delivery_sample_ = {context_.log.get_last_index(), context_.now_ns};
   }
 }
@@ -80,7 +92,8 @@ void ProgressMonitor::run_timer() {
 void ProgressMonitor::update_delivery_gap(const Peer& peer) {
   PeerFaults& faults = get_faults(peer);
   const Index received_index = replicator_.get_progress(peer).received_index;
-  if (received_index != faults.last_delivery.index || received_index >= context_.log.get_last_index()) {
+  if (received_index != faults.last_delivery.index || received_index >= context_.log.get_last_index() ||
+      replicator_.get_progress(peer).is_fetching) {
     faults.last_delivery = {received_index, context_.now_ns};
   }
   if (context_.now_ns - faults.last_delivery.time_ns >= kMinDeliveryGapNs) faults.last_gap_ns = context_.now_ns;
@@ -98,11 +111,10 @@ void ProgressMonitor::update_stall() {
     if (is_stalled(*peer)) get_faults(*peer).last_stall_ns = now_ns;
   }
   if (context_.log.get_commit_index() != last_commit_.index) last_commit_ = {context_.log.get_commit_index(), now_ns};
+  has_eligible_quorum_ = has_majority([&](const Peer& peer) { return is_eligible(peer); });
+  has_writing_quorum_ = has_majority([&](const Peer& peer) { return is_eligible(peer) && !is_stalled(peer); });
   // A voter still reports its stall for a moment after the write that has led to a commit.
-  const bool is_blocked = now_ns - last_commit_.time_ns >= context_.options.election_timeout_ns &&
-                          has_majority([&](const Peer& peer) { return is_responding(peer); }) &&
-                          !has_majority([&](const Peer& peer) { return is_responding(peer) && !is_stalled(peer); });
-  if (!is_blocked) {
+  if (has_writing_quorum_ || now_ns - last_commit_.time_ns < context_.options.election_timeout_ns) {
     stall_start_ns_ = 0;
   } else if (stall_start_ns_ == 0) {
     stall_start_ns_ = now_ns;
@@ -129,7 +141,19 @@ void ProgressMonitor::update_backoff() {
   }
 }
 
-// A voter that this leader does not reach may be healthy, and may reach the others.
+// A voter that this leader does not hear counts if `successor` hears it, which one before 0.3 does not report.
+bool ProgressMonitor::has_healthy_majority(const Peer& successor) const {
+  const std::span<Peer* const> voters = context_.peers.get_voters();
+  return has_majority([&](const Peer& peer) {
+    if (has_stalled_recently(peer)) return false;
+    // Late deliveries are attributed to this replica's links.
+    if (context_.is_local(peer)) return is_quorum_stalled() && is_eligible(peer);
+    if (get_silence_ns(peer) <= context_.options.election_timeout_ns) return is_eligible(peer);
+    const auto index = std::ranges::find(voters, &peer) - voters.begin();
+    return ((reports_.get_report(successor).member.heard_voter_mask >> index) & 1U) != 0;
+  });
+}
+
 bool ProgressMonitor::is_step_down_due() const {
   const bool has_late_delivery = context_.peers.count_voters([&](const Peer& peer) {
     return is_replicating(peer) && !has_received_sample(peer);
@@ -137,22 +161,12 @@ bool ProgressMonitor::is_step_down_due() const {
   if (!is_quorum_stalled() && !has_late_delivery) return false;
   const Nanoseconds start_ns =
       is_quorum_stalled() ? stall_start_ns_ - context_.options.disk_stall_timeout_ns : delivery_sample_.time_ns;
-  const auto may_be_healthy = [&](const Peer& peer) {
-    if (has_stalled_recently(peer)) return false;
-    // Late deliveries are attributed to this replica's links.
-    if (context_.is_local(peer)) return is_quorum_stalled();
-    return is_responding(peer) || get_silence_ns(peer) > context_.options.election_timeout_ns;
-  };
-  // A refused connection is rarely a firewall's, so a majority that needs such a voter is tried later.
-  const bool needs_exited_voter =
-      !has_majority([&](const Peer& peer) { return may_be_healthy(peer) && !get_faults(peer).has_exited; });
   // Entries that arrive late without a gap have only queued, as they probably would under a successor.
   const bool is_only_saturated = !is_quorum_stalled() && context_.peers.count_voters([&](const Peer& peer) {
     return is_replicating(peer) && get_faults(peer).last_gap_ns > delivery_sample_.time_ns;
   }) == 0;
-  int step_down_count = std::max(context_.step_down_backoff.step_down_count, needs_exited_voter ? 1 : 0);
-  if (is_only_saturated) step_down_count = kMaxStepDownCount;
-  return context_.now_ns - start_ns >= get_timeout_ns(step_down_count) && has_majority(may_be_healthy);
+  const int step_down_count = is_only_saturated ? kMaxStepDownCount : context_.step_down_backoff.step_down_count;
+  return context_.now_ns - start_ns >= get_timeout_ns(step_down_count);
 }
 
 const Peer* ProgressMonitor::find_successor() const {
@@ -160,7 +174,7 @@ const Peer* ProgressMonitor::find_successor() const {
   const auto get_received_index = [&](const Peer* peer) { return replicator_.get_progress(*peer).received_index; };
   const Peer* successor = nullptr;
   for (const Peer* peer : context_.peers.get_voters()) {
-    if (!is_replicating(*peer)) continue;
+    if (!is_replicating(*peer) || !has_healthy_majority(*peer)) continue;
     if (successor == nullptr || get_received_index(peer) > get_received_index(successor)) successor = peer;
   }
   return successor;

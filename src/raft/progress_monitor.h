@@ -1,5 +1,6 @@
 #pragma once
 
+#include "raft/member_reports.h"
 #include "raft/replicator.h"
 
 namespace flatlog {
@@ -7,7 +8,8 @@ namespace flatlog {
 // Detects that a leader cannot commit, and whether other voters could. It affects availability only, never safety.
 class ProgressMonitor {
  public:
-  ProgressMonitor(RaftContext& context, const Replicator& replicator, Nanoseconds election_duration_ns);
+  ProgressMonitor(RaftContext& context, const Replicator& replicator, const MemberReports& reports,
+                  Nanoseconds election_duration_ns);
 
   // Call once per heartbeat interval, after the replicator has recorded the local progress.
   void run_timer();
@@ -20,13 +22,14 @@ class ProgressMonitor {
 
   // False if every majority has a voter that has exited, or was silent for longer than a tolerated pause.
   [[nodiscard]] bool has_reachable_quorum() const { return has_reachable_quorum_; }
-  // True if a majority responds, but only with voters whose disks are stalled.
+  // True if commits have stopped, and every majority has a voter that is silent, is not verified, fetches, or has a
+  // stalled disk, a full log or a deleted file.
   [[nodiscard]] bool is_quorum_stalled() const {
     return stall_start_ns_ != 0 && context_.log.get_commit_index() == last_commit_.index;
   }
   // True if that stall is a reason to refuse commands. Disks that completed the last commit slowly get more time.
   [[nodiscard]] bool is_refusal_due() const {
-    return is_quorum_stalled() && context_.now_ns - stall_start_ns_ >= refusal_delay_ns_;
+    return is_quorum_stalled() && (!has_eligible_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_);
   }
 
   // Returns the voter that should replace this leader now, or null.
@@ -55,11 +58,13 @@ class ProgressMonitor {
   }
   [[nodiscard]] Nanoseconds get_silence_ns(const Peer& peer) const;
   [[nodiscard]] bool is_responding(const Peer& peer) const;
+  [[nodiscard]] bool is_eligible(const Peer& peer) const;
   [[nodiscard]] bool is_stalled(const Peer& peer) const;
   [[nodiscard]] bool has_stalled_recently(const Peer& peer) const;
   [[nodiscard]] bool is_replicating(const Peer& peer) const;
   [[nodiscard]] bool has_received_sample(const Peer& peer) const;
   [[nodiscard]] Nanoseconds get_timeout_ns(int step_down_count) const;
+  [[nodiscard]] bool has_healthy_majority(const Peer& successor) const;
   [[nodiscard]] bool is_step_down_due() const;
   void update_reachability();
   void update_stall();
@@ -68,8 +73,11 @@ class ProgressMonitor {
 
   RaftContext& context_;
   const Replicator& replicator_;
+  const MemberReports& reports_;
   PerPeer<PeerFaults> faults_{};
   bool has_reachable_quorum_ = true;
+  bool has_eligible_quorum_ = true;
+  bool has_writing_quorum_ = true;  // A majority is eligible and not stalled.
   Nanoseconds stall_start_ns_ = 0;  // When is_quorum_stalled became true, or 0.
   Nanoseconds refusal_delay_ns_ = 0;
   Nanoseconds min_timeout_ns_;  // From the election's duration, until a commit is fast.

@@ -116,6 +116,9 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
   Progress& progress = get_mutable_progress(peer);
   PeerHeader header = context_.make_header(PeerMessageType::kAppendRequest, sizeof(AppendRequest));
   header.ring_size_log2 = context_.min_ring_size_log2;
+  if (context_.now_ns - std::max(progress.last_response_ns, term_start_ns_) > context_.options.election_timeout_ns) {
+    header.frame.reserved |= kUnheardFlag;
+  }
   const AppendRequest request{.header = header,
                               .previous_id = context_.log.get_ring().get_entry_id(progress.next_index - 1),
                               .commit_index = context_.log.get_commit_index(),

@@ -80,6 +80,7 @@ class Replicator {
   RaftContext& context_;
   const RecoveryQuorum& recovery_;
   const Index term_start_index_ = context_.log.get_last_index() + 1;
+  const Nanoseconds term_start_ns_ = context_.now_ns;
   PerPeer<Progress> progress_{};
   std::uint64_t last_stream_id_ = 0;
   bool has_seen_other_build_ = false;

@@ -10,13 +10,36 @@ constexpr Nanoseconds kHangDurationNs = 1000 * kSecond;
 
 class ProgressScenario : public Scenario {
  protected:
-  void start_with_default_timeouts(std::size_t replica_count, std::uint64_t seed = 1) {
-    ClusterOptions options{.seed = seed, .replica_count = replica_count};
+  void start_with_default_timeouts(std::size_t replica_count,
+                                   std::size_t catch_up_bytes_per_s = Config().catch_up_bytes_per_s) {
+    ClusterOptions options{.replica_count = replica_count};
+    options.config.catch_up_bytes_per_s = catch_up_bytes_per_s;
     options.config.heartbeat_interval_ns = Config().heartbeat_interval_ns;
     options.config.disk_stall_timeout_ns = Config().disk_stall_timeout_ns;
     options.config.recovery_timeout_ns = Config().recovery_timeout_ns;
     options.config.segment_size_bytes *= 16;
     start_cluster(options);
+  }
+
+  // Returns when replica 2 has several seconds of fetching left.
+  void start_with_fetching_follower(std::size_t replica_count) {
+    start_with_default_timeouts(replica_count, 8 * kKibibyte);
+    crash_nodes({2});
+    for (int count = 0; count < 50; ++count) {
+      commit_commands(1, 1000);
+      advance_time(400 * kMillisecond);
+    }
+    start_nodes({2});
+    advance_time(kSecond);
+    require_property(is_fetching(2), "replica 2 does not fetch");
+  }
+
+  bool is_fetching(ReplicaId id) { return get_status(1).peers[id - 1].is_catching_up != 0; }
+
+  Status get_query_status(ReplicaId id) {
+    RawClient client(get_cluster(), id);
+    client.send_request(RequestType::kQuery, {});
+    return client.receive_reply().header.status;
   }
 
   void block_leader_links(const ReplicaIds& ids) {
@@ -221,15 +244,95 @@ TEST_F(ProgressScenario, KnownIssueSecondStepDownOfAReplicaIsSlow) {
   check_known_issue(measure_commit_latency_ns() < kSecond, "commits stop for over 1 s");
 }
 
-TEST_F(ProgressScenario, KnownIssueStalledDiskInABareMajorityStopsReads) {
+TEST_F(ProgressScenario, BareMajorityWithAStalledDiskServesReads) {
+  for (const ReplicaId stalled_id : {1, 2}) {
+    start_with_default_timeouts(3);
+    power_off_nodes({3});
+    stall_disks({stalled_id}, kHangDurationNs);
+    get_client().submit_command();
+    advance_time(15 * kSecond);
+    EXPECT_EQ(get_query_status(1), Status::kOk) << "stalled_id=" << stalled_id;
+  }
+}
+
+TEST_F(ProgressScenario, LeaderWithADeletedFileAndADeadLinkIsReplaced) {
+  for (const bool is_one_way : {false, true}) {
+    start_with_default_timeouts(3);
+    get_network().block_link(3, 1);
+    if (!is_one_way) get_network().block_link(1, 3);
+    get_node(1).get_disk().delete_file("segment-0000");
+    get_client().submit_command();
+    advance_time(kSecond);
+    EXPECT_LT(measure_commit_latency_ns(), 10 * kMillisecond) << "is_one_way=" << is_one_way;
+    EXPECT_EQ(count_elections_under_load(5 * kSecond), 0);
+  }
+}
+
+TEST_F(ProgressScenario, LeaderThatNeedsAFollowerWithADeletedFileIsReplaced) {
+  start_with_default_timeouts(5);
+  block_leader_links({4, 5});
+  get_node(3).get_disk().delete_file("segment-0000");
+  get_client().submit_command();
+  advance_time(kSecond);
+  EXPECT_LT(measure_commit_latency_ns(), 10 * kMillisecond);
+}
+
+TEST_F(ProgressScenario, BareMajorityWithADeletedFileServesReads) {
   start_with_default_timeouts(3);
   power_off_nodes({3});
-  stall_disks({1}, kHangDurationNs);
+  get_node(1).get_disk().delete_file("segment-0000");
   get_client().submit_command();
-  advance_time(5 * kSecond);
-  RawClient client(get_cluster(), 1);
-  client.send_request(RequestType::kQuery, {});
-  check_known_issue(client.receive_reply().header.status == Status::kOk, "the leader steps down without a successor");
+  advance_time(15 * kSecond);
+  EXPECT_EQ(get_query_status(1), Status::kOk);
+}
+
+TEST_F(ProgressScenario, LeaderThatNeedsAFetchingFollowerIsReplaced) {
+  start_with_fetching_follower(5);
+  block_leader_links({4, 5});
+  EXPECT_LT(measure_commit_latency_ns(), kSecond);
+  EXPECT_EQ(count_elections_under_load(10 * kSecond), 0);
+}
+
+TEST_F(ProgressScenario, MajorityThatNeedsAFetchingFollowerCausesBusy) {
+  start_with_fetching_follower(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    power_off_nodes({3});
+    advance_time(115 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+  EXPECT_EQ(get_query_status(1), Status::kOk);
+  wait_until("the fetch ends", [&] { return !is_fetching(2); });
+  advance_time(20 * kMillisecond);
+  commit_commands(1);
+}
+
+TEST_F(ProgressScenario, EndOfANeededFetchCausesNoElection) {
+  start_with_fetching_follower(3);
+  block_leader_links({3});
+  const CommandId id = get_client().submit_command();
+  // The entry arrives after the leader's next timer.
+  get_network().set_host_delay(1, 10 * kMillisecond);
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+  EXPECT_EQ(get_history().get_leader_count(), 1);
+}
+
+TEST_F(ProgressScenario, CommandOfALeaderWithoutAQuorumEndsAfterOneElectionTimeout) {
+  for (const bool is_new_leader : {false, true}) {
+    start_with_default_timeouts(3);
+    if (is_new_leader) {
+      get_network().set_host_delay(3, 20 * kMillisecond);
+      get_network().set_host_delay(1, 20 * kMillisecond);
+      ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+    }
+    const ReplicaId leader_id = wait_for_leader(is_new_leader ? 1 : 0);
+    RawClient client(get_cluster(), leader_id);
+    const SessionId session_id = client.register_session();
+    set_partition({leader_id});
+    const Nanoseconds start_ns = get_now_ns();
+    EXPECT_EQ(client.execute_command(session_id, 1, get_history().create_command(64)).status, Status::kOutcomeUnknown);
+    const Config& config = get_cluster().get_config();
+    EXPECT_LT(get_now_ns() - start_ns, config.election_timeout_ns + 2 * config.heartbeat_interval_ns);
+  }
 }
 
 }  // namespace
