@@ -148,7 +148,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A file was deleted under a running node, which loses it when it stops.
-          description: Run `flatlog backup`, and then restart one such node at a time.
+          description: Run `flatlog backup`, and then follow the advice of `flatlog status`.
       - alert: FlatlogMixedVersions
         # A node of version 0.1 has no flatlog_build_info.
         expr: >-

@@ -286,7 +286,7 @@ tests:
           - exp_labels: {job: flatlog, instance: a, severity: critical}
             exp_annotations:
               summary: A file was deleted under a running node, which loses it when it stops.
-              description: Run `flatlog backup`, and then restart one such node at a time.
+              description: Run `flatlog backup`, and then follow the advice of `flatlog status`.
   - interval: 15s
     input_series:
       - {series: 'flatlog_term{job="flatlog",instance="a"}', values: 1x600}

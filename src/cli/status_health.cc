@@ -228,6 +228,7 @@ std::string describe_impairment(const Json& report, const Json& id) {
     if (node["reachable"] == false) return "is unreachable";
     if (node["disk_stalled"] == true) return "has a stalled disk";
     if (node["verified"] == false) return fmt::format("is {}", node["recovery_state"].get<std::string>());
+    if (node["has_deleted_file"] == true) return "has a deleted file";
   }
   return "lags, has no log space or is cut off from the leader";
 }
@@ -255,15 +256,35 @@ void check_fault_tolerance(const Json& report, Warnings& warnings) {
                                      : ", so one more failure ends all commits. Do not stop a working voter"));
 }
 
+// A restarted voter is damaged, and only a majority of the others can rebuild it.
+bool has_spare_voter(const Json& report) {
+  if (!report.contains("working_voters")) return false;
+  const std::size_t voter_count = std::ranges::count_if(report["replicas"], [&](const Json& node) {
+    const auto is_listed = [&](const char* key) { return std::ranges::count(report[key], node["id"]) > 0; };
+    return is_listed("working_voters") || (is_listed("voters") && node["has_deleted_file"] == true &&
+                                           node["verified"] == true && node["disk_stalled"] == false);
+  });
+  return voter_count > report["voters"].size() / 2 + 1;
+}
+
 void check_deleted_files(const Json& report, Warnings& warnings) {
   NodesByValue nodes;
+  bool has_voter = !report.contains("voters");
   for (const Json& node : select_all_nodes(report, "has_deleted_file")) {
-    if (node["has_deleted_file"].get<bool>()) nodes["deleted"].push_back(node["id"]);
+    if (!node["has_deleted_file"].get<bool>()) continue;
+    nodes["deleted"].push_back(node["id"]);
+    has_voter = has_voter || std::ranges::count(report["voters"], node["id"]) > 0;
   }
   if (nodes.empty()) return;
+  const char* advice = "and then restart one such node at a time";
+  if (has_voter && !has_spare_voter(report)) {
+    advice = report.contains("voters") && report["voters"].size() <= kMaxFixedVoters
+                 ? "and restore it as a new cluster. Do not restart such a voter: no majority could rebuild it"
+                 : "and restart no such voter until there is a leader and a working majority without it";
+  }
   warnings.push_back(fmt::format(
-      "files in use were {}, and are lost at a stop. Run `flatlog backup`, and then restart one such node at a time",
-      describe_values(nodes)));
+      "files in use were {}, and are lost at a stop. Undo a rename or a mount. Otherwise run `flatlog backup`, {}",
+      describe_values(nodes), advice));
 }
 
 void check_results(const Json& report, Warnings& warnings) {

@@ -82,7 +82,7 @@ void Snapshotter::report_deleted_file(const std::string& path) {
     log_message(LogLevel::kError,
                 "{} was deleted while in use, or replaced, truncated, mounted over or made inaccessible, and replica "
                 "{} loses it when it "
-                "stops; run `flatlog backup`, and then restart one such node at a time",
+                "stops; run `flatlog backup`, and then follow the advice of `flatlog status`",
                 path, replica_.id);
   }
   replica_.published.has_deleted_file = !path.empty();

@@ -183,6 +183,23 @@ TEST(DeletedFileTest, SingleReplicaRefusesCommandsAndServesABackup) {
   EXPECT_EQ(restored.read_balance(1), 100);
 }
 
+TEST(DeletedFileTest, StatusAdvisesARestartOnlyIfTheOthersAreAMajority) {
+  for (const std::size_t replica_count : {1, 2, 3}) {
+    TestCluster cluster({.replica_count = replica_count});
+    const ReplicaId leader_id = cluster.start_cluster();
+    const auto id = static_cast<ReplicaId>((leader_id % replica_count) + 1);
+    delete_metadata_file(cluster, id);
+    const auto wait_for_advice = [&](const char* advice) {
+      wait_until(advice, [&] { return cluster.get_status().at("warnings").dump().find(advice) != std::string::npos; });
+    };
+    if (replica_count == 3) {
+      wait_for_advice("restart one such node at a time");
+      cluster.get_nodes().kill_node(6 - leader_id - id);
+    }
+    wait_for_advice(replica_count == 3 ? "restart no such voter" : "restore it as a new cluster");
+  }
+}
+
 TEST(DeletedFileTest, RenamedDirectoryAcknowledgesNothingUntilItIsBack) {
   TestCluster cluster({.replica_count = 1});
   cluster.start_cluster();
