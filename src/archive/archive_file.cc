@@ -95,7 +95,8 @@ ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
                 path_.string(), header_.version, kArchiveVersionAfterGap);
   }
   const bool is_intact = is_complete && header_.header_checksum == compute_header_checksum(header_);
-  if (is_complete && !is_intact && access == Access::kReadChain) {
+  if (!is_intact && access == Access::kReadChain) {
+    is_header_truncated_ = !is_complete;
     reconstruct_header(name.base_index);
   } else if (!is_intact || path_.filename() != format_file_name(header_.type, header_.base_id.index)) {
     throw_error("{} has a corrupt header or was renamed; replace it with an intact copy", path_.string());
@@ -147,6 +148,21 @@ void ArchiveFile::publish_file() {
   sync_directory_entries(path_.parent_path());
 }
 
+void ArchiveFile::write_trailer() {
+  const auto offset = static_cast<off_t>(sizeof(ArchiveHeader) + header_.synced_size_bytes);
+  check_result(
+      pwrite(fileno(file_.get()), &kArchiveTrailer, sizeof(kArchiveTrailer), offset) == sizeof(kArchiveTrailer),
+      "write");
+  check_result(fdatasync(fileno(file_.get())) == 0, "sync");
+}
+
+bool ArchiveFile::has_trailer_at(std::uint64_t position) const {
+  std::uint64_t trailer = 0;
+  const auto offset = static_cast<off_t>(sizeof(ArchiveHeader) + position);
+  check_result(pread(fileno(file_.get()), &trailer, sizeof(trailer), offset) >= 0, "read");
+  return trailer == kArchiveTrailer;
+}
+
 void ArchiveFile::save_backup_last_index(Index last_index) {
   header_.content_checksum = last_index;
   CHECK_EQ(header_.get_backup_last_index(), last_index);
@@ -172,10 +188,14 @@ void ArchiveFile::reconstruct_header(Index base_index) {
   EntryHeader first_header;
   read_bytes(view_mutable_bytes(first_header));
   seek_to_position(0);
+  std::uint64_t size_bytes = is_header_truncated_ ? 0 : fs::file_size(path_) - sizeof(ArchiveHeader);
+  if (size_bytes >= sizeof(kArchiveTrailer) && has_trailer_at(size_bytes - sizeof(kArchiveTrailer))) {
+    size_bytes -= sizeof(kArchiveTrailer);
+  }
   header_ = {.version = kArchiveVersionAfterGap,
              .type = ArchiveFileType::kEntries,
              .base_id = {.index = base_index},
-             .synced_size_bytes = fs::file_size(path_) - sizeof(ArchiveHeader),
+             .synced_size_bytes = size_bytes,
              .content_checksum = compute_checksum(view_bytes(first_header))};
   is_header_reconstructed_ = true;
 }

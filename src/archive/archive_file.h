@@ -13,6 +13,8 @@
 namespace flatlog {
 
 inline constexpr std::uint64_t kArchiveMagic = 0x48435241474F4C46;  // "FLOGARCH"
+// Follows the content of an .entries file that is not the newest. Readers before 0.3 take it for an interrupted write.
+inline constexpr std::uint64_t kArchiveTrailer = 0x5458454E474F4C46;  // "FLOGNEXT"
 inline constexpr std::uint32_t kArchiveVersion = 1;
 // Of an entries file that follows a gap, whose base_id has only an index.
 inline constexpr std::uint32_t kArchiveVersionAfterGap = 2;
@@ -80,7 +82,7 @@ class ArchiveFile {
     kReadWrite,
     // For a reader of an .entries file that verifies the checksum chain from a known entry. A corrupt header is
     // replaced by one without an origin, whose base_id has only the index of the name, and for which all content is
-    // synced.
+    // synced. So is a truncated one.
     kReadChain,
   };
 
@@ -91,6 +93,8 @@ class ArchiveFile {
 
   [[nodiscard]] const ArchiveHeader& get_header() const { return header_; }
   [[nodiscard]] bool is_header_reconstructed() const { return is_header_reconstructed_; }
+  [[nodiscard]] bool is_header_truncated() const { return is_header_truncated_; }
+  [[nodiscard]] bool has_trailer() const { return has_trailer_at(header_.synced_size_bytes); }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_position() const { return position_; }  // In the content.
 
@@ -105,12 +109,15 @@ class ArchiveFile {
   void sync_content();
   // Syncs the file, and gives it its final name.
   void publish_file();
+  // Durably writes kArchiveTrailer after the synced content.
+  void write_trailer();
   // Durably sets ArchiveHeader::get_backup_last_index.
   void save_backup_last_index(Index last_index);
   // Throws unless the path still names the open file, with its synced content. Writes to a deleted file succeed.
   void check_path() const;
 
  private:
+  [[nodiscard]] bool has_trailer_at(std::uint64_t position) const;
   void reconstruct_header(Index base_index);
   void write_header();
   void check_result(bool has_succeeded, const char* operation) const;
@@ -120,6 +127,7 @@ class ArchiveFile {
   ArchiveHeader header_;
   std::uint64_t position_ = 0;
   bool is_header_reconstructed_ = false;
+  bool is_header_truncated_ = false;
 };
 
 }  // namespace flatlog

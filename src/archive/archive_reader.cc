@@ -52,6 +52,18 @@ std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& d
   return std::nullopt;
 }
 
+// For files without trailers. An archive's file size is a multiple of 1 MiB, which the previous file shows.
+bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t size_bytes) {
+  const auto has_reached_limit = [](std::uint64_t content_bytes, std::uint64_t limit_bytes) {
+    return limit_bytes > 0 && content_bytes >= limit_bytes && content_bytes < limit_bytes + kMaxBatchSizeBytes;
+  };
+  if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
+  const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
+  if (names.size() < 2 || !has_reached_limit(size_bytes, limit_bytes)) return false;
+  const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
+  return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
+}
+
 }  // namespace
 
 std::optional<Entry> EntryFileReader::read_entry() {
@@ -217,31 +229,46 @@ void ArchiveReader::check_backups_are_complete(Index last_index) const {
   const auto& [required_index, directory] = required_end_;
   if (last_index >= required_index) return;
   throw ArchiveGap(
+      last_index,
       fmt::format("the backup {} is incomplete: entries {} to {} are missing; copy all its files, or stop at index {}",
                   directory.string(), last_index + 1, required_index, last_index));
 }
 
-void ArchiveReader::check_last_file_is_present(Index last_index) const {
-  const ArchiveFileName* full_name = nullptr;
+void ArchiveReader::check_newest_files_are_present(Index last_index) const {
   for (const std::vector<ArchiveFileName>& names : directory_files_) {
-    const ArchiveHeader header = open_file(names.back(), ArchiveFile::Access::kReadChain).get_header();
-    if (header.get_backup_last_index() >= last_index || names.back().base_index >= last_index) return;
-    if (header.get_backup_last_index() == 0 && header.synced_size_bytes >= kFullFileSizeBytes &&
-        header.synced_size_bytes < kFullFileSizeBytes + kMaxBatchSizeBytes &&
-        find_last_id(names, kMaxIndex).index == last_index) {
-      full_name = &names.back();
-    }
+    const ArchiveFile file = open_file(names.back(), ArchiveFile::Access::kReadChain);
+    const ArchiveHeader& header = file.get_header();
+    const Index backup_last_index = header.get_backup_last_index();
+    const bool has_trailer = file.has_trailer();
+    if (!has_trailer && (backup_last_index != 0 || !is_last_file_full(names, header.synced_size_bytes))) continue;
+    const Index end_index = find_last_id(names, kMaxIndex).index;
+    if (backup_last_index > end_index) continue;  // check_backups_are_complete knows what is missing.
+    // A running archiver may have started the next file since the directory was listed.
+    const std::vector<ArchiveFileName> current_names =
+        list_archive_files(names.back().path.parent_path(), ArchiveFileType::kEntries);
+    if (!current_names.empty() && current_names.back().base_index > names.back().base_index) continue;
+    // The final files of an archive may be stored apart from its newest one.
+    const auto continues_archive = [&](const std::vector<ArchiveFileName>& other_names) {
+      return other_names.back().base_index >= std::max(end_index, names.back().base_index + 1) &&
+             !is_backup(other_names);
+    };
+    if (std::ranges::any_of(directory_files_, continues_archive)) continue;
+    throw ArchiveGap(last_index,
+                     fmt::format("{} is full{}, so the file with the entries from index {} is {}missing; copy all "
+                                 "files, or stop at index {} with --to",
+                                 names.back().path.string(), has_trailer ? " or precedes a gap" : "", end_index + 1,
+                                 has_trailer ? "" : "probably ", last_index));
   }
-  if (full_name == nullptr) return;
-  throw ArchiveGap(
-      fmt::format("{} is full, so the file with the entries from index {} is probably missing; copy all files, or stop "
-                  "at index {} with --to",
-                  full_name->path.string(), last_index + 1, last_index));
 }
 
-bool ArchiveReader::starts_with_backup() const {
-  const EntryId base_id = open_file(entry_files_.front().name, ArchiveFile::Access::kReadChain).get_header().base_id;
-  return !snapshot_files_.empty() && snapshot_files_.front().base_index == base_id.index && !is_index_only(base_id);
+bool ArchiveReader::is_backup(std::span<const ArchiveFileName> names) const {
+  const ArchiveHeader header = open_file(names.front(), ArchiveFile::Access::kReadChain).get_header();
+  const auto precedes_entries = [&](const ArchiveFileName& snapshot) {
+    return snapshot.base_index == header.base_id.index &&
+           snapshot.path.parent_path() == names.front().path.parent_path();
+  };
+  return header.get_backup_last_index() != 0 ||
+         (!is_index_only(header.base_id) && std::ranges::any_of(snapshot_files_, precedes_entries));
 }
 
 const ArchiveFileName* ArchiveReader::select_uncommitted_file(const EntryId& committed_id) const {
@@ -276,8 +303,6 @@ Index ArchiveReader::read_entries(Index first_index, Index last_index, std::opti
   if (last_index != kMaxIndex && next_index <= last_index) {
     throw_error("index {} was requested, but the files end before index {}", last_index, next_index);
   }
-  // The final files of an archive may be stored apart from its newest one.
-  if (last_index == kMaxIndex && starts_with_backup()) check_last_file_is_present(next_index - 1);
   return next_index - 1;
 }
 
@@ -299,6 +324,7 @@ std::optional<Entry> ArchiveCursor::read_entry() {
   }
   check_skipped_damage();
   archive_.check_backups_are_complete(highest_id_.index);
+  archive_.check_newest_files_are_present(highest_id_.index);
   if (highest_id_.index + 1 < next_index_) {
     throw_error("index {} was requested, but the files end before index {}", next_index_, highest_id_.index + 1);
   }
@@ -312,7 +338,7 @@ std::optional<Entry> ArchiveCursor::read_file_entry() {
   } catch (const Error&) {
     if (!previous_ || reader_->get_last_id().index >= previous_->index) throw;
     const Index max_index = std::min(reader_->skip_damage(*previous_), file_max_last_index_);
-    damaged_end_ = std::max(damaged_end_, {max_index, file_->get_path()});
+    damaged_end_ = std::max(damaged_end_, {max_index, file_->get_path().string() + " is corrupt or truncated"});
     return reader_->read_entry();
   }
 }
@@ -324,9 +350,10 @@ Bytes ArchiveCursor::get_entry_bytes(const Entry& entry) const {
 
 void ArchiveCursor::check_skipped_damage() const {
   if (damaged_end_.first < next_index_) return;
-  throw_error(
-      "{} is corrupt or truncated, and may have held entry {}; replace it with an intact copy, or stop at index {}",
-      damaged_end_.second.string(), next_index_, next_index_ - 1);
+  throw IncompleteArchive(
+      next_index_ - 1,
+      fmt::format("{}, and may have held entry {}; replace it with an intact copy, or stop at index {}",
+                  damaged_end_.second, next_index_, next_index_ - 1));
 }
 
 bool ArchiveCursor::open_next_file() {
@@ -336,11 +363,17 @@ bool ArchiveCursor::open_next_file() {
     if (name.base_index >= next_index_) {
       check_skipped_damage();
       throw ArchiveGap(
+          next_index_ - 1,
           fmt::format("entries {} to {} are missing before {}; add the backup or archive that has them, or choose "
                       "indexes on one side of the gap",
                       next_index_, name.base_index, name.path.string()));
     }
-    reader_.emplace(file_.emplace(archive_.open_file(name, access_)));
+    if (file_.emplace(archive_.open_file(name, access_)).is_header_truncated()) {
+      damaged_end_ =
+          std::max(damaged_end_, {max_last_index, name.path.string() + " has a corrupt header and no content"});
+      continue;
+    }
+    reader_.emplace(*file_);
     file_max_last_index_ = max_last_index;
     ++next_file_position_;
     return true;

@@ -11,10 +11,21 @@
 
 namespace flatlog {
 
-// The files lack the next entry, although they have or record later ones.
-class ArchiveGap : public Error {
+// The files may lack entries above get_last_index(), and can be read up to it.
+class IncompleteArchive : public Error {
  public:
-  using Error::Error;
+  IncompleteArchive(Index last_index, const std::string& message) : Error(message), last_index_(last_index) {}
+
+  [[nodiscard]] Index get_last_index() const { return last_index_; }
+
+ private:
+  Index last_index_;
+};
+
+// The files lack the next entry, although they have or record later ones.
+class ArchiveGap : public IncompleteArchive {
+ public:
+  using IncompleteArchive::IncompleteArchive;
 };
 
 // Reads the entries of one file, and verifies their chain.
@@ -77,12 +88,6 @@ class ArchiveReader {
   // Verifies the snapshots from `first_index` - 1 to `last_index`. If the files start with a backup, it must have one.
   void verify_snapshots(Index first_index, Index last_index) const;
 
-  // Throws if the entries end at `last_index` with a full file, after which the writer of an archive, or of a backup
-  // before version 0.3, has most likely started another one.
-  void check_last_file_is_present(Index last_index) const;
-  // Whether the first file follows a snapshot of its directory, as only that of a backup does.
-  [[nodiscard]] bool starts_with_backup() const;
-
   // Throws if two directories have different entries at or below `last_index`, also where no read would compare them.
   void check_one_history(Index last_index) const;
 
@@ -104,11 +109,16 @@ class ArchiveReader {
                                       ArchiveFile::Access access = ArchiveFile::Access::kRead) const;
   // Returns the last intact entry at or below `max_index` in the file of `names` that would hold that index, or zeros.
   [[nodiscard]] EntryId find_last_id(std::span<const ArchiveFileName> names, Index max_index) const;
+  // Whether the first file of `names` records a backup's end or follows a snapshot of its directory.
+  [[nodiscard]] bool is_backup(std::span<const ArchiveFileName> names) const;
   // Returns null if no file continues `committed_id`.
   [[nodiscard]] const ArchiveFileName* select_uncommitted_file(const EntryId& committed_id) const;
 
   // Throws if a backup has entries above `last_index`, at which the files end.
   void check_backups_are_complete(Index last_index) const;
+  // Throws ArchiveGap if the last file of a directory had a successor, and no archive continues it. The entries of all
+  // files end at `last_index`, which may be below the end of the missing file.
+  void check_newest_files_are_present(Index last_index) const;
 
   ArchiveOrigin origin_;
   // The highest index that a backup's .entries files must reach, and that backup.
@@ -153,8 +163,8 @@ class ArchiveCursor {
   Index next_index_;
   std::optional<EntryId> previous_;
   EntryId highest_id_;  // Of all entries read, those before first_index included.
-  // The highest index that the skipped end of a damaged file may have held, and that file.
-  std::pair<Index, std::filesystem::path> damaged_end_;
+  // The highest index that the skipped end of a damaged file may have held, and a description of the damage.
+  std::pair<Index, std::string> damaged_end_;
   Index file_max_last_index_ = kMaxIndex;  // EntryFile::max_last_index of file_.
   std::size_t next_file_position_ = 0;
   bool has_read_committed_files_ = false;

@@ -9,7 +9,6 @@ namespace flatlog {
 inline void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
   const EntryId base_id = reader.load_snapshot(last_index, [&](SnapshotInput& input) { state.load_snapshot(input); });
   reader.read_entries(base_id.index + 1, last_index, base_id, [&](const Entry& entry) { state.apply_entry(entry); });
-  if (last_index == kMaxIndex) reader.check_last_file_is_present(state.get_applied_id().index);
   if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
 }
 

@@ -26,6 +26,16 @@ Index find_missing_snapshot_index(const std::filesystem::path& directory, std::s
   return index > snapshot_index ? index : 0;
 }
 
+// A crash can separate the creation of the newest file from the trailer of the previous one.
+void complete_rollover(const ArchiveFileName& previous_name) {
+  try {
+    if (ArchiveFile(previous_name, ArchiveFile::Access::kRead).has_trailer()) return;
+    ArchiveFile(previous_name, ArchiveFile::Access::kReadWrite).write_trailer();
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "{}", error.what());
+  }
+}
+
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const ArchiveOrigin& origin,
@@ -50,12 +60,17 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
     std::ranges::copy(reader.get_entry_bytes(*entry), std::back_inserter(unsynced_entries));
   }
   last_id_ = reader.get_last_id();
-  file.truncate_content(reader.get_verified_bytes());
-  // After a failed sync, Linux keeps the pages readable and marks them as clean, so a later sync would skip them.
-  file.seek_to_position(synced_size_bytes);
-  if (!unsynced_entries.empty()) file.append_bytes(unsynced_entries);
-  file.sync_content();
+  if (file.has_trailer()) {
+    file_.reset();  // The trailer shows that its successor is missing, until that is written again.
+  } else {
+    file.truncate_content(reader.get_verified_bytes());
+    // After a failed sync, Linux keeps the pages readable and marks them as clean, so a later sync would skip them.
+    file.seek_to_position(synced_size_bytes);
+    if (!unsynced_entries.empty()) file.append_bytes(unsynced_entries);
+    file.sync_content();
+  }
   sync_directory_entries(directory);
+  if (names.size() > 1 && synced_size_bytes == 0) complete_rollover(names[names.size() - 2]);
   sync_entries();
   missing_snapshot_index_ = find_missing_snapshot_index(directory, names);
 }
@@ -94,6 +109,8 @@ void ArchiveWriter::append_entries(Bytes entries) {
 
 void ArchiveWriter::append_snapshot(const SnapshotInfo& info, SnapshotInput& content) {
   store_snapshot(info, content);
+  sync_entries();
+  file_.reset();
   last_id_ = info.last_id;
   start_file({});
 }
@@ -120,8 +137,9 @@ void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& cont
 void ArchiveWriter::skip_to_index(Index index) {
   CHECK(index > last_id_.index + 1);
   sync_entries();
-  file_.reset();
   publish_empty_file(ArchiveFileType::kGap);
+  if (file_) file_->write_trailer();
+  file_.reset();
   gap_names_ = list_archive_files(directory_, ArchiveFileType::kGap);
   start_at_index(index);
 }
@@ -176,8 +194,10 @@ void ArchiveWriter::start_file(Bytes entries) {
     header.version = kArchiveVersionAfterGap;
     header.content_checksum = compute_checksum(entries.first(sizeof(EntryHeader)));
   }
-  file_.emplace(directory_, header);
+  std::optional<ArchiveFile> previous_file = std::exchange(file_, ArchiveFile(directory_, header));
   file_->publish_file();
+  // Afterwards, so that a crash leaves a complete archive.
+  if (previous_file) previous_file->write_trailer();
 }
 
 }  // namespace flatlog

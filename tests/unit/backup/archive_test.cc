@@ -407,6 +407,96 @@ TEST_F(ArchiveTest, BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull) {
   EXPECT_EQ(read_archive({directory}, 6, full_index), full_index);
 }
 
+TEST_F(ArchiveTest, ArchiveWithoutItsNewestFileIsIncomplete) {
+  write_archive(directory, 25);
+  fs::create_directory(other_directory);
+  fs::rename(get_file_path(21), other_directory / get_file_path(21).filename());
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 21"));
+  EXPECT_EQ(read_archive({directory}, 1, 20), 20);
+  EXPECT_EQ(read_archive({directory, other_directory}), 25);
+
+  // A restarted archiver keeps the evidence until it has replaced the file.
+  EXPECT_EQ(open_writer(directory).get_synced_index(), 20);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 21"));
+  write_archive(directory, 21);
+  EXPECT_EQ(read_archive({directory}), 21);
+}
+
+TEST_F(ArchiveTest, BackupDoesNotReplaceTheNewestFileOfAnArchive) {
+  write_archive(directory, 29);
+  fs::remove(get_file_path(21));
+  write_snapshot(other_directory, write_archive(root / "history", 22));
+  const auto read_after_snapshot = [&] { return read_archive({directory, other_directory}, 23); };
+  EXPECT_THAT(read_after_snapshot, throws_error("from index 21"));
+  open_writer(other_directory).record_backup_end(22);
+  EXPECT_THAT(read_after_snapshot, throws_error("from index 21"));
+}
+
+TEST_F(ArchiveTest, ArchiveWithoutItsFileAfterAGapIsIncomplete) {
+  write_archive(directory, 5);
+  open_writer(directory).skip_to_index(51);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 6"));
+}
+
+TEST_F(ArchiveTest, RolloverThatWasInterruptedIsCompleted) {
+  write_archive(directory, 10);
+  const EntryId last_id = open_writer(directory).get_last_id();
+  ArchiveFile(directory, {.type = ArchiveFileType::kEntries, .origin = {1}, .base_id = last_id}).publish_file();
+  EXPECT_EQ(read_archive({directory}), 10);
+  write_archive(directory, 15);
+  fs::remove(get_file_path(11));
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 11"));
+}
+
+TEST_F(ArchiveTest, RolloverDuringAReadIsNoMissingFile) {
+  write_archive(directory, 10);
+  const ArchiveReader reader(std::vector{directory});
+  write_archive(directory, 15);
+  EXPECT_EQ(reader.read_entries(1, kMaxIndex, std::nullopt, [](const Entry&) {}), 10);
+}
+
+TEST_F(ArchiveTest, TrailerIsNoDamageInAFileWithACorruptHeader) {
+  const EntryId known_id = write_archive(directory, 5);
+  write_archive(directory, 15);
+  flip_bit(get_file_path(1), 0);
+  EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}), 15);
+}
+
+// Releases before 0.3 wrote no trailer, and a backup of a log that had no snapshot looks like an archive.
+TEST_F(ArchiveTest, FullLastFileWithoutATrailerIsIncomplete) {
+  const ByteVector payload(kMaxCommandBytes);
+  for (const auto& [size_bytes, file_count] : {std::pair(kMebibyte, 3U), std::pair(256 * kMebibyte, 2U)}) {
+    fs::remove_all(directory);
+    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), size_bytes);
+    while (writer.get_last_id().index <= (file_count - 1) * ((size_bytes / kMaxEntryBytes) + 1)) {
+      writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+    }
+    writer.sync_entries();
+    const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
+    ASSERT_EQ(names.size(), file_count);
+    for (const ArchiveFileName& name : names) {
+      const ArchiveHeader header = ArchiveFile(name, ArchiveFile::Access::kRead).get_header();
+      fs::resize_file(name.path, sizeof(header) + header.synced_size_bytes);
+    }
+    EXPECT_EQ(read_archive({directory}), writer.get_last_id().index);
+    fs::remove(names.back().path);
+    EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+  }
+}
+
+TEST_F(ArchiveTest, FileShorterThanItsHeaderMattersOnlyBeyondTheOtherFiles) {
+  const EntryId snapshot_id = write_archive(directory, 25);
+  write_snapshot(other_directory, snapshot_id);
+  write_archive(other_directory, 27);
+  for (const std::size_t size_bytes : {sizeof(ArchiveHeader) - 1, std::size_t{0}}) {
+    fs::resize_file(get_file_path(21), size_bytes);
+    const ArchiveReader reader(std::vector{directory, other_directory});
+    EXPECT_EQ(reader.read_entries(26, 27, snapshot_id, [](const Entry&) {}), 27);
+    EXPECT_THAT([&] { reader.read_entries(26, kMaxIndex, snapshot_id, [](const Entry&) {}); },
+                throws_error("stop at index 27"));
+  }
+}
+
 TEST_F(ArchiveTest, CorruptLastHeaderDoesNotHideEntriesAfterTheSnapshot) {
   const EntryId snapshot_id = write_archive(root / "history", 30);
   write_snapshot(other_directory, snapshot_id);
