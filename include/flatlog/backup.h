@@ -27,6 +27,9 @@ struct BackupResult {
   // Not empty if damaged nodes store entries after a hole above last_index, which cannot be restored. These are
   // archives of them in the backup's directory, for reconciliation.
   std::vector<std::filesystem::path> detached_directories = {};
+  // Not 0 if a damaged node has a corrupt snapshot at this index, which is above last_index. The entries in between
+  // were committed, and are missing.
+  Index corrupt_snapshot_index = 0;
 };
 
 // Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command

@@ -74,11 +74,14 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
     salvaged = salvage_entries(log, log_ends, options.source_directories, writer);
     entries = salvaged.tail;
     result.detached_directories = salvaged.detached_directories;
+    result.corrupt_snapshot_index = salvaged.corrupt_snapshot_index;
+    const std::vector<ArchiveFileName> snapshots = list_archive_files(directory, ArchiveFileType::kSnapshot);
+    if (!snapshots.empty()) result.snapshot_index = snapshots.back().base_index;
   }
   writer.store_uncommitted_entries(entries);
   result.last_index = result.commit_index = writer.get_last_id().index;
   while (take_entry(entries)) ++result.last_index;
-  if (result.last_index == 0 && result.detached_directories.empty())
+  if (result.last_index == 0 && result.detached_directories.empty() && result.corrupt_snapshot_index == 0)
     throw_error("no replica has an entry yet; check `flatlog status`");
   writer.record_backup_end(result.last_index);
   return result;

@@ -3,12 +3,28 @@
 #include "archive/archive_reader.h"
 #include "backup/entry_tree.h"
 #include "base/logging.h"
+#include "os/private_directory.h"
 #include "protocol/entry_chain.h"
 
 namespace flatlog {
 namespace {
 
 constexpr std::size_t kArchiveBatchBytes = kMebibyte;
+
+// Moves the earlier files into an archive of their own, so that the backup has no gap.
+void skip_to_snapshot(ArchiveWriter& writer, const SnapshotInfo& info, SnapshotInput& content) {
+  writer.append_snapshot(info, content);
+  const std::filesystem::path directory = writer.get_directory() / fmt::format("before-{}", info.last_id.index);
+  for (const auto type : {ArchiveFileType::kEntries, ArchiveFileType::kSnapshot}) {
+    for (const ArchiveFileName& name : list_archive_files(writer.get_directory(), type)) {
+      if (name.base_index == info.last_id.index) continue;
+      create_private_directory(directory);
+      std::filesystem::rename(name.path, directory / name.path.filename());
+      sync_directory_entries(directory);
+    }
+  }
+  sync_directory_entries(writer.get_directory());
+}
 
 // Also makes `writer` continue after the newest snapshot of `directories`, if that is above its last entry.
 ArchiveReader open_sources(std::vector<std::filesystem::path> directories, ClusterId cluster_id,
@@ -23,7 +39,7 @@ ArchiveReader open_sources(std::vector<std::filesystem::path> directories, Clust
   if (writer.get_last_id().index > 0) directories.push_back(writer.get_directory());
   ArchiveReader(directories).check_one_history(kMaxIndex);
   archive.read_snapshot(kMaxIndex, [&](const ArchiveHeader& header, SnapshotInput& content) {
-    writer.append_snapshot({header.base_id, header.synced_size_bytes, header.content_checksum}, content);
+    skip_to_snapshot(writer, {header.base_id, header.synced_size_bytes, header.content_checksum}, content);
   });
   return archive;
 }
@@ -48,14 +64,19 @@ void read_archived_entries(const ArchiveReader& archive, EntryId previous,
   on_entries(entries);
 }
 
-// Makes `writer` continue after the newest snapshot of the damaged nodes. Returns false if none is above `index`.
-bool append_stored_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, Index index, ArchiveWriter& writer) {
+// Makes `writer` continue after the newest snapshot of the damaged nodes. Returns false if no intact one is above
+// `index`. Raises `max_snapshot_index` to the index of each that has an intact header.
+bool append_stored_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, Index index, ArchiveWriter& writer,
+                            Index& max_snapshot_index) {
+  const auto append_snapshot = [&](SnapshotReader& content) {
+    max_snapshot_index = std::max(max_snapshot_index, content.get_info().last_id.index);
+    skip_to_snapshot(writer, content.get_info(), content);
+  };
   bool has_appended = false;
   for (const LogEnd& log_end : log_ends) {
     if (!log_end.is_damaged()) continue;
     has_appended |=
-        log.read_stored_snapshot(log_end.node_id, std::max(index, writer.get_last_id().index) + 1,
-                                 [&](SnapshotReader& content) { writer.append_snapshot(content.get_info(), content); });
+        log.read_stored_snapshot(log_end.node_id, std::max(index, writer.get_last_id().index) + 1, append_snapshot);
   }
   return has_appended;
 }
@@ -114,6 +135,7 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
   std::optional<ArchiveReader> archive;
   if (!source_directories.empty()) archive = open_sources(source_directories, log.get_config().cluster_id, writer);
   EntryTree tree(writer.get_last_id());
+  Index max_snapshot_index = 0;
   bool has_progress = true;
   const auto add_entries = [&](Bytes entries) {
     has_progress |= tree.add_entries(entries);
@@ -134,12 +156,13 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
       log.read_stored_entries(log_end.node_id, writer.get_last_id().index + 1, add_entries);
     }
     // A snapshot skips entries, so it is used only where none continues the log.
-    if (has_progress || !append_stored_snapshot(log, log_ends, get_last_index(), writer)) continue;
+    if (has_progress || !append_stored_snapshot(log, log_ends, get_last_index(), writer, max_snapshot_index)) continue;
     tree = EntryTree(writer.get_last_id());
     has_progress = true;
   }
   SalvageResult result{.tail = tree.select_tail()};
   const Index last_index = get_last_index();
+  if (max_snapshot_index > last_index) result.corrupt_snapshot_index = max_snapshot_index;
   // The end of a log can be lost without a trace, as with a deleted or truncated segment.
   for (const LogEnd& log_end : log_ends) {
     if (!log_end.is_damaged()) continue;

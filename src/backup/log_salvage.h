@@ -10,6 +10,7 @@ namespace flatlog {
 struct SalvageResult {
   std::vector<std::byte> tail;  // The best entries after those that are known to be committed.
   std::vector<std::filesystem::path> detached_directories;  // See BackupResult. Relative to the writer's directory.
+  Index corrupt_snapshot_index = 0;                         // See BackupResult.
 };
 
 // Continues the last entry of `writer` with the backups and archives in `source_directories`, with `log_ends`, and with

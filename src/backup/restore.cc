@@ -31,18 +31,38 @@ std::vector<ReplicaId> select_replicas(const Config& config, const RestoreOption
   return {options.replica_id};
 }
 
-bool has_data_directory(const NodeConfig& node) { return fs::exists(node.data_directory); }
-
 void check_directories_are_empty(const NodeConfig& node) {
   for (const fs::path& directory : {node.data_directory, node.snapshot_directory}) {
     if (!fs::exists(directory)) continue;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
       if (entry.is_directory()) continue;  // Such as lost+found.
       throw_error(
-          "{} is not empty; restore needs a cluster that `flatlog init` created and nothing has formatted. "
-          "If an interrupted restore left its files, delete them",
+          "{} is not empty, and its files may be the only copy of another cluster's log; move them aside, or "
+          "configure another directory. restore needs a cluster that `flatlog init` created and nothing has formatted",
           directory.string());
     }
+  }
+}
+
+// Also a restore that fails early must not leave what starts as an empty cluster. One that is in use cannot.
+void save_intent_if_unused(const fs::path& config_path, const Config& config) {
+  try {
+    for (const NodeConfig& node : config.nodes) {
+      check_directories_are_empty(node);
+      check_replica_is_new(config_path, config, node.id);
+    }
+  } catch (const std::exception&) {
+    return;
+  }
+  save_restore_intent(config_path);
+}
+
+ArchiveReader open_sources(const fs::path& config_path, const Config& config, const RestoreOptions& options) {
+  try {
+    return ArchiveReader(options.source_directories);
+  } catch (const Error&) {
+    save_intent_if_unused(config_path, config);
+    throw;
   }
 }
 
@@ -51,15 +71,14 @@ void check_directories_are_empty(const NodeConfig& node) {
 RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
                               const StateMachineType& type) {
   const Config config = load_config(config_path);
-  // Also a restore whose sources are unreadable must not leave what starts as an empty cluster.
-  if (std::ranges::none_of(config.nodes, has_data_directory)) save_restore_intent(config_path);
-  const ArchiveReader reader(options.source_directories);
+  const ArchiveReader reader = open_sources(config_path, config, options);
   if (reader.get_cluster_id() == config.cluster_id) {
     throw_error(
         "{} has the cluster id of the backup, so surviving replicas could join the restored cluster; create "
         "a new configuration with `flatlog init`",
         config_path.string());
   }
+  save_intent_if_unused(config_path, config);
   const std::vector<ReplicaId> ids = select_replicas(config, options);
   for (const ReplicaId id : ids) check_directories_are_empty(config.get_node(id));
   for (const ReplicaId id : ids) check_replica_is_new(config_path, config, id);

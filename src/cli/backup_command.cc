@@ -74,7 +74,7 @@ void run_backup(const CreateBackupArguments& arguments) {
                  result.commit_index + 1, fmt::join(result.node_ids, ", "));
     }
   }
-  check_no_detached_entries(result);
+  check_backup_is_complete(result);
 }
 
 void run_archive_command(ArchiveArguments arguments) {

@@ -8,11 +8,15 @@
 namespace flatlog {
 
 // Fails a command that has written all its files, if those cannot restore every entry that the nodes store.
-inline void check_no_detached_entries(const BackupResult& backup) {
-  if (backup.detached_directories.empty()) return;
-  std::string commands;
+inline void check_backup_is_complete(const BackupResult& backup) {
+  if (backup.detached_directories.empty() && backup.corrupt_snapshot_index == 0) return;
+  std::string details;
+  if (backup.corrupt_snapshot_index != 0) {
+    details = fmt::format("\n  a corrupt snapshot shows that entries {} to {} were committed", backup.last_index + 1,
+                          backup.corrupt_snapshot_index);
+  }
   for (const std::filesystem::path& directory : backup.detached_directories) {
-    commands += fmt::format("\n  flatlog read-archive --directory {}", directory.string());
+    details += fmt::format("\n  flatlog read-archive --directory {}", directory.string());
   }
   throw_error(
       "the damaged nodes store later entries, but no intact one follows entry {}, so {}. To fill the hole, run "
@@ -20,7 +24,7 @@ inline void check_no_detached_entries(const BackupResult& backup) {
       "with a backup or archive in --from. Otherwise reconcile the later commands, which may be acknowledged:{}",
       backup.last_index,
       backup.last_index == 0 ? "nothing can be restored" : "the files that were written restore only up to it",
-      commands);
+      details);
 }
 
 }  // namespace flatlog

@@ -9,6 +9,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/detached_entries.h"
+#include "cli/inherited_directories.h"
 #include "cli/init_options.h"
 #include "config/config_keys.h"
 #include "flatlog/backup.h"
@@ -30,6 +31,11 @@ struct RecoverArguments {
   BackupOptions backup_options;
   ClusterInitOptions init_options;
   bool is_json = false;
+};
+
+struct RecoverResult {
+  BackupResult backup;
+  std::string source_error;  // Why the --from directories may lack entries above the restored index.
 };
 
 // A copy of a cluster that can still commit would diverge from it.
@@ -112,26 +118,39 @@ void print_result(const RecoverArguments& arguments, const fs::path& config_path
       config_path.string(), sources, options.last_index);
 }
 
-BackupResult create_cluster(const RecoverArguments& arguments, const Config& old_config) {
+RecoverResult create_cluster(const RecoverArguments& arguments, const Config& old_config) {
   const StateMachineType& type = get_built_in_type(old_config);
   ClusterInitOptions init_options = arguments.init_options;
-  const std::vector<std::string> settings = get_inherited_settings(old_config, init_options.peak_rate);
+  std::vector<std::string> settings = get_inherited_settings(old_config, init_options.peak_rate);
+  std::ranges::copy(get_inherited_directories(arguments.config_path, init_options), std::back_inserter(settings));
   init_options.overrides.insert(init_options.overrides.begin(), settings.begin(), settings.end());
   init_options.use_tls |= old_config.tls.is_enabled;
   const fs::path config_path = run_init(init_options);
 
   const fs::path backup_directory = init_options.directory / "backup";
-  BackupResult backup = create_backup(arguments.config_path, backup_directory, arguments.backup_options);
+  RecoverResult result{create_backup(arguments.config_path, backup_directory, arguments.backup_options)};
+  const BackupResult& backup = result.backup;
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
-  if (backup.last_index == 0) return backup;
+  if (backup.last_index == 0) return result;
   RestoreOptions options{.source_directories = arguments.backup_options.source_directories};
   options.source_directories.push_back(backup_directory);
-  options.last_index = init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
-                                                  : verify_restore(config_path, options, type);
+  const auto restore_log = [&] {
+    return init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
+                                      : verify_restore(config_path, options, type);
+  };
+  try {
+    options.last_index = restore_log();
+  } catch (const IncompleteArchive& error) {
+    // `recover` has no --to, and what is missing beyond the survivors' log must not cost that log.
+    if (error.get_last_index() < backup.last_index) throw;
+    options.last_index = error.get_last_index();
+    restore_log();
+    result.source_error = error.what();
+  }
   print_result(arguments, config_path, options);
-  return backup;
+  return result;
 }
 
 [[noreturn]] void throw_directory_exists(const fs::path& directory) {
@@ -161,15 +180,17 @@ void run_recover(const RecoverArguments& arguments) {
   check_majority_is_lost(nodes);
   check_survivors_have_entries(nodes, arguments);
   const fs::path created_path = create_new_directory(directory);
-  BackupResult backup;
+  RecoverResult result;
   try {
     save_restore_intent(created_path / kConfigFileName);
-    backup = create_cluster(arguments, old_config);
+    result = create_cluster(arguments, old_config);
   } catch (const std::exception&) {
     fs::remove_all(created_path);
     throw;
   }
-  check_no_detached_entries(backup);
+  check_backup_is_complete(result.backup);
+  if (!result.source_error.empty())
+    throw_error("the new cluster may lack later commands of --from: {}", result.source_error);
 }
 
 }  // namespace

@@ -23,8 +23,8 @@ inline void check_no_restore_intent(const std::filesystem::path& config_path) {
   const std::filesystem::path path = get_restore_intent_path(config_path);
   if (!std::filesystem::exists(path)) return;
   throw_error(
-      "a restore of this cluster has not finished; run `flatlog restore`, or delete the directory and run `flatlog "
-      "recover` again. For an empty cluster instead, delete {}",
+      "a restore of this cluster has not finished; run `flatlog restore`, or `flatlog recover` with a new "
+      "--directory. For an empty cluster instead, delete {}",
       path.string());
 }
 

@@ -207,6 +207,7 @@ struct SalvageTest : testing::Test {
     const CommandResult result = cluster.run_command(arguments);
     ASSERT_THAT(result, Succeeds());
     EXPECT_THAT(result.error, testing::HasSubstr("node 1 is damaged"));
+    EXPECT_THAT(run_flatlog({"read-archive", "--directory", output_directory / "backup"}), Succeeds());
     TestCluster restored({.replica_count = 1});
     ASSERT_THAT(restored.run_command({"restore", "--from", output_directory / "backup"}), Succeeds());
     restored.get_nodes().start_nodes();
@@ -262,6 +263,58 @@ TEST_F(SalvageTest, OlderSnapshotReplacesACorruptOneWithoutMetadata) {
   expect_all_deposits();
 }
 
+TEST_F(SalvageTest, CorruptSnapshotAboveTheRecoveredLogFailsTheRecovery) {
+  const Json old_index = cluster.run_request({"admin", "snapshot"}).at("index");
+  cluster.deposit_amount(1, 1);
+  const Json new_index = cluster.run_request({"admin", "snapshot"}).at("index");
+  cluster.get_nodes().kill_node(1);
+  flip_bit(cluster.get_node(1).snapshot_directory / "snapshot-1", kDiskBufferAlignment + 100);
+  for (const fs::directory_entry& entry : fs::directory_iterator(cluster.get_node(1).data_directory)) {
+    if (!entry.path().filename().string().starts_with("snapshot-")) fs::remove(entry);
+  }
+  restart_only(cluster, {1});
+  const std::string message = fmt::format("entries {} to {}", old_index.get<Index>() + 1, new_index.dump());
+  const fs::path output_directory = directory.get_path() / "new";
+  EXPECT_THAT(cluster.run_command({"backup", "--lost-replicas", "1", "--directory", backup}), FailsWith(message));
+  EXPECT_THAT(cluster.run_command({"recover", "--survivors", "1", "--lost-replicas", "1", "--hosts", "127.0.0.1",
+                                   "--directory", output_directory}),
+              FailsWith(message));
+  const TestCluster restored({.replica_count = 1});
+  const CommandResult result = restored.run_command({"restore", "--from", output_directory / "backup"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json().at("last_index"), old_index);
+}
+
+TEST_F(SalvageTest, EntriesBelowASalvagedSnapshotAreAnArchiveOfTheirOwn) {
+  for (int count = 0; count < 2; ++count, ++deposit_count) cluster.deposit_amount(DepositLoad::kAccountId, 1);
+  submit_marker();
+  const Json index = cluster.run_request({"admin", "snapshot"}).at("index");
+  run_load_and_kill();
+  corrupt_command(cluster, 1, marker);
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
+  expect_all_deposits();
+  const CommandResult result =
+      run_flatlog({"read-archive", "--directory", directory.get_path() / ("new/backup/before-" + index.dump())});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_FALSE(result.output.empty());
+}
+
+TEST_F(SalvageTest, ArchiveWithoutItsNewestFileFailsACompletedRecovery) {
+  const Index index = cluster.deposit_amount(DepositLoad::kAccountId, 1).at("index");
+  const fs::path archive = directory.get_path() / "archive";
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", fmt::to_string(index)}), Succeeds());
+  std::ofstream(archive / fmt::format("{:020}.entries", index + 1)).close();
+  run_load_and_kill();
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
+  restart_only(cluster, {1});
+  const CommandResult result =
+      cluster.run_command({"recover", "--survivors", "1", "--lost-replicas", "1", "--from", archive, "--replicas", "1",
+                           "--base-port", "0", "--directory", directory.get_path() / "new"});
+  EXPECT_THAT(result, FailsWith("may have held entry"));
+  ASSERT_TRUE(fs::exists(directory.get_path() / "new/replica-1/metadata"));
+  EXPECT_GE(result.parse_json().at("last_index"), index + 3);
+}
+
 TEST_F(SalvageTest, CommandsAfterAHoleAreKeptAndFailTheRecovery) {
   submit_marker();
   run_load_and_kill();
@@ -308,6 +361,64 @@ TEST(IncompleteLogTest, RecoverForOtherHostsFailsIfTheRestoreWould) {
   EXPECT_THAT(cluster.run_command({"recover", "--survivors", "3", "--lost-replicas", "1,2", "--hosts", "127.0.0.1",
                                    "--set", "max_accounts=16", "--directory", directory.get_path() / "new"}),
               FailsWith("max_accounts"));
+}
+
+TEST(IncompleteLogTest, RecoverKeepsTheDirectoriesOfEachHost) {
+  const TemporaryDirectory directory;
+  const fs::path volume = directory.get_path() / "volume";
+  TestCluster cluster({.overrides = {"replica.1.snapshot_directory=snapshots", "replica.3.host=127.0.0.3",
+                                     "replica.3.data_directory=" + volume.string()}});
+  cluster.start_cluster();
+  wait_for_write(cluster, 3, 1);
+  restart_only(cluster, {3});
+  const CommandResult result = cluster.run_command(
+      {"recover", "--survivors", "3", "--lost-replicas", "1,2", "--hosts", "127.0.0.3,log-4,log-5", "--replicas", "3",
+       "--set", "replica.3.data_directory=/mnt/log", "--directory", directory.get_path() / "new"});
+  ASSERT_THAT(result, Succeeds());
+  const Config config = load_config(directory.get_path() / "new/cluster.toml");
+  EXPECT_EQ(config.get_node(1).data_directory, volume);
+  EXPECT_EQ(config.get_node(2).data_directory, directory.get_path() / "new/replica-2");
+  EXPECT_EQ(config.get_node(2).snapshot_directory, directory.get_path() / "new/snapshots");
+  EXPECT_EQ(config.get_node(3).data_directory, "/mnt/log");
+}
+
+TEST(IncompleteLogTest, RestoreOntoASurvivorAdvisesNoDeletion) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", directory.get_path(), "--to", "1"}), Succeeds());
+  const TestCluster restored(
+      {.replica_count = 1, .overrides = {"replica.1.data_directory=" + cluster.get_node(1).data_directory.string()}});
+  const CommandResult result = restored.run_command({"restore", "--from", directory.get_path()});
+  EXPECT_THAT(result, FailsWith("move them aside"));
+  EXPECT_THAT(result.error, testing::Not(testing::HasSubstr("delete")));
+}
+
+TEST(IncompleteLogTest, RestoreOfAUsedConfigurationSavesNoIntent) {
+  const TemporaryDirectory directory;
+  const TemporaryDirectory copy_directory;
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", directory.get_path(), "--to", "1"}), Succeeds());
+  cluster.get_nodes().kill_node(1);
+  fs::remove_all(cluster.get_node(1).data_directory);
+  EXPECT_THAT(cluster.run_command({"restore", "--from", directory.get_path() / "missing"}), FailsWith("cannot list"));
+  EXPECT_FALSE(fs::exists(get_restore_intent_path(cluster.get_config_path())));
+
+  // Only the cluster id shows that the operator's copy has been used.
+  cluster.reboot_node(1);
+  const fs::path copy_path = copy_directory.get_path() / "cluster.toml";
+  fs::copy(cluster.get_config_path(), copy_path);
+  EXPECT_THAT(run_flatlog({"restore", "--config", copy_path, "--from", directory.get_path()}), FailsWith("cluster id"));
+  EXPECT_FALSE(fs::exists(get_restore_intent_path(copy_path)));
+}
+
+TEST(IncompleteLogTest, FailedRestoreOntoAnEmptyVolumeCannotBeFormatted) {
+  const TestCluster cluster({.replica_count = 1});
+  fs::create_directory(cluster.get_node(1).data_directory);
+  EXPECT_THAT(cluster.run_command({"restore", "--from", cluster.get_directory() / "missing"}),
+              FailsWith("cannot list"));
+  EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("has not finished"));
 }
 
 TEST(IncompleteLogTest, RestoreOfTheLastReplicaDeletesTheIntent) {
