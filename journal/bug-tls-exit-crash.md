@@ -16,6 +16,8 @@ the ledger's type are now never destroyed.
 
 **Cost.** OpenSSL is initialized before `main`, so `CRYPTO_set_mem_functions` comes too late there. After such a late
 load, nothing can disable or undo the cleanup. An open then fails with an error, a C client refuses calls, and closing
-it does nothing. A process without TLS is not affected. Subscriptions and C++ objects have no such check.
+it does nothing. A process without TLS is not affected. Subscriptions and C++ objects free no OpenSSL object then, and
+OpenSSL's cipher, which they use without intel-ipsec-mb, rejects every message. OpenSSL forbids such calls, although with 3.0 neither crashed here.
 
-**Test.** The tests of exit handlers and OpenSSL in tests/clients/test_lifecycle.py.
+**Test.** The tests of exit handlers and OpenSSL in tests/clients/test_lifecycle.py, and
+`AesGcmTest.RejectsAndErasesMessagesAfterTheCleanupOfOpenssl`.

@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include <algorithm>
 #include <memory>
 #include <new>
 
@@ -16,6 +17,7 @@
 namespace flatlog {
 namespace {
 
+// After OpenSSL's exit handler no message is valid, so the connection closes.
 class OpensslAesGcm final : public AesGcmCipher {
  public:
   OpensslAesGcm() {
@@ -25,10 +27,15 @@ class OpensslAesGcm final : public AesGcmCipher {
   }
 
   void set_key(const Key& key) override {
+    if (has_openssl_cleanup_started()) return;
     CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, get_octets(key), nullptr, -1) == 1);
   }
 
   Tag encrypt_message(const Nonce& nonce, Bytes associated_data, MutableBytes text) override {
+    if (has_openssl_cleanup_started()) {
+      std::ranges::fill(text, std::byte{0});
+      return {};
+    }
     transform_text(Direction::kEncrypt, nonce, associated_data, text);
     CHECK(finish_message());
     Tag tag{};
@@ -37,6 +44,7 @@ class OpensslAesGcm final : public AesGcmCipher {
   }
 
   bool decrypt_message(const Nonce& nonce, Bytes associated_data, MutableBytes text, const Tag& tag) override {
+    if (has_openssl_cleanup_started()) return false;
     transform_text(Direction::kDecrypt, nonce, associated_data, text);
     Tag received_tag = tag;
     transfer_tag(EVP_CTRL_AEAD_SET_TAG, received_tag);

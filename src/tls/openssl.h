@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tls/certificates.h"
+#include "tls/openssl_cleanup.h"
 
 namespace flatlog {
 
@@ -17,7 +18,7 @@ template <auto kFree>
 struct OpensslDeleter {
   template <typename T>
   void operator()(T* object) const {
-    kFree(object);
+    if (!has_openssl_cleanup_started()) kFree(object);
   }
 };
 template <typename T, auto kFree>

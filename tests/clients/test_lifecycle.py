@@ -35,6 +35,21 @@ assert library.flatlog_client_submit(client, b"x", one, one, zero, 0) < 0
 library.flatlog_client_close(client)
 os._exit(0)
 """
+LATE_SUBSCRIPTION_SOURCE = """
+import ctypes, os, ssl, sys
+ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+library = ctypes.CDLL(sys.argv[1])
+library.flatlog_subscription_open.restype = ctypes.c_void_p
+library.flatlog_subscription_read.restype = ctypes.c_int64
+error = ctypes.create_string_buffer(2048)
+subscription = ctypes.c_void_p(library.flatlog_subscription_open(sys.argv[2].encode(), None, error))
+arguments = subscription, ctypes.byref(ctypes.c_void_p()), ctypes.c_int64(5 * 10**8), error
+assert library.flatlog_subscription_read(*arguments) == 0
+ctypes.CDLL("libcrypto.so.3").OPENSSL_cleanup()
+assert library.flatlog_subscription_read(*arguments) <= 0
+library.flatlog_subscription_close(subscription)
+os._exit(0)
+"""
 
 
 def test_c_client_survives_a_fork_and_works_in_an_exit_handler(installation, start_cluster, tmp_path):
@@ -72,4 +87,10 @@ def test_java_client_completes_every_future_and_closes(installation, start_clust
 
 def test_tls_client_refuses_calls_after_the_exit_handler_of_openssl(installation, start_cluster, tmp_path):
     command = [sys.executable, "-c", LATE_OPEN_SOURCE, installation.library_path, start_cluster(tls="true").config_path]
+    assert subprocess.run(command, cwd=tmp_path, timeout=2 * TIMEOUT_S).returncode == 0
+
+
+def test_tls_subscription_closes_after_the_exit_handler_of_openssl(installation, start_cluster, tmp_path):
+    config_path = start_cluster(tls="true").config_path
+    command = [sys.executable, "-c", LATE_SUBSCRIPTION_SOURCE, installation.library_path, config_path]
     assert subprocess.run(command, cwd=tmp_path, timeout=2 * TIMEOUT_S).returncode == 0

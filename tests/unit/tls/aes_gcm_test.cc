@@ -32,6 +32,9 @@ TEST(AesGcmTest, MatchesTheTestVector) { EXPECT_TRUE(matches_test_vector()); }
 
 #if __has_include(<intel-ipsec-mb.h>)
 #include <intel-ipsec-mb.h>
+#include <openssl/crypto.h>
+
+#include "tls/openssl_cleanup.h"
 
 namespace {
 
@@ -49,6 +52,25 @@ void expect_test_vector_on(SimulatedHost host) {
 }
 
 TEST(AesGcmTest, WorksOnACpuWithoutAesNi) { expect_test_vector_on(SimulatedHost::kWithoutAesNi); }
+
+TEST(AesGcmTest, RejectsAndErasesMessagesAfterTheCleanupOfOpenssl) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto run_cipher = [] {
+    simulated_host = SimulatedHost::kWithoutAesNi;
+    flatlog::register_openssl_use();
+    std::array<std::byte, 16> text{std::byte{1}};
+    bool is_rejected = false;
+    {
+      flatlog::AesGcm cipher;
+      cipher->set_key({});
+      OPENSSL_cleanup();
+      const auto tag = cipher->encrypt_message({}, {}, text);
+      is_rejected = text == decltype(text){} && !cipher->decrypt_message({}, {}, text, tag);
+    }
+    _exit(is_rejected ? 0 : 1);
+  };
+  EXPECT_EXIT(run_cipher(), testing::ExitedWithCode(0), "");
+}
 
 TEST(AesGcmTest, IgnoresALibraryWhoseLayoutMayDifferFromItsHeader) {
   expect_test_vector_on(SimulatedHost::kWithNextMinorVersion);
