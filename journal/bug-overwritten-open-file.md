@@ -12,7 +12,7 @@ After an event the node counts as having a deleted file, until the snapshotter h
 header of each segment above the snapshot. So a `touch` costs only a pause. The periodic check reads the metadata and
 four of those headers in turn. It also reads the newest snapshot's header, and saves a new snapshot if that has changed.
 
-**Cost.** One system call per log write, and one inotify instance. Only the periodic check finds `truncate(2)` on a path
-or a writer that keeps the file open, and it is all that a node without an inotify instance has.
+**Cost.** One system call per log write, and one inotify instance. [A later fix](bug-external-write-unnoticed.md) covers
+writers that close no file.
 
-**Tests.** `OverwrittenFileTest`, `OpenFileTest`, `ExternalChangeTest.OnlyAWriterOfALogFileIsReported`.
+**Tests.** `OverwrittenFileTest`, `OpenFileTest`, `FileEventTest`.

@@ -3,7 +3,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -12,12 +11,11 @@
 #include <array>
 #include <climits>
 
-#include "base/bytes.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "disk/directory_watcher.h"
 #include "disk/linux_file.h"
 #include "disk/linux_write_queue.h"
-#include "io/external_write_detector.h"
 #include "os/directory_ancestors.h"
 #include "os/host_resources.h"
 #include "os/private_directory.h"
@@ -135,34 +133,17 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
   }
 
   std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override {
-    watch_directory();
     return create_linux_write_queue(options_, depth);
   }
 
-  [[nodiscard]] bool poll_external_write() override {
-    bool has_write = false;
-    std::array<char, sizeof(inotify_event) + NAME_MAX + 1> buffer;
-    for (ssize_t size_bytes = 0; (size_bytes = read(close_events_.get(), buffer.data(), buffer.size())) > 0;) {
-      for (auto events = std::span(buffer).first(static_cast<std::size_t>(size_bytes)); !events.empty();) {
-        const auto name_bytes = load_struct<std::uint32_t>(std::as_bytes(events.subspan(offsetof(inotify_event, len))));
-        // The event of a queue overflow has no name.
-        has_write |= name_bytes == 0 || is_log_file_name(&events[sizeof(inotify_event)]);
-        events = events.subspan(sizeof(inotify_event) + name_bytes);
-      }
-    }
-    return has_write;
+  void start_watching() override {
+    if (watcher_) watcher_->start_watching();
+  }
+  [[nodiscard]] std::optional<FileEvent> poll_file_event() override {
+    return watcher_ ? watcher_->poll_file_event() : std::nullopt;
   }
 
  private:
-  // IN_MODIFY would report this process's writes too.
-  void watch_directory() const {
-    if (close_events_.is_open() && inotify_add_watch(close_events_.get(), path_.c_str(), IN_CLOSE_WRITE) >= 0) return;
-    log_message(LogLevel::kWarning,
-                "cannot watch {}: {}; an overwritten file is found only by the periodic check, so raise "
-                "fs.inotify.max_user_instances or max_user_watches",
-                path_.native(), close_events_.is_open() ? describe_errno(errno) : "no inotify instance");
-  }
-
   // An io_uring write can outlive its process and the directory's lock, but keeps its file's lock.
   void wait_for_earlier_writes() const {
     for (const std::string& name : list_files()) {
@@ -176,7 +157,8 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
   LinuxDiskOptions options_;
   // Closing it takes up to 20 ms. A killed process releases its highest descriptors first, so this precedes the lock
   // and the sockets.
-  FileDescriptor close_events_{options_.is_read_only ? -1 : inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+  std::unique_ptr<DirectoryWatcher> watcher_ =
+      options_.is_read_only ? nullptr : std::make_unique<DirectoryWatcher>(path_);
   FileDescriptor directory_;  // Holds the lock.
   DirectoryAncestors ancestors_{path_, directory_};
 };

@@ -30,15 +30,13 @@ void OpenFileMonitor::start_monitoring(const MetadataFile& metadata, const Segme
   metadata_sequence_ = metadata.get_record().sequence;
   last_probe_.store(make_probe(last_batch));
   store_segment_probe(last_batch);
-  // Recovery has opened and closed files itself.
-  if (write_detector_ != nullptr) static_cast<void>(write_detector_->poll_external_write());
+  external_writes_.start_monitoring(metadata, segments, last_batch.get_end_position());
 }
 
 // The lookup of one full path covers the directory and all above it. The other names can change only with the version.
-void OpenFileMonitor::check_after_batch(const BatchHeader& header) {
+void OpenFileMonitor::check_after_batch(const BatchHeader& header, LogPosition submitted_position) {
   last_probe_.store(make_probe(header));
-  // Only a read shows whether content was lost.
-  if (write_detector_ != nullptr && write_detector_->poll_external_write()) ++external_write_count_;
+  poll_external_writes(header.get_end_position(), submitted_position);
   if (segment_ == nullptr || segment_->sequence != header.position / segments_->get_segment_size_bytes()) {
     segment_ = segments_->find_segment(header.position);
     CHECK(segment_ != nullptr);
@@ -59,7 +57,7 @@ void OpenFileMonitor::check_after_metadata_write() {
 
 std::string OpenFileMonitor::check_all_files(Index snapshot_index) {
   const std::uint64_t failure_count = failure_count_;
-  const std::uint64_t write_count = external_write_count_;
+  const std::uint64_t write_count = get_external_write_count();
   // Under load, the last batch is younger than an overwrite, so that of the previous check is read too.
   const BatchProbe probe = last_probe_.load();
   const BatchProbe previous_probe = std::exchange(previous_probe_, probe);
@@ -73,14 +71,19 @@ std::string OpenFileMonitor::check_all_files(Index snapshot_index) {
   if (name == nullptr && is_metadata_overwritten()) name = &metadata_name_;
   if (name != nullptr) truncated_name_ = name;
   if (name == nullptr) name = find_missing_file();
-  if (name == nullptr) {
+  const auto get_extent = [this] {
+    const BatchProbe last_probe = last_probe_.load();
+    return DurableExtent{last_probe.end_position, last_probe.last_index, metadata_sequence_};
+  };
+  std::string path =
+      name != nullptr ? fmt::format("{}/{}", disk_.get_path(), *name) : external_writes_.find_corrupt_file(get_extent);
+  if (path.empty()) {
     cleared_failure_count_ = failure_count;
-    checked_write_count_ = write_count;
-    return {};
+  } else {
+    ++failure_count_;
   }
-  ++failure_count_;
   checked_write_count_ = write_count;
-  return fmt::format("{}/{}", disk_.get_path(), *name);
+  return path;
 }
 
 bool OpenFileMonitor::check_file(const std::string& name, const File& file, std::uint64_t size_bytes) {

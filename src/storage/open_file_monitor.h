@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/seqlock.h"
-#include "io/external_write_detector.h"
+#include "storage/external_write_monitor.h"
 #include "storage/metadata_file.h"
 #include "storage/segment_set.h"
 
@@ -16,7 +16,9 @@ namespace flatlog {
 // Tracks whether the open segments and metadata file are still the files that the next start will open.
 class OpenFileMonitor {
  public:
-  explicit OpenFileMonitor(Disk& disk) : disk_(disk), write_detector_(dynamic_cast<ExternalWriteDetector*>(&disk)) {}
+  OpenFileMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots,
+                  StorageStatistics& statistics)
+      : disk_(devices.log_disk), external_writes_(options, devices, snapshots, statistics) {}
 
   // Precedes start_monitoring. Takes LogScan::segment_tails.
   void set_segment_tails(const SegmentSet& segments, std::span<const BatchHeader> tails);
@@ -25,7 +27,12 @@ class OpenFileMonitor {
 
   // ---- The disk thread, after a write completes and before it is reported. These do not allocate. ----
 
-  void check_after_batch(const BatchHeader& header);
+  // `submitted_position` is the end of the last batch that was submitted.
+  void check_after_batch(const BatchHeader& header, LogPosition submitted_position);
+  // Also notices external writes while there is no batch.
+  void poll_external_writes(LogPosition durable_position, LogPosition submitted_position) {
+    external_writes_.poll_events(durable_position, submitted_position);
+  }
   void check_after_metadata_write();
   // Sets has_deleted_file until check_all_files passes.
   void assume_deleted_file() { ++failure_count_; }
@@ -33,14 +40,16 @@ class OpenFileMonitor {
   // ---- One Task ----
 
   // Returns the path of a file that is deleted, replaced, truncated or overwritten, or an empty string. An empty result
-  // clears has_deleted_file, as when a directory is renamed back, or another process has opened a file for writing and
-  // not changed it. Blocks.
+  // clears has_deleted_file, as when a directory is renamed back, or another process has written nothing that the next
+  // start needs. Blocks.
   std::string check_all_files(Index snapshot_index);
 
   // Any thread.
   [[nodiscard]] bool has_deleted_file() const { return failure_count_ != cleared_failure_count_; }
-  // Whether another process has had a file open for writing since check_all_files last began.
-  [[nodiscard]] bool has_unchecked_write() const { return external_write_count_ != checked_write_count_; }
+  [[nodiscard]] std::uint64_t get_external_write_count() const { return external_writes_.get_write_count(); }
+  // That count when the last finished check_all_files began.
+  [[nodiscard]] std::uint64_t get_checked_write_count() const { return checked_write_count_; }
+  [[nodiscard]] bool has_unchecked_write() const { return get_external_write_count() != checked_write_count_; }
 
  private:
   struct BatchProbe {
@@ -48,10 +57,12 @@ class OpenFileMonitor {
     std::uint64_t checksum = 0;  // 0 if there is no batch.
     std::uint64_t body_checksum = 0;
     Index last_index = 0;
+    LogPosition end_position = 0;
   };
 
   static BatchProbe make_probe(const BatchHeader& header) {
-    return {header.position, header.prefix.checksum, header.body_checksum, header.last_index};
+    return {header.position, header.prefix.checksum, header.body_checksum, header.last_index,
+            header.get_end_position()};
   }
   void store_segment_probe(const BatchHeader& header);
   bool check_file(const std::string& name, const File& file, std::uint64_t size_bytes);
@@ -64,13 +75,12 @@ class OpenFileMonitor {
   [[nodiscard]] bool is_metadata_overwritten() const;
 
   const Disk& disk_;
-  ExternalWriteDetector* write_detector_;  // May be null.
+  ExternalWriteMonitor external_writes_;
   const std::string metadata_name_ = kMetadataFileName;
   const MetadataFile* metadata_ = nullptr;
   const SegmentSet* segments_ = nullptr;
   std::atomic<std::uint64_t> failure_count_ = 0;
   std::atomic<std::uint64_t> cleared_failure_count_ = 0;  // failure_count_ before the last check_all_files that passed.
-  std::atomic<std::uint64_t> external_write_count_ = 0;
   std::atomic<std::uint64_t> checked_write_count_ = 0;
   // A file that has lost content. It stays set, because later writes restore the size and replace the probes.
   std::atomic<const std::string*> truncated_name_ = nullptr;

@@ -10,6 +10,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::uint64_t kMetadataToken = std::numeric_limits<std::uint64_t>::max();
+constexpr Nanoseconds kEventPollIntervalNs = 100 * kMillisecond;
 
 std::size_t get_max_batch_bytes(const StorageOptions& options, std::size_t block_size_bytes) {
   const std::size_t size_bytes = std::min(options.max_write_bytes, options.segment_size_bytes);
@@ -24,13 +25,14 @@ std::size_t get_buffer_size_bytes(std::size_t max_batch_bytes, std::size_t slot_
 }  // namespace
 
 SegmentLogWriter::SegmentLogWriter(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring,
-                                   const SnapshotStore& snapshots, LogState& log_state, Arena& arena)
+                                   const SnapshotSlots& snapshots, LogState& log_state, Arena& arena)
     : options_(options),
       disk_(devices.log_disk),
       ring_(ring),
       snapshots_(snapshots),
       log_state_(log_state),
       max_batch_bytes_(get_max_batch_bytes(options, disk_.get_block_size_bytes())),
+      file_monitor_(options, devices, snapshots, log_state.statistics),
       window_(options, get_buffer_size_bytes(max_batch_bytes_, get_slot_size_bytes(disk_)), arena),
       marker_(devices.marker),
       hard_state_(options_, disk_, arena) {}
@@ -97,6 +99,10 @@ void SegmentLogWriter::raise_log_start_index(Index index) {
 std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
   if (!is_writing()) return 0;
   std::size_t work_count = reap_completions(now_ns);
+  if (now_ns >= event_poll_time_ns_) {
+    event_poll_time_ns_ = now_ns + kEventPollIntervalNs;
+    file_monitor_.poll_external_writes(marker_state_.log_position, last_batch_.get_end_position());
+  }
   if (unpublished_index_ != 0) {
     publish_durable_index(now_ns);
     ++work_count;
@@ -154,23 +160,32 @@ void SegmentLogWriter::publish_durable_batch(const BatchHeader& header) {
   marker_state_.set_last_index(header.last_index);
   marker_.store_state(marker_state_);
   log_state_.publish_tail(header);
-  file_monitor_.check_after_batch(header);
+  file_monitor_.check_after_batch(header, last_batch_.get_end_position());
   unpublished_index_ = header.last_index;
   if (header.position % segments_->get_segment_size_bytes() == 0) {
     allocator_->count_free_segments(snapshot_index_, marker_state_.log_position);
   }
 }
 
-// Another process has usually changed nothing, as with `touch`. So the acknowledgement waits for the check, and only a
-// late check makes the files count as deleted meanwhile.
+// Another process may have changed nothing that the next start needs. So the acknowledgement waits for the check, and
+// only a late check makes the files count as deleted meanwhile. It waits for no external write that follows it.
 void SegmentLogWriter::publish_durable_index(Nanoseconds now_ns) {
   constexpr Nanoseconds kFileCheckTimeoutNs = 2 * kSecond;
-  if (file_monitor_.has_unchecked_write()) {
-    if (file_check_deadline_ns_ == 0) file_check_deadline_ns_ = now_ns + kFileCheckTimeoutNs;
-    if (now_ns < file_check_deadline_ns_) return;
-    file_monitor_.assume_deleted_file();
-  } else {
+  if (file_check_deadline_ns_ != 0 && file_monitor_.get_checked_write_count() >= held_write_count_) {
     file_check_deadline_ns_ = 0;
+    if (held_index_ == unpublished_index_) unpublished_index_ = 0;
+    if (held_index_ != 0) durable_index_.store(held_index_, std::memory_order_release);
+    if (unpublished_index_ == 0) return;
+  }
+  if (file_check_deadline_ns_ == 0 && file_monitor_.has_unchecked_write()) {
+    file_check_deadline_ns_ = now_ns + kFileCheckTimeoutNs;
+    held_index_ = unpublished_index_;
+    held_write_count_ = file_monitor_.get_external_write_count();
+  }
+  if (file_check_deadline_ns_ != 0) {
+    if (now_ns < file_check_deadline_ns_) return;
+    held_index_ = 0;
+    file_monitor_.assume_deleted_file();
   }
   durable_index_.store(std::exchange(unpublished_index_, 0), std::memory_order_release);
 }

@@ -14,7 +14,7 @@ namespace flatlog {
 class SegmentLogWriter final : public LogWriter {
  public:
   SegmentLogWriter(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring,
-                   const SnapshotStore& snapshots, LogState& log_state, Arena& arena);
+                   const SnapshotSlots& snapshots, LogState& log_state, Arena& arena);
 
   // Continues the log after `last_batch`, with entry `last_index` + 1. Writes nothing.
   void open_log(SegmentSet& segments, const BatchHeader& last_batch, Index last_index, Index log_start_index);
@@ -58,7 +58,7 @@ class SegmentLogWriter final : public LogWriter {
   LogState& log_state_;
   std::size_t max_batch_bytes_;
   std::atomic<bool> is_writing_ = false;
-  OpenFileMonitor file_monitor_{disk_};
+  OpenFileMonitor file_monitor_;
 
   // ---- The disk thread ----
   alignas(kCacheLineBytes) WriteWindow window_;
@@ -74,6 +74,7 @@ class SegmentLogWriter final : public LogWriter {
   std::uint64_t restart_version_ = 0;
   Index snapshot_index_ = 0;
   Nanoseconds segment_wait_time_ns_ = 0;  // Since when an entry has waited for a free segment, or 0.
+  Nanoseconds event_poll_time_ns_ = 0;    // Of the next poll for external writes that follows no batch.
   HardStateWriter hard_state_;
 
   // ---- From the ring's owner ----
@@ -85,6 +86,8 @@ class SegmentLogWriter final : public LogWriter {
   std::atomic<Nanoseconds> oldest_write_time_ns_ = 0;
   Index unpublished_index_ = 0;             // Durable, but not yet in durable_index_; or 0.
   Nanoseconds file_check_deadline_ns_ = 0;  // 0 unless a file check is due.
+  Index held_index_ = 0;                    // unpublished_index_ when that check became due; 0 after the deadline.
+  std::uint64_t held_write_count_ = 0;      // The external write count at that time.
 };
 
 }  // namespace flatlog

@@ -102,9 +102,22 @@ void SnapshotSlots::load_headers() {
   }
 }
 
-std::string SnapshotSlots::verify_slot(std::size_t slot) const {
+std::string SnapshotSlots::get_path(std::size_t slot) const {
+  return fmt::format("{}/{}", disk_.get_path(), get_snapshot_name(slot));
+}
+
+std::string SnapshotSlots::verify_slot(std::size_t slot) const { return verify_chunks({slot, headers_.at(slot)}); }
+
+bool SnapshotSlots::verify_newest() const {
+  const SlotContents newest = newest_.load();
+  if (newest.header.sequence == 0) return true;
+  // The slot may have been reused during the read.
+  return (!is_newest_lost() && verify_chunks(newest).empty()) || get_newest_sequence() != newest.header.sequence;
+}
+
+std::string SnapshotSlots::verify_chunks(const SlotContents& contents) const {
   try {
-    ChunkReader(*files_.at(slot), get_slot_size_bytes(disk_), headers_.at(slot)).verify_chunks();
+    ChunkReader(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header).verify_chunks();
     return {};
   } catch (const SnapshotUnreadable& error) {
     return error.what();
@@ -158,7 +171,7 @@ std::string SnapshotSlots::find_deleted_file() const {
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     const std::string name = get_snapshot_name(slot);
     if (!disk_.find_file_size(name, *files_[slot]) || (slot == newest_.load().slot && is_newest_lost())) {
-      return fmt::format("{}/{}", disk_.get_path(), name);
+      return get_path(slot);
     }
   }
   return {};

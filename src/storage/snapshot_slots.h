@@ -35,6 +35,12 @@ class SnapshotSlots final : public SnapshotStore {
   void select_intact_snapshot();
   // Returns 0 if there is no snapshot.
   [[nodiscard]] std::uint64_t get_newest_sequence() const { return newest_.load().header.sequence; }
+  // Of the last writer, whose snapshot may be unfinished.
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
+  [[nodiscard]] std::size_t get_newest_slot() const { return newest_.load().slot; }
+  [[nodiscard]] std::string get_newest_path() const { return get_path(get_newest_slot()); }
+  // Reads all of the newest snapshot, and returns whether it is intact.
+  [[nodiscard]] bool verify_newest() const;
   // Makes the existing files durable.
   void sync_files();
   // Durably creates the missing files.
@@ -63,7 +69,10 @@ class SnapshotSlots final : public SnapshotStore {
     std::uint64_t file_size_bytes = 0;  // When it became the newest.
   };
 
+  [[nodiscard]] std::string get_path(std::size_t slot) const;
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
+  // Returns why the content is unreadable, or an empty string.
+  [[nodiscard]] std::string verify_chunks(const SlotContents& contents) const;
   [[nodiscard]] bool is_newest_truncated() const;
   // Reads only the header.
   [[nodiscard]] bool is_newest_overwritten() const;

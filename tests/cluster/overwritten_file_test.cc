@@ -1,7 +1,10 @@
 // Another process writes to the files of a running node.
 #include <fstream>
+#include <thread>
 
+#include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "support/system_call_failure.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -23,6 +26,76 @@ class OverwrittenFileTest : public testing::Test {
     wait_until("the report", [&] { return cluster_.get_node_status(1).at("has_deleted_file") == true; });
   }
 
+  // Overwrites part of the block at `offset`. The file stays open until the result is destroyed.
+  [[nodiscard]] std::fstream corrupt_file(const char* name, std::streamoff offset) const {
+    std::fstream file(get_path(name));
+    EXPECT_TRUE(file.seekp(offset) << std::string(256, 'x') << std::flush);
+    return file;
+  }
+
+  [[nodiscard]] bool is_node_using_fanotify() const {
+    const int process_id = cluster_.get_node_status(1).at("process_id");
+    return std::ranges::any_of(std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process_id)),
+                               [](const std::filesystem::path& path) {
+                                 std::error_code error;
+                                 return std::filesystem::read_symlink(path, error) == "anon_inode:[fanotify]";
+                               });
+  }
+
+  // The node may acknowledge a command only after it has replaced what the next start would miss.
+  void expect_intact_start_after_next_command(std::uint64_t balance) {
+    wait_until("an acknowledged command",
+               [&] { return cluster_.run_command({"submit", "--text", "probe"}).exit_status == 0; });
+    cluster_.get_nodes().kill_node(1);
+    cluster_.get_nodes().start_node(1);
+    wait_until("a recovery state",
+               [&] { return cluster_.get_node_status(1).value("recovery_state", Json()).is_string(); });
+    ASSERT_EQ(cluster_.get_node_status(1).at("recovery_state"), "verified");
+    EXPECT_EQ(cluster_.read_balance(DepositLoad::kAccountId), balance);
+  }
+
+  // Returns the number of deposits. A free segment starts with a batch header of size 0.
+  std::uint64_t fill_first_segment() {
+    std::uint64_t deposit_count = 0;
+    while (read_file(get_path("segment-0001")).substr(24, 4) == std::string(4, '\0')) {
+      deposit_count += run_deposits(cluster_, 500);
+    }
+    return deposit_count;
+  }
+
+  void expect_no_acknowledgement_after_truncation_by_path() {
+    cluster_.start_cluster();
+    fill_first_segment();
+    std::filesystem::resize_file(get_path("segment-0000"), 0);
+    EXPECT_THAT(cluster_.run_command({"submit", "--text", "lost", "--timeout-ms", "500"}), testing::Not(Succeeds()));
+  }
+
+  void expect_repair_of_earlier_segment() {
+    cluster_.start_cluster();
+    const std::uint64_t deposit_count = fill_first_segment();
+    // The snapshotter has then applied the deposits, and does not read them again.
+    cluster_.run_request({"admin", "checksum"});
+    const std::fstream writer = corrupt_file("segment-0000", 64 * kKibibyte);
+    expect_intact_start_after_next_command(deposit_count);
+  }
+
+  void expect_repair_of_snapshot_body() {
+    cluster_.start_cluster();
+    const std::uint64_t deposit_count = run_deposits(cluster_, kLogWrapDepositCount);
+    cluster_.run_request({"admin", "snapshot"});
+    const std::array writers = {corrupt_file("snapshot-0", 4 * kKibibyte), corrupt_file("snapshot-1", 4 * kKibibyte)};
+    expect_intact_start_after_next_command(deposit_count);
+  }
+
+  // The nodes inherit the filter of the thread that starts them.
+  template <typename Test>
+  void run_without_fanotify(Test test) {
+    std::jthread([&] {
+      fail_system_call(SYS_fanotify_init, EPERM);
+      EXPECT_NO_THROW(test());
+    }).join();
+  }
+
   TestCluster cluster_{{.replica_count = 1}};
 };
 
@@ -32,6 +105,35 @@ TEST_F(OverwrittenFileTest, CopyOntoTheMetadata) { expect_no_acknowledgement_aft
 
 TEST_F(OverwrittenFileTest, TruncationOfAnotherSegment) {
   expect_no_acknowledgement_after_overwrite("segment-0002", 0);
+}
+
+TEST_F(OverwrittenFileTest, TruncationOfAnEarlierSegmentByPath) {
+  expect_no_acknowledgement_after_truncation_by_path();
+}
+
+TEST_F(OverwrittenFileTest, TruncationOfAnEarlierSegmentByPathWithInotify) {
+  run_without_fanotify([&] { expect_no_acknowledgement_after_truncation_by_path(); });
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegment) { expect_repair_of_earlier_segment(); }
+
+TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegmentWithInotify) {
+  run_without_fanotify([&] { expect_repair_of_earlier_segment(); });
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBody) { expect_repair_of_snapshot_body(); }
+
+TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBodyWithInotify) {
+  run_without_fanotify([&] { expect_repair_of_snapshot_body(); });
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegment) {
+  cluster_.start_cluster();
+  if (!is_node_using_fanotify()) GTEST_SKIP() << "inotify does not tell the node's writes from others";
+  const std::uint64_t deposit_count = run_deposits(cluster_, 100);
+  cluster_.run_request({"admin", "checksum"});
+  const std::fstream writer = corrupt_file("segment-0000", 4 * kKibibyte);
+  expect_intact_start_after_next_command(deposit_count);
 }
 
 TEST_F(OverwrittenFileTest, NodeContinuesAfterAWriterThatChangedNothing) {

@@ -150,6 +150,13 @@ void SimulatedDisk::overwrite_file(const std::string& name, const std::vector<st
   *directory_.at(name) = {content, content, std::vector<bool>(content.size() / get_block_size_bytes()), {}};
 }
 
+std::optional<FileEvent> SimulatedDisk::poll_file_event() {
+  if (file_events_.empty()) return std::nullopt;
+  const FileEvent event = file_events_.front();
+  file_events_.pop_front();
+  return event;
+}
+
 std::unique_ptr<File> SimulatedDisk::open_file(const std::string& name) {
   if (!directory_.contains(name)) {
     begin_operation();

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <limits>
 #include <map>
@@ -15,6 +16,7 @@
 #include "base/random.h"
 #include "io/clock.h"
 #include "io/disk.h"
+#include "io/external_write_detector.h"
 
 namespace flatlog {
 
@@ -43,7 +45,7 @@ using DiskImage = std::map<std::string, std::vector<std::byte>>;
 
 // A write is readable as soon as it starts, and durable after sync_data or after its completion was
 // polled. The disk outlives its files and queues. Destroy those before a restart.
-class SimulatedDisk final : public Disk {
+class SimulatedDisk final : public Disk, public ExternalWriteDetector {
  public:
   explicit SimulatedDisk(Clock& clock, const SimulatedDiskOptions& options = {});
 
@@ -58,6 +60,8 @@ class SimulatedDisk final : public Disk {
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;
   std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override;
+  void start_watching() override { file_events_.clear(); }
+  [[nodiscard]] std::optional<FileEvent> poll_file_event() override;
 
   // ---- Completions ----
 
@@ -113,6 +117,8 @@ class SimulatedDisk final : public Disk {
   void delete_file(const std::string& name);
   // Durably replaces the content of the existing inode, as `cp` and `truncate` do.
   void overwrite_file(const std::string& name, const std::vector<std::byte>& content);
+  // No other method causes an event. `event.name` must stay valid.
+  void add_file_event(const FileEvent& event) { file_events_.push_back(event); }
 
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
 
@@ -155,6 +161,7 @@ class SimulatedDisk final : public Disk {
   Directory durable_directory_;
   std::vector<DirectoryChange> directory_changes_;
   std::vector<QueuedWrite> queued_writes_;
+  std::deque<FileEvent> file_events_;
   std::function<void()> operation_hook_;
   std::function<void(Bytes)> flush_hook_;
   std::uint64_t operations_until_crash_ = 0;

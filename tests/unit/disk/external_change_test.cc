@@ -3,9 +3,12 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
+#include "backends.h"
 #include "disk/linux_disk.h"
 #include "io/external_write_detector.h"
+#include "os/child_process.h"
 #include "support/io_test_support.h"
 
 namespace flatlog {
@@ -54,16 +57,50 @@ TEST_F(ExternalChangeTest, UnsearchableReplacementOfAnAncestorIsADeletion) {
   expect_path_without_search_permission(false);
 }
 
-TEST_F(ExternalChangeTest, OnlyAWriterOfALogFileIsReported) {
-  const auto queue = disk_->create_write_queue(1);
-  auto& detector = dynamic_cast<ExternalWriteDetector&>(*disk_);
-  fs::copy_file(path_ / name_, path_ / "segment-0000.copy");
-  EXPECT_FALSE(detector.poll_external_write());
-  std::ofstream(path_ / "notes") << "text";
-  std::ofstream(path_ / name_) << "text";
-  EXPECT_TRUE(detector.poll_external_write());
-  EXPECT_FALSE(detector.poll_external_write());
+TEST(FileEventTest, NamesOnlyTheFilesThatAnotherProcessWrites) {
+  const TestDirectory directory;
+  const auto disk = open_linux_disk(directory.get_path(), {.allow_volatile_storage = true});
+  const auto file = disk->open_file("segment-0000");
+  auto& detector = dynamic_cast<ExternalWriteDetector&>(*disk);
+  detector.start_watching();
+  const auto collect_names = [&](const std::string& command) {
+    EXPECT_EQ(ChildProcess({{"/bin/sh", "-c", "cd \"$0\" && " + command, directory.get_path()}}).wait_for_exit(), 0);
+    std::set<std::string> names;
+    while (const auto event = detector.poll_file_event()) {
+      if (event->type == FileEvent::Type::kExternalWrite) names.emplace(event->name);
+    }
+    return names;
+  };
+  alignas(kDiskBufferAlignment) const std::array<std::byte, kDiskBufferAlignment> block{};
+  file->write_at(0, block);
+  EXPECT_THAT(collect_names("cat segment-0000 > copy"), testing::ElementsAre("copy"));
+  EXPECT_THAT(collect_names("echo text > notes; echo text > segment-0000"),
+              testing::ElementsAre("notes", "segment-0000"));
+  EXPECT_THAT(collect_names("true"), testing::IsEmpty());
+  // More events than one read returns.
+  EXPECT_THAT(collect_names("for n in $(seq 300); do echo text > $n; done"), testing::SizeIs(300));
 }
+
+class OwnWriteTest : public testing::TestWithParam<DiskBackend> {};
+
+TEST_P(OwnWriteTest, IsNoExternalWrite) {
+  if (GetParam() == DiskBackend::kIoUring && !is_io_uring_allowed()) GTEST_SKIP() << "io_uring is forbidden";
+  const TestDirectory directory;
+  const auto disk = open_linux_disk(directory.get_path(), {.backend = GetParam(), .allow_volatile_storage = true});
+  const auto file = disk->open_file("segment-0000");
+  const auto queue = disk->create_write_queue(1);
+  auto& detector = dynamic_cast<ExternalWriteDetector&>(*disk);
+  detector.start_watching();
+  alignas(kDiskBufferAlignment) const std::array<std::byte, kDiskBufferAlignment> block{};
+  // The first write extends the file, and the second overwrites it.
+  for (int count = 0; count < 2; ++count) {
+    queue->submit_write(*file, 0, block, 1);
+    ASSERT_TRUE(wait_until([&] { return queue->poll_completion().has_value(); }));
+    while (const auto event = detector.poll_file_event()) EXPECT_EQ(event->type, FileEvent::Type::kUnattributedWrite);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, OwnWriteTest, get_all_backends(), get_backend_name);
 
 }  // namespace
 }  // namespace flatlog
