@@ -201,8 +201,10 @@ TEST(RemoveCommandTest, VoterThatTheFileListsAsAnObserverIsRemoved) {
 
 TEST(RemoveCommandTest, ObserverIsRefused) {
   TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  const Arguments arguments = {"admin", "remove", "--replica", "2"};
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("is an observer"));
   cluster.start_cluster();
-  EXPECT_THAT(cluster.run_command({"admin", "remove", "--replica", "2"}), FailsWith("is an observer"));
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("is an observer"));
 }
 
 }  // namespace

@@ -314,6 +314,7 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   EXPECT_THAT([&] { audit.read_events(kTimeoutNs); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("was rolled back")));
   run_deposits(cluster, 2 * kLogWrapDepositCount);
+  ASSERT_GT(cluster.get_node_status(1).at("first_retained_index"), archived_index + 1);
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("was rolled back"));
   ASSERT_TRUE(std::filesystem::remove(fmt::format("{}/{:020}.conflict", archive, archived_index + 1)));
   cluster.restart_node(1);

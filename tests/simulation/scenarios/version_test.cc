@@ -60,11 +60,11 @@ class PaymentScenario : public testing::Test {
   }
 
   // The simulated nodes share one configuration, whose last node is the observer. It must be stopped or paused.
-  void upgrade_members_without_observer() {
+  void upgrade_members_without_observer(const ReplicaIds& ids = {1, 2, 3}) {
     std::vector<NodeConfig>& nodes = cluster_->get_config().nodes;
     const NodeConfig observer = nodes.back();
     nodes.pop_back();
-    restart_nodes({1, 2, 3}, kVersion2);
+    restart_nodes(ids, kVersion2);
     nodes.push_back(observer);
   }
 
@@ -281,6 +281,21 @@ TEST_F(VersionScenario, ExecutableThatLacksTheVersionExits) {
   save_snapshots();
   expect_refusal(1, kVersion1, "has version 2");
   EXPECT_EQ(read_total(), 2400);
+}
+
+TEST_F(VersionScenario, RunningObserverThatLacksTheVersionExits) {
+  start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});
+  pay_2400();
+  get_node(4).crash_process();
+  upgrade_members_without_observer({1, 2});
+  restart_node(4, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  ASSERT_EQ(pay_amount(1).version, 1);
+  ASSERT_TRUE(get_node(4).is_running());
+  get_node(4).allow_error_exit("has version 2");
+  restart_node(3, kVersion2);
+  EXPECT_FALSE(get_node(4).is_running());
+  EXPECT_THAT(get_node(4).get_last_error(), HasSubstr("has version 2"));
 }
 
 TEST_F(VersionScenario, PausedObserverThatLacksTheVersionExitsWhenItResumes) {
