@@ -1,11 +1,14 @@
-# With one full observer, an audit does not use its archive
+# With one full observer, an audit did not use its archive
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** The log has wrapped, the archive has the range, and one of five nodes is at `max_subscribers`. Run `tail --results --archive D --from 1 --to 100`.
+**Symptom.** After the log had wrapped, `tail --results --archive D --from 1` failed, although the archive had the range.
 
-**Symptom.** Exit status 1 and 0 of 88 lines. Python's `AuditSubscription` gives neither events nor an error. 2 of 2 runs; the control passes.
+**Cause.** The audit opened the archive only after `IndexNotRetained`, which is withheld while a full node may have the entry.
 
-**Cause.** src/audit/log_replay.cc opens the archive only after `IndexNotRetained`, which src/stream/entry_stream_failover.cc withholds while any node is full.
+**Fix.** After one pass in which a node lacked the entry and none sent it, the audit looks for a newer snapshot or an archive,
+and again each second. Neither skips anything, so it need not wait for the other nodes.
 
-**State.** Not reached: no fix was tried.
+**Cost.** None.
+
+**Test.** `FullObserverTest.AuditReadsItsArchiveAlthoughTheObserverRetainsTheEntry`.

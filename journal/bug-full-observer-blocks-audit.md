@@ -1,11 +1,15 @@
-# One full observer stops audits, listings and backups
+# One full observer stopped audits, listings and backups
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers. It is a regression: 0.2.0 passes.
+Found by an independent model tester of the clients and consumers. It was a regression since 0.2.0.
 
-**Trigger.** 3 replicas, 2 observers, no snapshot yet. Four `tail` processes fill one observer.
+**Symptom.** Before the first snapshot, with one observer at `max_subscribers`, `ledger list`, `tail --results` and `backup`
+failed with "no node can serve the stream".
 
-**Symptom.** `ledger list`, `tail --results` and `backup` exit 1 with "no node can serve the stream". Python's `AuditSubscription` gives neither events nor an error. Plain `tail` works. 2 of 2 runs; the control passes.
+**Cause.** A full node refused a request without reading it, so it might always have had a snapshot.
 
-**Cause.** src/stream/entry_stream_snapshot.cc never decides "no snapshot" while a node answers `too_many_subscribers`, although the caller could replay from index 1.
+**Fix.** A full node reads the request, and answers `no_snapshot` or `not_retained` if it lacks what is requested. An audit
+that can still replay from index 1 waits for no node's snapshot.
 
-**State.** Not reached: no fix was tried.
+**Cost.** `too_many_subscribers` arrives only after the request.
+
+**Tests.** `FullObserverTest.ListingAndBackupNeedNoSnapshot`, `FailoverTest.FullNodeReportsThatItLacksTheEntryOrASnapshot`.

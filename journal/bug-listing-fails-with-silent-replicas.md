@@ -1,11 +1,14 @@
-# The latest listing is "not retained" while a minority is silent
+# The latest listing was "not retained" while a minority was silent
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** Pause replicas 4 and 5 of five, write about 28,000 commands/s of 512 bytes, and run `ledger list` three times.
+**Symptom.** With two of five replicas paused under load, `ledger list` exited with `index_not_retained`.
 
-**Symptom.** With `segment_size_mib=16`, one of three listings exited 3 (`index_not_retained`) in each of 2 runs. With those replicas killed instead, all passed. The script uses 8 MiB segments, and depends on timing.
+**Cause.** The query of the commit index waits 20 election timeouts for each silent replica. The listing then needed a
+snapshot at or below that index, which the nodes had replaced meanwhile.
 
-**Cause, by reading.** src/stream/remote_log.cc asks every replica in turn, and waits 2 s for each silent one after a majority has answered. src/audit/audit.cc then uses the 4 s old index, and does not retry once the snapshots have passed it.
+**Fix.** Any later state is as valid, so the listing takes the newest snapshot, and replays only if it is below that index.
 
-**State.** Not reached: no fix was tried.
+**Cost.** None. Each silent replica still delays the listing.
+
+**Test.** `AuditFaultTest.LatestListingSucceedsWhileTwoReplicasArePausedAndTheLogWraps`.

@@ -101,11 +101,16 @@ ListingPosition list_ledger(AuditSource source, Index index,
                             const std::function<void(const ledger::AccountRecord&)>& visit_account,
                             const std::function<void(const ledger::HoldRecord&)>& visit_hold) {
   LogReplay replay(std::move(source), get_ledger_type());
-  if (const std::optional<Index> commit_index = replay.query_commit_index(std::max<Index>(index, 1))) {
-    if (index == kMaxIndex) index = *commit_index;
-    if (index > *commit_index) throw_error("index={} is above the commit index, {}", index, *commit_index);
+  const std::optional<Index> commit_index = replay.query_commit_index(std::max<Index>(index, 1));
+  if (commit_index && index == kMaxIndex) {
+    index = *commit_index;
+    replay.set_latest_range(index);
+  } else {
+    if (commit_index && index > *commit_index) {
+      throw_error("index={} is above the commit index, {}", index, *commit_index);
+    }
+    replay.set_range(index, index);
   }
-  replay.set_range(index, index);
   try {
     while (!replay.is_finished()) replay.apply_entries(kSecond, [](const Entry& /*entry*/) {});
   } catch (const IndexNotRetained& error) {

@@ -9,6 +9,8 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kArchiveBatchBytes = 128 * kKibibyte;
+constexpr Nanoseconds kMaxReadTimeoutNs = 20 * kMillisecond;
+constexpr Nanoseconds kSearchIntervalNs = kSecond;
 
 void check_state_machine(std::string_view name, const StateMachineType& type) {
   if (name == type.name) return;
@@ -55,6 +57,11 @@ void LogReplay::set_range(Index start_index, Index last_index) {
       open_stream({.last_index = last_index, .is_subscriber = true, .on_disconnect = source_.on_disconnect}));
 }
 
+void LogReplay::set_latest_range(Index commit_index) {
+  set_range(kMaxIndex - 1, commit_index);  // kMaxIndex stands for no snapshot.
+  is_start_committed_ = true;
+}
+
 EntryStream LogReplay::open_stream(EntryStreamOptions options) {
   options.unavailable_timeout_ns = source_.unavailable_timeout_ns;
   options.stop_token = stop_source_.get_token();
@@ -74,7 +81,8 @@ bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
   };
   if (!wait_for_task(timeout_ns)) return false;
   if (!is_started_ && start_index_ > 0) {
-    if (log_ && !check_start_index(get_remaining_ns())) return false;
+    if (log_ && !is_start_committed_ && !check_start_index(get_remaining_ns())) return false;
+    is_start_committed_ = true;
     start_check_.reset();
     start_task([this] { load_snapshot(); });
     if (!wait_for_task(get_remaining_ns())) return false;
@@ -101,7 +109,7 @@ bool LogReplay::check_start_index(Nanoseconds timeout_ns) {
   try {
     do {
       start_check_->read_entries(std::min(timeout_ns, kMillisecond));
-      if (start_check_->get_commit_index() >= start_index_) return true;
+      if (start_check_->get_commit_index() >= start_index_ || start_check_->get_first_available_index()) return true;
     } while (read_monotonic_ns() - start_time_ns < timeout_ns);
   } catch (const IndexNotRetained&) {
     return true;  // The archives may have the entry.
@@ -128,9 +136,10 @@ void LogReplay::load_snapshot() {
   const auto load_download = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& content) {
     load_content(content);
   };
-  const bool is_loaded =
-      log_ &&
-      open_stream({.first_index = min_snapshot_index_, .last_index = start_index_}).download_snapshot(load_download);
+  EntryStreamOptions options{.first_index = min_snapshot_index_, .last_index = start_index_};
+  // While the replay may start at index 1, no full or silent node is awaited.
+  if (min_snapshot_index_ == 1) options.retention_timeout_ns = 0;
+  const bool is_loaded = log_ && open_stream(options).download_snapshot(load_download);
   if (!is_loaded && archive_) archive_->load_snapshot(start_index_, load_content);
   is_started_ = true;
 }
@@ -158,22 +167,38 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
     if (const Bytes entries = read_archive_entries(); !entries.empty()) return entries;
     cursor_.reset();
   }
-  if (stream_->get_next_index() != get_applied_index() + 1) stream_->seek_after_entry(get_state().get_applied_id());
-  try {
-    return stream_->read_entries(timeout_ns).entries;
-  } catch (const IndexNotRetained& error) {
-    start_task([this, error] { find_other_source(error); });
-    return {};
-  }
+  return read_stream_entries(timeout_ns);
 }
 
-void LogReplay::find_other_source(const IndexNotRetained& cause) {
-  if (select_newer_snapshot(cause.get_first_available_index())) return;
+Bytes LogReplay::read_stream_entries(Nanoseconds timeout_ns) {
+  if (stream_->get_next_index() != get_applied_index() + 1) stream_->seek_after_entry(get_state().get_applied_id());
+  try {
+    const Bytes entries = stream_->read_entries(std::min(timeout_ns, kMaxReadTimeoutNs)).entries;
+    if (!entries.empty()) return entries;
+  } catch (const IndexNotRetained& error) {
+    start_task([this, error] {
+      if (find_other_source(error.get_first_available_index(), EntryStreamOptions().retention_timeout_ns)) return;
+      handle_not_retained(error);
+    });
+    return {};
+  }
+  // The stream waits for a node that is full or does not answer. A snapshot or an archive skips nothing, and need not.
+  if (const std::optional<Index> index = stream_->get_first_available_index();
+      index && read_monotonic_ns() >= search_time_ns_) {
+    start_task([this, index] {
+      if (!find_other_source(*index, 0)) search_time_ns_ = read_monotonic_ns() + kSearchIntervalNs;
+    });
+  }
+  return {};
+}
+
+bool LogReplay::find_other_source(Index first_available_index, Nanoseconds retention_timeout_ns) {
+  if (select_newer_snapshot(first_available_index, retention_timeout_ns)) return true;
   if (archive_) {
     open_cursor();
     unapplied_entries_ = read_archive_entries();
   }
-  if (unapplied_entries_.empty()) handle_not_retained(cause);
+  return !unapplied_entries_.empty();
 }
 
 void LogReplay::open_cursor() {
@@ -207,12 +232,13 @@ Bytes LogReplay::read_archive_entries() {
   return archive_entries_;
 }
 
-bool LogReplay::select_newer_snapshot(Index first_available_index) {
+bool LogReplay::select_newer_snapshot(Index first_available_index, Nanoseconds retention_timeout_ns) {
   const Index archived_index = archive_ ? archive_->find_snapshot_above(get_applied_index()) : kMaxIndex;
   const Index min_index = std::min(std::max(first_available_index, get_applied_index() + 2) - 1, archived_index);
   if (min_index > start_index_) return false;
   if (archived_index > start_index_ &&
-      !find_snapshot(open_stream({.first_index = min_index, .last_index = start_index_}))) {
+      !find_snapshot(open_stream(
+          {.first_index = min_index, .last_index = start_index_, .retention_timeout_ns = retention_timeout_ns}))) {
     return false;
   }
   min_snapshot_index_ = min_index;

@@ -24,6 +24,8 @@ class LogReplay {
 
   // Call once, before apply_entries.
   void set_range(Index start_index, Index last_index);
+  // Instead of set_range: ends at `commit_index`, or at a node's newest snapshot if that is later.
+  void set_latest_range(Index commit_index);
 
   // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
   // valid until the next call. Before the first entry, it loads a snapshot at or below start_index. Returns whether
@@ -53,15 +55,17 @@ class LogReplay {
   bool wait_for_task(Nanoseconds timeout_ns);
   void load_snapshot();
   Bytes read_entries(Nanoseconds timeout_ns);
-  // No node retains the next entry. Selects a newer snapshot, or reads unapplied_entries_ from the archives.
-  void find_other_source(const IndexNotRetained& cause);
+  Bytes read_stream_entries(Nanoseconds timeout_ns);
+  // No node has sent the next entry. Selects a newer snapshot, or reads unapplied_entries_ from the archives. Returns
+  // false if neither is possible.
+  bool find_other_source(Index first_available_index, Nanoseconds retention_timeout_ns);
   // Lists the archives again, since they grow, and positions the cursor at the next entry.
   void open_cursor();
   // Returns no entries at the end of the archives, or at a gap, which it stores in gap_.
   Bytes read_archive_entries();
   // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node or archive has
   // a newer one at or below start_index, which the next call of apply_entries then loads.
-  bool select_newer_snapshot(Index first_available_index);
+  bool select_newer_snapshot(Index first_available_index, Nanoseconds retention_timeout_ns);
   // Throws, unless start_index is the index from which this cluster was restored.
   void handle_not_retained(const IndexNotRetained& cause);
   // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.
@@ -80,6 +84,8 @@ class LogReplay {
   Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;
+  Nanoseconds search_time_ns_ = 0;  // When find_other_source may next run before the stream has reported a gap.
+  bool is_start_committed_ = false;
   bool is_started_ = false;
   bool is_archive_exhausted_ = false;  // Only without a cluster.
   bool is_state_incomplete_ = false;   // An exception interrupted apply_entries.

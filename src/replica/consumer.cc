@@ -34,11 +34,11 @@ Consumer::Consumer(ConnectionPointer connection, const Config& config, std::atom
                    Nanoseconds now_ns)
     : connection_(std::move(connection)),
       node_id_(connection_->get_info().remote_id),
-      active_count_(active_count),
+      active_count_(&active_count),
       timeout_ns_(config.subscriber_timeout_ns),
       heartbeat_interval_ns_(StreamTiming(config).heartbeat_interval_ns),
       progress_time_ns_(now_ns) {
-  ++active_count_;
+  ++active_count;
 }
 
 template <typename Payload>
@@ -65,7 +65,7 @@ bool Consumer::poll_connection(const StreamRound& round) {
       heartbeat_time_ns_ = 0;
     }
   }
-  if (state_ == State::kStreaming && request_.avoids_leader != 0 && round.is_leader &&
+  if (state_ == State::kStreaming && request_.avoids_leader != 0 && round.is_leader && has_slot() &&
       cursor_.snapshot_reader == nullptr) {
     finish_with_error(round, DisconnectReason::kNodeIsLeader);
   }
@@ -114,7 +114,7 @@ void Consumer::read_request(const StreamRound& round) {
 // Nobody reads an offered connection that has no request, so it would linger.
 void Consumer::reject_request(const StreamRound& round) {
   if (has_sent_offer_) return close_connection();
-  finish_with_error(round, DisconnectReason::kInvalidRequest);
+  finish_with_error(round, has_slot() ? DisconnectReason::kInvalidRequest : DisconnectReason::kTooManySubscribers);
 }
 
 void Consumer::send_offer(const StreamRound& round) {
@@ -167,11 +167,15 @@ std::size_t Consumer::write_bytes(const StreamRound& round, Bytes bytes) {
   return result.size_bytes;
 }
 
+void Consumer::release_slot() {
+  if (has_slot()) --*std::exchange(active_count_, nullptr);
+}
+
 void Consumer::finish_stream() {
   if (is_finished()) return;
   state_ = State::kFinished;
   cursor_ = {};
-  --active_count_;
+  release_slot();
 }
 
 void Consumer::finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index) {

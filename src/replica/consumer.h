@@ -48,7 +48,7 @@ struct ConsumerCursor {
 // still receives the reason when it reads again.
 class Consumer {
  public:
-  // Counts itself in `active_count` until it finishes.
+  // Counts itself in `active_count` until it finishes or releases its slot.
   Consumer(ConnectionPointer connection, const Config& config, std::atomic<std::uint64_t>& active_count,
            Nanoseconds now_ns);
   ~Consumer() { finish_stream(); }
@@ -70,9 +70,12 @@ class Consumer {
 
   // Closes the connection if the other side has. Precondition: the request was read.
   void discard_input();
+  // For a consumer that is to be refused once its request has arrived.
+  void release_slot();
   void finish_stream();
   void finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index = 0);
 
+  [[nodiscard]] bool has_slot() const { return active_count_ != nullptr; }
   [[nodiscard]] bool is_finished() const { return state_ >= State::kFinished; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
   // True if output is pending and the connection accepted bytes recently.
@@ -85,6 +88,9 @@ class Consumer {
   [[nodiscard]] bool has_open_offer() const { return has_sent_offer_ && state_ == State::kAwaitingRequest; }
   [[nodiscard]] bool is_offer() const {
     return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kOfferConnection;
+  }
+  [[nodiscard]] bool is_subscription() const {
+    return static_cast<StreamFrameType>(request_.frame.type) == StreamFrameType::kSubscribe;
   }
   [[nodiscard]] bool is_snapshot_download() const;
   [[nodiscard]] bool is_salvage() const {
@@ -114,8 +120,8 @@ class Consumer {
   ConnectionPointer connection_;
   ReplicaId node_id_;
   bool has_sent_offer_ = false;
-  std::uint64_t notice_version_ = 0;  // Of the last notice sent.
-  std::atomic<std::uint64_t>& active_count_;
+  std::uint64_t notice_version_ = 0;          // Of the last notice sent.
+  std::atomic<std::uint64_t>* active_count_;  // Null without a slot.
   Nanoseconds timeout_ns_;
   Nanoseconds heartbeat_interval_ns_;
   State state_ = State::kAwaitingRequest;

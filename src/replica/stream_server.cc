@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <list>
+#include <map>
 #include <mutex>
 
 #include "replica/archive_monitor.h"
@@ -22,6 +23,9 @@ constexpr Nanoseconds kUnusedIntervalNs = 5 * kMillisecond;
 
 // A node with a backlog gets up to this many frames after each one of a subscriber.
 constexpr std::size_t kNodeFramesPerSubscriberFrame = 8;
+
+// Each node has slots for its stream and a probe, which the other nodes cannot take.
+constexpr std::size_t kReservedSlotCount = 2;
 
 using ConsumerList = std::list<Consumer>;
 
@@ -53,6 +57,8 @@ class ConsumerQueue {
 struct SharedState {
   ArchiveMonitor archive;
   ConnectionOffers& offers;
+  // The reserved slots in use, by configured node. The other members share key 0. The keys are constant.
+  std::map<ReplicaId, std::atomic<std::uint64_t>> reserved_counts;
   std::atomic<std::uint64_t> subscriber_count = 0;
   std::atomic<std::uint64_t> node_count = 0;
   std::atomic<std::uint64_t> offer_count = 0;  // The connections that this node has dialed take no slot.
@@ -165,11 +171,15 @@ class LiveTask final : public ConsumerTask {
     // A node holds a stream and a probe, and their predecessors may not have timed out yet.
     const std::size_t max_node_count = 4 * (config.nodes.size() + kMaxMembers);
     while (ConnectionPointer connection = listener_->accept_connection()) {
-      const bool is_node = connection->get_info().remote_id != 0;
-      std::atomic<std::uint64_t>& count = is_node ? shared_.node_count : shared_.subscriber_count;
-      const bool is_full = count >= (is_node ? max_node_count : config.max_subscribers);
+      const ReplicaId id = connection->get_info().remote_id;
+      if (std::atomic<std::uint64_t>* reserved_count = find_reserved_slot(round, id)) {
+        get_consumers().emplace_back(std::move(connection), config, *reserved_count, round.now_ns);
+        continue;
+      }
+      std::atomic<std::uint64_t>& count = id != 0 ? shared_.node_count : shared_.subscriber_count;
+      const bool is_full = count >= (id != 0 ? max_node_count : config.max_subscribers);
       Consumer& consumer = get_consumers().emplace_back(std::move(connection), config, count, round.now_ns);
-      if (is_full) consumer.finish_with_error(round, DisconnectReason::kTooManySubscribers);
+      if (is_full) consumer.release_slot();
     }
     offer_connection(round);
     removal_monitor_.poll_requests(round);
@@ -178,7 +188,15 @@ class LiveTask final : public ConsumerTask {
       shared_.history_queue.remove_closed_consumers();
     }
     shared_.archive.update_lag(round.now_ns, StreamTiming(config).is_current(round.staleness_ns));
-    limit_finished_consumers(config.max_subscribers + max_node_count);
+    limit_consumers_without_slot(config.max_subscribers + max_node_count);
+  }
+
+  // Returns the counter of the reserved slots of node `id`, or null if it has no free one.
+  std::atomic<std::uint64_t>* find_reserved_slot(const StreamRound& round, ReplicaId id) {
+    const bool is_configured = id != 0 && shared_.reserved_counts.contains(id);
+    if (!is_configured && round.notice.membership.find_member(id) == nullptr) return nullptr;
+    std::atomic<std::uint64_t>& count = shared_.reserved_counts.at(is_configured ? id : 0);
+    return count < kReservedSlotCount * (is_configured ? 1 : kMaxMembers) ? &count : nullptr;
   }
 
   void offer_connection(const StreamRound& round) {
@@ -202,16 +220,36 @@ class LiveTask final : public ConsumerTask {
                                     round.now_ns + get_replica().config.subscriber_timeout_ns);
   }
 
-  void limit_finished_consumers(std::size_t max_count) {
+  void limit_consumers_without_slot(std::size_t max_count) {
     ConsumerList& consumers = get_consumers();
     if (consumers.size() <= max_count) return;
-    for (std::size_t count = std::ranges::count_if(consumers, &Consumer::is_finished); count > max_count; --count) {
-      consumers.erase(std::ranges::find_if(consumers, &Consumer::is_finished));
+    const auto lacks_slot = std::not_fn(&Consumer::has_slot);
+    for (std::size_t count = std::ranges::count_if(consumers, lacks_slot); count > max_count; --count) {
+      consumers.erase(std::ranges::find_if(consumers, lacks_slot));
     }
+  }
+
+  // A consumer waits for a slot only if this node may have what it requests. No disk is read.
+  void refuse_request(const StreamRound& round, Consumer& consumer) {
+    const ReplicaView& replica = get_replica();
+    const Index requested_index = consumer.get_request().first_index;
+    const Index first_index =
+        std::min(replica.storage.get_statistics().first_retained_index.load(), replica.ring.get_first_index());
+    if (consumer.is_subscription() && requested_index < first_index) {
+      return consumer.finish_with_error(round, DisconnectReason::kNotRetained, first_index);
+    }
+    const bool lacks_snapshot = consumer.is_snapshot_download() && !replica.storage.is_read_only() &&
+                                replica.storage.get_snapshot_store().get_newest_info().last_id.index < requested_index;
+    consumer.finish_with_error(round,
+                               lacks_snapshot ? DisconnectReason::kNoSnapshot : DisconnectReason::kTooManySubscribers);
   }
 
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
+    if (!consumer.has_slot()) {
+      refuse_request(round, consumer);
+      return Outcome::kWaiting;
+    }
     const StreamRequest& request = consumer.get_request();
     const bool is_version_0_2_query = request.first_index == kMaxIndex && request.includes_notices == 0;
     if (!is_version_0_2_query || !round.is_leader ||
@@ -304,7 +342,10 @@ class HistoryTask final : public ConsumerTask {
 
 struct StreamServer::Parts {
   Parts(const ReplicaView& replica, ConnectionOffers& offers)
-      : shared{ArchiveMonitor(replica), offers}, live_task(replica, shared), history_task(replica, shared) {}
+      : shared{ArchiveMonitor(replica), offers}, live_task(replica, shared), history_task(replica, shared) {
+    shared.reserved_counts.try_emplace(0);
+    for (const NodeConfig& node : replica.config.nodes) shared.reserved_counts.try_emplace(node.id);
+  }
 
   SharedState shared;
   LiveTask live_task;
@@ -321,7 +362,10 @@ std::vector<std::pair<std::string, Task*>> StreamServer::get_tasks() {
 }
 
 std::uint64_t StreamServer::get_subscriber_count() const {
-  return parts_->shared.subscriber_count + parts_->shared.node_count;
+  const SharedState& shared = parts_->shared;
+  std::uint64_t count = shared.subscriber_count + shared.node_count;
+  for (const auto& [id, reserved_count] : shared.reserved_counts) count += reserved_count;
+  return count;
 }
 
 void StreamServer::fill_details(StatusDetails& details, Nanoseconds now_ns) const {

@@ -109,6 +109,9 @@ class EntryStream {
   }
   // Whether a current node has answered that it no longer retains the next entry.
   [[nodiscard]] bool has_reached_current_node() const { return outage_.has_current_node; }
+  // Returns the lowest first available index of the last pass, if a node lacked the next entry and none sent it.
+  // Another node may still send it.
+  [[nodiscard]] std::optional<Index> get_first_available_index() const { return outage_.previous_available_index; }
   // Whether node `id` has answered that it cannot send the next entry.
   [[nodiscard]] bool lacks_next_entry(ReplicaId id) const { return outage_.lacking_ids.contains(id); }
 
@@ -119,8 +122,9 @@ class EntryStream {
     std::size_t pass_count = 0;
     std::set<ReplicaId> lacking_ids;
     bool has_current_node = false;
-    std::size_t conflict_count = 0;             // Answers of current nodes that did not continue the last entry.
-    std::optional<Nanoseconds> behind_time_ns;  // When a current node had first not committed the last entry.
+    std::size_t conflict_count = 0;                 // Answers of current nodes that did not continue the last entry.
+    std::optional<Nanoseconds> behind_time_ns;      // When a current node had first not committed the last entry.
+    std::optional<Index> previous_available_index;  // Of the last pass, unless it found a conflict.
     // ---- Of this pass ----
     std::optional<Index> first_available_index;
     std::map<ReplicaId, Disconnect> disconnects;

@@ -143,6 +143,7 @@ void EntryStream::finish_pass() {
   const bool has_conflict =
       verifies_position() && (outage_.conflict_count >= (first_available_index ? 1 : kMinConflictPassCount) ||
                               count_reason(disconnects, DisconnectReason::kCorrupt) > options_.sources.size() / 2);
+  outage_.previous_available_index = has_conflict ? std::nullopt : first_available_index;
   if (is_decided && has_conflict && outage_.pass_count >= kMinConflictPassCount) throw LogConflict(previous_.index);
   if (is_decided && !has_conflict && first_available_index) {
     if (options_.is_subscriber &&

@@ -92,6 +92,8 @@ class StreamConnection {
   // The time from the dial until kStartupSizeBytes had arrived. 0 before that, or if a heartbeat came first.
   [[nodiscard]] Nanoseconds get_startup_duration_ns() const { return startup_duration_ns_.value_or(0); }
   [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
+  // Of the node. Precondition: is_connected().
+  [[nodiscard]] bool has_observer_certificate() const { return connection_->get_info().has_observer_certificate; }
 
   [[noreturn]] void throw_failure(DisconnectReason reason, std::string_view detail) const {
     throw StreamFailure(source_, reason, detail);

@@ -1,6 +1,7 @@
 // Audit readers at gaps, and when the cluster or the reader fails.
 #include <fmt/format.h>
 
+#include <csignal>
 #include <list>
 
 #include "archive/archive_reader.h"
@@ -182,6 +183,63 @@ TEST(AuditFaultTest, ResultsBelowTheFirstSnapshotOfAnArchiveAreNotOmittedSilentl
                 .parse_json()
                 .at("available"),
             11);
+}
+
+// Replica 1 and observer 2, whose four subscriber slots a test can fill.
+class FullObserverTest : public testing::Test {
+ protected:
+  FullObserverTest() { cluster_.start_cluster(); }
+
+  void fill_observer() {
+    const std::string index = cluster_.deposit_amount(1, 1).at("index").dump();
+    while (subscribers_.size() < 4) {
+      const Arguments arguments = {"tail", "--config", cluster_.get_config_path(), "--replica", "2", "--from",
+                                   index,  "--json"};
+      subscribers_.emplace_back(arguments).wait_for_output("deposit");
+    }
+  }
+
+  // Returns the last index.
+  Index wrap_log() {
+    run_deposits(cluster_, 2 * kLogWrapDepositCount);
+    const Index index = cluster_.deposit_amount(1, 1).at("index");
+    cluster_.wait_for_convergence();
+    return index;
+  }
+
+  TemporaryDirectory directory_;
+  TestCluster cluster_{{.replica_count = 1, .overrides = {"max_subscribers=4"}, .init_arguments = {"--observers=1"}}};
+  std::list<FlatlogProcess> subscribers_;
+};
+
+TEST_F(FullObserverTest, ListingAndBackupNeedNoSnapshot) {
+  fill_observer();
+  EXPECT_THAT(cluster_.run_command({"ledger", "list"}), Succeeds());
+  EXPECT_THAT(cluster_.run_command({"backup", "--directory", directory_.get_path() / "backup"}), Succeeds());
+}
+
+TEST_F(FullObserverTest, AuditReadsItsArchiveAlthoughTheObserverRetainsTheEntry) {
+  cluster_.set_key("segment_count", "64");
+  cluster_.restart_node(2);
+  const Index index = cluster_.deposit_amount(1, 5).at("index");
+  run_archive_to(cluster_, directory_.get_path(), index);
+  wrap_log();
+  fill_observer();
+  const CommandResult result = cluster_.run_command(
+      {"tail", "--results", "--archive", directory_.get_path(), "--from", "1", "--to", fmt::to_string(index)});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json().at("available"), 5);
+}
+
+TEST(AuditFaultTest, LatestListingSucceedsWhileTwoReplicasArePausedAndTheLogWraps) {
+  TestCluster cluster({.replica_count = 5, .overrides = {"election_timeout_ms=200"}});
+  cluster.start_cluster();
+  if (cluster.wait_for_leader() > 3) cluster.run_request({"admin", "transfer-leadership", "--replica", "1"});
+  const DepositLoad load(cluster, 1024);
+  // The listing asks these last for the commit index, and waits 4 s for each.
+  for (const ReplicaId id : {4, 5}) cluster.get_nodes().signal_node(id, SIGSTOP);
+  EXPECT_THAT(cluster.run_command({"ledger", "list"}), Succeeds());
+  for (const ReplicaId id : {4, 5}) cluster.get_nodes().signal_node(id, SIGCONT);
 }
 
 }  // namespace

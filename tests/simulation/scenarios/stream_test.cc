@@ -283,7 +283,7 @@ TEST_F(StreamScenario, KnownIssueEntryOfAStoppedReplicaIsReportedAsNotRetained) 
   check_known_issue(!does_read_throw<IndexNotRetained>(stream), "IndexNotRetained, although replica 3 has index 1");
 }
 
-TEST_F(StreamScenario, KnownIssueStreamsOfOneObserverTakeTheSlotsOfAnother) {
+TEST_F(StreamScenario, StreamsOfOneObserverLeaveSlotsForAnother) {
   start_cluster({.replica_count = 1, .observer_count = 2});
   crash_nodes({2, 3});
   const Config& config = get_cluster().get_config();
@@ -300,7 +300,7 @@ TEST_F(StreamScenario, KnownIssueStreamsOfOneObserverTakeTheSlotsOfAnother) {
   for (int count = 0; count < 100; ++count, advance_time(20 * kMillisecond)) {
     for (EntryStream& stream : streams) stream.read_entries(0);
   }
-  check_known_issue(get_status(3).commit_index >= commit_index, "observer 3 gets no entries");
+  EXPECT_GE(get_status(3).commit_index, commit_index);
 }
 
 }  // namespace

@@ -397,5 +397,21 @@ TEST_F(FailoverTest, LastObserverOfADeepIdleChainIsCurrent) {
   for (ReplicaId id = 3; id < kLastId; ++id) EXPECT_EQ(nodes[id]->server.get_subscriber_count(), 1);
 }
 
+TEST_F(FailoverTest, FullNodeReportsThatItLacksTheEntryOrASnapshot) {
+  commit_entries(1000);
+  recycle_entries(2, 600);
+  recycle_entries(3, 500);
+  config.max_subscribers = 1;
+  const ConnectionPointer connection = dial_node(3);
+  EntryStream stream = open_stream({2, 3}, {.unavailable_timeout_ns = kSecond});
+  EXPECT_THAT([&] { stream.read_entries(2 * kSecond); }, ThrowsMessage<IndexNotRetained>(HasSubstr("index is 500")));
+  EXPECT_FALSE(download_snapshot(stream));
+
+  stream.seek_to_index(500);
+  EXPECT_THAT([&] { stream.read_entries(2 * kSecond); },
+              ThrowsMessage<ClusterUnavailable>(HasSubstr("too_many_subscribers")));
+  EXPECT_EQ(nodes[3]->server.get_subscriber_count(), 1);
+}
+
 }  // namespace
 }  // namespace flatlog
