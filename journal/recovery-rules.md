@@ -43,10 +43,32 @@ In each row, the replicas that can communicate have the same disks, markers and 
 | A host reboots. | The directory moves to a host with the same machine id and `marker_directory`, and later returns. | Outside the bound, if fewer than Q others stored the move. |
 | A host without a stable machine id reboots. | Its volume is cloned to another such host with the same name, or to another container, and later returns. | The same. Treating it as a move would need an operator after each reboot of such a cluster. The directory's inode still reveals a copy of the files. |
 | Replicas 2 and 3 restart during an upgrade. | Replica 3 moved and returned, and replica 2 never stored its record. | Covered once all members are upgraded and hold all records, and removed replicas are stopped. |
-| Voters {1, 2, 3} reboot. | The cluster grew without replica 3, disks 1 and 2 are old, and no later voter is heard. | A replica that is cut off from the current leader counts as unreachable. |
+| Voters {1, 2, 3} reboot. | The cluster grew without replica 3, disks 1 and 2 are old, and no later voter is heard. | A replica that is cut off from the current leader and [all its followers](bug-followers-silent-to-old-disks.md) counts as unreachable. |
 | Voters {1, 2, 3} reboot. | All three were removed, two have old disks, none has a record of it, and no member can [tell them](bug-removed-replicas-elect-leader.md). | The same. |
 | A voter with a stalled disk has an uncommitted entry. | The entry is committed, and its two other copies were on disks that are now old. | Both wait, because that voter is reachable. |
 | A voter that reaches only Q voters has an uncommitted entry. | The entry is committed, and its two other copies were on disks that are now old. | It counts as unreachable, because Q + 1 connected voters are promised service. |
+
+### Two limits of the fault bound
+
+**An old replica that is also cut off counts twice.** Seven voters tolerate f = 3.
+
+1. Voters {1, 2, 3} lose power, and start again with current disks. They are Q + 1, and are promised service.
+2. Replica 3 was down while 4 to 7 were added. Replicas 1 and 2 start with disks and configurations from before that, and no message
+   passes between {1, 2, 3} and the others. Counted once each, only three replicas are old or unreachable.
+
+Replicas 1 to 3 cannot tell the two apart, so they elect a leader in both, and the second must be outside the bound.
+
+**Q + 1 undamaged replicas need an operator if a voter is absent and fewer than Q have not moved.** Of five voters, the
+leader 5 is paused, and 3 and 4 move to new hosts. Suppose that {1, 2, 3, 4} then committed a command without an operator.
+
+1. None of that happened. Replicas 3 and 4 were down, and restart on their hosts. With 5 they are Q verified replicas, and are
+   promised service without 1 and 2.
+2. It happened, and 3 and 4 restart on their previous hosts, whose disks and markers still match. Frames from 1 and 2 have not
+   arrived yet. Two old disks are within the bound.
+
+Replicas 3 to 5 cannot tell the two apart, so 5 overwrites the command. They could only wait for the absent voters after every process
+restart, which would stop commits for `recovery_timeout_ms` in ordinary operation. So {1, 2, 3, 4} must not commit, unless the operator
+excludes the return. With all five in the set, replica 5 holds the records, so no operator is needed.
 
 ## The simulator
 

@@ -23,6 +23,9 @@ enum class PeerMessageType : std::uint16_t {
   kTimeoutNow = 7,  // Only a PeerHeader.
   kSettingsReport = 8,
   kClockNotice = 9,  // Only to a peer of feature level 1.
+  // Versions before 0.3 ignore both.
+  kCommitNotice = 13,
+  kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
 };
 
 // Even types answer a request, or go to the leader.
@@ -44,6 +47,7 @@ inline constexpr std::uint16_t kFirstStartFlag = 16;   // It started before its 
 inline constexpr std::uint16_t kFoundingLogFlag = 32;  // It has no entry after its formatted or restored state.
 inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less than the recovery timeout.
 inline constexpr std::uint16_t kUnheardFlag = 128;     // In an append request: the recipient's responses do not arrive.
+inline constexpr std::uint16_t kSilentVoterFlag = 256;  // A voter does not answer it.
 
 // A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.
 inline constexpr std::uint8_t kLogHasDeletedFile = 2;
@@ -121,6 +125,12 @@ struct ClockNotice {
   ClockAnchor anchor;
   // An upper bound of log time minus the recipient's monotonic clock, from its last report. Absent before 0.3.
   Nanoseconds max_offset_ns = 0;
+};
+
+// From a follower to the other voters, while its leader has kSilentVoterFlag.
+struct CommitNotice {
+  PeerHeader header;
+  EntryId committed_id;
 };
 
 struct MemberReport {

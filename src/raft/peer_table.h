@@ -31,7 +31,7 @@ struct Peer {
   Nanoseconds first_response_ns = 0;    // Of its current incarnation, since this replica last followed; or 0.
   bool knows_later_log = false;         // kLaterLogFlag of its latest response.
 
-  // From its latest pre-vote or vote request.
+  // From its latest pre-vote, vote request or commit notice.
   EntryId announced_last_id;
   Nanoseconds announcement_ns = 0;
 

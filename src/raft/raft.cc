@@ -22,7 +22,10 @@ std::size_t get_fixed_size(PeerMessageType type) {
     case PeerMessageType::kAppendResponse:
       return offsetof(AppendResponse, build_id);
     case PeerMessageType::kTimeoutNow:
+    case PeerMessageType::kCommitNoticeResponse:
       return sizeof(PeerHeader);
+    case PeerMessageType::kCommitNotice:
+      return sizeof(CommitNotice);
     case PeerMessageType::kSettingsReport:
       return offsetof(SettingsReport, member);
     case PeerMessageType::kClockNotice:
@@ -75,7 +78,10 @@ void Raft::end_cycle() {
   synchronize_with_log();
   if (context_.options.is_observer || context_.is_vote_unsaved()) return;
   if (!is_leader()) {
-    if (auto* follower = std::get_if<Follower>(&role_)) follower->run_cycle();
+    if (auto* follower = std::get_if<Follower>(&role_)) {
+      follower->run_cycle();
+      commit_notices_.send_due_notices(follower->get_leader_id());
+    }
     run_election();
   }
   if (is_leader() && get_leader().run_cycle() == Leader::Verdict::kStepDown) become_follower(0);
@@ -138,6 +144,9 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
     return InputStatus::kRejected;
   }
   synchronize_with_log();
+  const PeerMessageType type{header.frame.type};
+  if (type == PeerMessageType::kCommitNotice) return commit_notices_.handle_notice(sender_id, frame);
+  if (type == PeerMessageType::kCommitNoticeResponse) return InputStatus::kDone;
   // Also while a leader is heard, because that one may be recovering from old disks.
   if (is_vote_request(header) && is_sender_authorized(context_, sender_id, frame, 0)) {
     record_announcement(context_.peers.get_or_add_peer(sender_id), load_struct<VoteRequest>(frame));
@@ -206,8 +215,7 @@ bool Raft::has_missed_first_election(const PeerHeader& header, Bytes frame) cons
 void Raft::record_announcement(Peer& peer, const VoteRequest& request) {
   const bool is_ignored = request.header.has_flag(kFoundingLogFlag) ||
                           (request.header.has_flag(kIsolatedFlag) && context_.log.get_membership().has_voter(peer.id));
-  peer.announced_last_id = is_ignored ? EntryId() : request.last_id;
-  peer.announcement_ns = context_.last_announcement_ns = context_.now_ns;
+  context_.record_announcement(peer, is_ignored ? EntryId() : request.last_id);
 }
 
 void Raft::record_message(Peer& peer, const PeerHeader& header) {

@@ -10,6 +10,7 @@
 
 #include "protocol/admin_messages.h"
 #include "raft/candidate.h"
+#include "raft/commit_notices.h"
 #include "raft/election_timer.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
@@ -168,6 +169,7 @@ class Raft {
   RaftContext context_;
   RecoveryQuorum recovery_{context_};
   ElectionTimer timer_{context_};
+  CommitNotices commit_notices_{context_};
   std::variant<Follower, PreCandidate, Candidate, Leader> role_{std::in_place_type<Follower>, context_, 0};
   std::uint64_t log_version_ = 0;  // The sum of the log's two versions when the peer table last matched it.
   std::uint64_t election_count_ = 0;

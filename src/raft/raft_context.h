@@ -41,7 +41,11 @@ struct RaftContext {
   }
   [[nodiscard]] bool is_sending_requests() const { return now_ns - last_request_ns <= options.election_timeout_ns; }
   [[nodiscard]] bool is_answering(const Peer& peer) const;
-  // Returns whether any replica has campaigned with a later log than `last_id` within the recovery timeout.
+  void record_announcement(Peer& peer, const EntryId& last_id) {
+    peer.announced_last_id = last_id;
+    peer.announcement_ns = last_announcement_ns = now_ns;
+  }
+  // Returns whether any replica has announced a later log than `last_id` within the recovery timeout.
   [[nodiscard]] bool has_heard_later_log(const EntryId& last_id) const;
 
   [[nodiscard]] bool has_founding_log() const { return log.get_last_index() <= restored_id.index; }

@@ -9,6 +9,8 @@ constexpr std::uint16_t kPermissionFlags = kCurrentDiskFlag | kErasedHostsFlag;
 
 // Below this level, a replica sends no flags and has no location id.
 constexpr std::uint8_t kMinFlagFeatureLevel = 2;
+// Of the recovery timeout. The commit notices that a silence causes must arrive before a recovery set has waited.
+constexpr int kSilenceDivisor = 8;
 
 }  // namespace
 
@@ -36,6 +38,11 @@ void RecoveryQuorum::update_flags() {
                                 context_.now_ns - context_.first_request_ns >= context_.options.recovery_timeout_ns;
   if (has_asked_voters && eligible_count <= context_.peers.get_quorum_size()) flags |= kIsolatedFlag;
   if (context_.now_ns - context_.start_ns < context_.options.recovery_timeout_ns) flags |= kRecentStartFlag;
+  const auto is_silent = [&](const Peer& peer) {
+    return peer.first_unanswered_ns != 0 &&
+           context_.now_ns - peer.first_unanswered_ns >= context_.options.recovery_timeout_ns / kSilenceDivisor;
+  };
+  if (context_.peers.count_voters(is_silent) > 0) flags |= kSilentVoterFlag;
   context_.header_flags = flags;
 }
 

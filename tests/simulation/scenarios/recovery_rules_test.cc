@@ -188,6 +188,28 @@ TEST_F(RecoveryRuleScenario, ReplacedHostThatBootsAgainCompletesNoBareMajority) 
   recover_with({1});
 }
 
+TEST_F(RecoveryRuleScenario, OldDisksThatOnlyTheFollowersReachElectNobody) {
+  start_voters(3, 4);
+  const std::array images{copy_disk(1), copy_disk(2)};
+  crash_nodes({3});
+  add_voters({4, 5, 6, 7});
+  wait_until("replica 4 leads", [&] {
+    send_member_request(1, RequestType::kTransferLeadership, 4);
+    return get_cluster().find_leader() == 4;
+  });
+  commit_commands(3);
+  for (const ReplicaId id : {1, 2, 3}) {
+    get_network().block_link(4, id);
+    get_network().block_link(id, 4);
+    get_node(id).omit_config_tables({4, 5, 6, 7});
+  }
+  for (const ReplicaId id : {1, 2}) reboot_with_disk(id, images[id - 1]);
+  start_nodes({3});
+  advance_time(10 * get_cluster().get_config().recovery_timeout_ns);
+  for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_status(id).election_count, 0) << "replica " << id;
+  recover_with({});
+}
+
 TEST_F(RecoveryRuleScenario, OldDisksFromBeforeTheGrowthWaitForTheNewVoters) {
   start_voters(3, 2);
   const std::array images{copy_disk(1), copy_disk(2)};

@@ -1,0 +1,33 @@
+#include "raft/commit_notices.h"
+
+#include "raft/sender_authority.h"
+
+namespace flatlog {
+namespace {
+
+// Of the recovery timeout. The first notice after the recipient's reboot only resets the connection.
+constexpr int kNoticeIntervalDivisor = 8;
+
+}  // namespace
+
+void CommitNotices::send_notices(ReplicaId leader_id) {
+  next_notice_ns_ = context_.now_ns + (context_.options.recovery_timeout_ns / kNoticeIntervalDivisor);
+  const Peer* leader = context_.peers.find_peer(leader_id);
+  if (leader == nullptr || !leader->header.has_flag(kSilentVoterFlag) || context_.disk.is_read_only) return;
+  const CommitNotice notice{context_.make_header(PeerMessageType::kCommitNotice, sizeof(CommitNotice)),
+                            context_.log.get_ring().get_entry_id(context_.log.get_commit_index())};
+  for (const Peer* peer : context_.peers.get_voters()) {
+    if (peer != leader && !context_.is_local(*peer)) context_.host.send_frame(*peer, view_bytes(notice));
+  }
+}
+
+InputStatus CommitNotices::handle_notice(ReplicaId sender_id, Bytes frame) {
+  if (!is_sender_authorized(context_, sender_id, frame, 0)) return InputStatus::kRejected;
+  Peer& peer = context_.peers.get_or_add_peer(sender_id);
+  context_.record_announcement(peer, load_struct<CommitNotice>(frame).committed_id);
+  const PeerHeader response = context_.make_header(PeerMessageType::kCommitNoticeResponse, sizeof(PeerHeader));
+  context_.host.send_frame(peer, view_bytes(response));
+  return InputStatus::kDone;
+}
+
+}  // namespace flatlog
