@@ -5,8 +5,18 @@
 #include <algorithm>
 
 #include "protocol/peer_messages.h"
+#include "storage/disk_format.h"
 
 namespace flatlog {
+namespace {
+
+std::vector<std::byte> read_segment_header(const DiskImage& image, const std::string& name) {
+  const auto file = image.find(name);
+  if (file == image.end() || file->second.size() < sizeof(BatchHeader)) return {};
+  return {file->second.begin(), file->second.begin() + sizeof(BatchHeader)};
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
                              std::vector<SimulatedSubscriber*> subscribers, FaultSet fault_set)
@@ -112,6 +122,7 @@ void FaultInjector::inject_faults(Nanoseconds duration_ns) {
                              gap_ns)) {
       scheduler.sleep_for(draw_uniform<Nanoseconds>(get_random(), 1, 2 * kMillisecond));
     }
+    record_verified_moves();
     const Fault& fault = faults_[get_random()() % faults_.size()];
     SimulatedNode& node = draw_node();
     log_message(LogLevel::kInfo, "fault: {}, node {}", fault.name, node.get_id());
@@ -200,10 +211,19 @@ void FaultInjector::forget_repaired_disks() {
         status.durable_index < loss.min_durable_index) {
       continue;
     }
-    // A block that is still unreadable can make a later start damaged, so the replica stays part of the minority.
+    // An unreadable block or a corrupt segment header can make a later start damaged, so the replica stays part of the
+    // minority until it is overwritten.
     loss = {};
-    if (!node.get_disk().has_unreadable_blocks()) data_losses_.erase(position);
+    if (!node.get_disk().has_unreadable_blocks() && !has_corrupt_segment_header(node)) data_losses_.erase(position);
   }
+  record_verified_moves();
+}
+
+Index FaultInjector::get_max_last_index() const {
+  Index last_index = cluster_.get_history().get_commit_index();
+  for (const SimulatedNode& node : cluster_.get_nodes())
+    last_index = std::max(last_index, node.get_status().last_index);
+  return last_index;
 }
 
 bool FaultInjector::try_record_data_loss(SimulatedNode& node, bool may_be_undetected) {
@@ -359,10 +379,7 @@ void FaultInjector::move_between_hosts(SimulatedNode& node) {
 bool FaultInjector::return_to_host(SimulatedNode& node, const HostImage& host) {
   if (!try_record_data_loss(node, true)) return false;
   log_message(LogLevel::kInfo, "node {} returns to a previous host", node.get_id());
-  Index last_index = cluster_.get_history().get_commit_index();
-  for (const SimulatedNode& other : cluster_.get_nodes())
-    last_index = std::max(last_index, other.get_status().last_index);
-  if (data_losses_.contains(node.get_id())) data_losses_[node.get_id()].min_durable_index = last_index + 1;
+  if (data_losses_.contains(node.get_id())) data_losses_[node.get_id()].min_durable_index = get_max_last_index() + 1;
   node.return_to_host(host);
   node.start_process();
   return true;
@@ -389,7 +406,17 @@ void FaultInjector::flip_disk_bits(SimulatedNode& node) {
   corrupt_disk(node, [&](const std::string& name, std::size_t offset) {
     log_message(LogLevel::kInfo, "a bit flips in {} at offset {}", name, offset);
     node.get_disk().flip_bit(name, offset, draw_uniform(get_random(), 0U, 7U));
+    if (name.starts_with("segment-") && offset < sizeof(BatchHeader))
+      corrupt_headers_[node.get_id()][name] = read_segment_header(node.get_disk().copy_image(), name);
   });
+}
+
+bool FaultInjector::has_corrupt_segment_header(SimulatedNode& node) {
+  auto& headers = corrupt_headers_[node.get_id()];
+  if (headers.empty()) return false;
+  const DiskImage image = node.get_disk().copy_image();
+  std::erase_if(headers, [&](const auto& item) { return read_segment_header(image, item.first) != item.second; });
+  return !headers.empty();
 }
 
 void FaultInjector::corrupt_disk(SimulatedNode& node,

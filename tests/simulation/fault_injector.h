@@ -32,8 +32,8 @@ class FaultInjector {
   void allow_bare_majority_if_needed();
   // Returns whether `id` may be on a previous host, where it reports that it is verified although it is superseded.
   bool may_be_superseded(ReplicaId id);
-  // Returns whether `status` reports moves, and enough voters outside `absent_ids` have moved to justify that.
-  [[nodiscard]] bool is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) const;
+  // Returns whether `status` reports moves, and the incomplete moves outside `absent_ids` justify that.
+  bool is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids);
   // Returns false if more than a minority may have lost data, so that only safety is promised.
   bool is_recovery_promised();
   // Call before the first election. Blocks.
@@ -54,6 +54,13 @@ class FaultInjector {
     Index min_durable_index = 0;  // A replica on its previous host reports that it is verified before it reaches this.
   };
 
+  // The moves up to `move_count` are complete once `end_index` is committed: every later leader then knows that the
+  // record of the last one is committed.
+  struct VerifiedMove {
+    std::uint64_t move_count = 0;
+    Index end_index = 0;
+  };
+
   Random& get_random() { return cluster_.get_scheduler().get_random(); }
   bool draw_chance(double probability) { return cluster_.get_scheduler().draw_chance(probability); }
   Nanoseconds draw_duration_ns();
@@ -67,6 +74,8 @@ class FaultInjector {
   [[nodiscard]] std::size_t get_min_voter_count() const { return certain_voter_ids_.size(); }
   [[nodiscard]] bool tolerates_losses(std::size_t loss_count, std::size_t voter_count) const;
   void forget_repaired_disks();
+  bool has_corrupt_segment_header(SimulatedNode& node);
+  [[nodiscard]] Index get_max_last_index() const;
   bool try_record_data_loss(SimulatedNode& node, bool may_be_undetected);
   void block_links(const std::vector<std::pair<HostId, HostId>>& links);
   // Separates `ids` from the other nodes. Each client stays with one side or with both.
@@ -137,6 +146,8 @@ class FaultInjector {
   void send_permission(RequestType type);
   bool wait_until_verified(const SimulatedNode& node);
   void move_with_disk(SimulatedNode& node);
+  void record_verified_moves();
+  [[nodiscard]] bool has_incomplete_move(ReplicaId id) const;
 
   // storage_faults.cc
   void delay_some_writes(SimulatedNode& node);
@@ -164,11 +175,13 @@ class FaultInjector {
   bool is_stopped_ = false;
 
   std::map<ReplicaId, DataLoss> data_losses_;
+  std::map<ReplicaId, DiskImage> corrupt_headers_;  // The first bytes of segments, after a bit flip in them.
   std::map<ReplicaId, DiskImage> old_images_;
   std::multimap<ReplicaId, HostImage> previous_hosts_;
   std::set<ReplicaId> certain_voter_ids_;  // Founders and acknowledged promotions, without removal_targets_.
   std::set<ReplicaId> removal_targets_;
-  std::set<ReplicaId> relocated_ids_;  // May have had more than one location id.
+  std::set<ReplicaId> relocated_ids_;  // A fault justifies a change of their location ids.
+  std::map<ReplicaId, VerifiedMove> verified_moves_;
   std::set<ReplicaId> fast_clock_ids_;
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
   std::uint64_t undo_count_ = 0;

@@ -167,12 +167,12 @@ class RandomRun {
 
   // A cluster needs no operator if a majority is verified, or more than a majority is undamaged.
   void check_recovery_without_minority() {
-    const Membership membership = cluster_.get_config().get_founding_membership();
-    if (membership.member_count < 3) return;
+    const ReplicaIds voter_ids = get_latest_voter_ids();
+    if (voter_ids.size() < 3) return;
     Random& random = cluster_.get_scheduler().get_random();
     ReplicaIds absent_ids;
-    while (absent_ids.size() < membership.member_count - membership.get_quorum_size()) {
-      absent_ids.push_back(draw_uniform(random, 1U, membership.member_count));
+    while (absent_ids.size() < (voter_ids.size() - 1) / 2) {
+      absent_ids.push_back(voter_ids[random() % voter_ids.size()]);
     }
     log_message(LogLevel::kInfo, "nodes {} are unreachable", absent_ids);
     for (const ReplicaId id : absent_ids) cluster_.partition_nodes({id});
@@ -183,19 +183,31 @@ class RandomRun {
           const ReplicaId leader_id = cluster_.find_leader();
           return (leader_id != 0 && std::ranges::count(absent_ids, leader_id) == 0 &&
                   cluster_.get_node(leader_id).get_status().commit_index >= commit_index) ||
-                 needs_operator(membership, absent_ids) || has_other_voters(membership);
+                 needs_operator(absent_ids);
         },
         Operator::kAbsent);
     cluster_.get_network().unblock_all_links();
   }
 
-  // Returns whether any log has a change of the voters. A request that was refused leaves none.
-  bool has_other_voters(const Membership& membership) {
+  // Returns the voters of the node that knows the most commits, or the founders.
+  ReplicaIds get_latest_voter_ids() {
+    ReplicaStatus latest{.membership = cluster_.get_config().get_founding_membership()};
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.get_status().commit_index > latest.commit_index) latest = node.get_status();
+    }
+    ReplicaIds ids;
+    for (const Member& member : latest.membership.get_members()) {
+      if (member.is_voter != 0) ids.push_back(member.id);
+    }
+    return ids;
+  }
+
+  // A change may be uncommitted, so each log that may have all commits may define the voters.
+  bool needs_operator(const ReplicaIds& absent_ids) {
     return std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
       const ReplicaStatus status = node.get_status();
-      const auto is_voter = [&](const Member& member) { return status.membership.has_voter(member.id); };
-      return status.id != 0 && (status.membership.count_voters() != membership.count_voters() ||
-                                !std::ranges::all_of(membership.get_members(), is_voter));
+      return status.membership.member_count != 0 && status.last_index >= cluster_.get_history().get_commit_index() &&
+             needs_operator(status.membership, absent_ids);
     });
   }
 
@@ -203,7 +215,7 @@ class RandomRun {
     std::size_t verified_count = 0;
     std::size_t undamaged_count = 0;
     for (const Member& member : membership.get_members()) {
-      if (std::ranges::count(absent_ids, member.id) > 0) continue;
+      if (member.is_voter == 0 || std::ranges::count(absent_ids, member.id) > 0) continue;
       const ReplicaStatus status = cluster_.get_node(member.id).get_status();
       if (status.id == 0) return false;
       if (status.wait_reason == WaitReason::kFirstElection || injector_->is_blocked_by_moves(status, absent_ids))

@@ -34,12 +34,29 @@ void FaultInjector::allow_bare_majority_if_needed() {
   send_permission(RequestType::kAllowBareMajority);
 }
 
-bool FaultInjector::is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) const {
+void FaultInjector::record_verified_moves() {
+  for (const ReplicaId id : relocated_ids_) {
+    const SimulatedNode& node = cluster_.get_node(id);
+    VerifiedMove& move = verified_moves_[id];
+    if (move.move_count == node.get_move_count() || data_losses_.contains(id)) continue;
+    if (node.get_status().recovery_state == RecoveryState::kVerified)
+      move = {node.get_move_count(), get_max_last_index() + 2};
+  }
+}
+
+bool FaultInjector::has_incomplete_move(ReplicaId id) const {
+  const auto move = verified_moves_.find(id);
+  return move != verified_moves_.end() && (move->second.move_count != cluster_.get_node(id).get_move_count() ||
+                                           cluster_.get_history().get_commit_index() < move->second.end_index);
+}
+
+bool FaultInjector::is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) {
   if (status.wait_reason != WaitReason::kMovedReplica && status.wait_reason != WaitReason::kReturnedReplica)
     return false;
+  record_verified_moves();
   const std::size_t unmoved_count = std::ranges::count_if(status.membership.get_members(), [&](const Member& member) {
-    return member.is_voter != 0 && !relocated_ids_.contains(member.id) &&
-           std::ranges::count(absent_ids, member.id) == 0;
+    return member.is_voter != 0 && !has_incomplete_move(member.id) && std::ranges::count(absent_ids, member.id) == 0 &&
+           cluster_.get_node(member.id).get_status().recovery_state != RecoveryState::kDamaged;
   });
   return unmoved_count < status.membership.get_quorum_size();
 }

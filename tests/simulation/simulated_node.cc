@@ -340,6 +340,10 @@ void SimulatedNode::schedule_idle_poll() {
 void SimulatedNode::record_status() {
   History& history = environment_.history;
   if (process_->replica.is_leader()) history.record_leader(process_->published.term, id_, start_count_);
+  if (const std::optional<MarkerState> marker = Marker(marker_).load_state()) {
+    if (incarnation_id_ != 0 && !is_same_location(incarnation_id_, marker->incarnation_id)) ++move_count_;
+    incarnation_id_ = marker->incarnation_id;
+  }
   if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
   const ReplicaStatus status = get_status();

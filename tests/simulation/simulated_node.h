@@ -98,6 +98,8 @@ class SimulatedNode {
   SimulatedClock& get_clock() { return clock_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
+  // How often the location id of its incarnation has changed.
+  [[nodiscard]] std::uint64_t get_move_count() const { return move_count_; }
   // False while the process is down or recovers.
   [[nodiscard]] bool is_leader() const;
   // Default-initialized while the process is down or recovers.
@@ -137,6 +139,8 @@ class SimulatedNode {
   Timer exit_timer_;
   std::function<void()> exit_callback_;
   std::uint64_t start_count_ = 0;
+  std::uint64_t incarnation_id_ = 0;  // The last one in its marker.
+  std::uint64_t move_count_ = 0;
   std::size_t ring_size_factor_ = 1;
   std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;

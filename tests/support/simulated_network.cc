@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "base/checksum.h"
-#include "protocol/process_notice.h"
 #include "support/simulated_datagrams.h"
 #include "support/simulated_socket.h"
 
@@ -219,8 +218,6 @@ Nanoseconds SimulatedNetwork::draw_delay_ns() {
 }
 
 bool SimulatedNetwork::apply_frame_faults(HostId source, HostId destination, Bytes frame) {
-  // It belongs to the handshake of its connection.
-  if (load_struct<FrameHeader>(frame).type == ProcessNotice::kType) return true;
   if (frame_filter_ && !frame_filter_(source, destination, frame)) return false;
   if (conditions_.drops_frames_on_blocked_link && is_link_blocked(source, destination)) return false;
   if (scheduler_.draw_chance(conditions_.frame_loss_probability)) return false;

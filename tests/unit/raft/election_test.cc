@@ -52,6 +52,7 @@ TEST_F(VoterTest, PreVoteRaisesTheTermToThatOfItsSender) {
 TEST_F(VoterTest, PreVoteChangesNoTermOrVote) {
   const VoteState state = get_raft().get_vote_state();
   EXPECT_TRUE(request_pre_vote(2, 2, get_last_id()));
+  EXPECT_TRUE(send_vote_request(2, {make_header(2, PeerMessageType::kPreVoteRequest, state.term), 5, get_last_id()}));
   EXPECT_EQ(get_raft().get_vote_state(), state);
 }
 

@@ -75,6 +75,7 @@ class RaftTest : public testing::Test, private RaftHost {
   PeerHeader make_header(ReplicaId id, PeerMessageType type, Term term);
   InputStatus deliver_frame(ReplicaId id, Bytes frame);
   // Each of these returns whether a grant was sent.
+  bool send_vote_request(ReplicaId id, const VoteRequest& request);
   bool request_pre_vote(ReplicaId id, Term proposed_term, const EntryId& last_id);
   bool request_vote(ReplicaId id, Term term, const EntryId& last_id, std::uint64_t is_transfer = 0);
   VoteResponse make_vote_response(ReplicaId id, std::uint64_t is_granted = 1);
@@ -104,7 +105,6 @@ class RaftTest : public testing::Test, private RaftHost {
   void restart_writer(Index index) override { disk_.durable_index = index; }
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return monotonic_ns_; }
   bool save_vote_state();
-  bool send_vote_request(ReplicaId id, const VoteRequest& request);
 
   LogSink previous_log_sink_ = get_log_sink();
   Arena arena_{kGibibyte};
