@@ -14,7 +14,11 @@ record was rejected: it needs an operator for each replaced one-disk host, and m
 **What cannot be fixed.** A container that keeps nothing but its volume sees the same in two histories: (1) it gets a new,
 empty volume, and later all containers restart on their volumes; (2) its bind mount shows the host's empty mount point, and
 later all restart with the old volumes. Refusing the first step would forbid new disks and members, and refusing the second
-every full restart. The same holds on a host that has lost both records, as when `/var/tmp` is cleaned too.
+every full restart. The same holds on a host that has lost both records, as when `/var/tmp` is cleaned too. Compare
+(1) all hosts reboot at some time T, and (2) at T the volumes are unmounted, each replica is rebuilt and serves, both records
+are lost, and all hosts reboot onto the volumes. The volumes have the same bytes in both, no marker exists, and no peer knows more.
+The rebuilt directories differ, but they are below the mount points, and looking there needs `CAP_SYS_ADMIN`. In (1) the cluster must
+resume. A third record only adds a third file to lose.
 
 **Cost.** One small file and two syncs per rebuild.
 

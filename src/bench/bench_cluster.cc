@@ -16,6 +16,7 @@
 #include "os/linux_clock.h"
 #include "os/thread_stall.h"
 #include "provision/cluster_init.h"
+#include "provision/rebuild_record_files.h"
 #include "storage/snapshot_slots.h"
 
 namespace flatlog::bench {
@@ -89,6 +90,7 @@ BenchCluster::BenchCluster(const Workload& workload, BenchClusterOptions options
 }
 
 BenchCluster::~BenchCluster() {
+  remove_rebuild_records(cluster_.get_config().cluster_id);
   if (options_.log_directory.empty()) return;
   std::vector<std::filesystem::path> paths{config_path_};
   for (const NodeConfig& node : cluster_.get_config().nodes) paths.push_back(cluster_.get_log_path(node.id));

@@ -1,8 +1,5 @@
 #include "provision/directory_record_file.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <array>
 #include <cstdlib>
 #include <utility>
@@ -10,7 +7,6 @@
 #include "base/logging.h"
 #include "disk/volatile_storage.h"
 #include "os/mount_table.h"
-#include "os/private_directory.h"
 #include "os/small_file.h"
 #include "provision/cpu_map.h"
 
@@ -34,21 +30,13 @@ std::filesystem::path get_state_directory(const std::filesystem::path& config_pa
 
 using RecordBytes = std::array<std::byte, sizeof(DirectoryRecord)>;
 
-RecordBytes encode_directory_record(DirectoryRecord record) {
-  RecordBytes bytes{};
-  encode_record(record, 0, bytes);
-  return bytes;
-}
-
-std::uint64_t compute_text_hash(const std::string& text) { return compute_checksum(std::as_bytes(std::span(text))); }
-
 class DirectoryRecordFile final : public DirectoryRecordStore {
  public:
-  DirectoryRecordFile(std::filesystem::path path, std::filesystem::path rebuild_path, const std::string& mount_point,
+  DirectoryRecordFile(std::filesystem::path path, RebuildRecordFiles rebuild_files, const std::string& mount_point,
                       bool requires_persistent_record)
       : path_(std::move(path)),
-        rebuild_path_(std::move(rebuild_path)),
-        mount_point_hash_(compute_text_hash(mount_point)),
+        rebuild_files_(std::move(rebuild_files)),
+        mount_point_hash_(compute_text_checksum(mount_point)),
         requires_persistent_record_(requires_persistent_record) {}
 
   [[nodiscard]] std::string get_path() const override { return path_; }
@@ -61,7 +49,9 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
   }
 
   void save_record(const DirectoryRecord& record) override {
-    const RecordBytes bytes = encode_directory_record(record);
+    RecordBytes bytes{};
+    DirectoryRecord encoded_record = record;
+    encode_record(encoded_record, 0, bytes);
     if (overwrite_file(path_, bytes)) return;
     try {
       // It holds no secret, and `chown -R DIRECTORY/*` skips it.
@@ -74,24 +64,17 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     }
   }
 
-  [[nodiscard]] std::string get_rebuild_path() const override { return rebuild_path_; }
-
-  [[nodiscard]] std::optional<std::uint64_t> load_rebuilt_salt_hash() const override {
-    // Any user can create a file of that name.
-    struct stat status{};
-    if (lstat(rebuild_path_.c_str(), &status) != 0 || status.st_uid != geteuid()) return std::nullopt;
-    RecordBytes bytes{};
-    read_file_prefix(rebuild_path_, bytes);
-    const auto record = decode_record<DirectoryRecord>(bytes, 0);
-    return record ? std::optional(record->salt_hash) : std::nullopt;
+  [[nodiscard]] std::string get_rebuild_path() const override { return rebuild_files_.get_pattern(); }
+  [[nodiscard]] std::optional<RebuildRecord> load_rebuild_record() const override {
+    return rebuild_files_.load_record();
   }
 
   void save_rebuilt_salt_hash(std::uint64_t salt_hash) override {
     std::string failure;
     try {
-      replace_file(rebuild_path_, encode_directory_record({.salt_hash = salt_hash}));
-      if (load_rebuilt_salt_hash() && !is_temporary_filesystem(rebuild_path_)) return;
-      failure = fmt::format("{} is temporary or belongs to another user", rebuild_path_.native());
+      const std::filesystem::path path = rebuild_files_.save_record(salt_hash);
+      if (!is_temporary_filesystem(path)) return;
+      failure = fmt::format("{} is temporary", path.native());
     } catch (const Error& error) {
       failure = error.what();
     }
@@ -106,14 +89,9 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     log_message(LogLevel::kWarning, "{}, so only {} records the rebuild", failure, path_.native());
   }
 
-  void remove_rebuild_record() override {
-    if (unlink(rebuild_path_.c_str()) != 0) throw_system_error("cannot remove {}", rebuild_path_.native());
-    sync_directory_entries(rebuild_path_.parent_path());
-  }
-
  private:
   std::filesystem::path path_;
-  std::filesystem::path rebuild_path_;
+  RebuildRecordFiles rebuild_files_;
   std::uint64_t mount_point_hash_;
   bool requires_persistent_record_;
 };
@@ -130,15 +108,12 @@ std::unique_ptr<DirectoryRecordStore> open_directory_record_file(
     const std::filesystem::path& rebuild_record_directory) {
   const NodeConfig& node = config.get_node(id);
   if (node.is_observer) return nullptr;
-  // The path tells copies of one cluster on one machine apart.
-  const std::string rebuild_name =
-      fmt::format("flatlog-{}-{}-{:016x}.rebuild", config.cluster_id, id, compute_text_hash(node.data_directory));
   const std::filesystem::path mount_point = find_mount_point(node.data_directory);
   // A container with a whole cluster has no volume to miss.
   const bool requires_persistent_record =
       mount_point == "/" && is_alone_on_host(config, node) && !config.allow_volatile_storage;
   return std::make_unique<DirectoryRecordFile>(get_directory_record_path(config_path, config.cluster_id, id),
-                                               rebuild_record_directory / rebuild_name, mount_point,
+                                               RebuildRecordFiles(rebuild_record_directory, config, node), mount_point,
                                                requires_persistent_record);
 }
 

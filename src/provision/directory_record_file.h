@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "config/config.h"
+#include "provision/rebuild_record_files.h"
 #include "storage/directory_record.h"
 
 namespace flatlog {
@@ -13,10 +14,9 @@ namespace flatlog {
 std::filesystem::path get_directory_record_path(const std::filesystem::path& config_path, ClusterId cluster_id,
                                                 ReplicaId id);
 
-// Returns the store of that file, or null for an observer, which counts in no quorum. Writes nothing. The default
-// `rebuild_record_directory` is the one directory that every user can write and that survives a reboot.
+// Returns the store of that file, or null for an observer, which counts in no quorum. Writes nothing.
 std::unique_ptr<DirectoryRecordStore> open_directory_record_file(
     const std::filesystem::path& config_path, const Config& config, ReplicaId id,
-    const std::filesystem::path& rebuild_record_directory = "/var/tmp");
+    const std::filesystem::path& rebuild_record_directory = kRebuildRecordDirectory);
 
 }  // namespace flatlog

@@ -14,6 +14,7 @@
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
 #include "provision/format_note.h"
+#include "provision/rebuild_record_files.h"
 
 namespace flatlog {
 namespace {
@@ -136,6 +137,7 @@ void LocalCluster::remove_data() {
     wipe_node(node.id);
     remove_marker(node.id);
   }
+  remove_rebuild_records(config_.cluster_id);
 }
 
 std::filesystem::path LocalCluster::get_log_path(ReplicaId id) const {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "storage/disk_format.h"
+#include "storage/files.h"
 
 namespace flatlog {
 
@@ -19,17 +19,50 @@ struct DirectoryRecord {
   LogPosition log_position = 0;  // The durable end of the log while an open file had lost its path, else 0.
 };
 
+// The directory of the last rebuild, in a location that does not depend on the configuration's. It remains if the
+// DirectoryRecord is hidden by a volume, temporary or removed.
+struct RebuildRecord {
+  static constexpr std::uint32_t kMagic = 0x42524c46;  // "FLRB"
+
+  RecordPrefix prefix;
+  std::uint64_t salt_hash = 0;
+  std::uint64_t sequence = 0;  // Of several records, the highest counts.
+  std::uint64_t id = 0;        // Random, and not 0.
+};
+
 // In the data directory. Earlier versions accept any file whose name starts with "metadata".
 inline constexpr const char* kStartFileName = "metadata.start";
 
-// Shows that a directory is newer than a DirectoryRecord that its last start could not replace.
+// Shows that a directory is newer than the records that its last start found.
 struct StartRecord {
   static constexpr std::uint32_t kMagic = 0x54534c46;  // "FLST"
 
   RecordPrefix prefix;
   std::uint64_t write_generation = 0;     // Of that start. A version before 0.3 leaves an obsolete record.
   std::uint64_t recorded_generation = 0;  // Of the DirectoryRecord that it found, or 0.
+  std::uint64_t rebuild_id = 0;           // Of the RebuildRecord that it found, or 0.
+  Index last_index = 0;                   // Of the batch that ended at its generation_position, or 0 if unknown.
 };
+
+// A StartRecord that ends before rebuild_id.
+struct ShortStartRecord {
+  static constexpr std::uint32_t kMagic = StartRecord::kMagic;
+
+  RecordPrefix prefix;
+  std::uint64_t write_generation = 0;
+  std::uint64_t recorded_generation = 0;
+};
+
+// Returns zeros if there is no valid record.
+inline StartRecord read_start_record(Disk& log_disk, std::uint64_t salt) {
+  if (const auto record = read_record_file<StartRecord>(log_disk, kStartFileName, salt)) return *record;
+  const auto record = read_record_file<ShortStartRecord>(log_disk, kStartFileName, salt).value_or(ShortStartRecord());
+  return {.write_generation = record.write_generation, .recorded_generation = record.recorded_generation};
+}
+
+inline std::uint64_t compute_text_checksum(const std::string& text) {
+  return compute_checksum(std::as_bytes(std::span(text)));
+}
 
 inline std::uint64_t compute_salt_hash(const DirectoryIdentity& identity) {
   return compute_checksum(view_bytes(identity.salt));
@@ -48,14 +81,12 @@ class DirectoryRecordStore {
   // Replaces the record atomically and durably. Throws Error.
   virtual void save_record(const DirectoryRecord& record) = 0;
 
-  // The rebuild record is a second DirectoryRecord, in a location that does not depend on the configuration. It exists
-  // only after a rebuild, and remains if the first one is hidden by a volume, temporary or removed.
+  // For messages.
   [[nodiscard]] virtual std::string get_rebuild_path() const = 0;
-  // Returns nullopt if there is no valid rebuild record.
-  [[nodiscard]] virtual std::optional<std::uint64_t> load_rebuilt_salt_hash() const = 0;
+  // Returns nullopt if there is no valid one.
+  [[nodiscard]] virtual std::optional<RebuildRecord> load_rebuild_record() const = 0;
   // Precedes save_record. Throws Error if the rebuild must not begin, because no record would outlast it.
   virtual void save_rebuilt_salt_hash(std::uint64_t salt_hash) = 0;
-  virtual void remove_rebuild_record() = 0;
 };
 
 }  // namespace flatlog

@@ -14,35 +14,30 @@ std::string compare_marker(const MarkerState& marker, const MetadataRecord& reco
 }
 
 // A version before 0.3 updates the marker, but no record.
-bool has_marker_of_earlier_version(const DirectoryContents& contents, const std::optional<MarkerState>& marker) {
+bool has_marker_of_earlier_version(const DirectoryContents& contents, const StartRecord& start,
+                                   const std::optional<MarkerState>& marker) {
   const MetadataRecord& metadata = contents.metadata.get_record();
-  const auto start =
-      read_record_file<StartRecord>(contents.log_disk, kStartFileName, contents.metadata.get_identity().salt);
-  return (!start || start->write_generation != metadata.write_generation) && marker &&
+  return start.write_generation != metadata.write_generation && marker &&
          compare_marker(*marker, metadata, contents.scan.last_batch.get_end_position()).empty();
 }
 
 // Under another mount point, a copy is accepted only if it is from the recorded run, or from a later one that could not
 // save its record. Under the same one, the generations also differ after a run on another host; the recovery protocol
 // covers an old copy.
-bool matches_record(const DirectoryContents& contents, const std::optional<MarkerState>& marker,
-                    const DirectoryRecord& record, std::uint64_t mount_point_hash) {
-  const DirectoryIdentity& identity = contents.metadata.get_identity();
-  const MetadataRecord& metadata = contents.metadata.get_record();
-  const LogPosition end_position = contents.scan.last_batch.get_end_position();
-  const auto start = read_record_file<StartRecord>(contents.log_disk, kStartFileName, identity.salt);
-  if (has_marker_of_earlier_version(contents, marker)) return true;
-  return record.salt_hash == compute_salt_hash(identity) && record.log_position <= end_position &&
-         (record.mount_point_hash == mount_point_hash || record.write_generation == metadata.write_generation ||
-          (start && record.write_generation == start->recorded_generation));
+bool matches_record(const DirectoryContents& contents, const StartRecord& start, const DirectoryRecord& record,
+                    std::uint64_t mount_point_hash) {
+  return record.salt_hash == compute_salt_hash(contents.metadata.get_identity()) &&
+         record.log_position <= contents.scan.last_batch.get_end_position() &&
+         (record.mount_point_hash == mount_point_hash ||
+          record.write_generation == contents.metadata.get_record().write_generation ||
+          record.write_generation == start.recorded_generation);
 }
 
-// A directory that has never started is of a new cluster with the same id and paths.
-bool matches_rebuild_record(const DirectoryContents& contents, const std::optional<MarkerState>& marker,
-                            const DirectoryRecordStore& record_store) {
-  const std::optional<std::uint64_t> salt_hash = record_store.load_rebuilt_salt_hash();
-  return !salt_hash || *salt_hash == compute_salt_hash(contents.metadata.get_identity()) ||
-         contents.metadata.get_record().incarnation_id == 0 || has_marker_of_earlier_version(contents, marker);
+// A directory that has never started is of a new cluster with the same id. One that has started with this record is
+// newer than the rebuild.
+bool matches_rebuild_record(const DirectoryContents& contents, const StartRecord& start, const RebuildRecord& record) {
+  return record.salt_hash == compute_salt_hash(contents.metadata.get_identity()) ||
+         contents.metadata.get_record().incarnation_id == 0 || record.id == start.rebuild_id;
 }
 
 DirectoryVerdict make_replaced_verdict(const std::string& record_path) {
@@ -77,14 +72,18 @@ DirectoryVerdict assess_directory(const StorageOptions& options, const Directory
   const MetadataFile& metadata = contents.metadata;
   if (!metadata.has_file()) return {.damage = "it has no readable metadata file", .replaces_directory = true};
   const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
-  if (record && !matches_record(contents, marker, *record, record_store->get_mount_point_hash())) {
-    return make_replaced_verdict(record_store->get_path());
-  }
-  if (record_store != nullptr && !matches_rebuild_record(contents, marker, *record_store)) {
-    return make_replaced_verdict(record_store->get_rebuild_path());
+  const StartRecord start = read_start_record(contents.log_disk, metadata.get_identity().salt);
+  if (record_store != nullptr && !has_marker_of_earlier_version(contents, start, marker)) {
+    if (record && !matches_record(contents, start, *record, record_store->get_mount_point_hash())) {
+      return make_replaced_verdict(record_store->get_path());
+    }
+    const std::optional<RebuildRecord> rebuild = record_store->load_rebuild_record();
+    if (rebuild && !matches_rebuild_record(contents, start, *rebuild)) {
+      return make_replaced_verdict(record_store->get_rebuild_path());
+    }
   }
   if (std::string damage = describe_evident_damage(options, contents); !damage.empty()) return {std::move(damage)};
-  if (!marker || (record && is_marker_obsolete(*marker, contents, *record))) {
+  if (!marker || is_marker_obsolete(*marker, contents, record.value_or(DirectoryRecord{}))) {
     return {find_damage_without_marker(contents.segments, metadata, contents.scan, options.transfer_size_bytes)};
   }
   // The end of the log is not needed if the snapshot covers every durable entry.

@@ -188,12 +188,11 @@ class DirectoryStorage final : public Storage {
   void save_start_record() {
     DirectoryRecordStore* store = devices_.directory_record_store;
     if (store == nullptr) return;
-    const std::uint64_t salt_hash = compute_salt_hash(directory_->metadata.get_identity());
-    if (store->load_rebuilt_salt_hash().value_or(salt_hash) != salt_hash) store->remove_rebuild_record();
     save_record_file(
         kStartFileName,
         StartRecord{.write_generation = record_.write_generation,
-                    .recorded_generation = store->load_record().value_or(DirectoryRecord{}).write_generation});
+                    .recorded_generation = store->load_record().value_or(DirectoryRecord{}).write_generation,
+                    .rebuild_id = store->load_rebuild_record().value_or(RebuildRecord{}).id});
   }
 
   // For a directory that the saved record, if there is one, already accepts.

@@ -52,6 +52,8 @@ class LocalCluster:
         self.stop_nodes(list(self.processes))
         for node_id in self.file.nodes:
             self.file.get_marker_path(node_id).unlink(missing_ok=True)
+        for path in Path("/var/tmp").glob(f"flatlog-{self.file.values['cluster_id']}-*.rebuild"):
+            path.unlink(missing_ok=True)
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.executable), *arguments, f"--config={self.file.path}"]

@@ -19,11 +19,14 @@ struct MemoryRecordStore final : DirectoryRecordStore {
     saved_record = record;
   }
   [[nodiscard]] std::string get_rebuild_path() const override { return "rebuild record"; }
-  [[nodiscard]] std::optional<std::uint64_t> load_rebuilt_salt_hash() const override { return rebuilt_salt_hash; }
-  void save_rebuilt_salt_hash(std::uint64_t salt_hash) override { rebuilt_salt_hash = salt_hash; }
-  void remove_rebuild_record() override { rebuilt_salt_hash.reset(); }
+  [[nodiscard]] std::optional<RebuildRecord> load_rebuild_record() const override { return rebuild_record; }
+  void save_rebuilt_salt_hash(std::uint64_t salt_hash) override {
+    if (is_rebuild_record_writable) rebuild_record = {.salt_hash = salt_hash, .id = ++rebuild_count};
+  }
 
-  std::optional<std::uint64_t> rebuilt_salt_hash;
+  std::optional<RebuildRecord> rebuild_record;
+  std::uint64_t rebuild_count = 0;
+  bool is_rebuild_record_writable = true;
   std::optional<DirectoryRecord> saved_record;
   std::uint64_t mount_point_hash = 1;
   bool is_read_only = false;
@@ -82,11 +85,28 @@ TEST_F(DirectoryVerdictTest, VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged) {
 
 TEST_F(DirectoryVerdictTest, NewClusterIgnoresTheRebuildRecordOfItsPredecessor) {
   MemoryRecordStore store;
-  store.rebuilt_salt_hash = 1;
+  store.save_rebuilt_salt_hash(1);
   StorageHarness harness;
   harness.directory_record_store = &store;
   harness.format_directory();
   for (int count = 0; count < 2; ++count) EXPECT_EQ(harness.start_without_leader(), kUnverified);
+}
+
+TEST_F(DirectoryVerdictTest, RebuildRecordThatCouldNotBeReplacedDoesNotDamageALaterRebuild) {
+  for (const bool is_writable : {true, false}) {
+    store_.is_rebuild_record_writable = is_writable;
+    ASSERT_EQ(reboot_with_image({}), kDamaged);
+    storage->begin_repair();
+    hard_state.recovery_state = kVerified;
+    save_hard_state();
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
+  }
+}
+
+TEST_F(DirectoryVerdictTest, ShortStartRecordIsRead) {
+  const std::uint64_t salt = 5;
+  write_record(*disk.open_file(kStartFileName), 0, kDiskBufferAlignment, ShortStartRecord{{}, 6, 7}, salt);
+  EXPECT_THAT(read_start_record(disk, salt), testing::FieldsAre(testing::_, 6, 7, 0, 0));
 }
 
 TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
