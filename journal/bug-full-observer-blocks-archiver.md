@@ -1,11 +1,15 @@
-# With one full observer, `archive --allow-gap` does not resume
+# With one full observer, `archive --allow-gap` did not resume
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** 3 replicas, 2 observers, `max_subscribers=4`. The log wraps while the archiver is down. Four `tail` processes fill one observer. Start the archiver with `--allow-gap`.
+**Symptom.** After the log had wrapped, the archiver only logged "no node can serve the stream".
 
-**Symptom.** For 40 s it only logs "no node can serve the stream"; the archive has 3,056 bytes, against 22.9 MB in the control. 2 of 2 runs.
+**Cause.** A node at `max_subscribers` was awaited without a limit, since it might retain the entry.
 
-**Cause.** src/stream/entry_stream_failover.cc leaves a full node undecided without a time limit. docs/stream-protocol.md describes that rule, but long-lived subscribers keep a node full indefinitely.
+**Fix.** A full node now [says if it lacks the entry](bug-full-observer-blocks-audit.md). That is not enough: its log often
+starts a little earlier than the others', so the archiver would follow that start and never get a slot. With `--allow-gap` it
+waits 3 s for a full node, as for a stopped one. Other consumers still wait for a slot, and skip nothing.
 
-**State.** Not reached: no fix was tried.
+**Cost.** The gap can include entries that only the full node retains.
+
+**Test.** `FullObserverTest.ArchiverPassesAGap`.

@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "flatlog/state_machine.h"
 #include "flatlog/types.h"
@@ -45,15 +46,19 @@ struct Disconnect {
   std::string message;  // Names the node and the cause.
 };
 
-// Every node was tried, and none that answered retains the next entry. That includes the indexes that a
-// restore lost, which the restored cluster never uses.
+// No node that answers retains the next entry. That includes the indexes that a restore lost, which the restored
+// cluster never uses.
 class IndexNotRetained : public Error {
  public:
-  IndexNotRetained(Index requested_index, Index first_available_index, std::string_view detail = {});
+  IndexNotRetained(Index requested_index, Index first_available_index, std::vector<ReplicaId> unanswered_node_ids = {},
+                   std::string_view causes = {});
   [[nodiscard]] Index get_first_available_index() const { return first_available_index_; }
+  // The members and observers that may still retain the entry. If there are any, a later read may return it.
+  [[nodiscard]] const std::vector<ReplicaId>& get_unanswered_node_ids() const { return unanswered_node_ids_; }
 
  private:
   Index first_available_index_;
+  std::vector<ReplicaId> unanswered_node_ids_;
 };
 
 // The entry before the next one is not committed, so the position comes from another cluster.

@@ -114,7 +114,7 @@ ListingPosition list_ledger(AuditSource source, Index index,
   try {
     while (!replay.is_finished()) replay.apply_entries(kSecond, [](const Entry& /*entry*/) {});
   } catch (const IndexNotRetained& error) {
-    throw IndexNotRetained(index, error.get_first_available_index() - 1);
+    throw IndexNotRetained(index, error.get_first_available_index() - 1, error.get_unanswered_node_ids());
   }
   const ReplicatedState& state = replay.get_state();
   ledger::visit_accounts(state.get_state_machine(), visit_account);

@@ -258,14 +258,14 @@ void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
     snapshot_index = *index;
   }
   if (snapshot_index == kMaxIndex) throw cause;
-  skip_to_snapshot(snapshot_index);
+  skip_to_snapshot(snapshot_index, cause.get_unanswered_node_ids());
 }
 
-void LogReplay::skip_to_snapshot(Index snapshot_index) {
+void LogReplay::skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids) {
   const Index next_index = std::max(start_index_, get_applied_index()) + 1;
   const ClusterId cluster_id = log_ ? log_->get_config().cluster_id : archive_->get_cluster_id();
   if (snapshot_index + 1 != compute_restored_first_index(next_index, cluster_id)) {
-    throw IndexNotRetained(next_index, snapshot_index + 1);
+    throw IndexNotRetained(next_index, snapshot_index + 1, unanswered_node_ids);
   }
   start_index_ = snapshot_index;
   is_started_ = false;

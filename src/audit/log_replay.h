@@ -69,7 +69,7 @@ class LogReplay {
   // Throws, unless start_index is the index from which this cluster was restored.
   void handle_not_retained(const IndexNotRetained& cause);
   // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.
-  void skip_to_snapshot(Index snapshot_index);
+  void skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids = {});
 
   AuditSource source_;
   GrowingState state_;

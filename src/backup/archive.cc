@@ -1,6 +1,4 @@
 // Continuously copies a running cluster's committed entries into an archive.
-#include <thread>
-
 #include "backup/archive_writer.h"
 #include "base/logging.h"
 #include "config/config_file.h"
@@ -20,8 +18,10 @@ struct ArchiveSource {
   ArchiveSource(const Config& config, const ArchiveOptions& options)
       : configured_nodes(config.nodes),
         log(config),
-        stream(log.open_stream(
-            {.last_index = options.last_index, .retention_timeout_ns = kRetentionTimeoutNs, .is_subscriber = true})),
+        stream(log.open_stream({.last_index = options.last_index,
+                                .retention_timeout_ns = kRetentionTimeoutNs,
+                                .skips_full_nodes = options.allows_gap,
+                                .is_subscriber = true})),
         reporter(log.create_archive_reporter()) {}
 
   std::vector<NodeConfig> configured_nodes;
@@ -59,19 +59,6 @@ void check_cluster_access(RemoteLog& log, const ArchiveOptions& options) {
   }
 }
 
-// After a restart of the hosts, a node that retains more than the others may still be starting. Without a leader no
-// entry is recycled, so waiting for it loses nothing.
-bool is_gap_decidable(const RemoteLog& log, const EntryStream& stream) {
-  const auto has_answered = [&](const NodeConfig& node) {
-    return node.is_observer || stream.lacks_next_entry(node.id);
-  };
-  if (stream.has_reached_current_node() || std::ranges::all_of(log.get_config().nodes, has_answered)) return true;
-  log_message(LogLevel::kWarning,
-              "no reachable node retains the archive's next entry; waiting for a leader or for all replicas");
-  std::this_thread::sleep_for(std::chrono::seconds(1));
-  return false;
-}
-
 bool is_start_of_restored_log(RemoteLog& log, Index index) {
   return index > kMinRestoreDistance && std::ranges::any_of(log.read_log_ends().log_ends, [&](const LogEnd& log_end) {
            return log_end.state && log_end.state->restored_index + 1 == index;
@@ -92,6 +79,9 @@ void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const 
         "an earlier run found that the cluster's log does not continue entry {}, and the log has wrapped since; use a "
         "new directory",
         next_index - 1);
+  }
+  if (!options.allows_gap && !error.get_unanswered_node_ids().empty()) {
+    throw_error("{}\nTo continue there, without the entries before it, pass --allow-gap", error.what());
   }
   if (!options.allows_gap) {
     throw_error(
@@ -150,7 +140,6 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
   ArchiveWriter writer(directory, make_archive_origin(config.cluster_id, config.state_machine),
                        options.file_size_bytes);
   source->stream.seek_after_entry(writer.get_last_id(), writer.read_last_term_start());
-  Index decidable_index = 0;  // A gap at this index is final, since the cluster was up before the last attempt.
   bool has_matched_log = false;
   do {
     try {
@@ -161,10 +150,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
         if (append_interval(stream, writer)) store_missing_snapshot(log, writer);
       } catch (const IndexNotRetained& error) {
         writer.sync_entries();
-        const Index next_index = stream.get_next_index();
-        const Index previous_index = std::exchange(decidable_index, is_gap_decidable(log, stream) ? next_index : 0);
-        if (previous_index == next_index && decidable_index == next_index)
-          skip_gap(log, stream, writer, options, error);
+        skip_gap(log, stream, writer, options, error);
       }
     } catch (const LogConflict&) {
       writer.record_conflict();

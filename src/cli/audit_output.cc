@@ -48,7 +48,10 @@ void report_index_errors(std::string_view index_option, bool is_json, const std:
     const Index first_index = error.get_first_available_index();
     const std::string message =
         fmt::format("{}; use {} {}, or read older entries from an archive", error.what(), index_option, first_index);
-    exit_with_error({{"error", "index_not_retained"}, {"first_available_index", first_index}, {"message", message}},
+    exit_with_error({{"error", "index_not_retained"},
+                     {"first_available_index", first_index},
+                     {"unanswered_node_ids", error.get_unanswered_node_ids()},
+                     {"message", message}},
                     kNotRetainedExitCode, is_json);
   } catch (const IndexBeyondLog& error) {
     exit_with_error(

@@ -1,5 +1,7 @@
 #include "stream/entry_stream.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "protocol/entry_chain.h"
@@ -11,15 +13,28 @@ namespace {
 constexpr const char* kRestoreHint =
     ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
 
+std::string describe_gap(Index requested_index, Index first_available_index,
+                         std::span<const ReplicaId> unanswered_ids) {
+  const char* hint = first_available_index > requested_index + (kMinRestoreDistance / 2) ? kRestoreHint : "";
+  if (unanswered_ids.empty()) {
+    return fmt::format(
+        "index {} is no longer retained; the first available index is {}. Start there, from a snapshot, or from an "
+        "archive{}",
+        requested_index, first_available_index, hint);
+  }
+  return fmt::format(
+      "index {} may be retained only by nodes {}, which do not answer. To skip nothing, start them and read again. On "
+      "the other nodes, the first available index is {}{}",
+      requested_index, fmt::join(unanswered_ids, ","), first_available_index, hint);
+}
+
 }  // namespace
 
-IndexNotRetained::IndexNotRetained(Index requested_index, Index first_available_index, std::string_view detail)
-    : Error(fmt::format("index {} is no longer retained; the first available index is {}. Start there, from a "
-                        "snapshot, or from an archive{}{}",
-                        requested_index, first_available_index,
-                        first_available_index > requested_index + (kMinRestoreDistance / 2) ? kRestoreHint : "",
-                        detail)),
-      first_available_index_(first_available_index) {}
+IndexNotRetained::IndexNotRetained(Index requested_index, Index first_available_index,
+                                   std::vector<ReplicaId> unanswered_node_ids, std::string_view causes)
+    : Error(describe_gap(requested_index, first_available_index, unanswered_node_ids).append(causes)),
+      first_available_index_(first_available_index),
+      unanswered_node_ids_(std::move(unanswered_node_ids)) {}
 
 IndexBeyondLog::IndexBeyondLog(Index requested_index, Index commit_index)
     : Error(fmt::format("index {} is beyond the end of the log, whose commit index is {}; if the cluster was restored "
@@ -45,6 +60,7 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
       download_timeout_ns_(timing_.max_staleness_ns) {
   CHECK(!options_.sources.empty() && options_.max_batch_bytes >= kMaxEntryBytes);
   for (const NodeConfig& node : config.nodes) {
+    if (node.is_observer) observer_ids_.insert(node.id);
     if (is_pinned() && !node.is_observer) witnesses_.push_back({node.id, node.address});
   }
   seek_to_index(options_.first_index);
@@ -237,6 +253,7 @@ void EntryStream::mark_source_healthy() {
   outage_.behind_time_ns.reset();
   if (std::exchange(is_source_healthy_, true)) return;
   outage_ = {};
+  failure_times_ns_.erase(get_source_id());
   silent_nodes_.remove_node(get_source_id());
   silent_nodes_.close_connections();
   source_rates_.discard_attempt(get_source_id());

@@ -33,8 +33,10 @@ struct EntryStreamOptions {
   std::size_t max_batch_bytes = 128 * kKibibyte;  // At least kMaxEntryBytes.
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
   // How long a node must have been silent before the stream concludes without it that an entry or a snapshot is absent.
-  // With 0, it does not wait for a node that is full either.
+  // With 0, it does not wait for a node that is full either. A subscriber waits as long for a stopped node.
   Nanoseconds retention_timeout_ns = 5 * kSecond;
+  // A full node that may have the next entry counts as stopped. Otherwise it is awaited without a limit.
+  bool skips_full_nodes = false;
   // The caller knows that the next entry is committed, so a source that stays without it is stale.
   bool expects_entries = false;
   // first_index is a position that an application saved, possibly from an earlier cluster. The stream throws
@@ -107,8 +109,6 @@ class EntryStream {
   [[nodiscard]] bool is_source_current() const {
     return connection_ && timing_.is_current(connection_->get_last_header().staleness_ns);
   }
-  // Whether a current node has answered that it no longer retains the next entry.
-  [[nodiscard]] bool has_reached_current_node() const { return outage_.has_current_node; }
   // Returns the lowest first available index of the last pass, if a node lacked the next entry and none sent it.
   // Another node may still send it.
   [[nodiscard]] std::optional<Index> get_first_available_index() const { return outage_.previous_available_index; }
@@ -121,8 +121,8 @@ class EntryStream {
     std::optional<Nanoseconds> start_time_ns;
     std::size_t pass_count = 0;
     std::set<ReplicaId> lacking_ids;
-    bool has_current_node = false;
-    std::size_t conflict_count = 0;                 // Answers of current nodes that did not continue the last entry.
+    std::optional<Membership> membership;  // Of a current node that lacks the next entry. Empty before version 0.3.
+    std::size_t conflict_count = 0;        // Answers of current nodes that did not continue the last entry.
     std::optional<Nanoseconds> behind_time_ns;      // When a current node had first not committed the last entry.
     std::optional<Index> previous_available_index;  // Of the last pass, unless it found a conflict.
     // ---- Of this pass ----
@@ -150,6 +150,10 @@ class EntryStream {
   bool start_next_attempt();
   void handle_failure(const StreamFailure& failure);
   [[nodiscard]] bool has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const;
+  [[nodiscard]] bool may_retain_next_entry(ReplicaId id) const;
+  // Throws IndexNotRetained, unless one of the nodes of `disconnects` is to be awaited. Returns whether that wait has
+  // a limit.
+  bool report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects);
   void finish_pass();
   void restart_pass(ReplicaId first_id, ReplicaId last_id);
   void switch_source(ReplicaId id, std::string_view cause);
@@ -171,6 +175,7 @@ class EntryStream {
   StreamTiming timing_;
   ClusterId cluster_id_;
   EntryStreamOptions options_;
+  std::set<ReplicaId> observer_ids_;
   SourceList witnesses_;        // Of a pinned stream: the replicas, whose leader knows the end of the log.
   ReplicaId leader_id_ = 0;     // As last reported, or 0.
   ReplicaId retaining_id_ = 0;  // The node that last reported the lowest first available index.
@@ -190,6 +195,7 @@ class EntryStream {
   Nanoseconds retry_time_ns_ = 0;
   Outage outage_;
   SilentNodes silent_nodes_;
+  std::map<ReplicaId, Nanoseconds> failure_times_ns_;  // Since when report_gap has awaited a node. It outlasts a seek.
   RateMeter rate_meter_;
   SourceRates source_rates_;
   double limited_bytes_per_s_ = 0;

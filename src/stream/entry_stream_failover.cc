@@ -87,7 +87,7 @@ void EntryStream::handle_failure(const StreamFailure& failure) {
   adopt_notice(*connection);
   if (was_healthy) skip_source(source.id);
   if (reason == kNotRetained && timing_.is_current(connection->get_last_header().staleness_ns)) {
-    outage_.has_current_node = true;
+    outage_.membership = connection->get_notice().value_or(LeaderNotice()).membership;
     if (connection->get_term_starts().has_conflict(previous_, term_start_)) ++outage_.conflict_count;
   }
   if (reason == kTimeout) {
@@ -126,10 +126,39 @@ bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& di
     const auto& [id, disconnect] = pair;
     if (lacks_next_entry(id) || options_.retention_timeout_ns == 0) return false;
     if (disconnect.reason == DisconnectReason::kClosed) return outage_.pass_count < kMinConflictPassCount;
-    return disconnect.reason == DisconnectReason::kTooManySubscribers ||
+    return (disconnect.reason == DisconnectReason::kTooManySubscribers && !options_.skips_full_nodes) ||
            (disconnect.reason == DisconnectReason::kTimeout &&
             silent_nodes_.get_silence_ns(id, now_ns) < options_.retention_timeout_ns);
   });
+}
+
+bool EntryStream::may_retain_next_entry(ReplicaId id) const {
+  const std::optional<Membership>& membership = outage_.membership;
+  const bool is_removed = membership && membership->member_count > 0 && membership->find_member(id) == nullptr;
+  return !lacks_next_entry(id) && (observer_ids_.contains(id) || !is_removed);
+}
+
+// Only a subscriber may skip entries. Any other caller continues from a snapshot, and so waits for no stopped node.
+bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects) {
+  std::erase_if(disconnects, [&](const auto& pair) { return !may_retain_next_entry(pair.first); });
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  std::vector<ReplicaId> ids;
+  Nanoseconds wait_start_ns = 0;
+  for (const auto& [id, disconnect] : disconnects) {
+    // Without a leader no entry is recycled, so waiting for a replica loses nothing.
+    if (options_.is_subscriber && !outage_.membership && !observer_ids_.contains(id)) {
+      failure_times_ns_.clear();
+      return false;
+    }
+    ids.push_back(id);
+    const Nanoseconds time_ns = now_ns - silent_nodes_.get_silence_ns(id, now_ns);
+    wait_start_ns = std::max(wait_start_ns, failure_times_ns_.try_emplace(id, time_ns).first->second);
+  }
+  if (options_.is_subscriber && !ids.empty() &&
+      now_ns - wait_start_ns < std::min(options_.retention_timeout_ns, options_.unavailable_timeout_ns)) {
+    return true;
+  }
+  throw IndexNotRetained(get_next_index(), first_available_index, std::move(ids), describe_disconnects(disconnects));
 }
 
 void EntryStream::finish_pass() {
@@ -150,11 +179,7 @@ void EntryStream::finish_pass() {
         *first_available_index == compute_restored_first_index(get_next_index(), cluster_id_)) {
       return seek_after_entry({*first_available_index - 1, previous_.term, previous_.checksum});
     }
-    std::erase_if(disconnects, [&](const auto& pair) { return lacks_next_entry(pair.first); });
-    throw IndexNotRetained(
-        get_next_index(), *first_available_index,
-        disconnects.empty() ? ""
-                            : ". These nodes did not answer, and may retain it:" + describe_disconnects(disconnects));
+    if (report_gap(*first_available_index, disconnects)) return;
   }
   const bool has_timed_out =
       outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
@@ -200,6 +225,7 @@ void EntryStream::start_probes() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (now_ns - probe_time_ns_ < (is_source_stale_ ? timing_.silence_timeout_ns : timing_.probe_interval_ns)) return;
   silent_nodes_.remove_all_nodes();
+  failure_times_ns_.clear();
   if (!is_source_stale_ && previous_.index < commit_index_) return;
   probe_time_ns_ = now_ns;
   probe_index_ = previous_.index;

@@ -218,6 +218,16 @@ TEST_F(FullObserverTest, ListingAndBackupNeedNoSnapshot) {
   EXPECT_THAT(cluster_.run_command({"backup", "--directory", directory_.get_path() / "backup"}), Succeeds());
 }
 
+TEST_F(FullObserverTest, ArchiverPassesAGap) {
+  cluster_.set_key("segment_count", "10");  // The observer's log starts before the replica's.
+  cluster_.restart_node(2);
+  const Index last_index = wrap_log();
+  fill_observer();
+  EXPECT_THAT(cluster_.run_command(
+                  {"archive", "--directory", directory_.get_path(), "--allow-gap", "--to", fmt::to_string(last_index)}),
+              Succeeds());
+}
+
 TEST_F(FullObserverTest, AuditReadsItsArchiveAlthoughTheObserverRetainsTheEntry) {
   cluster_.set_key("segment_count", "64");
   cluster_.restart_node(2);

@@ -163,7 +163,7 @@ class _JsonLineProcess:
             if report.get("complete"):
                 return
             if report.get("error") == "index_not_retained":
-                raise NotRetainedError(index, report["first_available_index"])
+                raise NotRetainedError(index, report["first_available_index"], report.get("unanswered_node_ids", ()))
             if report.get("error") == "index_beyond_log":
                 raise BeyondLogError(index, report["commit_index"])
         raise FlatlogError(message or f"flatlog did not complete its output, exit_status={exit_status}")

@@ -1,5 +1,7 @@
 """Exceptions for configuration, connections and subscriptions."""
 
+from collections.abc import Sequence
+
 
 class FlatlogError(Exception):
     """Base class of this package's exceptions."""
@@ -32,15 +34,23 @@ class ChecksumError(ProtocolError):
 class NotRetainedError(FlatlogError):
     """No reachable node still has entry `index`. The oldest one that a node has is `first_available_index`.
 
-    That includes the indexes that a restore lost, which the restored cluster never uses.
+    That includes the indexes that a restore lost, which the restored cluster never uses. The members and observers
+    `unanswered_node_ids` may still have it. If there are any, a later read may return it.
     """
 
-    def __init__(self, index: int, first_available_index: int) -> None:
+    def __init__(self, index: int, first_available_index: int, unanswered_node_ids: Sequence[int] = ()) -> None:
         super().__init__(index, first_available_index)
+        self.unanswered_node_ids = list(unanswered_node_ids)
         self.index = index
         self.first_available_index = first_available_index
 
     def __str__(self) -> str:
+        if self.unanswered_node_ids:
+            return (
+                f"index={self.index} may be retained only by unanswered_node_ids={self.unanswered_node_ids}; to skip "
+                "nothing, start them and read again. The others have "
+                f"first_available_index={self.first_available_index}"
+            )
         return (
             f"index={self.index} is no longer retained; subscribe from "
             f"first_available_index={self.first_available_index}, or read the older entries from an archive"

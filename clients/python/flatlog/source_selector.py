@@ -18,17 +18,18 @@ _MAX_PAUSE_S = 0.2
 _MAX_TIMEOUT_DOUBLING_COUNT = 5
 _MAX_CONNECT_TIMEOUT_FACTOR = 8  # A dead node delays each pass by its connect timeout.
 _MIN_CONFLICT_COUNT = 3  # Corruption in transit does not recur.
-# How long a node must have been silent before the selector concludes without it that the next entry is absent.
+# How long a node must have been silent or stopped before the selector reports a gap without its answer.
 _RETENTION_TIMEOUT_S = 5.0
 
 
 class StreamEndedError(TransportError):
     """A node sent an error frame."""
 
-    def __init__(self, reason: ErrorReason, first_available_index: int) -> None:
+    def __init__(self, reason: ErrorReason, first_available_index: int, is_current: bool) -> None:
         super().__init__(f"the stream ended with reason={reason.name.lower()}")
         self.reason = reason
         self.first_available_index = first_available_index
+        self.is_current = is_current
 
 
 class NodeBehindError(TransportError):
@@ -39,6 +40,10 @@ class NodeBehindError(TransportError):
         super().__init__(f"its commit_index={commit_index} is below the requested index")
         self.commit_index = commit_index
         self.confirmed_time_s = confirmed_time_s
+
+
+class NodeStaleError(TransportError):
+    """A node that is not up to date with a leader has no further entry of the cluster's log."""
 
 
 class UnverifiableEntriesError(TransportError):
@@ -57,6 +62,8 @@ class _Outage:
 
     pass_count: int = 0
     lacking_nodes: set[Node] = field(default_factory=set)  # They answered that they cannot send the next entry.
+    has_current_node: bool = False  # Among lacking_nodes.
+    member_ids: set[int] = field(default_factory=set)  # As a current node reported them.
     conflicts: list[ChecksumError] = field(default_factory=list)  # The latest ones, of current nodes.
     behind_time_s: float = math.inf  # Of the first NodeBehindError.
     failures: dict[Node, Exception] = field(default_factory=dict)  # Of this pass.
@@ -71,11 +78,13 @@ class SourceSelector:
         self.probe_interval_s = 20 * config.election_timeout_s
         self._nodes = [node for group in (config.observers, config.replicas)
                        for node in random.sample(group, len(group))]
+        self._observers = config.observers
         self.attempt = Attempt(self._nodes[0])
         self._candidates = deque(Attempt(node) for node in self._nodes)
         self._outage = _Outage()
         self._timeout_counts: Counter[Node] = Counter()  # Each doubles the node's timeout.
         self._first_timeouts_s: dict[Node, float] = {}  # Of the nodes that have been silent since.
+        self._failure_times_s: dict[Node, float] = {}  # Since when _report_gap has awaited a node.
         self._decay_time_s = 0.0
         self._has_delivered = False
 
@@ -87,7 +96,9 @@ class SourceSelector:
     def connect_timeout_s(self) -> float:
         return min(self.silence_timeout_s, _MAX_CONNECT_TIMEOUT_FACTOR * self.min_silence_timeout_s)
 
-    def add_members(self, members: list[Node]) -> None:
+    def add_members(self, members: list[Node], is_current: bool) -> None:
+        if is_current:
+            self._outage.member_ids = {node.id for node in members}
         known_ids = {node.id for node in self._nodes}
         new_nodes = [node for node in members if node.id not in known_ids]
         self._nodes += new_nodes
@@ -105,10 +116,12 @@ class SourceSelector:
         if not self._has_delivered:
             self._outage, self._decay_time_s, self._has_delivered = _Outage(), now_s + self.probe_interval_s, True
             self._first_timeouts_s.pop(self.attempt.node, None)
+            self._failure_times_s.pop(self.attempt.node, None)
         elif now_s >= self._decay_time_s:
             self._decay_time_s = now_s + self.probe_interval_s
             self._timeout_counts -= Counter(self._nodes)
             self._first_timeouts_s.clear()
+            self._failure_times_s.clear()
 
     def report_conflict(self, error: ChecksumError) -> None:
         """The selected node is current, and its log does not continue the last entry."""
@@ -132,8 +145,11 @@ class SourceSelector:
             self._defer_attempt(self.attempt._replace(is_fallback=True))
         else:
             self._outage.failures[node] = error
-            if reason is ErrorReason.NOT_RETAINED or isinstance(error, ChecksumError):
+            if (reason in (ErrorReason.NOT_RETAINED, ErrorReason.UNREADABLE)
+                    or isinstance(error, ChecksumError | NodeBehindError | NodeStaleError)):
                 self._outage.lacking_nodes.add(node)
+            if isinstance(error, StreamEndedError) and reason is ErrorReason.NOT_RETAINED:
+                self._outage.has_current_node |= error.is_current
             if isinstance(error, NodeBehindError):
                 self._outage.behind_time_s = min(self._outage.behind_time_s, time.monotonic())
         return f"{node}: {error}"
@@ -188,4 +204,16 @@ class SourceSelector:
             # The indexes are as old as the timeouts, so one more pass asks only the nodes that answer.
             self._candidates = deque(Attempt(node) for node in self._nodes if node not in self._first_timeouts_s)
         elif indexes:
-            raise NotRetainedError(next_index, min(indexes))
+            self._report_gap(next_index, min(indexes))
+
+    def _report_gap(self, next_index: int, first_available_index: int) -> None:
+        """Raises NotRetainedError, unless a node that has not answered is to be awaited."""
+        outage, now_s = self._outage, time.monotonic()
+        nodes = [node for node in self._nodes if node not in outage.lacking_nodes
+                 and (node in self._observers or node.id in outage.member_ids or not outage.member_ids)]
+        if not outage.has_current_node and any(node not in self._observers for node in nodes):
+            self._failure_times_s.clear()  # Without a leader no entry is recycled, so waiting loses nothing.
+            return
+        times_s = [self._failure_times_s.setdefault(node, self._first_timeouts_s.get(node, now_s)) for node in nodes]
+        if now_s - max(times_s, default=-math.inf) >= _RETENTION_TIMEOUT_S:
+            raise NotRetainedError(next_index, first_available_index, sorted(node.id for node in nodes))

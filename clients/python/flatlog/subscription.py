@@ -9,7 +9,7 @@ from .config import ConfigSource, resolve_config
 from .connection import NODE_ERRORS, Connection, Connector
 from .errors import ChecksumError, NotRetainedError, ProtocolError, TransportError, TransportTimeoutError
 from .protocol import Channel, check_range, decode_members
-from .source_selector import NodeBehindError, SourceSelector, StreamEndedError, UnverifiableEntriesError
+from .source_selector import NodeBehindError, NodeStaleError, SourceSelector, StreamEndedError, UnverifiableEntriesError
 from .stream_protocol import (
     LEADER_NOTICE_SIZE_BYTES,
     MAX_INDEX,
@@ -172,9 +172,9 @@ class Subscription:
                 self._source_term_starts = decode_term_starts(frame.payload)
                 if is_current:
                     self._cluster_term_starts = self._source_term_starts
-                self._selector.add_members(decode_members(frame.payload[:LEADER_NOTICE_SIZE_BYTES]))
+                self._selector.add_members(decode_members(frame.payload[:LEADER_NOTICE_SIZE_BYTES]), is_current)
             elif frame.type == FrameType.ERROR:
-                raise StreamEndedError(*decode_error(frame.payload))
+                raise StreamEndedError(*decode_error(frame.payload), is_current)
             else:
                 raise ProtocolError(f"unexpected frame type={frame.type}")
         except ChecksumError as error:
@@ -205,7 +205,7 @@ class Subscription:
         starts = [start for start in self._source_term_starts if start.log_index < next_index][-1:]
         starts += [TermStart(last.log_index, last.term, last.checksum, last.term) for last in commands[-1:]]
         if has_conflict(self._cluster_term_starts, starts):
-            raise TransportError(f"its entry at index={next_index - 1} is not in the cluster's log")
+            raise NodeStaleError(f"its entry at index={next_index - 1} is not in the cluster's log")
 
     def _handle_heartbeat(self, frame: Frame, is_current: bool) -> None:
         selector, previous_index, staleness_s = self._selector, self._next_index - 1, frame.staleness_ns / 1e9
@@ -213,7 +213,7 @@ class Subscription:
         if self._previous_checksum and index == previous_index and checksum != self._previous_checksum:
             raise ChecksumError(f"the entry at index={index} belongs to another log")
         if staleness_s > selector.max_staleness_s:
-            raise TransportError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
+            raise NodeStaleError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
         if not is_current:
             return
         self._commit_index = max(self._commit_index, frame.commit_index)

@@ -115,6 +115,30 @@ def test_not_retained_is_reported_despite_a_node_that_stays_silent(monkeypatch):
         read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5), lambda request: b"", 0.05)
 
 
+def close_connection(request):
+    raise ConnectionError
+
+
+def test_stopped_node_is_awaited_instead_of_reporting_not_retained():
+    answers = iter([close_connection] * 4 + [serve_entries])
+    assert read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5),
+                        lambda request: next(answers)(request)) == [2, 3]
+
+
+def test_error_names_the_node_that_stays_stopped(monkeypatch):
+    monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 0.3)
+    with pytest.raises(NotRetainedError, match="may be retained") as raised:
+        read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5), close_connection)
+    assert raised.value.unanswered_node_ids == [1]
+
+
+def test_stopped_replica_is_awaited_without_limit_while_no_node_is_current(monkeypatch):
+    monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 0)
+    stale_error = build_frame(20, struct.pack("<QB7x", 5, ErrorReason.NOT_RETAINED), staleness_ns=10**12)
+    answers = iter([close_connection] * 4 + [serve_entries])
+    assert read_indexes(lambda request: stale_error, lambda request: next(answers)(request)) == [2, 3]
+
+
 def test_first_entries_come_from_a_current_node_if_there_is_one():
     other_history = bytes(8) + ENTRIES[2][8:]  # Without a previous checksum, this one is not verified.
     with (serve_node(lambda request: build_frame(16, other_history, staleness_ns=10**12), 2) as observer,

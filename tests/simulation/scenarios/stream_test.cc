@@ -272,15 +272,62 @@ TEST_F(StreamScenario, KnownIssueStoredPositionOfARolledBackLogIsAccepted) {
   check_known_issue(does_read_throw<LogConflict>(stream), "the consumer continues in another history");
 }
 
-TEST_F(StreamScenario, KnownIssueEntryOfAStoppedReplicaIsReportedAsNotRetained) {
-  start_cluster({.replica_count = 3});
-  ASSERT_EQ(get_status(3).first_retained_index, 1);
-  crash_nodes({3});
-  while (std::min(get_status(1).first_retained_index, get_status(2).first_retained_index) < 100) {
-    commit_commands(10, 512);
+class RetentionScenario : public StreamScenario {
+ protected:
+  // Only replica 3, which is stopped, retains index 1.
+  RetentionScenario() {
+    start_cluster({.replica_count = 3});
+    commit_commands(3);
+    converge_cluster();
+    crash_nodes({3});
+    while (std::min(get_status(1).first_retained_index, get_status(2).first_retained_index) < 100) {
+      commit_commands(10, 512);
+    }
   }
+
+  // The partition keeps it from replacing its log with a snapshot.
+  void expect_entries_from_replica_3(EntryStream& stream) {
+    set_partition({3});
+    start_nodes({3});
+    EXPECT_FALSE(stream.read_entries(2 * kSecond).entries.empty());
+  }
+};
+
+TEST_F(RetentionScenario, ReplicaThatRestartsIsAwaited) {
   EntryStream stream = open_stream({1, 2, 3}, 1);
-  check_known_issue(!does_read_throw<IndexNotRetained>(stream), "IndexNotRetained, although replica 3 has index 1");
+  EXPECT_NO_THROW(stream.read_entries(4 * kSecond));
+  expect_entries_from_replica_3(stream);
+}
+
+TEST_F(RetentionScenario, NoGapIsReportedWhileAMajorityIsDown) {
+  crash_nodes({1});
+  advance_time(kSecond);
+  EntryStream stream = open_stream({1, 2, 3}, 1);
+  for (int count = 0; count < 3; ++count) EXPECT_THROW(stream.read_entries(20 * kSecond), ClusterUnavailable);
+  expect_entries_from_replica_3(stream);
+}
+
+TEST_F(RetentionScenario, ErrorNamesTheReplicaThatStaysDownAndIsNotDelayedAgain) {
+  EntryStream stream = open_stream({1, 2, 3}, 1);
+  for (const Nanoseconds timeout_ns : {6 * kSecond, 100 * kMillisecond}) {
+    try {
+      stream.read_entries(timeout_ns);
+      ADD_FAILURE() << "expected IndexNotRetained";
+    } catch (const IndexNotRetained& error) {
+      EXPECT_THAT(error.get_unanswered_node_ids(), testing::ElementsAre(3));
+      EXPECT_THAT(error.what(), testing::Not(HasSubstr("no longer retained")));
+    }
+    stream.seek_to_index(2);
+  }
+  expect_entries_from_replica_3(stream);
+}
+
+TEST_F(RetentionScenario, RemovedReplicaIsNotAwaited) {
+  ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, 3).is_ok());
+  advance_time(kSecond);
+  EntryStream stream = open_stream({1, 2, 3}, 1);
+  EXPECT_THAT([&] { stream.read_entries(kSecond); },
+              testing::ThrowsMessage<IndexNotRetained>(HasSubstr("no longer retained")));
 }
 
 TEST_F(StreamScenario, StreamsOfOneObserverLeaveSlotsForAnother) {
