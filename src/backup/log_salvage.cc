@@ -64,21 +64,39 @@ void read_archived_entries(const ArchiveReader& archive, EntryId previous,
   on_entries(entries);
 }
 
-// Makes `writer` continue after the newest snapshot of the damaged nodes. Returns false if no intact one is above
-// `index`. Raises `max_snapshot_index` to the index of each that has an intact header.
-bool append_stored_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, Index index, ArchiveWriter& writer,
-                            Index& max_snapshot_index) {
-  const auto append_snapshot = [&](SnapshotReader& content) {
-    max_snapshot_index = std::max(max_snapshot_index, content.get_info().last_id.index);
-    skip_to_snapshot(writer, content.get_info(), content);
-  };
-  bool has_appended = false;
-  for (const LogEnd& log_end : log_ends) {
-    if (!log_end.is_damaged()) continue;
-    has_appended |=
-        log.read_stored_snapshot(log_end.node_id, std::max(index, writer.get_last_id().index) + 1, append_snapshot);
+bool contains_entry(Bytes entries, const EntryId& id) {
+  while (const std::optional<Entry> entry = take_entry(entries)) {
+    if (entry->get_id() == id) return true;
   }
-  return has_appended;
+  return false;
+}
+
+// Removes the entries from `index` on.
+void truncate_entries(std::vector<std::byte>& entries, Index index) {
+  Bytes removed = entries;
+  for (Bytes remaining = removed; const std::optional<Entry> entry = take_entry(remaining); removed = remaining) {
+    if (entry->header.index >= index) break;
+  }
+  entries.resize(entries.size() - removed.size());
+}
+
+// Makes `writer` continue after the newest snapshot of the damaged nodes that `tail` does not lead to, which is also
+// true of one at the index of a cancelled entry. Returns false if there is no intact one. Raises `max_snapshot_id` to
+// each such snapshot that has an intact header.
+bool append_stored_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, Bytes tail, ArchiveWriter& writer,
+                            EntryId& max_snapshot_id) {
+  const Index initial_index = writer.get_last_id().index;
+  const auto append_snapshot = [&](SnapshotReader& content) {
+    const SnapshotInfo& info = content.get_info();
+    if (contains_entry(tail, info.last_id)) return;
+    if (info.last_id.index > max_snapshot_id.index) max_snapshot_id = info.last_id;
+    skip_to_snapshot(writer, info, content);
+  };
+  for (const LogEnd& log_end : log_ends) {
+    if (log_end.is_damaged())
+      log.read_stored_snapshot(log_end.node_id, writer.get_last_id().index + 1, append_snapshot);
+  }
+  return writer.get_last_id().index > initial_index;
 }
 
 // Writes each chain of one node's entries to an archive of its own, since no checksum connects it to the others.
@@ -89,16 +107,19 @@ class DetachedEntryWriter {
         origin_(make_archive_origin(config.cluster_id, config.state_machine)),
         node_id_(node_id) {}
 
-  // `bytes` is `entry` in wire format.
-  void append_entry(const Entry& entry, Bytes bytes) {
-    if (!writer_ || !verify_entry(entry, writer_->get_last_id())) {
-      if (!verify_successor(entry, {.index = entry.header.index - 1})) return;
+  // `bytes` is `entry` in wire format. Returns the first index of the chain that verifies its header, or kMaxIndex.
+  Index append_entry(const Entry& entry, Bytes bytes) {
+    const bool continues_chain = writer_ && verify_entry(entry, writer_->get_last_id());
+    if (!continues_chain) {
+      if (!verify_successor(entry, {.index = entry.header.index - 1})) return kMaxIndex;
+      first_index_ = entry.header.index;
       if (writer_) writer_->sync_entries();
       names_.emplace_back(fmt::format("detached-node-{}-{}", node_id_, names_.size() + 1));
       writer_.emplace(directory_ / names_.back(), origin_, std::numeric_limits<std::uint64_t>::max())
           .start_at_index(entry.header.index);
     }
     writer_->append_entries(bytes);
+    return continues_chain ? first_index_ : kMaxIndex;
   }
 
   // Returns the names of the archives.
@@ -113,19 +134,32 @@ class DetachedEntryWriter {
   ReplicaId node_id_;
   std::vector<std::filesystem::path> names_;
   std::optional<ArchiveWriter> writer_;
+  Index first_index_ = 0;  // Of writer_.
 };
 
-// Saves the entries of node `id` above `last_index` that may follow the root of `tree` after a hole.
-std::vector<std::filesystem::path> save_detached_entries(RemoteLog& log, ReplicaId id, Index last_index,
-                                                         const EntryTree& tree, const ArchiveWriter& writer) {
+// Saves the entries of node `id` that may follow the root of `tree` after a hole, and cancels the part of result.tail
+// that they prove to be replaced.
+void save_detached_entries(RemoteLog& log, ReplicaId id, const EntryTree& tree, const ArchiveWriter& writer,
+                           SalvageResult& result) {
+  const EntryId& root = writer.get_last_id();
+  TailRank rank{.last_entry = {root.term, root.index}};
+  for (Bytes tail = result.tail; const std::optional<Entry> entry = take_entry(tail);) rank.add_entry(entry->header);
+  Index cancelled_index = kMaxIndex;
   DetachedEntryWriter detached(writer.get_directory(), log.get_config(), id);
-  log.read_stored_entries(id, last_index + 1, [&](Bytes entries) {
+  log.read_stored_entries(id, root.index + 1, [&](Bytes entries) {
     for (Bytes remaining = entries; const std::optional<Entry> entry = take_entry(remaining); entries = remaining) {
-      if (entry->header.term < writer.get_last_id().term || tree.contains_entry(entry->get_id())) continue;
-      detached.append_entry(*entry, entries.first(entries.size() - remaining.size()));
+      const EntryHeader& header = entry->header;
+      if (header.term < root.term || tree.contains_entry(entry->get_id())) continue;
+      if (header.index <= rank.last_entry.second && std::pair(header.term, header.index) <= rank.last_command) continue;
+      const Index first_index = detached.append_entry(*entry, entries.first(entries.size() - remaining.size()));
+      // As for TailRank, the history with the later command is the one that was committed.
+      if (header.type == EntryType::kCommand && header.term > rank.last_command.first) {
+        cancelled_index = std::min(cancelled_index, first_index);
+      }
     }
   });
-  return detached.finish_archives();
+  truncate_entries(result.tail, cancelled_index);
+  std::ranges::copy(detached.finish_archives(), std::back_inserter(result.detached_directories));
 }
 
 }  // namespace
@@ -135,17 +169,11 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
   std::optional<ArchiveReader> archive;
   if (!source_directories.empty()) archive = open_sources(source_directories, log.get_config().cluster_id, writer);
   EntryTree tree(writer.get_last_id());
-  Index max_snapshot_index = 0;
+  EntryId max_snapshot_id;
   bool has_progress = true;
   const auto add_entries = [&](Bytes entries) {
     has_progress |= tree.add_entries(entries);
     writer.append_entries(tree.take_committed_entries());
-  };
-  const auto get_last_index = [&] {
-    const std::vector<std::byte> tail = tree.select_tail();
-    Index index = writer.get_last_id().index;
-    for (Bytes entries = tail; take_entry(entries);) ++index;
-    return index;
   };
   // One node's entries may fill a hole in those that another has already sent.
   while (std::exchange(has_progress, false)) {
@@ -156,20 +184,25 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
       log.read_stored_entries(log_end.node_id, writer.get_last_id().index + 1, add_entries);
     }
     // A snapshot skips entries, so it is used only where none continues the log.
-    if (has_progress || !append_stored_snapshot(log, log_ends, get_last_index(), writer, max_snapshot_index)) continue;
+    if (has_progress || !append_stored_snapshot(log, log_ends, tree.select_tail(), writer, max_snapshot_id)) continue;
     tree = EntryTree(writer.get_last_id());
     has_progress = true;
   }
   SalvageResult result{.tail = tree.select_tail()};
-  const Index last_index = get_last_index();
-  if (max_snapshot_index > last_index) result.corrupt_snapshot_index = max_snapshot_index;
+  if (max_snapshot_id.index > writer.get_last_id().index && !contains_entry(result.tail, max_snapshot_id)) {
+    result.corrupt_snapshot_index = max_snapshot_id.index;
+    truncate_entries(result.tail, max_snapshot_id.index);
+  }
+  for (const LogEnd& log_end : log_ends) {
+    if (log_end.is_damaged()) save_detached_entries(log, log_end.node_id, tree, writer, result);
+  }
+  Index last_index = writer.get_last_id().index;
+  for (Bytes entries = result.tail; take_entry(entries);) ++last_index;
   // The end of a log can be lost without a trace, as with a deleted or truncated segment.
   for (const LogEnd& log_end : log_ends) {
     if (!log_end.is_damaged()) continue;
     log_message(LogLevel::kWarning, "node {} is damaged, and may have held entries above the last recovered index, {}",
                 log_end.node_id, last_index);
-    std::ranges::copy(save_detached_entries(log, log_end.node_id, last_index, tree, writer),
-                      std::back_inserter(result.detached_directories));
   }
   return result;
 }

@@ -352,6 +352,108 @@ TEST_F(SalvageTest, BackupSuppliesALostSnapshot) {
   expect_all_deposits({"--from", backup});
 }
 
+// The only survivor was a leader whose last commands were cancelled. They outnumber the entries that replaced them.
+struct CancelledTailTest : testing::Test {
+  static constexpr std::uint32_t kCancelledCount = 200;
+  static constexpr std::uint64_t kAcknowledgedCount = 3;
+
+  CancelledTailTest() {
+    append_uncommitted_commands();
+    old_content = read_file(segment_path);
+    for (const ReplicaId id : {1, 2, 3}) {
+      if (id != survivor_id) cluster.get_nodes().start_node(id);
+    }
+    cluster.deposit_amount(2, 1);
+    cluster.get_nodes().start_node(survivor_id);
+    cluster.wait_for_convergence();
+    for (std::uint64_t count = 0; count < kAcknowledgedCount; ++count) {
+      last_index = cluster.deposit_amount(1, 1).at("index");
+    }
+    wait_for_write(cluster, survivor_id, last_index);
+  }
+
+  void append_uncommitted_commands() {
+    Client client(cluster.get_config_path());
+    const std::unique_ptr<EventLoop> loop =
+        client.create_event_loop({.max_requests = kCancelledCount, .payload_pool_bytes = kMebibyte});
+    const SessionHandle session = loop->open_session({.window_size = kCancelledCount});
+    const auto submit_text = [&](std::string_view text) {
+      CHECK(loop->submit_command(session, std::as_bytes(std::span(text)), {.timeout_ns = kTimeoutNs}).is_accepted());
+    };
+    submit_text("committed");
+    wait_until("the session", [&] { return !loop->poll(kMillisecond).empty(); });
+    survivor_id = cluster.wait_for_leader();
+    for (const ReplicaId id : {1, 2, 3}) {
+      if (id != survivor_id) cluster.get_nodes().signal_node(id, SIGSTOP);
+    }
+    for (std::uint32_t count = 1; count < kCancelledCount; ++count) submit_text("cancelled");
+    submit_text("last-cancelled");
+    segment_path = cluster.get_node(survivor_id).data_directory / "segment-0000";
+    wait_until("the uncommitted commands", [&] {
+      loop->poll(10 * kMillisecond);
+      return read_file(segment_path).find("last-cancelled") != std::string::npos;
+    });
+    restart_only(cluster, {});
+  }
+
+  // Reverts up to `size_bytes` of the segment, from the end of the cancelled entries.
+  void stop_and_revert_segment(std::size_t size_bytes) {
+    restart_only(cluster, {});
+    const std::size_t offset = std::ranges::mismatch(old_content, read_file(segment_path)).in1 - old_content.begin();
+    std::fstream(segment_path).seekp(static_cast<std::streamoff>(offset)) << old_content.substr(offset, size_bytes);
+  }
+
+  void save_survivor_snapshot() {
+    last_index = cluster.run_request({"admin", "snapshot"}).at("index");
+    wait_until("the snapshot", [&] { return cluster.get_node_status(survivor_id).at("snapshot_index") == last_index; });
+  }
+
+  CommandResult run_backup() {
+    restart_only(cluster, {survivor_id});
+    return cluster.run_command({"backup", "--lost-replicas", "1,2,3", "--directory", backup});
+  }
+
+  static std::uint64_t count_acknowledged_deposits(const fs::path& path) {
+    return std::ranges::count_if(parse_json_lines(run_flatlog({"read-archive", "--directory", path}).output),
+                                 [](const Json& command) { return command.value("account", 0) == 1; });
+  }
+
+  TemporaryDirectory directory;
+  fs::path backup = directory.get_path() / "backup";
+  // The leader admits the commands within one election timeout.
+  TestCluster cluster{{.overrides = {"election_timeout_ms=3000", "recovery_timeout_ms=3000"}}};
+  ReplicaId survivor_id = cluster.start_cluster();
+  fs::path segment_path;
+  std::string old_content;
+  Index last_index = 0;
+};
+
+TEST_F(CancelledTailTest, LaterCommandsAtItsIndexesAreSaved) {
+  stop_and_revert_segment(kDiskBufferAlignment / 2);
+  const CommandResult result = run_backup();
+  ASSERT_THAT(result, FailsWith("no intact one follows entry"));
+  EXPECT_LT(result.parse_json().at("last_index"), last_index);
+  EXPECT_EQ(count_acknowledged_deposits(backup / fmt::format("detached-node-{}-1", survivor_id)), kAcknowledgedCount);
+}
+
+TEST_F(CancelledTailTest, SnapshotAtOneOfItsIndexesReplacesIt) {
+  save_survivor_snapshot();
+  stop_and_revert_segment(std::string::npos);
+  ASSERT_TRUE(fs::remove(cluster.get_node(survivor_id).data_directory / "metadata"));
+  ASSERT_THAT(run_backup(), Succeeds());
+  TestCluster restored({.replica_count = 1});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(1), kAcknowledgedCount);
+}
+
+TEST_F(CancelledTailTest, CorruptSnapshotAtOneOfItsIndexesIsNamed) {
+  save_survivor_snapshot();
+  stop_and_revert_segment(std::string::npos);
+  flip_bit(cluster.get_node(survivor_id).snapshot_directory / "snapshot-0", kDiskBufferAlignment + 100);
+  EXPECT_THAT(run_backup(), FailsWith(fmt::format("to {} were committed", last_index)));
+}
+
 TEST(IncompleteLogTest, RecoverForOtherHostsFailsIfTheRestoreWould) {
   const TemporaryDirectory directory;
   TestCluster cluster;
