@@ -74,7 +74,7 @@ class NetworkThread final : public EventHandler {
       epoll_event event{};
       if (epoll_.wait_events({&event, 1}, signal_.start_wait(next_ns - now_ns)) == 1) {
         const OpensslCleanupGuard guard;
-        if (guard.has_cleanup_started()) break;
+        if (has_openssl_cleanup_started()) break;
         static_cast<EventHandler*>(event.data.ptr)->handle_event();
       }
     }
@@ -84,7 +84,7 @@ class NetworkThread final : public EventHandler {
   // Returns the time of the next work.
   Nanoseconds run_due_work(Nanoseconds now_ns) {
     const OpensslCleanupGuard guard;
-    if (guard.has_cleanup_started()) return kNoDeadline;
+    if (has_openssl_cleanup_started()) return kNoDeadline;
     if (reload_at_ns_ <= now_ns) {
       state_.tls->reload_changed_files();
       reload_at_ns_ = now_ns + kReloadIntervalNs;

@@ -10,19 +10,14 @@ void register_openssl_use();
 // Returns whether this library uses OpenSSL, and its cleanup has started. No thread may call OpenSSL then.
 bool has_openssl_cleanup_started();
 
-// Held by a background thread while it may call OpenSSL. A cleanup that runs nevertheless waits for it.
+// Held by a background thread while it may call OpenSSL. A fork waits for it, and so does a cleanup that
+// runs nevertheless. Check has_openssl_cleanup_started once it is held.
 class OpensslCleanupGuard {
  public:
   OpensslCleanupGuard();
   ~OpensslCleanupGuard();
   OpensslCleanupGuard(const OpensslCleanupGuard&) = delete;
   OpensslCleanupGuard& operator=(const OpensslCleanupGuard&) = delete;
-
-  // The value of has_openssl_cleanup_started once the guard was held.
-  [[nodiscard]] bool has_cleanup_started() const { return has_cleanup_started_; }
-
- private:
-  bool has_cleanup_started_;
 };
 
 }  // namespace flatlog

@@ -1,0 +1,12 @@
+# A forked worker's own TLS client deadlocked
+
+Found by an independent model tester of the client libraries.
+
+**Symptom.** In 15 of 63 runs, a child that was forked during the parent's first handshakes blocked forever in OpenSSL.
+
+**Cause.** It inherited locks that a network thread held.
+
+**Fix.** A fork waits until no network thread is inside its guard, which is now a reader of a lock that prefers writers. That
+delays a fork by at most one step of a handshake or one reload of the certificates.
+
+**Tests.** `OpensslCleanupGuardTest.ForkWaitsForAGuard`.
