@@ -18,7 +18,8 @@ constexpr FrameHeader kRequestFrameHeader = make_frame_header(RequestType::kWatc
 }  // namespace
 
 ReplicaWatch::ReplicaWatch(Network& network, Poller& poller, std::uint64_t token, const Options& options)
-    : poller_(poller),
+    : network_(network),
+      poller_(poller),
       token_(token),
       options_(options),
       dial_(network),
@@ -26,6 +27,8 @@ ReplicaWatch::ReplicaWatch(Network& network, Poller& poller, std::uint64_t token
 
 void ReplicaWatch::assign_replica(ReplicaId id, const Address& address) {
   close_connection("no answer to the handshake", 0);
+  // A dial to the previous address may last until the handshake timeout.
+  if (id != 0 && dial_.is_pending()) dial_ = DialAttempt(network_);
   id_ = id;
   address_ = address;
   dial_status_ = DialStatus::kIdle;

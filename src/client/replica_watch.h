@@ -23,6 +23,8 @@ class ReplicaWatch {
   // `id` 0 makes the watch unused.
   void assign_replica(ReplicaId id, const Address& address);
 
+  // Whether the notice is from a closed connection, so that its sender may have restarted.
+  [[nodiscard]] bool is_notice_inherited() const { return is_notice_inherited_; }
   [[nodiscard]] ReplicaId get_id() const { return id_; }
   [[nodiscard]] const Address& get_address() const { return address_; }
   // Null unless the current connection has delivered one, or the previous one while its first replacement is made.
@@ -49,6 +51,7 @@ class ReplicaWatch {
   void handle_remote_close(Nanoseconds now_ns);
   void store_error(std::string_view error);
 
+  Network& network_;
   Poller& poller_;
   std::uint64_t token_;
   Options options_;

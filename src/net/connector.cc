@@ -109,9 +109,20 @@ Nanoseconds Connector::start_waiting_attempt(Destination& destination, Nanosecon
 }
 
 Nanoseconds Connector::connect_due_addresses(Nanoseconds now_ns) {
-  while (!staggered_.empty() && staggered_.front()->next_connect_ns <= now_ns)
+  while (!staggered_.empty() && staggered_.front()->next_connect_ns <= now_ns) {
+    add_new_addresses(*staggered_.front());
     connect_next_address(*staggered_.front());
+  }
   return staggered_.empty() ? kNoDeadline : staggered_.front()->next_connect_ns;
+}
+
+// A node's name may get a new address while its previous one drops packets.
+void Connector::add_new_addresses(Outgoing& outgoing) const {
+  const Resolution resolution = state_.resolver.poll_resolution(outgoing.attempt.address).value_or(Resolution());
+  for (const SocketAddress& address : resolution.addresses) {
+    if (std::ranges::count(outgoing.addresses, format_numeric_host(address), format_numeric_host) == 0)
+      outgoing.addresses.push_back(address);
+  }
 }
 
 void Connector::connect_next_address(Outgoing& outgoing) {
@@ -132,11 +143,11 @@ void Connector::connect_next_address(Outgoing& outgoing) {
       continue;
     }
     outgoing.connecting_sockets.emplace(address_index, std::move(socket));
-    outgoing.next_connect_ns = read_monotonic_ns() + kConnectStaggerNs;
-    if (outgoing.next_address_index < outgoing.addresses.size()) staggered_.push_back(&outgoing);
-    return;
+    break;
   }
-  if (outgoing.connecting_sockets.empty()) finish_attempt(outgoing, outgoing.failure);
+  if (outgoing.connecting_sockets.empty()) return finish_attempt(outgoing, outgoing.failure);
+  outgoing.next_connect_ns = read_monotonic_ns() + kConnectStaggerNs;
+  staggered_.push_back(&outgoing);
 }
 
 void Connector::handle_connect_results(Outgoing& outgoing) {

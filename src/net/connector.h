@@ -42,6 +42,7 @@ class Connector {
   Nanoseconds start_waiting_attempt(Destination& destination, Nanoseconds now_ns);
   // Returns the time of the next call.
   Nanoseconds connect_due_addresses(Nanoseconds now_ns);
+  void add_new_addresses(Outgoing& outgoing) const;
   void connect_next_address(Outgoing& outgoing);
   void handle_connect_results(Outgoing& outgoing);
   void advance_attempt(Outgoing& outgoing);
@@ -54,7 +55,7 @@ class Connector {
   RequestQueue<DialRequest> requests_;
   std::map<std::tuple<std::string, std::uint16_t, Channel>, Destination> destinations_;
   std::list<Outgoing> pending_;     // Oldest first.
-  std::list<Outgoing*> staggered_;  // Those that have an untried address and no connection, earliest first.
+  std::list<Outgoing*> staggered_;  // Those that are connecting, earliest first.
 };
 
 }  // namespace flatlog

@@ -105,15 +105,27 @@ class SilentAddressTest : public NetworkFixture {
     options_.lookup_host = [](const std::string&) { return std::vector<std::string>{"127.0.0.2", "127.0.0.1"}; };
   }
 
+  // The socket then drops every SYN.
+  void fill_backlog() {
+    const SocketAddress silent_address = *parse_numeric_address("127.0.0.2", address_.port);
+    ASSERT_EQ(connect(queued_socket_.get(), silent_address.get_pointer(), silent_address.size_bytes), 0);
+  }
+
   FileDescriptor silent_socket_;
+  FileDescriptor queued_socket_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   LinuxNetworkOptions options_ = make_dialer_options();
 };
 
 TEST_F(SilentAddressTest, UnansweredConnectDoesNotHideTheNextAddress) {
-  // With its backlog full, the socket drops every SYN.
-  const FileDescriptor queued_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const SocketAddress silent_address = *parse_numeric_address("127.0.0.2", address_.port);
-  ASSERT_EQ(connect(queued_socket.get(), silent_address.get_pointer(), silent_address.size_bytes), 0);
+  fill_backlog();
+  EXPECT_EQ(dial_server(add_network(options_)).status, DialStatus::kConnected);
+}
+
+TEST_F(SilentAddressTest, UnansweredConnectDoesNotHideANewAddressOfTheName) {
+  fill_backlog();
+  options_.lookup_host = [lookup_count = std::make_shared<std::atomic<int>>()](const std::string&) {
+    return std::vector<std::string>{++*lookup_count == 1 ? "127.0.0.2" : "127.0.0.1"};
+  };
   EXPECT_EQ(dial_server(add_network(options_)).status, DialStatus::kConnected);
 }
 
