@@ -28,6 +28,13 @@ void run_issue_certificate(const Config& config, const CertificateArguments& arg
     // Only its table tells whether the node is an observer.
     request.name = get_node_certificate_name(config.get_node(arguments.id).id);
     request.role = CertificateRole::kPeer;
+  } else if (request.name.starts_with("node-") &&
+             !std::filesystem::exists(get_tls_files(config.tls.directory, request.name).certificate_path) &&
+             std::ranges::none_of(config.nodes, [&](const NodeConfig& node) {
+               return get_node_certificate_name(node.id) == request.name;
+             })) {
+    throw_error("--name {} would get the role peer, but no node has that id; add its table, or use another name",
+                request.name);
   }
   for (const std::string& name :
        arguments.renews_all ? list_certificate_names(config.tls.directory) : std::vector{request.name}) {

@@ -119,5 +119,11 @@ TEST_F(RevocationTest, IssuesWithCaThatWasAppendedByHand) {
   EXPECT_EQ(cluster.deposit_amount(1, 5).at("available"), 5);
 }
 
+TEST_F(RevocationTest, NodeNameWithoutATableGetsNoCertificate) {
+  const Arguments arguments = {"admin",   "issue-certificate", "--name",
+                               "node-17", "--config",          operator_directory.get_path() / "cluster.toml"};
+  EXPECT_THAT(run_flatlog(arguments), FailsWith("no node has that id"));
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test
