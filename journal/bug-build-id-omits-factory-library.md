@@ -11,4 +11,7 @@ is not position-independent, and a rule may be in any other library.
 round trip while the leader's system libraries differ from the majority's. The built-in state machines use no library for
 their results, and keep the id of the executable alone.
 
+That change made the runtime refer to the built-in state machines without linking them, so embedding programs did not link until
+scripts/test_packages.sh showed it.
+
 **Tests.** `ExecutableIdTest.CoversEveryLibraryOrNone`.

@@ -142,7 +142,7 @@ void ClientSession::buffer_requests() {
 bool ClientSession::prepare_connection() {
   if (transport_.is_connected_to_leader()) return true;
   const auto& leader = context_.tracker.get_leader();
-  if (!leader) return false;
+  if (!leader || context_.tracker.may_leader_have_restarted()) return false;
   // A deposed leader may be paused or partitioned, so its replies are not waited for.
   if (is_awaiting_replies()) abandon_connection();
   // After a rollback, the cluster may grant the session's id to another client.
@@ -299,8 +299,10 @@ bool ClientSession::read_replies() {
   }
 }
 
-bool ClientSession::handle_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns) {
+bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds arrival_time_ns) {
   if (header.status > Status::kInvalidRequest) return false;
+  // The certificate was replaced by one with another subject, so the session is of no further use.
+  if (header.reason == Reason::kSessionOfOtherIdentity) header.status = Status::kSessionExpired;
   if (needs_other_leader(header.status)) {
     is_draining_ = true;
     context_.tracker.report_not_leader(transport_.get_active_slot_index(), context_.now_ns);

@@ -59,7 +59,7 @@ class ClientSession : public ListNode, public TimerNode {
 
   void handle_connection_failure();
   bool read_replies();
-  bool handle_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns);
+  bool handle_reply(ReplyHeader header, Bytes payload, Nanoseconds arrival_time_ns);
   bool handle_channel_reply(const ReplyHeader& header, Bytes payload);
   bool handle_registration_reply(const ReplyHeader& header, Bytes payload);
   void handle_request_reply(const ReplyHeader& header, Bytes payload, Nanoseconds arrival_time_ns);

@@ -10,6 +10,7 @@
 namespace flatlog {
 namespace {
 
+constexpr int kMaxCatchUpStepCount = 256;  // The input of a busy loop never ends.
 // The bounds on the work of one poll.
 constexpr std::size_t kMaxReadsPerStep = 32;
 constexpr std::size_t kMaxSessionTimersPerStep = 16;
@@ -177,7 +178,9 @@ class PollingEventLoop final : public EventLoop {
   template <typename Predicate>
   bool wait_for_sessions(Nanoseconds timeout_ns, Predicate predicate) {
     const Nanoseconds deadline_ns = compute_deadline(read_clock(), timeout_ns);
-    run_step(0);
+    // After an idle time, many notices may precede the end of a connection.
+    for (int count = 0; count < kMaxCatchUpStepCount && run_step(0); ++count) {
+    }
     std::size_t index = 0;
     const auto is_done = [&] {
       while (index < sessions_.size() && predicate(*sessions_[index])) ++index;
@@ -198,8 +201,9 @@ class PollingEventLoop final : public EventLoop {
   }
 
   // Input comes before timers, so that a reply that waited in the socket is not taken for a timeout.
-  void run_step(Nanoseconds deadline_ns) {
-    read_connections(std::min(deadline_ns, get_next_deadline()));
+  // Returns whether there was input.
+  bool run_step(Nanoseconds deadline_ns) {
+    const bool has_input = read_connections(std::min(deadline_ns, get_next_deadline()));
     if (!context_.tracker.get_leader()) reload_addresses();
     const bool may_dial =
         context_.now_ns >= std::min(context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline());
@@ -212,6 +216,7 @@ class PollingEventLoop final : public EventLoop {
     }
     if (may_dial) advance_dials();
     run_timers();
+    return has_input;
   }
 
   void reload_addresses() {
@@ -226,7 +231,7 @@ class PollingEventLoop final : public EventLoop {
     }
   }
 
-  void read_connections(Nanoseconds deadline_ns) {
+  bool read_connections(Nanoseconds deadline_ns) {
     const Nanoseconds timeout_ns = std::max<Nanoseconds>(deadline_ns - context_.now_ns, 0);
     const std::size_t token_count = context_.poller->wait_readable(tokens_, timeout_ns);
     if (timeout_ns > 0) read_clock();
@@ -241,6 +246,7 @@ class PollingEventLoop final : public EventLoop {
         sessions_[session_number - 1]->handle_readable(slot_index);
       }
     }
+    return token_count > 0;
   }
 
   void read_datagrams(DatagramEndpoint::Socket socket) {

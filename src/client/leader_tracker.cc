@@ -122,7 +122,9 @@ void LeaderTracker::select_leader() {
       leader = Leader{index, watches_[index].get_id()};
     }
   }
-  has_leader_changed_ |= leader != leader_;
+  const bool may_have_restarted = leader && watches_[leader->slot_index].is_notice_inherited();
+  has_leader_changed_ |= leader != leader_ || (may_leader_have_restarted_ && !may_have_restarted);
+  may_leader_have_restarted_ = may_have_restarted;
   leader_ = leader;
 }
 

@@ -29,6 +29,8 @@ class LeaderTracker {
   // Indexed by slot. The size never changes.
   [[nodiscard]] std::span<const ReplicaWatch> get_watches() const { return watches_; }
   [[nodiscard]] const std::optional<Leader>& get_leader() const { return leader_; }
+  // If true, only connections that the leader has already answered on may be used.
+  [[nodiscard]] bool may_leader_have_restarted() const { return may_leader_have_restarted_; }
   // How often the cluster was seen to return to an earlier state.
   [[nodiscard]] std::uint32_t get_rollback_count() const { return rollback_count_; }
   [[nodiscard]] ClusterState get_cluster_state() const;
@@ -62,6 +64,7 @@ class LeaderTracker {
   std::vector<Member> configured_members_;  // Their addresses override those in notices.
   std::vector<ReplicaWatch> watches_;
   std::optional<Leader> leader_;
+  bool may_leader_have_restarted_ = false;
   bool has_leader_changed_ = false;
   bool has_removed_member_ = false;
   Term leader_term_ = 0;            // The highest term known to have a leader. Earlier leaders are deposed.

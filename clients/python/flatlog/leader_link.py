@@ -55,6 +55,7 @@ class LeaderLink:
         # `leader_id` and `is_serving` of the connection's latest notice.
         self._leadership: tuple[int, bool] | None = None
         self._highest_voter_id = 0  # Of all serving leaders' memberships.
+        self._removed_ids: set[int] = set()  # By the last serving leader's membership. Only a redirect leads to them.
         self._pending_dial: BackgroundCall[Connection] | None = None
         self._silence_deadline_s: float | None = None  # From the start of a wait until the next input.
         self._is_probing = False
@@ -63,7 +64,7 @@ class LeaderLink:
 
     def get_silence_timeout_s(self) -> float:
         """Returns how long to wait for a replica. It doubles after each round of timeouts, for slow clusters."""
-        doubling_count = min(self._timeout_count // len(self.replicas), 16)
+        doubling_count = min(self._timeout_count // self._count_replicas(), 16)
         return min(3 * self._connector.config.election_timeout_s * (1 << doubling_count), _MAX_SILENCE_TIMEOUT_S)
 
     def connect(self, deadline_s: float) -> Connection | None:
@@ -89,7 +90,7 @@ class LeaderLink:
             if self.connection is None and not isinstance(self._connect_errors.get(self._node), HandshakeError):
                 self._connect_errors[self._node] = error
             self.report_failure(error)
-            if len(self._connect_errors) == len(self.replicas) < 2 * len(self._get_rejections()):
+            if self._has_every_replica_failed() and self._count_replicas() < 2 * len(self._get_rejections()):
                 rejection = self.describe_rejection()
                 self._connect_errors.clear()
                 raise HandshakeError(rejection) from error
@@ -132,7 +133,7 @@ class LeaderLink:
 
     def describe_rejection(self) -> str:
         """Returns an empty string unless, since the last connection, every replica has failed and one has rejected."""
-        rejections = self._get_rejections() if len(self._connect_errors) == len(self.replicas) else []
+        rejections = self._get_rejections() if self._has_every_replica_failed() else []
         return f"every replica that answered failed the handshake; {rejections[-1]}" if rejections else ""
 
     def report_success(self) -> None:
@@ -168,6 +169,12 @@ class LeaderLink:
         dial, self._pending_dial = self._pending_dial, None
         return dial.get_result()
 
+    def _count_replicas(self) -> int:
+        return len(self.replicas) - len(self._removed_ids)
+
+    def _has_every_replica_failed(self) -> bool:
+        return sum(node.id not in self._removed_ids for node in self._connect_errors) == self._count_replicas()
+
     def _get_rejections(self) -> list[str]:
         return [f"{node}: {error}" for node, error in self._connect_errors.items() if isinstance(error, HandshakeError)]
 
@@ -176,12 +183,12 @@ class LeaderLink:
         self.last_error = f"{self._node}: {cause}"
         self._move_count += 1
         if node_id not in self.replicas:
-            node_ids = list(self.replicas)
+            node_ids = [each for each in list(self.replicas) if each == self._node.id or each not in self._removed_ids]
             node_id = node_ids[(node_ids.index(self._node.id) + 1) % len(node_ids)]
         self._node = self.replicas[node_id]
 
     def _pause_after_round(self) -> None:
-        if self._move_count >= len(self.replicas):
+        if self._move_count >= self._count_replicas():
             self._move_count = 0
             self._reload_addresses()
             time.sleep(RETRY_PAUSE_S)
@@ -238,3 +245,6 @@ class LeaderLink:
         # A voter's addition is committed. Removed replicas that have forgotten it may elect a leader of any term.
         is_current = leadership.highest_used_id >= self._highest_voter_id
         self._leadership = (leadership.leader_id, leadership.is_serving) if is_current else (0, False)
+        if is_current and leadership.is_serving and members:
+            used_ids = {node_id for node_id in list(self.replicas) if node_id <= leadership.highest_used_id}
+            self._removed_ids = used_ids - {member.id for member in members}

@@ -149,6 +149,8 @@ class Pipeline:
             status, reason = Status(status_value), Reason(reason_value)
         except ValueError as error:
             raise ProtocolError(str(error)) from error
+        if reason is Reason.SESSION_OF_OTHER_IDENTITY and self._request_type is RequestType.COMMAND:
+            status = Status.SESSION_EXPIRED  # The certificate was replaced by one with another subject.
         if status is Status.SESSION_EXPIRED:
             self._session.is_expired = True
         if status is Status.OUTCOME_UNKNOWN:

@@ -30,9 +30,9 @@ def parse_request(frame):
     return Request(*struct.unpack_from("<4xH2xQQQ", frame), frame[32:])
 
 
-def build_reply(request, status=0, payload=b"", leader_id=0):
-    header = struct.pack("<IH2xQQQ20xIB7x", 64 + len(payload), *request[:3], 100 + request.sequence, leader_id, status)
-    return header + payload
+def build_reply(request, status=0, payload=b"", leader_id=0, reason=0):
+    fields = 64 + len(payload), *request[:3], 100 + request.sequence, leader_id, status, reason
+    return struct.pack("<IH2xQQQ20xIBB6x", *fields) + payload
 
 
 def build_notice(request, is_serving=True, leader_id=0, members=(), highest_used_id=9):

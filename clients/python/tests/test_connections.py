@@ -16,7 +16,7 @@ from local_cluster import TIMEOUT_S, wait_until
 from scripted_node import Request, build_notice, build_reply, make_config, parse_request, serve_node
 from test_retries import DISCONNECT, OK, ScriptedLeader
 
-from flatlog import Client, HandshakeError, Node, Status, load_config
+from flatlog import Client, HandshakeError, Node, Reason, Status, load_config
 from flatlog.connection import Connector
 from flatlog.errors import ProtocolError
 from flatlog.protocol import RequestType
@@ -54,6 +54,39 @@ def test_member_that_the_leader_announced_is_tried_after_the_leader_fails():
 
         with serve_node(answer_frame) as node, Client(make_config(node)) as client:
             assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
+
+
+def test_session_of_a_previous_certificate_subject_is_replaced():
+    leader = ScriptedLeader(OK)
+
+    def answer_frame(frame):
+        request = parse_request(frame)
+        if request.type == RequestType.COMMAND and request.session_id == 1:
+            return build_reply(request, Status.INVALID_REQUEST, reason=Reason.SESSION_OF_OTHER_IDENTITY)
+        return leader(frame)
+
+    with serve_node(answer_frame) as node, Client(make_config(node)) as client:
+        assert client.execute_commands([b"a"])[0].status is Status.SESSION_EXPIRED
+        assert client.execute_command(b"b").result == b"b"
+
+
+def test_failover_skips_a_removed_replica():
+    removed_frames, first_leader = [], ScriptedLeader(OK, DISCONNECT)
+
+    def answer_as_removed(frame):
+        removed_frames.append(frame)
+        raise ConnectionError
+
+    def answer_frame(frame):
+        request = parse_request(frame)
+        if request.type == RequestType.WATCH_LEADER:
+            return build_notice(request, members=[node, last_node])
+        return first_leader(frame)
+
+    with serve_node(answer_frame) as node, serve_node(answer_as_removed, 2) as removed:
+        with serve_node(ScriptedLeader(OK), 3) as last_node, Client(make_config(node, removed, last_node)) as client:
+            assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
+    assert removed_frames == []
 
 
 def test_leader_that_lacks_the_addition_of_a_known_voter_is_ignored():

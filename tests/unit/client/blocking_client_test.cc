@@ -45,6 +45,34 @@ TEST_F(BlockingClientTest, SessionThatExpiredWhileIdleIsReplaced) {
   EXPECT_THAT(log_.commands, ElementsAre("a", "b"));
 }
 
+// The parameter is the number of leader changes that the idle client has not read.
+class IdleBlockingClientTest : public BlockingClientTest, public testing::WithParamInterface<int> {};
+
+TEST_P(IdleBlockingClientTest, SendsNothingToARestartedReplicaThatNoLongerLeads) {
+  client_->execute_command(view_text("a"));
+  for (int count = 0; count < GetParam(); ++count) {
+    elect_leader(1);
+    scheduler_.sleep_for(kMillisecond);
+  }
+  for (ReplicaId id = 1; id <= 3; ++id) kill_replica(id);
+  for (ReplicaId id = 1; id <= 3; ++id) start_replica(id);
+  elect_leader(2);
+  log_.open_sessions.clear();
+  scheduler_.sleep_for(kMillisecond);
+  EXPECT_EQ(client_->execute_command(view_text("b")).status, Status::kOk);
+  EXPECT_THAT(get_commands(1), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Notices, IdleBlockingClientTest, testing::Values(0, 40));
+
+TEST_F(BlockingClientTest, SessionOfAPreviousCertificateSubjectIsReplaced) {
+  const SessionId session_id = client_->execute_command(view_text("a")).session_id;
+  script_command(1, {Status::kInvalidRequest, Reason::kSessionOfOtherIdentity});
+  const Completion completion = client_->execute_command(view_text("b"));
+  EXPECT_EQ(completion.status, Status::kOk);
+  EXPECT_NE(completion.session_id, session_id);
+}
+
 TEST_F(BlockingClientTest, RejectedHandshakeThrowsWithTheCause) {
   for (ReplicaId id = 1; id <= 3; ++id) start_replica(id, 42);
   EXPECT_THAT([&] { client_->execute_command({}, 100 * kMillisecond); },
