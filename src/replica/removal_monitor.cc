@@ -63,7 +63,8 @@ void RemovalMonitor::read_response(const StreamRound& round, Exchange& exchange)
   try {
     const std::optional<StreamFrame> frame = exchange.connection->read_frame(0);
     if (!frame) return;
-    if (frame->get_type() == StreamFrameType::kRemoval) handle_report(round, exchange.connection->get_source().id);
+    if (frame->get_type() == StreamFrameType::kRemoval && !exchange.connection->has_observer_certificate())
+      handle_report(round, exchange.connection->get_source().id);
   } catch (const StreamFailure& failure) {
     if (failure.get_reason() == DisconnectReason::kRejected) {
       exchange.request_time_ns = round.now_ns + (replica_.config.recovery_timeout_ns / kRejectionIntervalDivisor);

@@ -65,6 +65,36 @@ TEST(RemovedReplicaTest, FormatRefusesARemovedReplica) {
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("was removed"));
 }
 
+TEST(RemovedReplicaTest, ResponseOfAnObserverCertificateIsIgnored) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--tls", "--observers=1"}});
+  // Replica 1 takes node 2 for a spare, and without a leader it trusts one.
+  std::string text = read_file(cluster.get_config_path());
+  cluster.start_cluster();
+  cluster.get_nodes().stop_nodes();
+  text = text.substr(0, text.rfind("[[observer]]")) +
+         fmt::format("[[replica]]\nid = 2\nhost = \"127.0.0.1\"\nport = {}\nfounding_member = false\n",
+                     cluster.get_node(2).address.port);
+  std::ofstream(cluster.get_config_path()) << text;
+  cluster.reboot_node(1);
+  cluster.get_nodes().start_node(1);
+
+  const std::unique_ptr<Network> network =
+      create_linux_network(make_node_network_options(cluster.get_nodes().get_config(), 2));
+  const std::unique_ptr<Listener> listener = network->create_listener(std::array{Channel::kStream});
+  network->start_listening();
+  const StreamHeader response{.frame = make_frame_header(StreamFrameType::kRemoval, sizeof(StreamHeader))};
+  // A replica that accepts a response sends no further query.
+  std::vector<ConnectionPointer> connections;
+  wait_until("three queries", [&] {
+    if (ConnectionPointer connection = listener->accept_connection()) {
+      connection->write_bytes(view_bytes(response));
+      connections.push_back(std::move(connection));
+    }
+    return connections.size() == 3 || is_removed(cluster, 1);
+  });
+  EXPECT_FALSE(is_removed(cluster, 1));
+}
+
 TEST(RemovedReplicaTest, RemovalSurvivesARollbackOfTheVolume) {
   TestCluster cluster({.init_arguments = {"--tls"}});
   cluster.start_cluster();
