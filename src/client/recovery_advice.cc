@@ -55,6 +55,11 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
   if (!moved_ids.empty() && (reason == WaitReason::kMovedReplica || reason == WaitReason::kReturnedReplica)) {
     advice += fmt::format(". Replicas on another host or directory: {}", fmt::join(moved_ids, ", "));
   }
+  std::set<ReplicaId> stalled_ids;
+  for (const ReplicaStatus* status : statuses) {
+    if (has_stalled_disk(*status)) stalled_ids.insert(status->id);
+  }
+  if (!stalled_ids.empty()) advice += fmt::format(". Replicas with a stalled disk: {}", fmt::join(stalled_ids, ", "));
   return advice;
 }
 

@@ -59,7 +59,8 @@ const char* get_explanation(WaitReason reason) noexcept {
     case WaitReason::kElection:
       return "an election is in progress, which takes recovery_timeout_ms if most hosts have rebooted";
     case WaitReason::kNoMajority:
-      return "fewer than a majority of voters are reachable and undamaged; start or reconnect the others";
+      return "fewer than a majority of voters are reachable, undamaged and able to write; start or reconnect "
+             "the others, or repair a stalled disk";
     case WaitReason::kBareMajority:
       return "only a bare majority is reachable and undamaged, and some of it restarted without its marker; start any "
              "other voter, or, if no reachable replica has an old disk, run `flatlog admin allow-bare-majority`";

@@ -176,8 +176,16 @@ WaitReason RecoveryQuorum::get_wait_reason() const {
   if (context_.has_founding_log() && set.count() < peers.get_voters().size()) return WaitReason::kFirstElection;
   if (set.count() < peers.get_quorum_size()) return WaitReason::kNoMajority;
   // A permission goes to every reachable replica, so none is advised while one of them seems to have an old disk.
-  if (count_members([this](const Peer& peer) { return has_returned(peer); }) > 0) return WaitReason::kReturnedReplica;
-  return is_sufficient(set, kCurrentDiskFlag) ? WaitReason::kBareMajority : WaitReason::kMovedReplica;
+  const bool has_returned_member = count_members([this](const Peer& peer) { return has_returned(peer); }) > 0;
+  if (!has_returned_member && is_sufficient(set, kCurrentDiskFlag)) return WaitReason::kBareMajority;
+  // A record that differs from a header shows a move only if neither is outdated.
+  if (knows_later_log(set)) return WaitReason::kLaterLog;
+  const auto has_outdated_header = [this](const Peer& peer) {
+    return !context_.is_local(peer) && (has_moved(peer) || has_returned(peer)) &&
+           context_.now_ns - peer.last_message_ns >= context_.options.election_timeout_ns;
+  };
+  if (count_members(has_outdated_header) > 0) return WaitReason::kElection;
+  return has_returned_member ? WaitReason::kReturnedReplica : WaitReason::kMovedReplica;
 }
 
 }  // namespace flatlog

@@ -34,6 +34,14 @@ TEST(RecoveryAdviceTest, ReplicaThatOnlyWaitsForOthersDoesNotDecide) {
   EXPECT_THAT(advise_beside(WaitReason::kLaterLog, 10), HasSubstr("`flatlog admin allow-bare-majority`"));
 }
 
+TEST(RecoveryAdviceTest, StalledDiskIsNamedAsACauseOfAMissingMajority) {
+  std::array nodes{create_node(WaitReason::kNoMajority, 10), create_node(WaitReason::kElection, 9)};
+  nodes[1].status.id = 2;
+  nodes[1].status.peers[0] = {.id = 2, .flags = PeerStatus::kDiskStalledFlag};
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("able to write"));
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("Replicas with a stalled disk: 2"));
+}
+
 TEST(RecoveryAdviceTest, RemovedReplicaDecidesOnlyIfTheOthersStillListIt) {
   std::array nodes{create_node(WaitReason::kBareMajority, 10), create_node(WaitReason::kRemoved, 20)};
   nodes[1].status.id = 3;

@@ -329,6 +329,28 @@ TEST_F(RejoinTest, SupersededVoterDoesNotCountUntilItsRecordIsTruncated) {
   EXPECT_EQ(get_role(), Role::kCandidate);
 }
 
+TEST_F(RejoinTest, VoterWithALaterLogIsNotReportedAsReturned) {
+  start_replica();
+  receive_record(3, kNewIncarnationId);
+  wait_for_pre_vote();
+  const auto refuse_pre_vote = [&] { deliver_frame(3, view_bytes(make_vote_response(3, 0))); };
+  advance_time(2 * kRecoveryTimeoutNs, refuse_pre_vote);
+  EXPECT_EQ(get_status().wait_reason, WaitReason::kReturnedReplica);
+  get_peer(3).frame.reserved = kLaterLogFlag;
+  refuse_pre_vote();
+  EXPECT_EQ(get_status().wait_reason, WaitReason::kLaterLog);
+}
+
+TEST_F(RejoinTest, VoterThatWasLastHeardBeforeItsRecordIsNotReportedAsReturned) {
+  start_replica();
+  request_pre_vote(3, 2, get_log().get_last_id());
+  receive_record(3, kNewIncarnationId);
+  get_peer(2).recovery_state = RecoveryState::kDamaged;
+  request_pre_vote(2, 2, {});
+  wait_for_pre_vote();
+  EXPECT_EQ(get_status().wait_reason, WaitReason::kElection);
+}
+
 TEST_F(RejoinTest, RoundIsAnnouncedOnlyAfterItsCommit) {
   start_serving_leader();
   get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kUnverified};
