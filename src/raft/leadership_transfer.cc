@@ -37,7 +37,7 @@ Reason LeadershipTransfer::start_transfer(ReplicaId target_id) {
   return Reason::kNone;
 }
 
-// The timeout does not run while a responding target waits for writes that are slow but not stalled.
+// The timeout does not run while the target responds, and writes or the followers' results are slow but not stalled.
 void LeadershipTransfer::extend_deadline(const Peer& target) {
   if (next_request_ns_ != 0 || context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns) return;
   if (replicator_.is_keeping_up(target)) deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
@@ -53,8 +53,7 @@ void LeadershipTransfer::run_cycle() {
   const Peer& target = context_.peers.get_or_add_peer(target_id_);
   const Progress& progress = replicator_.get_progress(target);
   const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
-  if (ready_index < context_.log.get_last_index()) return extend_deadline(target);
-  if (context_.is_awaiting_results) return;
+  if (ready_index < context_.log.get_last_index() || context_.is_awaiting_results) return extend_deadline(target);
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
   // candidacy would depose it but could not win.

@@ -89,5 +89,33 @@ TEST_F(MixedBuildScenario, TransferWaitsForHeldReplies) {
   EXPECT_EQ(wait_for_leader(1), 2);
 }
 
+TEST_F(MixedBuildScenario, TransferWaitsForResultsThatTakeLongerThanAnElectionTimeout) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.disk_stall_timeout_ns = Config().disk_stall_timeout_ns;
+  start_cluster(options);
+  for (const ReplicaId id : {2, 3}) replace_executable(id);
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  set_drop_rule([](const PeerFrame& frame) {
+    return frame.type == PeerMessageType::kAppendResponse &&
+           load_struct<AppendResponse>(frame.bytes).applied.index != 0;
+  });
+  const Fiber relay(get_cluster().get_scheduler(), [&] {
+    for (;; advance_time(kMillisecond)) {
+      for (PeerFrame& frame : std::exchange(get_dropped_frames(), {})) {
+        store_struct(MutableBytes(frame.bytes).subspan(offsetof(AppendResponse, applied)), ResultProbe());
+        deliver_frames({frame});
+      }
+    }
+  });
+  client.send_command(session_id, 1, get_history().create_command(64));
+  advance_time(kMillisecond);
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+  ASSERT_FALSE(client.try_receive_reply(2 * options.config.election_timeout_ns));
+  heal_network();
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
+  EXPECT_EQ(wait_for_leader(1), 2);
+}
+
 }  // namespace
 }  // namespace flatlog
