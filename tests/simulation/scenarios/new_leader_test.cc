@@ -33,6 +33,18 @@ class NewLeaderScenario : public Scenario {
   SessionId session_id_ = 0;
 };
 
+TEST_F(NewLeaderScenario, ClientIsServedWithoutDelayAfterTheFirstCommit) {
+  constexpr Nanoseconds kDelayNs = 10 * kMillisecond;
+  get_network().get_conditions().min_delay_ns = kDelayNs;
+  get_network().get_conditions().max_delay_ns = kDelayNs;
+  transfer_to_second_replica();
+  const Nanoseconds election_ns = get_now_ns();
+  commit_commands(1);
+  // Seven messages are serial: the first entry and its acknowledgement, the notice, the request, the append, its
+  // acknowledgement and the reply.
+  EXPECT_LT(get_now_ns() - election_ns, 8 * kDelayNs);
+}
+
 TEST_F(NewLeaderScenario, RetriedCommandIsRefusedUntilTheFirstCommitAndIsAppliedOnce) {
   const CommandId id = get_history().create_command(64);
   const ReplyHeader first_reply = RawClient(get_cluster(), 1).execute_command(session_id_, 1, id);
