@@ -17,6 +17,15 @@ constexpr int kElectionDurationFactor = 4;
 // After a slow commit, a stall causes refusals only after this many further disk stall timeouts.
 constexpr int kSlowDiskDelayFactor = 3;
 
+// Returns whether the oldest uncommitted entry, or else the last entry, is recent.
+bool has_timely_commits(const RaftContext& context) {
+  const ReplicatedLog& log = context.log;
+  const Nanoseconds timestamp_ns = log.get_commit_index() < log.get_last_index()
+                                       ? log.get_ring().get_entry(log.get_commit_index() + 1).header.timestamp_ns
+                                       : log.get_last_timestamp_ns();
+  return context.get_log_time_ns() - timestamp_ns < context.options.disk_stall_timeout_ns;
+}
+
 }  // namespace
 
 ProgressMonitor::ProgressMonitor(RaftContext& context, const Replicator& replicator, const MemberReports& reports,
@@ -26,7 +35,10 @@ ProgressMonitor::ProgressMonitor(RaftContext& context, const Replicator& replica
       reports_(reports),
       min_timeout_ns_(kElectionDurationFactor * election_duration_ns),
       delivery_sample_{context.log.get_last_index() + 1, context.now_ns},
-      commit_sample_(delivery_sample_) {}
+      commit_sample_(delivery_sample_) {
+  // The previous leader did not have this replica's problem, so another step-down would help again.
+  if (has_timely_commits(context)) context.step_down_backoff.step_down_count = 0;
+}
 
 Nanoseconds ProgressMonitor::get_silence_ns(const Peer& peer) const {
   return context_.is_local(peer) ? 0 : context_.now_ns - replicator_.get_progress(peer).last_response_ns;

@@ -229,7 +229,7 @@ TEST_F(ProgressScenario, KnownIssueLeaderThatDeliversOnlyHeartbeatsDelaysTheFail
   check_known_issue(measure_commit_latency_ns() < 500 * kMillisecond, "commits stop for over 500 ms");
 }
 
-TEST_F(ProgressScenario, KnownIssueSecondStepDownOfAReplicaIsSlow) {
+TEST_F(ProgressScenario, SecondStepDownIsFastIfTheSuccessorCommittedInTime) {
   start_with_default_timeouts(3);
   const auto drop_rule = [](const PeerFrame& frame) { return frame.source == 1 && has_entries(frame); };
   set_drop_rule(drop_rule);
@@ -241,7 +241,14 @@ TEST_F(ProgressScenario, KnownIssueSecondStepDownOfAReplicaIsSlow) {
   ASSERT_EQ(wait_for_leader(leader_id), 1);
   converge_cluster();
   set_drop_rule(drop_rule);
-  check_known_issue(measure_commit_latency_ns() < kSecond, "commits stop for over 1 s");
+  EXPECT_LT(measure_commit_latency_ns(), kSecond);
+}
+
+TEST_F(ProgressScenario, StepDownsBackOffIfNoLeaderDeliversEntries) {
+  start_with_default_timeouts(3);
+  set_drop_rule(has_entries);
+  count_elections_under_load(15 * kSecond);
+  EXPECT_LE(count_elections_under_load(20 * kSecond), 3);
 }
 
 TEST_F(ProgressScenario, BareMajorityWithAStalledDiskServesReads) {
