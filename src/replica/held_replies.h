@@ -38,8 +38,6 @@ class HeldReplies {
   }
   // Returns whether a reply that is computed now must be held.
   [[nodiscard]] bool is_holding() const { return state_.get_applied_id().index > agreed_index_; }
-  // Returns whether the replies to entries that are not yet applied may have to be held.
-  [[nodiscard]] bool may_hold() const { return agreed_index_ != kMaxIndex; }
   [[nodiscard]] std::size_t get_count() const { return replies_.size(); }
   [[nodiscard]] bool has_agreed_reply() const {
     return !replies_.empty() && replies_.front().applied.index <= agreed_index_;

@@ -131,13 +131,19 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
   }
 }
 
-std::size_t ReplyRouter::complete_queries() {
+std::size_t ReplyRouter::complete_queries(Index commit_index) {
   const Index applied_index = state_.get_applied_id().index;
   std::size_t count = 0;
   for (; count < kMaxQueriesPerCall; ++count) {
     const Bytes record = queries_.peek_record();
     if (record.empty()) break;
     const auto query = load_struct<DeferredQuery>(record);
+    // It would delay all later queries until commits resume.
+    if (query.index > commit_index && !raft_.has_quorum_log_space()) {
+      send_reply(query.requester, Status::kBusy, Reason::kLogFull);
+      queries_.pop_record();
+      continue;
+    }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
     std::array<std::byte, kMaxResultBytes> result{};
     const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);

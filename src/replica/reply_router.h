@@ -41,13 +41,11 @@ class ReplyRouter {
 
   // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
   std::size_t release_held_replies();
-  // Returns whether a reply waits for the results of other voters, or may have to.
-  [[nodiscard]] bool awaits_results() const {
-    return held_.get_count() > 0 || (held_.may_hold() && !deferred_.empty());
-  }
+  // Returns whether a reply waits for the result of this replica, or for those of other voters.
+  [[nodiscard]] bool awaits_results() const { return held_.get_count() > 0 || !deferred_.empty(); }
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.
   void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
-  std::size_t complete_queries();
+  std::size_t complete_queries(Index commit_index);
   // Answers everything that waits, because leadership was lost.
   void abort_deferred();
 

@@ -18,6 +18,7 @@ constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
+constexpr Index kAppliesPerClockRead = 32;
 // A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
 // pause of 2.5 times its duration, up to this. See journal/median-and-serial-step.md.
 constexpr Nanoseconds kMaxPollPauseNs = 8 * kMicrosecond;
@@ -172,7 +173,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
     work_count += apply_entries();
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
-    query_count = replies_.complete_queries();
+    query_count = replies_.complete_queries(log_.get_commit_index());
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
@@ -286,17 +287,24 @@ std::size_t Sequencer::apply_entries() {
   const Index due_count =
       std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, max_postponed_count));
   const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));
+  const Index previous_index = applied_index_;
   const Index last_index = applied_index_ + entry_count;
-  const Nanoseconds commit_time_ns = leader_term_ == 0 ? 0 : parts_.replica.clock.get_monotonic_ns();
+  const Clock& clock = parts_.replica.clock;
+  const Nanoseconds start_ns = leader_term_ != 0 || entry_count > kAppliesPerClockRead ? clock.get_monotonic_ns() : 0;
   ReplicatedState& state = parts_.state;
   while (applied_index_ < last_index) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
     parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
     const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
-    if (leader_term_ != 0) replies_.complete_deferred(registered_id, commit_time_ns);
+    if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
+    // A slow state machine must not keep this replica silent for an election timeout.
+    if (applied_index_ % kAppliesPerClockRead == 0 && start_ns != 0 &&
+        clock.get_monotonic_ns() - start_ns > config_.heartbeat_interval_ns) {
+      break;
+    }
   }
   if (leader_term_ != 0 && state.get_settings().state_machine_id == 0) admission_.update_settings();
-  return entry_count;
+  return applied_index_ - previous_index;
 }
 
 // Prefetches one group, unless kMaxPrefetchLead prefetched entries already wait.

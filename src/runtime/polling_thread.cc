@@ -13,6 +13,8 @@ namespace {
 
 constexpr Nanoseconds kUsageIntervalNs = 20 * kMillisecond;
 constexpr Nanoseconds kInactiveTimeoutNs = 10 * kSecond;
+// Repeated polls of one agent delay the others, which send the heartbeats and their responses.
+constexpr Nanoseconds kMaxDutyDurationNs = 10 * kMillisecond;
 constexpr std::size_t kStackBytes = 256 * kKibibyte;
 
 [[gnu::noinline]] void touch_stack() {
@@ -105,12 +107,13 @@ std::size_t PollingThread::run_duty(const Duty& duty, Activation state) {
     return 0;
   }
   std::size_t work_count = 0;
-  for (std::size_t count = 0; count < duty.max_poll_count; ++count) {
-    const std::size_t poll_work_count = shared.get_agent().poll(read_clock());
+  const Nanoseconds end_ns = read_clock() + kMaxDutyDurationNs;
+  for (std::size_t count = 0; count < duty.max_poll_count && now_ns_ < end_ns; ++count) {
+    const std::size_t poll_work_count = shared.get_agent().poll(now_ns_);
     if (poll_work_count == 0) break;
     work_count += poll_work_count;
+    read_clock();
   }
-  if (work_count > 0) read_clock();
   if (!plan_.keeps_locks) shared.unlock();
   return work_count;
 }

@@ -33,7 +33,8 @@ class EmbeddedCluster : public TestCluster {
 
   void start_server(ReplicaId id, const PaymentBuild& build, std::int64_t wall_clock_error_s = 0) {
     std::ofstream(get_directory() / fmt::format("node-{}.build", id))
-        << fmt::format("{} {} {} {}", build.min_version, build.max_version, build.version_1_limit, wall_clock_error_s);
+        << fmt::format("{} {} {} {} {}", build.min_version, build.max_version, build.version_1_limit,
+                       build.apply_delay_ns, wall_clock_error_s);
     servers_.start_node(id);
   }
 
@@ -94,6 +95,35 @@ class EmbeddedCluster : public TestCluster {
 
   LocalCluster servers_;
 };
+
+TEST(SlowStateMachineTest, BacklogOnTheFollowersCausesNoElection) {
+  constexpr std::uint32_t kCommandCount = 1500;
+  EmbeddedCluster cluster;
+  cluster.get_nodes().format_replicas();
+  for (const ReplicaId id : kIds) cluster.start_server(id, {.apply_delay_ns = id == 1 ? 0 : 2 * kMillisecond});
+  for (const ReplicaId id : kIds) cluster.wait_for_value(id, "/verified", true);
+  cluster.transfer_leadership(1);
+  cluster.pay_amount(1);
+  const Json term = cluster.get_node_status(1).at("term");
+
+  Client client(cluster.get_config_path());
+  const auto loop = client.create_event_loop({.max_requests = kCommandCount, .payload_pool_bytes = kMebibyte});
+  const SessionHandle session = loop->open_session({.window_size = kCommandCount});
+  const std::uint64_t amount = 1;
+  Index last_index = 0;
+  for (std::uint32_t submitted_count = 0, completed_count = 0; completed_count < kCommandCount;) {
+    while (submitted_count < kCommandCount &&
+           loop->submit_command(session, view_bytes(amount), {.timeout_ns = kTimeoutNs}).is_accepted()) {
+      ++submitted_count;
+    }
+    for (const Completion& completion : loop->poll(10 * kMillisecond)) {
+      ++completed_count;
+      last_index = std::max(last_index, completion.index);
+    }
+  }
+  wait_until("the follower's results", [&] { return cluster.get_node_status(2).at("applied_index") >= last_index; });
+  EXPECT_EQ(cluster.get_node_status(cluster.wait_for_leader()).at("term"), term);
+}
 
 // Returns the total of a subscriber's own instance of `build`, after all committed entries.
 std::uint64_t replay_log(const EmbeddedCluster& cluster, const PaymentBuild& build) {

@@ -1,8 +1,10 @@
 // A state machine whose behavior differs between versions, and between builds that claim the same version.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
+#include <thread>
 
 #include "base/bytes.h"
 #include "flatlog/state_machine.h"
@@ -18,6 +20,7 @@ struct PaymentBuild {
   std::uint64_t snapshot_error = 0;  // Added to the total that a snapshot stores.
   std::uint64_t executable_id = 0;   // With equal ids, a difference stands for one that no executable shows.
   std::uint64_t query_error = 0;     // Added to the total that a query returns.
+  Nanoseconds apply_delay_ns = 0;    // Real time that each command takes.
 };
 
 struct PaymentResult {
@@ -36,6 +39,7 @@ class PaymentStateMachine final : public StateMachine {
   explicit PaymentStateMachine(const PaymentBuild& build) : build_(build) {}
 
   std::size_t apply_command(const CommandContext& /*context*/, Bytes command, ResultBuffer result) override {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(build_.apply_delay_ns));
     const auto amount = load_extended_struct<std::uint64_t>(command);
     if (state_.total + amount <= (state_.version == 1 ? build_.version_1_limit : kLaterLimit)) state_.total += amount;
     store_struct(result, state_);

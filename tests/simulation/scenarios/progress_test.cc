@@ -262,6 +262,15 @@ TEST_F(ProgressScenario, BareMajorityWithAStalledDiskServesReads) {
   }
 }
 
+TEST_F(ProgressScenario, QueryThatNeedsANewEntryIsRefusedInAStall) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.state_machine_options["timer_interval_ns"] = 50 * kMillisecond;
+  start_cluster(options);
+  stall_disks({2, 3}, kHangDurationNs);
+  advance_time(55 * kMillisecond);
+  EXPECT_EQ(get_query_status(1), Status::kBusy);
+}
+
 TEST_F(ProgressScenario, LeaderWithADeletedFileAndADeadLinkIsReplaced) {
   for (const bool is_one_way : {false, true}) {
     start_with_default_timeouts(3);
