@@ -144,7 +144,10 @@ Leader::Verdict Leader::run_timers() {
   }
   rounds_.run_timer();
   update_space_limits();
-  return transfer_.is_active() ? Verdict::kContinue : start_automatic_transfer();
+  // The exit that follows a step-down would end the pending replies as outcome_unknown.
+  const bool is_finishing_replies = context_.is_stopping && transfer_.check_reply_progress();
+  const Verdict verdict = transfer_.is_active() ? Verdict::kContinue : start_automatic_transfer();
+  return is_finishing_replies ? Verdict::kContinue : verdict;
 }
 
 // A transfer would wait for a commit. If the successor's log cannot win, the others hold an ordinary election.

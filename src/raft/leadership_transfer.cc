@@ -62,6 +62,17 @@ void LeadershipTransfer::run_cycle() {
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
 }
 
+// No reply waits for a voter that fetches, which may take minutes.
+bool LeadershipTransfer::check_reply_progress() {
+  Index sum = context_.applied_results.index;
+  for (const Peer* peer : context_.peers.get_voters()) {
+    const Progress& progress = replicator_.get_progress(*peer);
+    if (!progress.is_fetching) sum += progress.applied.index;
+  }
+  if (std::exchange(applied_index_sum_, sum) != sum) last_apply_ns_ = context_.now_ns;
+  return context_.is_awaiting_results && context_.now_ns - last_apply_ns_ < context_.options.disk_stall_timeout_ns;
+}
+
 void LeadershipTransfer::send_timeout_now(const Peer& target) {
   context_.host.send_frame(target, view_bytes(context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader))));
 }

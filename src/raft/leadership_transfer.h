@@ -19,6 +19,8 @@ class LeadershipTransfer {
   // Precondition: is_active().
   void run_cycle();
   void send_timeout_now(const Peer& target);
+  // Call once per heartbeat interval. Returns whether replies are pending, and voters still apply entries for them.
+  bool check_reply_progress();
 
  private:
   [[nodiscard]] const Peer* find_target(ReplicaId target_id) const;
@@ -30,6 +32,8 @@ class LeadershipTransfer {
   Nanoseconds start_ns_ = 0;
   Nanoseconds deadline_ns_ = 0;
   Nanoseconds next_request_ns_ = 0;  // 0 before the first TimeoutNow.
+  Index applied_index_sum_ = 0;
+  Nanoseconds last_apply_ns_ = 0;  // When applied_index_sum_ last changed.
 };
 
 }  // namespace flatlog

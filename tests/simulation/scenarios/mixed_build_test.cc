@@ -89,32 +89,80 @@ TEST_F(MixedBuildScenario, TransferWaitsForHeldReplies) {
   EXPECT_EQ(wait_for_leader(1), 2);
 }
 
-TEST_F(MixedBuildScenario, TransferWaitsForResultsThatTakeLongerThanAnElectionTimeout) {
-  ClusterOptions options{.replica_count = 3};
-  options.config.disk_stall_timeout_ns = Config().disk_stall_timeout_ns;
-  start_cluster(options);
-  for (const ReplicaId id : {2, 3}) replace_executable(id);
-  RawClient client(get_cluster(), 1);
-  const SessionId session_id = client.register_session();
-  set_drop_rule([](const PeerFrame& frame) {
-    return frame.type == PeerMessageType::kAppendResponse &&
-           load_struct<AppendResponse>(frame.bytes).applied.index != 0;
-  });
-  const Fiber relay(get_cluster().get_scheduler(), [&] {
-    for (;; advance_time(kMillisecond)) {
-      for (PeerFrame& frame : std::exchange(get_dropped_frames(), {})) {
-        store_struct(MutableBytes(frame.bytes).subspan(offsetof(AppendResponse, applied)), ResultProbe());
-        deliver_frames({frame});
-      }
+// The followers acknowledge entries at once, but their reports of results advance only through release_results.
+class SlowResultScenario : public MixedBuildScenario {
+ protected:
+  void SetUp() override {
+    ClusterOptions options{.replica_count = 3};
+    options.config.disk_stall_timeout_ns = Config().disk_stall_timeout_ns;
+    start_cluster(options);
+    for (const ReplicaId id : {2, 3}) replace_executable(id);
+    client_ = std::make_unique<RawClient>(get_cluster(), 1);
+    session_id_ = client_->register_session();
+    advance_time(kSecond);
+    max_reported_index_ = get_status(1).last_index;
+    set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kAppendResponse; });
+    relay_ = std::make_unique<Fiber>(get_cluster().get_scheduler(), [this] {
+      for (;; advance_time(kMillisecond)) relay_responses();
+    });
+  }
+
+  void send_commands(Sequence count) {
+    for (Sequence sequence = 1; sequence <= count; ++sequence) {
+      client_->send_command(session_id_, sequence, get_history().create_command(64));
+      advance_time(3 * kMillisecond);
     }
-  });
-  client.send_command(session_id, 1, get_history().create_command(64));
-  advance_time(kMillisecond);
+  }
+
+  void release_results(Index entry_count) { max_reported_index_ += entry_count; }
+  RawClient& get_raw_client() { return *client_; }
+
+ private:
+  void relay_responses() {
+    for (PeerFrame& frame : std::exchange(get_dropped_frames(), {})) {
+      const ResultProbe applied = load_struct<AppendResponse>(frame.bytes).applied;
+      results_[applied.index] = applied;
+      const ResultProbe reported = std::prev(results_.upper_bound(max_reported_index_))->second;
+      store_struct(MutableBytes(frame.bytes).subspan(offsetof(AppendResponse, applied)), reported);
+      deliver_frames({frame});
+    }
+  }
+
+  std::unique_ptr<RawClient> client_;
+  SessionId session_id_ = 0;
+  Index max_reported_index_ = 0;
+  std::map<Index, ResultProbe> results_{{0, {}}};
+  std::unique_ptr<Fiber> relay_;
+};
+
+TEST_F(SlowResultScenario, TransferWaitsLongerThanAnElectionTimeout) {
+  send_commands(1);
   ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
-  ASSERT_FALSE(client.try_receive_reply(2 * options.config.election_timeout_ns));
-  heal_network();
-  EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
+  ASSERT_FALSE(get_raw_client().try_receive_reply(2 * get_cluster().get_config().election_timeout_ns));
+  release_results(100);
+  EXPECT_EQ(get_raw_client().receive_reply().header.status, Status::kOk);
   EXPECT_EQ(wait_for_leader(1), 2);
+}
+
+TEST_F(SlowResultScenario, StoppingLeaderWaitsWhileResultsAdvance) {
+  constexpr Sequence kCommandCount = 20;
+  send_commands(kCommandCount);
+  get_node(1).request_shutdown();
+  for (Sequence count = 0; count < 2 * kCommandCount; ++count) {
+    release_results(1);
+    advance_time(100 * kMillisecond);
+  }
+  for (Sequence count = 0; count < kCommandCount; ++count) {
+    ASSERT_EQ(get_raw_client().receive_reply().header.status, Status::kOk) << "count=" << count;
+  }
+  EXPECT_FALSE(get_node(1).is_running());
+}
+
+TEST_F(SlowResultScenario, StoppingLeaderExitsIfResultsDoNotAdvance) {
+  send_commands(1);
+  get_node(1).request_shutdown();
+  advance_time(1500 * kMillisecond);
+  EXPECT_FALSE(get_node(1).is_running());
 }
 
 }  // namespace
