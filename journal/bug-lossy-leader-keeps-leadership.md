@@ -11,7 +11,14 @@ would delay it, and would keep the followers from timing out.
 
 **Cost.** The election may not help, as on [saturated links](bug-saturated-links-cause-step-downs.md).
 
-**Left.** If TCP delivers nothing while UDP works, commits still stop for about 0.7 s. Until then, that looks like two
-successive retransmission timeouts, which must cause no election.
+**Repeats.** A replica whose links failed again led for up to 11 s, because its backoff ended only while it led. The backoff is
+for faults that every leader has. So it now also ends when the replica succeeds a leader whose oldest uncommitted entry, or else
+last entry, is younger than `disk_stall_timeout_ms`.
 
-**Test.** `ProgressScenario.LeaderThatDeliversOnlyHeartbeatsIsReplaced`.
+**Limit.** If TCP delivers nothing while UDP works, commits stop for about 0.7 s, and no rule can shorten that below 0.6 s. In one
+history the connections stall for two successive retransmission timeouts, 200 and 400 ms, which must cause no election
+(`PacketLossScenario.BareMajorityKeepsItsLeaderThroughRetransmissionTimeouts`). In the other they stall for good. Every
+replica has the same input in both for 600 ms.
+
+**Tests.** `ProgressScenario.LeaderThatDeliversOnlyHeartbeatsIsReplaced`, `SecondStepDownIsFastIfTheSuccessorCommittedInTime` and
+`StepDownsBackOffIfNoLeaderDeliversEntries`.

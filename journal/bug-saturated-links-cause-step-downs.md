@@ -10,6 +10,7 @@ queue, although entries arrived steadily.
 timeout. Otherwise it is 11.2 s.
 
 **Cost.** A leader whose own links are slow but steady leads until its queue takes 11.2 s. It sees the same responses whether
-the links between its followers are fast or equally slow.
+the links between its followers are fast or equally slow. So do the followers, because those links carry no entries until an
+election. Only a bandwidth probe or a trial election could tell, and both add load to links that may be saturated.
 
 **Test.** `SaturatedLinkScenario.SteadyDeliveryBehindAQueueCausesNoElection`.

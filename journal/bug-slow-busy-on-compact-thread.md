@@ -25,7 +25,9 @@ Both variants still used each connection's own gap. With the final code, the tes
 **Cost.** Such a leader commits about half as much while it is overloaded.
 
 **Left.** In the first second the `busy` p99 was about 350 ms, partly because a backlog of under 100 ms may only follow a
-tolerated pause. For the same reason, the first 100 ms on a dedicated leader are unchanged.
+tolerated pause. For the same reason, the first 100 ms on a dedicated leader are unchanged. Part of that cannot be removed: clients that pause for 40 ms
+then send a burst, which must not be refused, and an overload that starts with the same burst gives the thread the same input
+until it has read it. The rest is open (`SocketBacklogTest.KnownIssueOverloadIsDetectedLate`).
 
 **Tests.** `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
 and `SocketBacklogScenario`.

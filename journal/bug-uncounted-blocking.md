@@ -11,6 +11,10 @@ it is unlocked during a submission, so `hot-sequencer` takes it over after 24 µ
 
 In three runs at the peak on an idle host, no `disk-log` thread blocked outside a submission.
 
+Moving the sequencer to `hot-sequencer` for good was tried and dropped. It would only help if the writer stopped while it holds the
+sequencer's lock, where it makes no write; any thread that runs the sequencer can be preempted there.
+
 **Cost.** Two `getrusage` calls per write.
 
 **Tests.** `PollingThreadTest.BlockingIsCountedOutsideAWriteSubmission` and `BlockingIsNotCountedInsideAWriteSubmission`.
+`HotThreadTest.FollowerRunsItsSequencerWhileAWriteSubmissionBlocks` holds a real follower inside `io_submit`.

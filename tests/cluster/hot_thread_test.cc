@@ -1,6 +1,7 @@
 // How the threads of a replica divide their work and their CPUs.
 #include <sys/mman.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "base/allocation_counter.h"
@@ -33,6 +34,16 @@ class StoppedThread {
   StoppedThread(const StoppedThread&) = delete;
   StoppedThread& operator=(const StoppedThread&) = delete;
 
+  // Lets the thread run until it enters the system call `number`.
+  void run_to_system_call(std::uint64_t number) const {
+    CHECK(ptrace(PTRACE_SETOPTIONS, thread_id_, nullptr, PTRACE_O_TRACESYSGOOD) == 0);
+    for (__ptrace_syscall_info info{}; info.op != PTRACE_SYSCALL_INFO_ENTRY || info.entry.nr != number;) {
+      CHECK(ptrace(PTRACE_SYSCALL, thread_id_, nullptr, nullptr) == 0);
+      CHECK(waitpid(thread_id_, nullptr, __WALL) == thread_id_);
+      CHECK(ptrace(PTRACE_GET_SYSCALL_INFO, thread_id_, sizeof(info), &info) > 0);
+    }
+  }
+
   // False if the host forbids ptrace.
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
@@ -61,6 +72,22 @@ TEST(HotThreadTest, LeaderCommitsWhileItsLogWriterIsBlocked) {
     EXPECT_LT(status.at("durable_index"), first_index);
   }
   expect_consistent_state(cluster, run_deposits(cluster, 10), 3);
+}
+
+// With dedicated threads, a follower's sequencer usually runs on the log writer's thread.
+TEST(HotThreadTest, FollowerRunsItsSequencerWhileAWriteSubmissionBlocks) {
+  TestCluster cluster({.overrides = {"thread_mode=auto", "disk_backend=aio"}});
+  if (cluster.get_node(1).cpus.empty()) GTEST_SKIP() << "the host has too few CPUs for dedicated threads";
+  cluster.set_key("thread_mode", R"("dedicated")");
+  const ReplicaId follower_id = (cluster.start_cluster() % 3) + 1;
+  const StoppedThread writer(cluster.get_nodes().get_process_id(follower_id), "disk-log");
+  if (!writer.is_stopped()) GTEST_SKIP() << "ptrace is forbidden here";
+  cluster.deposit_amount(1, 5);
+  writer.run_to_system_call(SYS_io_submit);
+  const Index index = cluster.deposit_amount(1, 7).at("index");
+  wait_until("the follower's result",
+             [&] { return cluster.get_node_status(follower_id).at("applied_index") >= index; });
+  EXPECT_LT(cluster.get_node_status(follower_id).at("durable_index"), index);
 }
 
 // The sequencer answers a command of an unknown session at once, so the outcome depends only on whether it

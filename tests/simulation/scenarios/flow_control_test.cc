@@ -1,7 +1,9 @@
 // The limits on unanswered requests.
 #include "protocol/datagram_messages.h"
+#include "replica/socket_backlog.h"
 #include "simulation/raw_datagram_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -120,6 +122,15 @@ TEST_F(RingLimitScenario, RequestsOfOneGroupStopAtTheLimitOfUncommittedEntries) 
 }
 
 using SocketBacklogScenario = Scenario;
+
+// The input of an overload differs from that of a tolerated burst only after about 40 ms.
+TEST(SocketBacklogTest, KnownIssueOverloadIsDetectedLate) {
+  SocketBacklog backlog;
+  backlog.record_poll(kSecond, false);
+  for (int elapsed_ms = 1; elapsed_ms <= 50; ++elapsed_ms)
+    backlog.record_poll(kSecond + elapsed_ms * kMillisecond, true);
+  check_known_issue(backlog.is_overloaded(), "a backlog of 50 ms causes no refusal");
+}
 
 TEST_F(SocketBacklogScenario, DatagramsOfALastingBacklogAreRefusedAndNotApplied) {
   constexpr std::uint32_t kCommandCount = 3000;
