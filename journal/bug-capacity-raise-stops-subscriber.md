@@ -1,11 +1,16 @@
-# Raising a capacity stops subscribers that keep a state machine
+# Raising a capacity stopped subscribers that keep a state machine
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** Run the loop of docs/consuming.md with `state_machine_type`. Raise `max_sessions`, and do a rolling restart.
+**Symptom.** After `max_sessions` was raised by a rolling restart, `read_commands` threw "the cluster uses max_sessions=512,
+but this replica has max_sessions=256".
 
-**Symptom.** `read_commands` throws "the cluster uses max_sessions=512, but this replica has max_sessions=256". 2 of 2 runs; a rolling restart alone passes.
+**Cause.** The subscriber sized its instance once, from the file.
 
-**Cause.** src/stream/local_state.h sizes the instance once from the file, and src/session/replicated_state.cc throws. The audit's `GrowingState` grows instead.
+**Fix.** It uses the audit's `GrowingState`, which copies the state into a larger instance when the log or a snapshot needs one.
 
-**State.** Not reached: no fix was tried.
+**Cost.** A reference from `get_state_machine()` is invalid after such a read, which used to throw. The copy needs memory for
+both instances and a snapshot.
+
+**Tests.** In `CommandReaderTest`: `StateMachineGrowsWithTheClustersCapacities`,
+`SnapshotReplacesTheStateMachineOnlyIfItNeedsMoreCapacity`.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "stream/local_state.h"
 #include "stream_cluster.h"
 
 namespace flatlog {
@@ -106,6 +107,34 @@ TEST_F(CommandReaderTest, FailedReadDoesNotAdvanceTheNextIndex) {
   EXPECT_THROW(reader.read_commands(kSecond), Error);
   EXPECT_EQ(reader.get_next_index(), 1);
   EXPECT_FALSE(reader.is_finished());
+}
+
+TEST_F(CommandReaderTest, StateMachineGrowsWithTheClustersCapacities) {
+  commit_commands(10);
+  ClusterSettings settings = origin->state.get_local_settings();
+  settings.max_sessions *= 2;
+  commit_entry({.timestamp_ns = 5, .type = EntryType::kSettings}, view_bytes(settings));
+  commit_entry({.timestamp_ns = 5, .session_id = session_id, .sequence = ++sequence, .type = EntryType::kCommand},
+               ByteVector(7));
+  CommandReader reader(open_stream({2}, {.last_index = ids.back().index}), config, &type);
+  while (!reader.is_finished()) reader.read_commands(kSecond);
+  EXPECT_EQ(reader.get_state_machine().get_occupancy()[0], 1007);
+}
+
+TEST_F(CommandReaderTest, SnapshotReplacesTheStateMachineOnlyIfItNeedsMoreCapacity) {
+  commit_commands(10);
+  VectorOutput snapshot;
+  origin->state.save_snapshot(snapshot);
+  nodes[2]->storage.compact_log(ids.back(), snapshot.content);
+  CommandReader reader(open_stream({2}), config, &type);
+  const StateMachine* state_machine = &reader.get_state_machine();
+  reader.load_snapshot();
+  EXPECT_EQ(&reader.get_state_machine(), state_machine);
+
+  config.max_sessions /= 2;
+  CommandReader small_reader(open_stream({2}), config, &type);
+  small_reader.load_snapshot();
+  EXPECT_EQ(small_reader.get_state_machine().get_occupancy()[0], 1000);
 }
 
 }  // namespace
