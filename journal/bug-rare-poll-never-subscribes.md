@@ -1,11 +1,13 @@
-# A subscription that is read with timeout 0 every 12 s gets nothing
+# A subscription that was read with timeout 0 every 12 s got nothing
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** On a healthy cluster, drain a C subscription with timeout 0 every 12 s.
+**Symptom.** No command in 100 s, and "unavailable" with `invalid_request` from every node.
 
-**Symptom.** No command in 100 s, and "unavailable" with `invalid_request` from every node; a second run had the same error. An interval of 8 s works.
+**Cause.** One read dialed, and only the next sent the request. By then the node had rejected the idle connection.
 
-**Cause.** One read dials, and only the next sends the request (src/stream/stream_connection.cc). By then the node has rejected the idle connection (src/replica/consumer.cc).
+**Fix.** A read that comes a second (or a quarter of `subscriber_timeout_ms`) after the previous one continues until it has a source.
 
-**State.** Not reached: no fix was tried.
+**Cost.** Such a read can exceed its timeout by a tenth of that interval, and at most by 3 election timeouts.
+
+**Test.** `FailoverTest.SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries`.

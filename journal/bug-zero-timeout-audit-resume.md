@@ -1,11 +1,13 @@
-# A resumed subscription with results replays one frame per read with timeout 0
+# A resumed subscription with results replayed one frame per read with timeout 0
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** Write 100,000 commands of 512 bytes. Resume a C subscription with results at the last one; every 100 ms, read with timeout 0 until a read is empty.
+**Symptom.** Resumed after 100,000 commands and read every 100 ms, it returned its first command after 44.8 s.
 
-**Symptom.** The command arrives after 44.8 s in 2 of 2 runs; without results after 0.2 s; with `tail --results` after 0.1 s.
+**Cause.** Entries below `first_index` did not count as a backlog, so that a long replay could not hold a read beyond its timeout.
 
-**Cause.** src/audit/audit.cc does not count entries below `first_index_` as a backlog, so each read applies one frame and returns nothing.
+**Fix.** A read applies those that have already arrived, for up to 20 ms beyond its timeout.
 
-**State.** Not reached: no fix was tried.
+**Cost.** Those 20 ms.
+
+**Test.** `AuditFaultTest.ReadWithTimeoutZeroReplaysManyFramesBeforeTheFirstIndex`.

@@ -8,6 +8,12 @@
 #include "stream/owning_process.h"
 
 namespace flatlog {
+namespace {
+
+// For how long a read may exceed its timeout to apply entries below first_index that have already arrived.
+constexpr Nanoseconds kMaxReplayOverrunNs = 20 * kMillisecond;
+
+}  // namespace
 
 class AuditReader::Implementation {
  public:
@@ -26,9 +32,10 @@ class AuditReader::Implementation {
     Nanoseconds remaining_ns = std::max<Nanoseconds>(timeout_ns, 0);
     bool has_backlog = false;  // Entries without events must not delay a caller that polls rarely.
     do {
-      has_backlog = replay_.apply_entries(remaining_ns, [this](const Entry& entry) { record_events(entry); }) &&
-                    replay_.get_applied_index() >= first_index_;
-      remaining_ns = timeout_ns - (read_monotonic_ns() - start_time_ns);
+      const bool has_applied =
+          replay_.apply_entries(remaining_ns, [this](const Entry& entry) { record_events(entry); });
+      remaining_ns = std::max<Nanoseconds>(timeout_ns, 0) - (read_monotonic_ns() - start_time_ns);
+      has_backlog = has_applied && (remaining_ns > -kMaxReplayOverrunNs || replay_.get_applied_index() >= first_index_);
     } while (events_.empty() && !is_finished() && (remaining_ns > 0 || has_backlog));
     if (!replay_.has_pending_task()) next_index_ = std::max(next_index_, replay_.get_applied_index() + 1);
     return events_;

@@ -10,6 +10,9 @@
 namespace flatlog {
 namespace {
 
+// A rare read may exceed its timeout by this fraction of the time since the previous one.
+constexpr Nanoseconds kRareReadDivisor = 10;
+
 constexpr const char* kRestoreHint =
     ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
 
@@ -54,6 +57,8 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
       timing_(config),
       cluster_id_(config.cluster_id),
       options_(std::move(options)),
+      rare_read_interval_ns_(std::min(kSecond, config.subscriber_timeout_ns / 4)),
+      read_end_time_ns_(clock.get_monotonic_ns()),
       silent_nodes_(timing_),
       rate_meter_(config),
       source_rates_(timing_),
@@ -99,8 +104,19 @@ StreamConnectionOptions EntryStream::get_connection_options(StreamFrameType type
 
 EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
   const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
-  Nanoseconds remaining_ns = timeout_ns;
+  // A node closes a connection whose handshake or request is late, so a caller that reads rarely connects within one
+  // call.
+  const Nanoseconds idle_ns = start_time_ns - read_end_time_ns_;
+  const bool is_rare_read = options_.is_subscriber && idle_ns >= rare_read_interval_ns_;
+  const Nanoseconds connect_timeout_ns =
+      is_rare_read ? std::min(idle_ns / kRareReadDivisor, timing_.silence_timeout_ns) : 0;
+  const auto get_remaining_ns = [&] {
+    read_end_time_ns_ = clock_.get_monotonic_ns();
+    const Nanoseconds limit_ns = std::max(timeout_ns, is_source_healthy_ ? 0 : connect_timeout_ns);
+    return std::max<Nanoseconds>(limit_ns - (read_end_time_ns_ - start_time_ns), 0);
+  };
   while (!is_finished()) {
+    const Nanoseconds remaining_ns = get_remaining_ns();
     try {
       // The probes and the rate are checked even while one frame takes long.
       const std::optional<EntryBatch> batch = read_batch(std::min(remaining_ns, timing_.heartbeat_interval_ns));
@@ -109,13 +125,13 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
     } catch (const StreamFailure& failure) {
       handle_failure(failure);
     }
-    remaining_ns = std::max<Nanoseconds>(timeout_ns - (clock_.get_monotonic_ns() - start_time_ns), 0);
   }
   if (is_finished()) restart_pass(0, 0);
   return {};
 }
 
 std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
+  if (std::exchange(needs_new_connection_, false) && is_source_healthy_) restart_pass(get_source_id(), 0);
   if (is_source_healthy_) leave_slow_source();
   if (is_source_healthy_) poll_probes();
   while (!connection_) {
@@ -148,10 +164,17 @@ std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
     }
   }
   raise_commit_index(header.commit_index);
-  if (previous_.index == header.commit_index || get_next_index() == kMaxIndex) {
-    up_to_date_time_ns_ = std::max(up_to_date_time_ns_, clock_.get_monotonic_ns() - header.staleness_ns);
-  }
+  if (previous_.index == header.commit_index || get_next_index() == kMaxIndex) update_up_to_date_time();
   return batch;
+}
+
+// Once the socket has been full, later frames have waited at the source for an unknown time. An observer passes its
+// staleness on to its consumers, so it takes the next one from a new connection.
+void EntryStream::update_up_to_date_time() {
+  needs_new_connection_ = options_.is_fetcher && !options_.expects_entries &&
+                          connection_->get_max_input_delay_ns() > timing_.silence_timeout_ns;
+  if (!needs_new_connection_)
+    up_to_date_time_ns_ = std::max(up_to_date_time_ns_, connection_->get_up_to_date_time_ns());
 }
 
 EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {

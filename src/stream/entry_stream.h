@@ -136,6 +136,7 @@ class EntryStream {
   [[nodiscard]] StreamConnectionOptions get_connection_options(StreamFrameType type) const;
   // Returns nullopt if there is nothing to do within `timeout_ns`.
   std::optional<EntryBatch> read_batch(Nanoseconds timeout_ns);
+  void update_up_to_date_time();
   EntryBatch verify_batch(const StreamFrame& frame);
   [[noreturn]] void throw_conflict(const StreamHeader& header);
   // Throws StreamFailure if the node is not current, and a current one has reported a log without its entry `id`.
@@ -175,6 +176,8 @@ class EntryStream {
   StreamTiming timing_;
   ClusterId cluster_id_;
   EntryStreamOptions options_;
+  Nanoseconds rare_read_interval_ns_;
+  Nanoseconds read_end_time_ns_;  // Of the last read_entries, within a heartbeat interval.
   std::set<ReplicaId> observer_ids_;
   SourceList witnesses_;        // Of a pinned stream: the replicas, whose leader knows the end of the log.
   ReplicaId leader_id_ = 0;     // As last reported, or 0.
@@ -190,7 +193,8 @@ class EntryStream {
   std::unique_ptr<StreamConnection> connection_;
   Nanoseconds progress_time_ns_ = 0;  // When the source last served the stream, or of the dial.
   bool is_source_healthy_ = false;
-  bool is_source_stale_ = false;  // It still sends entries, but has no more, and is far behind the leader.
+  bool needs_new_connection_ = false;  // connection_ has the last batch, so only the next read can replace it.
+  bool is_source_stale_ = false;       // It still sends entries, but has no more, and is far behind the leader.
   SourcePass pass_;
   Nanoseconds retry_time_ns_ = 0;
   Outage outage_;

@@ -116,7 +116,8 @@ std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) 
     if (is_request_sent) {
       std::array<std::uint64_t, 1> tokens{};
       poller_->wait_readable(tokens, wait_ns);
-      wait_duration_ns_ += std::min(clock_.get_monotonic_ns() - now_ns, wait_ns);
+      empty_time_ns_ = std::min(clock_.get_monotonic_ns(), now_ns + wait_ns);
+      wait_duration_ns_ += empty_time_ns_ - now_ns;
     } else {
       clock_.sleep_for(std::min(wait_ns, kDialPollIntervalNs));
     }
@@ -170,7 +171,7 @@ bool StreamConnection::finish_request() {
     }
     connection_ = std::move(result.connection);
     poller_->add_connection(*connection_, 0);
-    input_time_ns_ = clock_.get_monotonic_ns();
+    input_time_ns_ = empty_time_ns_ = clock_.get_monotonic_ns();
   }
   const TransferResult result = connection_->write_bytes(view_bytes(request_).subspan(sent_bytes_));
   if (result.is_closed) throw_failure(DisconnectReason::kClosed, "the connection closed before the request");
@@ -184,10 +185,16 @@ bool StreamConnection::receive_bytes() {
     std::memmove(buffer_.data(), input_.data(), input_.size());
     offset = 0;
   }
-  const TransferResult result = connection_->read_bytes(MutableBytes(buffer_).subspan(offset + input_.size()));
+  const MutableBytes free_bytes = MutableBytes(buffer_).subspan(offset + input_.size());
+  const Nanoseconds read_time_ns = clock_.get_monotonic_ns();
+  const TransferResult result = connection_->read_bytes(free_bytes);
+  const Nanoseconds previous_empty_time_ns = empty_time_ns_;
+  if (result.size_bytes < free_bytes.size()) empty_time_ns_ = read_time_ns;
   input_ = Bytes(buffer_).subspan(offset, input_.size() + result.size_bytes);
   if (result.size_bytes > 0) {
     input_time_ns_ = clock_.get_monotonic_ns();
+    arrival_time_ns_ = previous_empty_time_ns;
+    max_input_delay_ns_ = std::max(max_input_delay_ns_, input_time_ns_ - arrival_time_ns_);
     received_bytes_ += result.size_bytes;
     if (!startup_duration_ns_ && received_bytes_ >= kStartupSizeBytes) {
       startup_duration_ns_ = input_time_ns_ - dial_time_ns_;

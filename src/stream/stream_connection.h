@@ -85,6 +85,12 @@ class StreamConnection {
   // it. Only a leader's heartbeat has one. It precedes the dial, so a later time needs a new connection.
   [[nodiscard]] std::optional<Nanoseconds> get_confirmed_time_ns(const StreamFrame& frame) const;
 
+  // Returns a monotonic time at which the node had all that a leader had committed, by the latest frame. It allows for
+  // the time that the frame may have waited in this process and its socket.
+  [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const { return arrival_time_ns_ - last_header_.staleness_ns; }
+  // The longest time that any input may have waited in the socket.
+  [[nodiscard]] Nanoseconds get_max_input_delay_ns() const { return max_input_delay_ns_; }
+
   [[nodiscard]] bool has_buffered_input() const { return !input_.empty(); }
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
   // The total time for which read_frame has blocked since the request.
@@ -114,6 +120,9 @@ class StreamConnection {
   std::stop_token stop_token_;
   Nanoseconds dial_time_ns_;
   Nanoseconds input_time_ns_;
+  Nanoseconds empty_time_ns_ = 0;    // When the socket was last known to be empty.
+  Nanoseconds arrival_time_ns_ = 0;  // The bytes that were received last arrived after it.
+  Nanoseconds max_input_delay_ns_ = 0;
   Nanoseconds wait_duration_ns_ = 0;
   std::uint64_t received_bytes_ = 0;
   std::optional<Nanoseconds> startup_duration_ns_;

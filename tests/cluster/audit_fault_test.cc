@@ -252,5 +252,16 @@ TEST(AuditFaultTest, LatestListingSucceedsWhileTwoReplicasArePausedAndTheLogWrap
   for (const ReplicaId id : {4, 5}) cluster.get_nodes().signal_node(id, SIGCONT);
 }
 
+TEST(AuditFaultTest, ReadWithTimeoutZeroReplaysManyFramesBeforeTheFirstIndex) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"segment_size_mib=16", "transfer_size_kib=8"}});
+  cluster.start_cluster();
+  run_deposits(cluster, 40'000);  // Over 400 frames.
+  AuditReader reader({.config_path = cluster.get_config_path()}, cluster.deposit_amount(1, 5).at("index"));
+  for (int read_count = 0; reader.read_events(0).empty(); ++read_count) {
+    ASSERT_LT(read_count, 300);
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test

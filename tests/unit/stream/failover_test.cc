@@ -413,5 +413,48 @@ TEST_F(FailoverTest, FullNodeReportsThatItLacksTheEntryOrASnapshot) {
   EXPECT_EQ(nodes[3]->server.get_subscriber_count(), 1);
 }
 
+TEST_F(FailoverTest, HeartbeatsThatWaitedInTheSocketDoNotAdvanceTheFreshness) {
+  network.get_conditions().short_transfer_probability = 0;
+  EntryStream stream = open_stream({2});
+  ParallelFetch fetch(config, client, clock, {.sources = get_sources({2})}, 2e6, 256);
+  for (int count = 0; count < 10; ++count) {
+    stream.read_entries(10 * kMillisecond);
+    fetch.read_entries(0);
+  }
+  ASSERT_GT(stream.get_up_to_date_time_ns(), 0);
+  ASSERT_GT(fetch.get_commit_time_ns(), 0);
+  scheduler.sleep_for(100 * kMillisecond);
+  network.block_link(2, kClientHostId);
+  const Nanoseconds block_time_ns = clock.get_monotonic_ns();
+  scheduler.sleep_for(5 * kSecond);
+  stream.read_entries(0);
+  fetch.read_entries(0);
+  EXPECT_LE(stream.get_up_to_date_time_ns(), block_time_ns);
+  EXPECT_LE(fetch.get_commit_time_ns(), block_time_ns);
+}
+
+TEST_F(FailoverTest, FramesThatWaitedAtTheSourceDoNotMakeAnObserverCurrent) {
+  EntryStream stream = open_stream({2}, {.is_fetcher = true});
+  stream.read_entries(100 * kMillisecond);
+  const Nanoseconds pause_time_ns = clock.get_monotonic_ns();
+  run_load(2 * kSecond);
+  while (stream.get_next_index() < ids.size()) {
+    ASSERT_LE(stream.get_up_to_date_time_ns(), pause_time_ns);
+    stream.read_entries(kMillisecond);
+  }
+  stream.read_entries(100 * kMillisecond);
+  EXPECT_GT(stream.get_up_to_date_time_ns(), pause_time_ns + (2 * kSecond));
+}
+
+TEST_F(FailoverTest, SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries) {
+  commit_entries(3);
+  for (const std::vector<ReplicaId>& node_ids : {std::vector<ReplicaId>{1, 2, 3}, std::vector<ReplicaId>{2}}) {
+    EntryStream stream = open_stream(node_ids, {.is_subscriber = true});
+    stream.read_entries(0);
+    scheduler.sleep_for(config.subscriber_timeout_ns + (2 * kSecond));
+    EXPECT_FALSE(stream.read_entries(0).entries.empty());
+  }
+}
+
 }  // namespace
 }  // namespace flatlog
