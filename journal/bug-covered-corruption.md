@@ -18,7 +18,10 @@ retained range until a restart. No answer is wrong, and consumers continue at an
 A segment with a corrupt first header takes its sequence number from its next intact header. A corrupt last batch is
 accepted if its header, or the last index that the marker now holds, shows that the snapshot covers it.
 
-**Cost.** After an install with no later batch, a start reads the rest of one segment. Without a marker that has the index,
-a corrupt header at the end of the log can still mean damage: it may have been that of a batch above the snapshot.
+A restart without a later batch lost that index, so the marker now starts with it, and `metadata.start` keeps it across a reboot.
 
-**Tests.** `CoveredCorruptionTest`.
+**Cost.** After an install with no later batch, a start reads the rest of one segment. If 0.2.0 made the last start, or the node is
+an observer that has rebooted, nothing has the index. A corrupt last header then means damage: it may have been that of a batch
+above the snapshot.
+
+**Tests.** `CoveredCorruptionTest`, `DirectoryVerdictTest.CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDamageUnlessASnapshotCoversIt`.

@@ -1,5 +1,7 @@
 #include "storage/directory_verdict.h"
 
+#include <algorithm>
+
 #include "storage/files.h"
 
 namespace flatlog {
@@ -64,6 +66,15 @@ std::string describe_evident_damage(const StorageOptions& options, const Directo
   return {};
 }
 
+// Returns the end of the log, or `position` if the snapshot makes the missing batches up to there unnecessary.
+// `last_index` is that of the batch that ended at `position`, or 0 if it is unknown.
+LogPosition find_covered_end(const DirectoryContents& contents, LogPosition position, Index last_index) {
+  const BatchHeader& last_batch = contents.scan.last_batch;
+  const bool is_covered =
+      last_batch.last_index < last_index && last_index <= contents.snapshots.get_newest_info().last_id.index;
+  return std::max(last_batch.get_end_position(), is_covered ? position : 0);
+}
+
 }  // namespace
 
 // The marker knows exactly what was durable. Without one, the disk is searched for evidence.
@@ -83,15 +94,19 @@ DirectoryVerdict assess_directory(const StorageOptions& options, const Directory
     }
   }
   if (std::string damage = describe_evident_damage(options, contents); !damage.empty()) return {std::move(damage)};
-  if (!marker || is_marker_obsolete(*marker, contents, record.value_or(DirectoryRecord{}))) {
+  const MetadataRecord& last_record = metadata.get_record();
+  const bool has_marker = marker && !is_marker_obsolete(*marker, contents, record.value_or(DirectoryRecord{}));
+  const LogPosition end_position =
+      std::max(find_covered_end(contents, last_record.generation_position,
+                                start.write_generation == last_record.write_generation ? start.last_index : 0),
+               has_marker ? find_covered_end(contents, marker->log_position, marker->get_last_index()) : 0);
+  if (end_position < last_record.generation_position) {
+    return {describe_lost_range(end_position, last_record.generation_position)};
+  }
+  if (!has_marker) {
     return {find_damage_without_marker(contents.segments, metadata, contents.scan, options.transfer_size_bytes)};
   }
-  // The end of the log is not needed if the snapshot covers every durable entry.
-  const Index last_index = marker->get_last_index();
-  const bool is_covered = last_index != 0 && last_index <= contents.snapshots.get_newest_info().last_id.index &&
-                          contents.scan.last_batch.last_index < last_index;
-  const std::string damage = compare_marker(
-      *marker, metadata.get_record(), is_covered ? marker->log_position : contents.scan.last_batch.get_end_position());
+  const std::string damage = compare_marker(*marker, last_record, end_position);
   return {.damage = damage, .is_marker_current = damage.empty()};
 }
 

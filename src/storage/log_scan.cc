@@ -121,11 +121,6 @@ std::string find_erased_segment(const SegmentSet& segments, const MetadataRecord
   return {};
 }
 
-std::string describe_lost_range(LogPosition end_position, LogPosition durable_position) {
-  return fmt::format("the log is unreadable at position {}, but was durable up to position {}", end_position,
-                     durable_position);
-}
-
 // Returns the highest durable_position of this generation's headers in `segment`, from `offset` on.
 LogPosition find_durable_position(const SegmentSet& segments, const Segment& segment, std::uint64_t offset,
                                   std::uint64_t write_generation, const AlignedBuffer& buffer) {
@@ -159,6 +154,11 @@ bool is_batch_unreadable(const SegmentSet& segments, const Segment& segment, std
 
 }  // namespace
 
+std::string describe_lost_range(LogPosition end_position, LogPosition durable_position) {
+  return fmt::format("the log is unreadable at position {}, but was durable up to position {}", end_position,
+                     durable_position);
+}
+
 LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
                  std::size_t transfer_size_bytes, const EntryCallback& on_entry) {
   LogScan scan{.last_id = snapshot_id, .log_start_index = snapshot_id.index + 1};
@@ -174,9 +174,6 @@ LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const
   if (replayer.is_history_obsolete()) scan.log_start_index = snapshot_id.index + 1;
 
   if (scan.damage.empty()) scan.damage = find_missing_file(segments, record);
-  if (scan.damage.empty() && scan.last_batch.get_end_position() < record.generation_position) {
-    scan.damage = describe_lost_range(scan.last_batch.get_end_position(), record.generation_position);
-  }
   return scan;
 }
 

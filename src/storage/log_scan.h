@@ -21,6 +21,8 @@ struct LogScan {
   std::string damage;                      // Why durable data is known to be missing; empty if it is not.
 };
 
+std::string describe_lost_range(LogPosition end_position, LogPosition durable_position);
+
 // Passes the entries that follow `snapshot_id` to `on_entry`. Reads from the segment that holds the
 // snapshot's index to the first invalid batch.
 LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,

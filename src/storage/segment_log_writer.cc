@@ -69,6 +69,7 @@ void SegmentLogWriter::start_writing(const MetadataFile& metadata, RecoveryState
   hard_state_.open_file(metadata);
   file_monitor_.start_monitoring(metadata, *segments_, last_batch_);
   marker_state_ = {record.incarnation_id, record.sequence, record.generation_position, recovery_state};
+  marker_state_.set_last_index(last_batch_.last_index);
   marker_.store_state(marker_state_);
   is_writing_.store(true, std::memory_order_release);
 }

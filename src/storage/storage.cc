@@ -58,6 +58,7 @@ class DirectoryStorage final : public Storage {
     state_ = damage.empty() && !options_.is_observer ? RecoveryState::kUnverified : RecoveryState::kDamaged;
     if (keeps_incarnation) state_ = marker->recovery_state;
     record_ = make_start_record(scan);
+    start_last_index_ = scan.last_batch.last_index;
     if (!keeps_incarnation) {
       const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record_.incarnation_id : 0;
       record_.incarnation_id = make_incarnation_id(derive_random_id(options_, record_.write_generation), previous_id);
@@ -192,7 +193,8 @@ class DirectoryStorage final : public Storage {
         kStartFileName,
         StartRecord{.write_generation = record_.write_generation,
                     .recorded_generation = store->load_record().value_or(DirectoryRecord{}).write_generation,
-                    .rebuild_id = store->load_rebuild_record().value_or(RebuildRecord{}).id});
+                    .rebuild_id = store->load_rebuild_record().value_or(RebuildRecord{}).id,
+                    .last_index = start_last_index_});
   }
 
   // For a directory that the saved record, if there is one, already accepts.
@@ -261,6 +263,7 @@ class DirectoryStorage final : public Storage {
   ArchiveReport archive_report_;
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   MetadataRecord record_;                          // The one that start_writing saves.
+  Index start_last_index_ = 0;                     // StartRecord::last_index.
   bool replaces_directory_ = false;
   bool has_refresh_failed_ = false;
   LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.

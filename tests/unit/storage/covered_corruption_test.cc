@@ -78,6 +78,13 @@ TEST_F(CoveredCorruptionTest, CorruptHeaderOfTheLastBatchIsSkipped) {
   expect_intact_log_after(30);
 }
 
+TEST_F(CoveredCorruptionTest, CorruptHeaderOfTheLastBatchIsSkippedAfterARestart) {
+  save_snapshot(appended_ids[30]);
+  ASSERT_EQ(start_process(), kVerified);
+  corrupt_batch(30, 0);
+  expect_intact_log_after(30);
+}
+
 TEST_F(CoveredCorruptionTest, CorruptLastBatchAboveTheSnapshotMeansDamaged) {
   save_snapshot(appended_ids[29]);
   corrupt_batch(30, kBodyOffset);
