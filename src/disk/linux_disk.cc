@@ -18,6 +18,7 @@
 #include "disk/linux_write_queue.h"
 #include "os/directory_ancestors.h"
 #include "os/host_resources.h"
+#include "os/mount_table.h"
 #include "os/private_directory.h"
 
 namespace flatlog {
@@ -41,6 +42,21 @@ bool is_log_file_name(std::string_view name) {
   constexpr std::string_view kPrefix = "segment-";
   return name == "metadata" ||
          (name.starts_with(kPrefix) && name.find_first_not_of("0123456789", kPrefix.size()) == std::string_view::npos);
+}
+
+// The root of a new filesystem belongs to root. A replica would otherwise fail only when its rebuild begins.
+void check_directory_access(const std::filesystem::path& path) {
+  const auto is_denied = [](const std::filesystem::path& directory, int mode) {
+    return faccessat(AT_FDCWD, directory.c_str(), mode, AT_EACCESS) != 0 && errno == EACCES;
+  };
+  if (!is_denied(path, R_OK | W_OK | X_OK) &&
+      (faccessat(AT_FDCWD, path.c_str(), F_OK, AT_EACCESS) == 0 || !is_denied(path.parent_path(), W_OK | X_OK)))
+    return;
+  throw_error(
+      "user {0} lacks permission to write directory {1}; if it is on a new volume, run `mkdir -p {1}`, `chown -R {0} "
+      "{1}` and "
+      "`chmod 700 {1}` as root",
+      geteuid(), path.native());
 }
 
 class LinuxDisk final : public Disk, public ExternalWriteDetector {
@@ -114,7 +130,9 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
     // ramfs, and tmpfs before Linux 6.6, refuse O_DIRECT. They have no device, so there is no cache to bypass.
     if (!descriptor.is_open() && errno == EINVAL && is_volatile) descriptor = open_with_flags(0);
     if (!descriptor.is_open()) {
-      if (errno != EINVAL) throw_system_error("cannot open {}", path);
+      if (const int error_number = errno; error_number != EINVAL) {
+        throw_modification_error(error_number, fmt::format("cannot open {}: {}", path, describe_errno(error_number)));
+      }
       throw_error("cannot open {}: its filesystem lacks O_DIRECT; use ext4 or XFS", path);
     }
     lock_file(descriptor, LOCK_SH, path);
@@ -167,6 +185,8 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
 
 std::unique_ptr<Disk> open_linux_disk(const std::filesystem::path& path, const LinuxDiskOptions& options) {
   if (!options.is_read_only) {
+    check_volume_is_mounted(path);
+    check_directory_access(path);
     create_private_directory(path);
     if (!options.allow_volatile_storage && is_volatile_storage(path)) {
       throw_error(

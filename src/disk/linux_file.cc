@@ -48,13 +48,12 @@ bool is_media_error(int error_number) {
          error_number == EUCLEAN;
 }
 
-// Throws the subclass of Error that matches `error_number`.
-[[noreturn]] void throw_modification_error(int error_number, const std::string& message) {
+}  // namespace
+
+void throw_modification_error(int error_number, const std::string& message) {
   if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) throw DiskFull(message);
   throw Error(message);
 }
-
-}  // namespace
 
 std::future<std::size_t> LinuxFile::start_read(std::uint64_t offset, MutableBytes buffer) {
   const auto read = [this, offset, buffer] { return read_at(offset, buffer); };

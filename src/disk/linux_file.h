@@ -8,6 +8,9 @@
 
 namespace flatlog {
 
+// Throws the subclass of Error that matches `error_number`.
+[[noreturn]] void throw_modification_error(int error_number, const std::string& message);
+
 class LinuxFile final : public File {
  public:
   // `faults` may be null.

@@ -107,6 +107,12 @@ class DirectoryStorage final : public Storage {
     std::string path = writer_.get_file_monitor().check_all_files(snapshots_.get_newest_info().last_id.index);
     // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
     if (!path.empty()) recorded_position_ = log_state_.durable_tail.load().end_position;
+    if (!has_all_records_ && path.empty()) {
+      has_all_records_ = try_save_record([&] {
+        save_start_record();
+        save_host_and_ring_records();
+      });
+    }
     // A deployment of the configuration's directory can also remove or revert the record.
     refresh_directory_record();
     return path.empty() ? snapshots_.find_deleted_file() : path;
@@ -236,6 +242,30 @@ class DirectoryStorage final : public Storage {
     return last_host && last_host->is_same_host(devices_.host);
   }
 
+  void save_host_identity() {
+    save_host_record(devices_.log_disk, directory_->metadata.get_identity().salt, devices_.host);
+  }
+
+  void save_host_and_ring_records() {
+    save_host_identity();
+    save_record_file(kRingFileName,
+                     RingRecord{.write_generation = record_.write_generation, .ring_size_bytes = ring_size_bytes_});
+  }
+
+  // For the files that a version before 0.3 does not create. Without them, the next start takes the directory for one
+  // of that version. Returns false if the volume is full.
+  bool try_save_record(const std::function<void()>& save_record) {
+    try {
+      save_record();
+      return true;
+    } catch (const DiskFull& error) {
+      if (!std::exchange(has_logged_full_volume_, true)) {
+        log_message(LogLevel::kWarning, "{}; the node runs without that file until there is space", error.what());
+      }
+      return false;
+    }
+  }
+
   void start_writing() {
     MetadataFile& metadata = directory_->metadata;
     snapshots_.create_files();
@@ -245,12 +275,12 @@ class DirectoryStorage final : public Storage {
     } else {
       metadata.create_file(devices_.log_disk);
     }
-    save_start_record();
+    const bool has_start_record = try_save_record([&] { save_start_record(); });
     metadata.save_record(record_);
     // In this order, a crash cannot leave the previous host's location id with this host's record.
-    save_host_record(devices_.log_disk, metadata.get_identity().salt, devices_.host);
-    save_record_file(kRingFileName,
-                     RingRecord{.write_generation = record_.write_generation, .ring_size_bytes = ring_size_bytes_});
+    has_all_records_ = try_save_record([&] { save_host_and_ring_records(); }) && has_start_record;
+    // Another host's record would hide a move back to that host.
+    if (!has_all_records_ && read_host_record(devices_.log_disk, metadata.get_identity().salt)) save_host_identity();
     refresh_directory_record();
     writer_.start_writing(metadata, state_);
   }
@@ -265,6 +295,8 @@ class DirectoryStorage final : public Storage {
   MetadataRecord record_;                          // The one that start_writing saves.
   Index start_last_index_ = 0;                     // StartRecord::last_index.
   bool replaces_directory_ = false;
+  bool has_all_records_ = true;  // False while the volume has no space for one of those of start_writing.
+  bool has_logged_full_volume_ = false;
   bool has_refresh_failed_ = false;
   LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.
   LogState log_state_;

@@ -291,7 +291,8 @@ void SimulatedDisk::check_snapshot_space(const SimulatedInode& inode, std::uint6
   const auto is_snapshot = [&](const auto& file) {
     return file.second.get() == &inode && file.first.starts_with("snapshot-");
   };
-  if (is_snapshot_volume_full_ && offset > 0 && std::ranges::any_of(directory_, is_snapshot)) {
+  if ((is_volume_full_ && offset >= inode.cached.size()) ||
+      (is_snapshot_volume_full_ && offset > 0 && std::ranges::any_of(directory_, is_snapshot))) {
     throw DiskFull(fmt::format("cannot write to {}: No space left on device", get_path()));
   }
 }

@@ -95,6 +95,8 @@ class SimulatedDisk final : public Disk, public ExternalWriteDetector {
   [[nodiscard]] bool has_unreadable_blocks() const;
   // While set, a write to a snapshot file beyond its header throws DiskFull.
   void set_snapshot_volume_full(bool is_full) { is_snapshot_volume_full_ = is_full; }
+  // While set, a write that extends a file throws DiskFull.
+  void set_volume_full(bool is_full) { is_volume_full_ = is_full; }
   // Each later write of a queue takes up to `max_latency_ns` longer with `probability`, so others overtake it.
   void set_slow_writes(double probability, Nanoseconds max_latency_ns) {
     slow_write_probability_ = probability;
@@ -173,6 +175,7 @@ class SimulatedDisk final : public Disk, public ExternalWriteDetector {
   Nanoseconds max_slow_write_latency_ns_ = 0;
   bool is_failing_ = false;
   bool is_snapshot_volume_full_ = false;
+  bool is_volume_full_ = false;
 };
 
 class SimulatedMarkerPage final : public MarkerPage {

@@ -57,6 +57,20 @@ TEST_F(ExternalChangeTest, UnsearchableReplacementOfAnAncestorIsADeletion) {
   expect_path_without_search_permission(false);
 }
 
+TEST_F(ExternalChangeTest, DeniedAccessNamesTheCommandThatGrantsIt) {
+  const fs::path volume = ancestor_ / "volume";
+  fs::create_directory(volume);
+  fs::permissions(volume, fs::perms::owner_read | fs::perms::owner_exec);
+  const auto create_file = [&](const fs::path& path) {
+    return [path] { open_linux_disk(path, {.allow_volatile_storage = true})->open_file("metadata"); };
+  };
+  EXPECT_THAT(create_file(volume), match_error("chown -R"));
+  EXPECT_THAT(create_file(volume / "data"), match_error("chown -R"));
+  fs::permissions(volume, fs::perms::none);
+  EXPECT_THAT(create_file(volume), match_error("chown -R"));
+  fs::permissions(volume, fs::perms::owner_all);
+}
+
 TEST(FileEventTest, NamesOnlyTheFilesThatAnotherProcessWrites) {
   const TestDirectory directory;
   const auto disk = open_linux_disk(directory.get_path(), {.allow_volatile_storage = true});

@@ -103,6 +103,39 @@ TEST_F(DirectoryVerdictTest, RebuildRecordThatCouldNotBeReplacedDoesNotDamageALa
   }
 }
 
+TEST_F(DirectoryVerdictTest, DirectoryOfAnEarlierVersionStartsOnAFullVolume) {
+  const std::array names = {"metadata.start", "metadata.host", "metadata.ring"};
+  kill_process();
+  for (const char* name : names) disk.delete_file(name);
+  store_.saved_record.reset();
+  disk.set_volume_full(true);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(inspect_and_start(), kVerified);
+    commit_batches(1);
+    EXPECT_EQ(storage->find_deleted_file(), "");
+  }
+  disk.set_volume_full(false);
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  for (const char* name : names) EXPECT_FALSE(disk.copy_image().at(name).empty()) << name;
+}
+
+TEST_F(DirectoryVerdictTest, CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDamageUnlessASnapshotCoversIt) {
+  for (const bool is_covered : {true, false}) {
+    for (const bool is_rebooted : {false, true}) {
+      commit_batches(2);
+      save_snapshot(appended_ids[get_last_index() - (is_covered ? 0 : 1)]);
+      const BatchLocation location = find_batch(get_last_index());
+      ASSERT_NE(start_without_leader(), kDamaged);
+      if (is_rebooted) reboot_host(1);
+      disk.flip_bit(location.file_name, location.offset);
+      ASSERT_EQ(inspect_and_start() != kDamaged, is_covered) << "is_rebooted=" << is_rebooted;
+      if (is_covered) continue;
+      disk.flip_bit(location.file_name, location.offset);
+      ASSERT_NE(start_without_leader(), kDamaged);
+    }
+  }
+}
+
 TEST_F(DirectoryVerdictTest, ShortStartRecordIsRead) {
   const std::uint64_t salt = 5;
   write_record(*disk.open_file(kStartFileName), 0, kDiskBufferAlignment, ShortStartRecord{{}, 6, 7}, salt);
