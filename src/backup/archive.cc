@@ -30,12 +30,17 @@ struct ArchiveSource {
   ArchiveReporter reporter;
 };
 
-// All nodes may have moved or been replaced while the archiver reached none. Returns null if the file has no such
-// change.
+// Nodes may have moved or been replaced. The file changes before a replica moves, so unless `failed_ids` is empty, only
+// those replicas get their new addresses. Returns null if the file has no such change.
 std::unique_ptr<ArchiveSource> reload_source(const ArchiveSource& source, const std::filesystem::path& config_path,
-                                             const ArchiveOptions& options) {
+                                             const ArchiveOptions& options, std::span<const ReplicaId> failed_ids) {
   try {
-    const Config config = load_config(config_path);
+    Config config = load_config(config_path);
+    for (NodeConfig& node : config.nodes) {
+      if (failed_ids.empty() || node.is_observer || std::ranges::count(failed_ids, node.id) > 0) continue;
+      const auto old_node = std::ranges::find(source.configured_nodes, node.id, &NodeConfig::id);
+      if (old_node != source.configured_nodes.end()) node.address = old_node->address;
+    }
     const auto is_same_node = [](const NodeConfig& left, const NodeConfig& right) {
       return left.id == right.id && left.address == right.address;
     };
@@ -140,6 +145,12 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
   ArchiveWriter writer(directory, make_archive_origin(config.cluster_id, config.state_machine),
                        options.file_size_bytes);
   source->stream.seek_after_entry(writer.get_last_id(), writer.read_last_term_start());
+  const auto reload_config = [&](std::span<const ReplicaId> failed_ids) {
+    if (std::unique_ptr<ArchiveSource> new_source = reload_source(*source, config_path, options, failed_ids)) {
+      source = std::move(new_source);
+      source->stream.seek_after_entry(writer.get_last_id(), writer.read_last_term_start());
+    }
+  };
   bool has_matched_log = false;
   do {
     try {
@@ -161,14 +172,15 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
     } catch (const ClusterUnavailable& error) {
       writer.sync_entries();
       log_message(LogLevel::kWarning, "{}", error.what());
-      if (std::unique_ptr<ArchiveSource> new_source = reload_source(*source, config_path, options)) {
-        source = std::move(new_source);
-        source->stream.seek_after_entry(writer.get_last_id(), writer.read_last_term_start());
-      }
+      reload_config({});
     }
     // An archive that no node's log continues must count as stopped, but one that waits for a leader must not.
     has_matched_log |= source->stream.has_healthy_source();
-    if (has_matched_log) source->reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
+    if (has_matched_log) {
+      const std::vector<ReplicaId> failed_ids =
+          source->reporter.report_index(writer.get_synced_index(), writer.find_gap_index());
+      if (!failed_ids.empty()) reload_config(failed_ids);
+    }
   } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !source->stream.is_finished());
   if (source->stream.is_finished() && !store_missing_snapshot(source->log, writer)) {
     throw_error("no node has a snapshot at or above index {}, which a restore after the gap needs; run it again",

@@ -6,20 +6,20 @@ namespace {
 constexpr Nanoseconds kReportIntervalNs = 2 * kSecond;
 constexpr Nanoseconds kReportTimeoutNs = 5 * kSecond;
 
-bool is_report_finished(StreamConnection& connection) {
-  try {
-    return connection.read_frame(0).has_value();
-  } catch (const StreamFailure&) {
-    return true;
-  }
-}
-
 }  // namespace
 
-void ArchiveReporter::report_index(Index synced_index, Index gap_index) {
-  connections_.remove_if(is_report_finished);
+std::vector<ReplicaId> ArchiveReporter::report_index(Index synced_index, Index gap_index) {
+  std::vector<ReplicaId> failed_ids;
+  connections_.remove_if([&](StreamConnection& connection) {
+    try {
+      return connection.read_frame(0).has_value();
+    } catch (const StreamFailure&) {
+      failed_ids.push_back(connection.get_source().id);
+      return true;
+    }
+  });
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  if (now_ns < next_report_ns_) return;
+  if (now_ns < next_report_ns_) return failed_ids;
   next_report_ns_ = now_ns + kReportIntervalNs;
   for (const NodeConfig& node : config_.nodes) {
     if (node.is_observer) continue;
@@ -30,6 +30,7 @@ void ArchiveReporter::report_index(Index synced_index, Index gap_index) {
                                                       .last_index = gap_index == 0 ? kMaxIndex : gap_index,
                                                       .silence_timeout_ns = kReportTimeoutNs});
   }
+  return failed_ids;
 }
 
 }  // namespace flatlog

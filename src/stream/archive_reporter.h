@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <vector>
 
 #include "config/config.h"
 #include "stream/stream_connection.h"
@@ -15,9 +16,9 @@ class ArchiveReporter {
   ArchiveReporter(const Config& config, Network& network, Clock& clock)
       : config_(config), network_(network), clock_(clock) {}
 
-  // Call it several times a second. It never blocks, and ignores the replicas that do not answer.
+  // Call it several times a second. It never blocks, and returns the replicas at which a report has failed.
   // `gap_index` is the first index of a gap to report, or 0.
-  void report_index(Index synced_index, Index gap_index);
+  std::vector<ReplicaId> report_index(Index synced_index, Index gap_index);
 
  private:
   const Config& config_;

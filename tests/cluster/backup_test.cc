@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <fstream>
+#include <regex>
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
@@ -110,6 +112,39 @@ TEST(BackupTest, ArchiverWaitsForAStoppedClusterAndFailsIfItIsRejected) {
 
   cluster.set_key("cluster_id", "1");
   EXPECT_THAT(cluster.run_command({"archive", "--directory", directory.get_path() / "second"}), FailsWith("rejected"));
+}
+
+TEST(BackupTest, ArchiverReportsToAMovedReplicaWhileAnObserverFeedsIt) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
+  cluster.start_cluster();
+  const FlatlogProcess archiver(
+      {"archive", "--config", cluster.get_config_path(), "--directory", directory.get_path()});
+  wait_until("the archiver's report", [&] { return !cluster.get_status()["archive"].is_null(); });
+  cluster.get_nodes().stop_nodes();
+  cluster.set_key("port", fmt::to_string(cluster.get_node(1).address.port + 10));
+  cluster.get_nodes().reload_config();
+  cluster.get_nodes().start_nodes();
+  const Json index = cluster.deposit_amount(1, 1).at("index");
+  wait_until("a later report", [&] { return cluster.get_status()["archive"]["index"] >= index; });
+}
+
+TEST(BackupTest, ArchiverKeepsTheAddressOfAReplicaThatHasNotMovedYet) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path config_path = directory.get_path() / "cluster.toml";
+  TestCluster cluster;
+  cluster.start_cluster();
+  std::filesystem::copy(cluster.get_config_path(), config_path);
+  const FlatlogProcess archiver({"archive", "--config", config_path, "--directory", directory.get_path() / "archive"});
+  wait_until("the archiver's report", [&] { return !cluster.get_status()["archive"].is_null(); });
+  std::ofstream(config_path) << std::regex_replace(read_file(cluster.get_config_path()),
+                                                   std::regex(R"(host = "127\.0\.0\.1")"), R"(host = "127.0.0.2")");
+  cluster.get_nodes().kill_node(cluster.find_follower());
+  // The first of these reports can precede the reload.
+  for (int count = 0; count < 3; ++count) {
+    const Json index = cluster.deposit_amount(1, 1).at("index");
+    wait_until("a later report", [&] { return cluster.get_status()["archive"]["index"] >= index; });
+  }
 }
 
 TEST(BackupTest, VerificationCoversTheSnapshot) {
