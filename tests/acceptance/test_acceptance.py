@@ -59,7 +59,12 @@ class HistoryMutator:
         assert list(self.checker.find_violations()) == []
         self.log = self.checker.log
         self.entry, (self.command,) = list(self._find_commands())[-2]
-        self.query = next(each for each, _ in reversed(self.checker.acknowledged) if not each.session_id)
+        # Not from checker.acknowledged, which has a copy of the attempt for each ignored reply.
+        self.queries = [
+            (each, each.reply) for each in history.attempts
+            if each.request_type == RequestType.QUERY and each.reply and each.reply.status == Status.OK
+        ]
+        self.query, _ = self.queries[-1]
 
     def _find_commands(self) -> Iterator[tuple[Entry, list[Attempt]]]:
         """Yields the commands that were acknowledged at their only attempt."""
@@ -174,8 +179,7 @@ class HistoryMutator:
     def delay_old_read(self) -> None:
         """The result is right for its index, but the query was sent after later commands were answered."""
         acknowledged = self.checker.acknowledged
-        queries = [(each, reply) for each, reply in acknowledged if not each.session_id]
-        old_query, _ = min(queries, key=lambda query: query[1].log_index)
+        old_query, _ = min(self.queries, key=lambda query: query[1].log_index)
         old_query.send_time_ns = old_query.reply_time_ns = max(each.reply_time_ns for each, _ in acknowledged) + 1
 
     def delay_command(self) -> None:
