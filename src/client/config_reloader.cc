@@ -19,11 +19,15 @@ std::optional<Config> ConfigReloader::load_changed_config(Nanoseconds now_ns) {
   if (now_ns < next_check_ns_) return std::nullopt;
   next_check_ns_ = now_ns + kSecond;
   const Nanoseconds change_time_ns = read_change_time_ns();
-  if (std::exchange(change_time_ns_, change_time_ns) == change_time_ns || change_time_ns == 0) return std::nullopt;
+  if (change_time_ns == change_time_ns_ || change_time_ns == 0) return std::nullopt;
   try {
-    return load_config(path_);
+    Config config = load_config(path_);
+    change_time_ns_ = change_time_ns;
+    return config;
   } catch (const Error& error) {
-    log_message(LogLevel::kWarning, "the client keeps its configuration: {}", error.what());
+    if (std::exchange(failed_change_time_ns_, change_time_ns) != change_time_ns) {
+      log_message(LogLevel::kWarning, "the client keeps its configuration: {}", error.what());
+    }
     return std::nullopt;
   }
 }

@@ -24,6 +24,7 @@ class ConfigReloader {
 
   std::filesystem::path path_;
   Nanoseconds change_time_ns_ = 0;
+  Nanoseconds failed_change_time_ns_ = 0;  // Of the last version that got a warning.
   Nanoseconds next_check_ns_ = kNoDeadline;
 };
 

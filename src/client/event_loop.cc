@@ -68,8 +68,10 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void flush_requests() override {
+    if (deferred_sessions_.is_empty()) return;
+    check_process();
     // The retransmission timeout starts at the send, which may be long after the last submit.
-    if (!deferred_sessions_.is_empty()) read_clock();
+    read_clock();
     while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
   }
 
@@ -123,6 +125,11 @@ class PollingEventLoop final : public EventLoop {
  private:
   [[nodiscard]] bool is_inherited() const { return process_token_ != get_process_token(); }
 
+  // Both processes would use the same sequence numbers, and one could take the other's reply for its own.
+  void check_process() const {
+    if (is_inherited()) throw_error("the event loop belongs to a parent process; create a new Client after fork()");
+  }
+
   Nanoseconds read_clock() { return context_.now_ns = clock_.get_monotonic_ns(); }
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
@@ -161,8 +168,7 @@ class PollingEventLoop final : public EventLoop {
   }
 
   SubmitResult submit_request(SessionHandle handle, RequestType type, Bytes payload, const RequestOptions& options) {
-    // Both processes would use the same sequence numbers, and one could take the other's reply for its own.
-    if (is_inherited()) throw_error("the event loop belongs to a parent process; create a new Client after fork()");
+    check_process();
     ClientSession& session = get_open_session(handle);
     read_clock();
     const SubmitResult result = session.queue_request(type, payload, options);
@@ -203,6 +209,7 @@ class PollingEventLoop final : public EventLoop {
   // Input comes before timers, so that a reply that waited in the socket is not taken for a timeout.
   // Returns whether there was input.
   bool run_step(Nanoseconds deadline_ns) {
+    check_process();
     const bool has_input = read_connections(std::min(deadline_ns, get_next_deadline()));
     if (!context_.tracker.get_leader()) reload_addresses();
     const bool may_dial =

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from .background_call import BackgroundCall
 from .config import Config, Node
 from .errors import ConfigError, HandshakeError, ProtocolError, TransportError, TransportTimeoutError
+from .fork_detector import ForkDetector
 from .protocol import HELLO, Channel, decode_hello, encode_hello
 from .tls_context import TlsContextLoader
 
@@ -36,6 +37,7 @@ class Connection:
 
     def __init__(self, stream: socket.socket) -> None:
         stream.setblocking(False)
+        self._fork_detector = ForkDetector()
         # The received bytes that the caller has not consumed.
         self.input = b""
         self._socket = stream
@@ -59,6 +61,10 @@ class Connection:
             self._flush_output()
 
     def close(self) -> None:
+        # Otherwise a forked child's copy of the descriptor would keep the connection open.
+        if not self._fork_detector.has_forked():
+            with contextlib.suppress(TransportError):
+                _call_socket(self._socket.shutdown, socket.SHUT_RDWR)
         self._socket.close()
 
     def _read_input(self) -> bool:

@@ -17,7 +17,7 @@ from scripted_node import Request, build_notice, build_reply, make_config, parse
 from test_retries import DISCONNECT, OK, ScriptedLeader
 
 from flatlog import Client, HandshakeError, Node, Reason, Status, load_config
-from flatlog.connection import Connector
+from flatlog.connection import Connection, Connector
 from flatlog.errors import ProtocolError
 from flatlog.protocol import RequestType
 
@@ -68,6 +68,13 @@ def test_session_of_a_previous_certificate_subject_is_replaced():
     with serve_node(answer_frame) as node, Client(make_config(node)) as client:
         assert client.execute_commands([b"a"])[0].status is Status.SESSION_EXPIRED
         assert client.execute_command(b"b").result == b"b"
+
+
+def test_close_ends_a_connection_that_a_child_has_inherited():
+    local_socket, remote_socket = socket.socketpair()
+    with remote_socket, local_socket.dup():  # A child's descriptor is such a duplicate.
+        Connection(local_socket).close()
+        assert remote_socket.recv(1, socket.MSG_DONTWAIT) == b""
 
 
 def test_failover_skips_a_removed_replica():

@@ -325,5 +325,20 @@ TEST_F(ClientSessionTest, ForkedChildCannotUseTheSequenceNumbersOfItsParent) {
   EXPECT_EQ(status, 0);
 }
 
+TEST_F(ClientSessionTest, ForkedChildCannotReadTheRepliesOfItsParent) {
+  open_ready_session();
+  submit_command("a");
+  EXPECT_EXIT(
+      {
+        try {
+          wait_for_completion();
+        } catch (const Error&) {
+          _exit(0);
+        }
+        _exit(1);
+      },
+      testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace flatlog
