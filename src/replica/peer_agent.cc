@@ -59,13 +59,14 @@ PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> c
       inbound_(arena, kInboundQueueBytes),
       poller_(is_spinning ? nullptr : replica.network.create_poller()),
       cipher_(replica.network.create_packet_cipher()),
+      sends_checksums_(replica.config.insecure && !replica.config.tls.is_enabled),
       random_(random_seed) {
   const auto make_stream = [&](RecordQueue& queue) {
-    return Stream{
-        .queue = &queue,
-        .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns, arena),
-        .input = arena.allocate_array<std::byte>(kBufferBytes),
-        .output = arena.allocate_array<std::byte>(kBufferBytes)};
+    return Stream{.queue = &queue,
+                  .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns, arena,
+                                                             sends_checksums_),
+                  .input = arena.allocate_array<std::byte>(kBufferBytes),
+                  .output = arena.allocate_array<std::byte>(kBufferBytes)};
   };
   for (PeerChannel* channel : channels) {
     links_.push_back({.channel = channel,
@@ -281,8 +282,9 @@ PeerAgent::Stream& PeerAgent::select_connected_stream(Link& link, Stream& stream
 std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& stream) {
   std::size_t work_count = 0;
   if (stream.unsent.empty()) {
-    std::size_t size_bytes = 0;
-    MutableBytes last_frame = stream.output.first(0);
+    const std::size_t checksum_bytes = sends_checksums_ ? sizeof(ChecksumFrame) : 0;
+    std::size_t size_bytes = checksum_bytes;
+    MutableBytes last_frame = stream.output.subspan(size_bytes, 0);
     Index last_index = 0;  // Of the last record.
     while (size_bytes + kMaxPeerFrameBytes <= stream.output.size()) {
       const Bytes record = queue.peek_record();
@@ -300,9 +302,12 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
       ++work_count;
     }
     queue.release_records();
-    if (size_bytes == 0) return work_count;
+    if (size_bytes == checksum_bytes) return work_count;
     if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
-    if (stream.datagrams->try_send_frames(stream.output.first(size_bytes), now_ns_)) return work_count;
+    const Bytes frames = stream.output.first(size_bytes).subspan(checksum_bytes);
+    if (stream.datagrams->try_send_frames(frames, now_ns_)) return work_count;
+    if (sends_checksums_) store_struct(stream.output, make_checksum_frame(frames));
+    stream.datagrams->add_sent_stream_bytes(checksum_bytes);
     stream.unsent = stream.output.first(size_bytes);
   }
   const TransferResult result = stream.connection->write_bytes(stream.unsent);
@@ -350,14 +355,27 @@ std::size_t PeerAgent::receive_frames(Link& link, Stream& stream) {
   return has_input || result.is_closed ? 1 : 0;
 }
 
+FrameResult PeerAgent::peek_verified_frame(const Link& link, Stream& stream, Bytes input) const {
+  const FrameStatus status = stream.verifier.verify_input(input, stream.input.size());
+  if (status == FrameStatus::kMalformed) {
+    log_message(LogLevel::kWarning, "replica {} received corrupt bytes from replica {}, and closes that connection",
+                replica_.id, link.target.id);
+    return {status};
+  }
+  if (stream.verifier.is_required()) stream.datagrams->require_checksums();
+  const FrameResult result = peek_frame(input, sizeof(PeerHeader), kMaxPeerFrameBytes);
+  return status == FrameStatus::kIncomplete && result.status == FrameStatus::kComplete ? FrameResult{} : result;
+}
+
 std::size_t PeerAgent::deliver_frames(Link& link, Stream& stream) {
   Bytes input = stream.input.first(stream.input_size_bytes);
   std::size_t frame_count = 0;
   FrameResult next{FrameStatus::kComplete};
   for (; deliver_datagram_frames(link, stream, frame_count); ++frame_count) {
-    next = peek_frame(input, sizeof(PeerHeader), kMaxPeerFrameBytes);
+    next = peek_verified_frame(link, stream, input);
     if (next.status != FrameStatus::kComplete || !deliver_frame(link, stream, next.frame)) break;
     stream.datagrams->record_connection_frame(next.frame);
+    stream.verifier.consume_frame(next.frame);
     stream.datagram_run_length = 0;
     input = input.subspan(next.frame.size());
   }
@@ -384,6 +402,7 @@ bool PeerAgent::deliver_datagram_frames(Link& link, Stream& stream, std::size_t&
 }
 
 bool PeerAgent::deliver_frame(Link& link, Stream& stream, Bytes frame) {
+  if (load_struct<FrameHeader>(frame).type == ChecksumFrame::kType) return true;
   if (load_struct<FrameHeader>(frame).type == ProcessNotice::kType) {
     handle_process_notice(link, stream, load_struct<ProcessNotice>(frame));
     return true;

@@ -8,6 +8,7 @@
 
 #include "base/agent.h"
 #include "base/random.h"
+#include "protocol/peer_checksum.h"
 #include "protocol/process_notice.h"
 #include "replica/channels.h"
 #include "replica/peer_datagram_path.h"
@@ -57,6 +58,7 @@ class PeerAgent final : public Agent {
     std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
     std::uint64_t remote_process_id = 0;    // 0 until a ProcessNotice arrives.
     bool is_notice_due = false;
+    PeerChecksumVerifier verifier;
   };
 
   // An accepted connection that is not known to come from the dialed process. Only its first bytes are read.
@@ -97,6 +99,7 @@ class PeerAgent final : public Agent {
   std::size_t read_ready_streams();
   std::size_t read_due_streams();
   std::size_t receive_frames(Link& link, Stream& stream);
+  FrameResult peek_verified_frame(const Link& link, Stream& stream, Bytes input) const;
   std::size_t deliver_frames(Link& link, Stream& stream);
   // Returns false if the inbound queue is full.
   bool deliver_datagram_frames(Link& link, Stream& stream, std::size_t& frame_count);
@@ -106,6 +109,7 @@ class PeerAgent final : public Agent {
   RecordQueue inbound_;
   std::unique_ptr<Poller> poller_;  // Null if the agent spins.
   std::unique_ptr<PacketCipher> cipher_;
+  bool sends_checksums_;  // TLS has its own, and loopback corrupts nothing.
   std::deque<PeerDatagramPath> datagram_paths_;
   std::vector<Link> links_;
   Random random_;

@@ -1,5 +1,7 @@
 #include "replica/peer_datagram_path.h"
 
+#include "base/checksum.h"
+
 namespace flatlog {
 namespace {
 
@@ -22,8 +24,10 @@ static_assert(ControlFrameCopies::kTypeCount * ControlFrameCopies::kMaxFrameByte
 
 }  // namespace
 
-PeerDatagramPath::PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena)
+PeerDatagramPath::PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena,
+                                   bool sends_checksums)
     : cipher_(cipher),
+      sends_checksums_(sends_checksums && cipher == nullptr),
       heartbeat_interval_ns_(heartbeat_interval_ns),
       input_(arena.allocate_array<JumboBuffer>(1).front()),
       output_(arena.allocate_array<JumboBuffer>(kMaxPacketsPerBatch)) {}
@@ -126,6 +130,10 @@ void PeerDatagramPath::send_packets(Nanoseconds now_ns) {
       state_.sending_key = {epoch, state_.connection->derive_packet_keys(epoch).sending};
     }
     datagrams[index].bytes = seal_packet(cipher_, state_.sending_key.key, header, output_[index], body_sizes_[index]);
+    if (!sends_checksums_) continue;
+    const std::size_t size_bytes = datagrams[index].bytes.size();
+    store_struct(std::span(output_[index]).subspan(size_bytes), compute_checksum(datagrams[index].bytes));
+    datagrams[index].bytes = std::span(output_[index]).first(size_bytes + sizeof(std::uint64_t));
   }
   state_.socket->send_datagrams(0, std::span(datagrams).first(packet_count_));
   state_.next_ping_ns = now_ns + heartbeat_interval_ns_;
@@ -153,7 +161,7 @@ Bytes PeerDatagramPath::peek_frame(bool reads_socket, Nanoseconds now_ns) {
 bool PeerDatagramPath::receive_packet(Nanoseconds now_ns) {
   Datagram datagram{input_};
   if (state_.socket == nullptr || state_.socket->receive_datagrams(0, {&datagram, 1}) == 0) return false;
-  if (datagram.bytes.size() < sizeof(PeerPacketHeader)) return true;
+  if (!verify_checksum(datagram.bytes) || datagram.bytes.size() < sizeof(PeerPacketHeader)) return true;
   const auto header = load_struct<PeerPacketHeader>(datagram.bytes);
   // An acknowledgement of an unsent packet comes from an earlier connection between the same ports.
   if (header.packet_number <= state_.received_number || header.acknowledged_number > state_.sent_number) return true;
@@ -172,6 +180,18 @@ bool PeerDatagramPath::receive_packet(Nanoseconds now_ns) {
     state_.required_stream_bytes = header.stream_bytes;
     state_.receive_time_ns = now_ns;
   }
+  return true;
+}
+
+bool PeerDatagramPath::verify_checksum(MutableBytes& packet) {
+  if (!sends_checksums_ && !state_.requires_checksums) return true;
+  if (packet.size() < sizeof(std::uint64_t)) return false;
+  const MutableBytes content = packet.first(packet.size() - sizeof(std::uint64_t));
+  if (load_struct<std::uint64_t>(packet.subspan(content.size())) != compute_checksum(content)) {
+    return !state_.requires_checksums;
+  }
+  state_.requires_checksums = true;
+  packet = content;
   return true;
 }
 

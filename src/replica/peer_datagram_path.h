@@ -15,8 +15,8 @@ namespace flatlog {
 // batches, and everything while datagrams are unanswered or often lost. See docs/peer-protocol.md.
 class PeerDatagramPath {
  public:
-  // `cipher` is null without TLS.
-  PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena);
+  // `cipher` is null without TLS. `sends_checksums` then puts a checksum in the place of its tag.
+  PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena, bool sends_checksums = false);
 
   // Starts again with `connection`, which may be null and must stay open until the next call. Packet numbers restart,
   // so attaching one connection twice would repeat its nonces.
@@ -24,6 +24,8 @@ class PeerDatagramPath {
 
   // Returns false, having sent nothing, if the caller must write the frames to the connection instead.
   bool try_send_frames(Bytes frames, Nanoseconds now_ns);
+  // Counts other bytes that the caller writes to the connection.
+  void add_sent_stream_bytes(std::size_t size_bytes) { state_.sent_stream_bytes += size_bytes; }
   // Call in each poll while the connection is in use or has_unsent_copies(). A ping carries copies of the control
   // frames that were left to the connection since the previous packet.
   void send_due_ping(Nanoseconds now_ns);
@@ -39,6 +41,8 @@ class PeerDatagramPath {
   [[nodiscard]] bool has_packet() const { return !state_.unread_frames.empty(); }
   // Counts a frame that was taken from the connection.
   void record_connection_frame(Bytes frame) { state_.received_stream_bytes += frame.size(); }
+  // From now on, ignores packets without a valid checksum, as it does after the first one that has it.
+  void require_checksums() { state_.requires_checksums = cipher_ == nullptr; }
 
  private:
   static constexpr std::size_t kMaxPacketsPerBatch = 4;
@@ -71,6 +75,7 @@ class PeerDatagramPath {
     std::uint64_t received_number = 0;
     std::uint32_t lost_count = 0;  // Wraps.
     std::uint32_t received_stream_bytes = 0;
+    bool requires_checksums = false;
     Bytes unread_frames;
     std::uint32_t announced_stream_bytes = 0;
     std::uint32_t required_stream_bytes = 0;  // Before unread_frames.
@@ -87,9 +92,12 @@ class PeerDatagramPath {
   void send_packets(Nanoseconds now_ns);
   // Returns false if the socket is empty.
   bool receive_packet(Nanoseconds now_ns);
+  // Removes a valid checksum from the end of `packet`. Returns false if the packet must be ignored.
+  bool verify_checksum(MutableBytes& packet);
   void handle_acknowledgement(const PeerPacketHeader& header, Nanoseconds now_ns);
 
   PacketCipher* cipher_;
+  bool sends_checksums_;
   Nanoseconds heartbeat_interval_ns_;
   JumboBuffer& input_;
   std::span<JumboBuffer> output_;

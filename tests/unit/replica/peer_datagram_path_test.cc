@@ -107,6 +107,39 @@ TEST_F(PeerDatagramPathTest, IsUsedOnlyWhilePacketsAreAcknowledged) {
   EXPECT_FALSE(try_send());
 }
 
+class PlaintextPacketTest : public PeerDatagramPathTest {
+ protected:
+  void use_plaintext(Side& side, bool sends_checksums) {
+    std::destroy_at(&side.path);
+    std::construct_at(&side.path, nullptr, kHeartbeatIntervalNs, arena_, sends_checksums);
+    side.path.attach_connection(&side.connection);
+  }
+};
+
+TEST_F(PlaintextPacketTest, PacketWithAFlippedBitIsIgnored) {
+  for (Side* side : {&leader_, &follower_}) use_plaintext(*side, true);
+  for (std::size_t offset = 0; offset < sizeof(PeerPacketHeader) + sizeof(PeerHeader) + 8; ++offset) {
+    exchange_pings();
+    ASSERT_TRUE(try_send());
+    get_sent_packets().back().at(offset) ^= std::byte{1};
+    ASSERT_THAT(deliver_to_follower(), IsEmpty()) << "offset=" << offset;
+    now_ns_ += 4 * kSecond;  // Ends a suspension that the losses have caused.
+    exchange_pings();
+    ASSERT_TRUE(try_send());
+    ASSERT_THAT(deliver_to_follower(), ElementsAre(create_frame(1))) << "offset=" << offset;
+  }
+}
+
+TEST_F(PlaintextPacketTest, OneSideMayLackChecksums) {
+  for (const bool leader_sends_checksums : {false, true}) {
+    use_plaintext(leader_, leader_sends_checksums);
+    use_plaintext(follower_, !leader_sends_checksums);
+    exchange_pings();
+    ASSERT_TRUE(try_send());
+    EXPECT_THAT(deliver_to_follower(), ElementsAre(create_frame(1)));
+  }
+}
+
 TEST_F(PeerDatagramPathTest, AppendRequestIsSplitIntoRequestsThatContinueEachOther) {
   exchange_pings();
   const Frame whole = create_append_request(20, 130);
