@@ -281,8 +281,8 @@ PeerAgent::Stream& PeerAgent::select_connected_stream(Link& link, Stream& stream
 
 std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& stream) {
   std::size_t work_count = 0;
+  const std::size_t checksum_bytes = sends_checksums_ ? sizeof(ChecksumFrame) : 0;
   if (stream.unsent.empty()) {
-    const std::size_t checksum_bytes = sends_checksums_ ? sizeof(ChecksumFrame) : 0;
     std::size_t size_bytes = checksum_bytes;
     MutableBytes last_frame = stream.output.subspan(size_bytes, 0);
     Index last_index = 0;  // Of the last record.
@@ -304,11 +304,7 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
     queue.release_records();
     if (size_bytes == checksum_bytes) return work_count;
     if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
-    const Bytes frames = stream.output.first(size_bytes).subspan(checksum_bytes);
-    if (stream.datagrams->try_send_frames(frames, now_ns_)) return work_count;
-    if (sends_checksums_) store_struct(stream.output, make_checksum_frame(frames));
-    stream.datagrams->add_sent_stream_bytes(checksum_bytes);
-    stream.unsent = stream.output.first(size_bytes);
+    if (start_batch(stream, size_bytes, checksum_bytes)) return work_count;
   }
   const TransferResult result = stream.connection->write_bytes(stream.unsent);
   stream.unsent = stream.unsent.subspan(result.size_bytes);
@@ -316,6 +312,15 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
   if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
   if (result.is_closed) handle_remote_close(link, stream);
   return work_count + (result.size_bytes > 0 ? 1 : 0);
+}
+
+bool PeerAgent::start_batch(Stream& stream, std::size_t size_bytes, std::size_t checksum_bytes) const {
+  const Bytes frames = stream.output.first(size_bytes).subspan(checksum_bytes);
+  if (stream.datagrams->try_send_frames(frames, now_ns_)) return true;
+  if (checksum_bytes > 0) store_struct(stream.output, make_checksum_frame(frames));
+  stream.datagrams->add_sent_stream_bytes(checksum_bytes);
+  stream.unsent = stream.output.first(size_bytes);
+  return false;
 }
 
 std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
