@@ -6,13 +6,16 @@ Found by an independent model tester.
 |---|---|
 | With dead links and such a voter, the leader committed nothing and stayed, although others formed a healthy majority | `LeaderWithADeletedFileAndADeadLinkIsReplaced`, `LeaderThatNeedsAFollowerWithADeletedFileIsReplaced`, `LeaderThatNeedsAFetchingFollowerIsReplaced` |
 | Commands got no reply until the needed follower had caught up | `MajorityThatNeedsAFetchingFollowerCausesBusy` |
+| With a full log on the needed follower, the same as in the first row; found by a second tester | `LeaderThatNeedsAFollowerWithAFullLogIsReplaced` |
+| With a deleted file on one follower, and the other stalled or exited, commands got no reply for 2 s; found by that tester | `DeletedFileAndAStalledDiskCauseBusy`, `DeletedFileAndAnExitCauseBusyAtOnce` |
 | The leader stepped down when that follower had caught up | `EndOfANeededFetchCausesNoElection` |
 
 **Cause.** `ProgressMonitor` knew one reason why a responding voter stores nothing: a stalled disk. It also counted the time of
 the fetch as the delay of a delivery.
 
 **Fix.** One predicate says whether a voter would count toward a new commit. Refusals, the step-down and the choice of the
-successor all use it. The delivery timeout runs only while a majority satisfies it.
+successor all use it. The delivery timeout runs only while a majority satisfies it. While a voter has a deleted file, one that has
+exited does not count as having log space.
 
 **Cost.** The successor's report does not say how far behind a cut-off voter is. If that voter must fetch too, reads stop until
 the first of the two has caught up.

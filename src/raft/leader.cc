@@ -184,7 +184,12 @@ void Leader::update_space_limits() {
   const auto is_full = [&](const Peer& peer) {
     return context_.is_local(peer) ? context_.disk.has_deleted_file : peer.header.is_log_full != 0;
   };
+  // A voter with a full log still commits in its reserve, so only a deleted file makes an exit stop commits.
+  const bool has_deleted_file = peers.count_voters([&](const Peer& peer) {
+    return context_.is_local(peer) ? context_.disk.has_deleted_file : peer.header.is_log_full == kLogHasDeletedFile;
+  }) > 0;
   const auto has_space = [&](const Peer& peer) {
+    if (has_deleted_file && monitor_.has_exited(peer)) return false;
     return !is_full(peer) && !peer.is_damaged() && context_.is_answering(peer);
   };
   has_quorum_log_space_ = peers.count_voters(is_full) == 0 || peers.count_voters(has_space) >= peers.get_quorum_size();

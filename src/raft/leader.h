@@ -30,7 +30,10 @@ class Leader {
   void request_timers() { next_timer_ns_ = context_.now_ns; }
   void forget_incarnation(const Peer& peer);
   void handle_message(const Peer& peer) { rounds_.handle_message(peer); }
-  void handle_peer_exit(const Peer& peer) { monitor_.handle_exit(peer); }
+  void handle_peer_exit(const Peer& peer) {
+    monitor_.handle_exit(peer);
+    update_space_limits();
+  }
   // Precondition: `response` has the current term.
   void handle_append_response(const Peer& peer, const AppendResponse& response);
 

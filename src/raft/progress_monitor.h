@@ -19,6 +19,7 @@ class ProgressMonitor {
     if (!has_reachable_quorum_) update_reachability();
   }
   void handle_exit(const Peer& peer);
+  [[nodiscard]] bool has_exited(const Peer& peer) const { return get_faults(peer).has_exited; }
 
   // False if every majority has a voter that has exited, or was silent for longer than a tolerated pause.
   [[nodiscard]] bool has_reachable_quorum() const { return has_reachable_quorum_; }

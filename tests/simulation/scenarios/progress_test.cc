@@ -293,6 +293,41 @@ TEST_F(ProgressScenario, LeaderThatNeedsAFollowerWithADeletedFileIsReplaced) {
   EXPECT_LT(measure_commit_latency_ns(), 10 * kMillisecond);
 }
 
+TEST_F(ProgressScenario, LeaderThatNeedsAFollowerWithAFullLogIsReplaced) {
+  start_cluster();
+  block_leader_links({4, 5});
+  get_node(3).pause_task("snapshotter", kHangDurationNs);
+  for (int count = 0; count < 400; ++count) {
+    get_client().submit_command(1000);
+    advance_time(5 * kMillisecond);
+  }
+  wait_for_leader(1);
+  commit_commands(1);
+}
+
+TEST_F(ProgressScenario, DeletedFileAndAnExitCauseBusyAtOnce) {
+  start_with_default_timeouts(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    get_node(2).get_disk().delete_file("segment-0000");
+    commit_commands(1);
+    advance_time(2 * kSecond);
+    crash_nodes({3});
+    advance_time(10 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+}
+
+TEST_F(ProgressScenario, DeletedFileAndAStalledDiskCauseBusy) {
+  start_with_default_timeouts(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    get_node(2).get_disk().delete_file("segment-0000");
+    stall_disks({3}, kHangDurationNs);
+    get_client().submit_command();
+    advance_time(530 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+}
+
 TEST_F(ProgressScenario, BareMajorityWithADeletedFileServesReads) {
   start_with_default_timeouts(3);
   power_off_nodes({3});
