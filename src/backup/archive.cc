@@ -102,8 +102,9 @@ void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const 
               available_index - 1);
 }
 
-// Makes the entries after a gap restorable. Returns false if no node has a snapshot at or above the gap's end.
-bool store_missing_snapshot(RemoteLog& log, ArchiveWriter& writer) {
+// Makes the entries after a gap restorable. Returns false if no node has a snapshot from the gap's end to the
+// archive's last index.
+bool store_missing_snapshot(RemoteLog& log, ArchiveWriter& writer, const ArchiveOptions& options) {
   if (writer.get_missing_snapshot_index() == 0) return true;
   const auto store_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
     writer.store_snapshot(info, content);
@@ -119,7 +120,7 @@ bool store_missing_snapshot(RemoteLog& log, ArchiveWriter& writer) {
   };
   // With the restored state, an archive without a gap can be replayed from its first entry.
   return (writer.find_gap_index() == 0 && download_snapshot(writer.get_missing_snapshot_index())) ||
-         download_snapshot(kMaxIndex);
+         download_snapshot(std::max(options.last_index, writer.get_last_id().index));
 }
 
 // Appends entries for one sync interval. Returns whether the archive reached the commit index.
@@ -158,7 +159,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       EntryStream& stream = source->stream;
       try {
         // The entries go first, because the nodes recycle the oldest ones during a download.
-        if (append_interval(stream, writer)) store_missing_snapshot(log, writer);
+        if (append_interval(stream, writer)) store_missing_snapshot(log, writer, options);
       } catch (const IndexNotRetained& error) {
         writer.sync_entries();
         skip_gap(log, stream, writer, options, error);
@@ -182,9 +183,11 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       if (!failed_ids.empty()) reload_config(failed_ids);
     }
   } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !source->stream.is_finished());
-  if (source->stream.is_finished() && !store_missing_snapshot(source->log, writer)) {
-    throw_error("no node has a snapshot at or above index {}, which a restore after the gap needs; run it again",
-                writer.get_missing_snapshot_index());
+  if (source->stream.is_finished() && !store_missing_snapshot(source->log, writer, options)) {
+    throw_error(
+        "no node has a snapshot from index {} to {}, which a restore after the gap needs; run it again, with a higher "
+        "--to if the nodes' snapshots are newer",
+        writer.get_missing_snapshot_index(), writer.get_synced_index());
   }
   return writer.get_synced_index();
 }

@@ -147,6 +147,23 @@ TEST(BackupTest, ArchiverKeepsTheAddressOfAReplicaThatHasNotMovedYet) {
   }
 }
 
+TEST(BackupTest, ArchiveAfterAGapIsRestorableToItsLastIndexOrFails) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  while (cluster.get_node_status(1).at("first_retained_index") <= 1) run_deposits(cluster, kLogWrapDepositCount);
+  const Json early_index = cluster.deposit_amount(1, 1).at("index");
+  cluster.run_request({"admin", "snapshot"});
+  const Json index = cluster.deposit_amount(1, 1).at("index");
+  cluster.run_request({"admin", "snapshot"});
+  Arguments arguments = {"archive", "--directory", directory.get_path(), "--allow-gap", "--to", early_index.dump()};
+  EXPECT_THAT(cluster.run_command(arguments), FailsWith("no node has a snapshot"));
+  arguments.back() = index.dump();
+  ASSERT_THAT(cluster.run_command(arguments), Succeeds());
+  const TestCluster restored({.replica_count = 1});
+  EXPECT_THAT(restored.run_command({"restore", "--from", directory.get_path(), "--to", index.dump()}), Succeeds());
+}
+
 TEST(BackupTest, VerificationCoversTheSnapshot) {
   const TemporaryDirectory directory;
   const std::string backup = directory.get_path() / "backup";
