@@ -222,11 +222,14 @@ void check_disks(const Json& report, Warnings& warnings) {
   }
 }
 
+// A writer that waits for a free segment also counts as a stalled disk.
+bool has_full_log(const Json& node) { return node["log_free_bytes"] == 0; }
+
 std::string describe_impairment(const Json& report, const Json& id) {
   for (const Json& node : report["replicas"]) {
     if (node["id"] != id) continue;
     if (node["reachable"] == false) return "is unreachable";
-    if (node["disk_stalled"] == true) return "has a stalled disk";
+    if (node["disk_stalled"] == true) return has_full_log(node) ? "has a full log" : "has a stalled disk";
     if (node["verified"] == false) return fmt::format("is {}", node["recovery_state"].get<std::string>());
     if (node["has_deleted_file"] == true) return "has a deleted file";
   }
@@ -237,7 +240,8 @@ void check_fault_tolerance(const Json& report, Warnings& warnings) {
   if (!report.contains("working_voters")) {
     for (const Json& node : report["replicas"]) {
       if (!node.contains("disk_stalled") || node["disk_stalled"] != true) continue;
-      warnings.push_back(fmt::format("replica {} cannot vote, because its disk is stalled", node["id"].dump()));
+      warnings.push_back(fmt::format("replica {} cannot vote, because its {}", node["id"].dump(),
+                                     has_full_log(node) ? "log is full" : "disk is stalled"));
     }
     return;
   }

@@ -31,6 +31,12 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
       statuses.push_back(&node.status);
     }
   }
+  const auto is_answering_replica = [](const NodeStatus& node) {
+    return node.reachability == Reachability::kAnswered && node.status.role != Role::kObserver;
+  };
+  if (std::ranges::none_of(nodes, is_answering_replica)) {
+    return "no replica answers; check that `flatlog serve` runs for each, and that this client can reach them";
+  }
   if (statuses.empty()) return "the leader does not answer this client, or has not started to serve";
   const ReplicaStatus& reference = *std::ranges::max(statuses, {}, get_rank);
   WaitReason reason = reference.wait_reason;
@@ -56,10 +62,20 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
     advice += fmt::format(". Replicas on another host or directory: {}", fmt::join(moved_ids, ", "));
   }
   std::set<ReplicaId> stalled_ids;
+  std::set<ReplicaId> damaged_ids;
   for (const ReplicaStatus* status : statuses) {
+    if (status->recovery_state == RecoveryState::kDamaged && reference.membership.has_voter(status->id)) {
+      damaged_ids.insert(status->id);
+    }
     if (has_stalled_disk(*status)) stalled_ids.insert(status->id);
   }
   if (!stalled_ids.empty()) advice += fmt::format(". Replicas with a stalled disk: {}", fmt::join(stalled_ids, ", "));
+  if (reason == WaitReason::kNoMajority && !damaged_ids.empty()) {
+    advice += fmt::format(
+        ". Damaged voters: {}; check that their volumes are mounted. See \"Missing volume\" and \"Lost site\" in "
+        "docs/runbook.md",
+        fmt::join(damaged_ids, ", "));
+  }
   return advice;
 }
 

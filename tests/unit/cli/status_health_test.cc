@@ -130,6 +130,19 @@ TEST_F(StatusHealthTest, DiskNeedsRoomForAnotherSnapshot) {
   EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("node 2 has 3.0 GiB free for snapshots, which have 2.5 GiB")));
 }
 
+TEST(StatusAdviceTest, WriterThatWaitsForLogSpaceIsNoStalledDisk) {
+  for (const std::uint64_t free_bytes : {0, 4096}) {
+    Json node = make_details_json({.id = 1}, &get_ledger_type());
+    node.update({{"id", 1}, {"reachable", true}, {"disk_stalled", true}, {"log_free_bytes", free_bytes}});
+    Json report = {{"replicas", Json::array({node})}, {"observers", Json::array()}};
+    for (const bool has_leader : {false, true}) {
+      if (has_leader) report.update({{"voters", {1}}, {"working_voters", Json::array()}});
+      add_health_json(report, kNowS);
+      EXPECT_THAT(report["warnings"].dump(), HasSubstr(free_bytes == 0 ? "full" : "stalled"));
+    }
+  }
+}
+
 TEST(StatusDetailsTest, ShorterAndLongerPayloadsAreDecoded) {
   const std::array<StatusDetails, 2> details = {{{.version = {"0.2.0"}, .snapshot_size_bytes = 7}}};
   EXPECT_EQ(decode_status_details(view_bytes(details)).snapshot_size_bytes, 7);

@@ -42,6 +42,21 @@ TEST(RecoveryAdviceTest, StalledDiskIsNamedAsACauseOfAMissingMajority) {
   EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("Replicas with a stalled disk: 2"));
 }
 
+TEST(RecoveryAdviceTest, DamagedVotersAreNamedIfNoMajorityIsLeft) {
+  std::array nodes{create_node(WaitReason::kNoMajority, 10), create_node(WaitReason::kAwaitingRepair, 0)};
+  nodes[0].status.membership.add_member({.id = 3, .is_voter = 1});
+  nodes[1].status.id = 3;
+  EXPECT_THAT(advise_on_recovery(nodes), Not(HasSubstr("volumes")));
+  nodes[1].status.recovery_state = RecoveryState::kDamaged;
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("Damaged voters: 3; check that their volumes are mounted"));
+}
+
+TEST(RecoveryAdviceTest, ObserverIsNoEvidenceOfALeader) {
+  std::array nodes{NodeStatus{.reachability = Reachability::kUnreachable}, create_node(WaitReason::kNone, 10)};
+  nodes[1].status.role = Role::kObserver;
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("no replica answers"));
+}
+
 TEST(RecoveryAdviceTest, RemovedReplicaDecidesOnlyIfTheOthersStillListIt) {
   std::array nodes{create_node(WaitReason::kBareMajority, 10), create_node(WaitReason::kRemoved, 20)};
   nodes[1].status.id = 3;
