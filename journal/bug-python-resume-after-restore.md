@@ -1,11 +1,18 @@
-# Python consumers that read every command cannot resume after a lossless restore
+# Python consumers that had read every command could not resume after a lossless restore
 
-Found at 24f6fe1 by an independent model tester of the clients and consumers.
+Found by an independent model tester of the clients and consumers.
 
-**Trigger.** Deposit, close the client, read all commands, back up, restore, and resume as docs/python.md and docs/audit.md say.
+**Symptom.** `Subscription` and `AuditSubscription` raised `NotRetainedError` for index 19. The restored index was 21.
 
-**Symptom.** Both `Subscription` and `AuditSubscription` raise `NotRetainedError` for index 19; the restored index is 21. 2 of 2 runs. From index 22, both continue.
+**Cause.** A restored cluster accepts only the restored index + 1. Python's position was the last event + 1, which omits later
+entries without commands.
 
-**Cause.** Python's position is the last event + 1 (clients/python/flatlog/audit.py; `Subscription` has no public next index), so it omits trailing entries without commands. subscription.py and `LogReplay::skip_to_snapshot` accept only the restored index + 1.
+**Fix.** `Subscription` has `next_index` and `previous_checksum`, which cover every entry read. `AuditSubscription.next_index`
+does too: `tail` prints its position if `FLATLOG_REPORT_POSITION` is set.
 
-**State.** Not reached: no fix was tried.
+**What remains.** A consumer that saves a command's index, or stopped before the last entries, still gets the error. The new
+cluster has only a snapshot, which does not say whether those entries had events. The backup does.
+
+**Cost.** None.
+
+**Test.** `test_saved_positions_include_entries_without_commands`.

@@ -3,12 +3,14 @@
 #include <cstdlib>
 
 #include "cli/command_json.h"
+#include "cli/standard_output.h"
 
 namespace flatlog {
 namespace {
 
 constexpr int kNotRetainedExitCode = 3;
 constexpr int kBeyondLogExitCode = 4;
+constexpr Nanoseconds kPositionIntervalNs = 20 * kMillisecond;
 
 // `report` has the error's name and message, and its other fields.
 [[noreturn]] void exit_with_error(const Json& report, int exit_code, bool is_json) {
@@ -34,9 +36,15 @@ CLI::Option* add_archive_option(CLI::App& command, AuditSource& source) {
 
 void print_audit_events(AuditReader reader) {
   CommandPrinter printer(get_ledger_type().name);
-  while (!reader.is_finished()) {
-    printer.print_events(reader.read_events(kSecond));
+  const bool reports_position = secure_getenv("FLATLOG_REPORT_POSITION") != nullptr;
+  for (Index printed_index = reader.get_next_index(); !reader.is_finished();) {
+    const std::span<const AuditEvent> events = reader.read_events(kPositionIntervalNs);
+    printer.print_events(events);
     printer.flush_output();
+    if (!events.empty()) printed_index = events.back().context.index + 1;
+    if (reports_position && std::exchange(printed_index, reader.get_next_index()) != reader.get_next_index()) {
+      write_standard_output(fmt::format("{{\"next_index\":{}}}\n", printed_index));
+    }
   }
   if (secure_getenv("FLATLOG_REPORT_COMPLETION") != nullptr) fmt::print(stderr, "{{\"complete\":true}}\n");
 }

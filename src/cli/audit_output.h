@@ -14,7 +14,8 @@ CLI::Option* add_results_flag(CLI::App& command, bool& has_results);
 CLI::Option* add_archive_option(CLI::App& command, AuditSource& source);
 
 // Prints each command with its result, and each expiry, until the reader is finished. If the environment has
-// FLATLOG_REPORT_COMPLETION, it then says so on standard error, for a parent that cannot get the exit status.
+// FLATLOG_REPORT_COMPLETION, it then says so on standard error, for a parent that cannot get the exit status. With
+// FLATLOG_REPORT_POSITION, it also prints the reader's next index after entries without events.
 void print_audit_events(AuditReader reader);
 
 // Runs `read_log`, and reports IndexNotRetained and IndexBeyondLog with their own exit statuses. `index_option`

@@ -25,6 +25,7 @@ Path = str | os.PathLike[str]
 
 _READ_SIZE_BYTES = 1 << 16
 _MAX_TIMEOUT_MS = 2**32 - 1
+_REPORT_VARIABLES = {"FLATLOG_REPORT_COMPLETION": "1", "FLATLOG_REPORT_POSITION": "1"}
 
 
 class Account(NamedTuple):
@@ -118,7 +119,7 @@ class _JsonLineProcess:
             # Its own process group keeps a terminal's Ctrl-C, which the caller may handle, from ending it.
             self._process = subprocess.Popen([executable, *arguments, "--json"], stdin=subprocess.DEVNULL,
                                              stdout=output_end, stderr=self._error_file, process_group=0,
-                                             env=os.environ | {"FLATLOG_REPORT_COMPLETION": "1"})
+                                             env=os.environ | _REPORT_VARIABLES)
         except OSError as error:
             self._cleanup.close()
             raise ConfigError(f"cannot run executable={executable!r}: {error.strerror}; install flatlog, or pass the "
@@ -254,9 +255,10 @@ class AuditSubscription:
         line_count = len(lines)
         while line_count and not lines[line_count - 1].get("last_of_index", True):
             line_count -= 1
-        events = deque(map(_decode_event, lines[:line_count]))
-        if events and not self._process.is_finished:
-            self._events, self._next_index, self._process.lines = events, events[-1].log_index + 1, lines[line_count:]
+        if line_count and not self._process.is_finished:
+            events = deque(_decode_event(line) for line in lines[:line_count] if "next_index" not in line)
+            next_index = lines[line_count - 1].get("next_index") or events[-1].log_index + 1
+            self._events, self._next_index, self._process.lines = events, next_index, lines[line_count:]
 
 
 def list_ledger(config_path: Path | None, index: int | None = None, *, archives: Sequence[Path] = (),

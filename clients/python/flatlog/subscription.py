@@ -66,6 +66,16 @@ class Subscription:
         """Whether every command up to `last_index` has been returned, or the subscription is closed."""
         return self._next_index > self._last_index and not self._commands
 
+    @property
+    def next_index(self) -> int:
+        """A new subscription with this `first_index` continues without a gap or duplicate."""
+        return self._commands[0].log_index if self._commands else self._next_index
+
+    @property
+    def previous_checksum(self) -> int | None:
+        """After `read_commands`, the checksum of entry `next_index - 1`, or None if it is unknown."""
+        return None if self._commands else self._previous_checksum
+
     def read_commands(self, timeout_s: float = math.inf) -> list[Command]:
         """Returns the next commands, or an empty list after `timeout_s` or once `is_finished`.
 
@@ -80,7 +90,7 @@ class Subscription:
         """A signal handler may call it. The interrupted read then ends at the node's next heartbeat."""
         self._last_index = 0
         if not self._is_reading:
-            self._commands.clear()
+            self._next_index, self._previous_checksum, self._commands = self.next_index, self.previous_checksum, deque()
             self._disconnect()
 
     def __iter__(self) -> Self:

@@ -3,9 +3,10 @@
 import json
 
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import EXECUTABLE, LocalCluster, wait_until
 
 from flatlog import NotRetainedError, Subscription
+from flatlog.audit import AuditSubscription
 
 
 def deposit(cluster):
@@ -33,5 +34,42 @@ def test_only_a_subscription_at_the_restored_index_continues(start_cluster, tmp_
         with Subscription(cluster.config_path, restored_index + 1, new_indexes[-1],
                           previous_checksum=checksum) as subscription:
             assert [command.log_index for command in subscription] == new_indexes
+    finally:
+        cluster.stop()
+
+
+def read_to_index(subscription, read_batch, index):
+    def has_read_index():
+        read_batch(0.01)
+        return subscription.next_index > index
+
+    wait_until(has_read_index)
+
+
+def test_saved_positions_include_entries_without_commands(start_cluster, tmp_path):
+    old_cluster = start_cluster()
+    command_index = deposit(old_cluster)
+    old_cluster.run("admin", "snapshot")
+    restored_index = json.loads(old_cluster.run("backup", "--directory", tmp_path / "backup", "--json"))["last_index"]
+    assert restored_index > command_index
+    with AuditSubscription(old_cluster.config_path, 1, restored_index, executable=EXECUTABLE) as audit:
+        read_to_index(audit, audit.read_events, restored_index)
+    with Subscription(old_cluster.config_path, 1, restored_index) as subscription:
+        read_to_index(subscription, subscription.read_commands, restored_index)
+    old_cluster.stop()
+
+    cluster = LocalCluster(old_cluster.config_path.parent / "new", {})
+    cluster.run("restore", "--from", tmp_path / "backup")
+    try:
+        for replica_id in cluster.replica_ids:
+            cluster.start_replica(replica_id)
+        cluster.wait_for_leader()
+        index = deposit(cluster)
+        with AuditSubscription(cluster.config_path, audit.next_index, executable=EXECUTABLE) as resumed_audit:
+            assert next(resumed_audit).log_index == index
+        assert subscription.previous_checksum
+        with Subscription(cluster.config_path, subscription.next_index,
+                          previous_checksum=subscription.previous_checksum) as resumed_subscription:
+            assert next(resumed_subscription).log_index == index
     finally:
         cluster.stop()
