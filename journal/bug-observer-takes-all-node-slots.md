@@ -1,6 +1,6 @@
 # One observer's streams left no slot for another
 
-Found by an independent model tester.
+Found by a model, and shown in the simulator.
 
 **Symptom.** While one observer held many streams, another observer or a follower could not fetch from that node.
 

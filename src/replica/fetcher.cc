@@ -39,8 +39,11 @@ void seek_after_committed_entry(EntryStream& stream, FetchTarget& target, const 
 
 }  // namespace
 
-Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target)
-    : replica_(replica), target_(target), is_observer_(replica.config.get_node(replica.id).is_observer) {
+Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader load_changed_config)
+    : replica_(replica),
+      target_(target),
+      is_observer_(replica.config.get_node(replica.id).is_observer),
+      load_changed_config_(std::move(load_changed_config)) {
   replica_.published.is_fetching = is_observer_;
 }
 
@@ -50,6 +53,7 @@ void Fetcher::run_step() {
   if (!is_needed) snapshot_attempt_count_ = 0;
   if (!is_needed && stream_) offers_.discard_connection();
   if (is_needed && !is_partitioned()) {
+    reload_sources();
     open_stream();
   } else {
     stream_.reset();
@@ -84,6 +88,23 @@ void Fetcher::run_step() {
   }
 }
 
+// Only the file has the new address of a node that has moved, and no leader dials an observer.
+void Fetcher::reload_sources() {
+  if (!is_observer_ || !load_changed_config_) return;
+  std::optional<Config> config = load_changed_config_(replica_.clock.get_monotonic_ns());
+  if (!config || config->cluster_id != replica_.config.cluster_id ||
+      config->tls.is_enabled != replica_.config.tls.is_enabled ||
+      std::ranges::count(config->nodes, replica_.id, &NodeConfig::id) == 0) {
+    return;
+  }
+  const auto is_same_node = [](const NodeConfig& left, const NodeConfig& right) {
+    return left.id == right.id && left.address == right.address;
+  };
+  if (std::ranges::equal(config->nodes, get_source_config().nodes, is_same_node)) return;
+  reloaded_config_ = std::move(config);
+  stream_.reset();
+}
+
 void Fetcher::open_stream() {
   const LeaderNotice notice = replica_.published.leader_notice.load();
   const bool is_read_only = replica_.storage.is_read_only();
@@ -100,7 +121,7 @@ void Fetcher::open_stream() {
   stream_membership_ = notice.membership;
   unknown_leader_id_ = unknown_leader_id;
   open_time_ns_ = replica_.clock.get_monotonic_ns();
-  SourceList sources = get_fetcher_sources(replica_.config, replica_.id, notice.membership);
+  SourceList sources = get_fetcher_sources(get_source_config(), replica_.id, notice.membership);
   // Its address is in the entries to fetch, so only its offer can connect them.
   if (unknown_leader_id != 0) sources.push_back({.id = unknown_leader_id, .rank = sources.size()});
   if (sources.empty()) return;

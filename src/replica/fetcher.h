@@ -14,7 +14,7 @@ namespace flatlog {
 class Fetcher final : public Task {
  public:
   // Does no I/O.
-  Fetcher(const ReplicaView& replica, FetchTarget& target);
+  Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader load_changed_config = {});
 
   // Throws Error if the cluster's log does not continue this node's committed entries.
   void run_step() override;
@@ -22,6 +22,10 @@ class Fetcher final : public Task {
 
  private:
   [[nodiscard]] bool is_partitioned() const { return replica_.published.faults.load().is_partitioned != 0; }
+  [[nodiscard]] const Config& get_source_config() const {
+    return reloaded_config_ ? *reloaded_config_ : replica_.config;
+  }
+  void reload_sources();
   void open_stream();
   void probe_sources();
   [[nodiscard]] EntryStreamOptions get_stream_options(SourceList sources);
@@ -38,6 +42,8 @@ class Fetcher final : public Task {
   ReplicaView replica_;
   FetchTarget& target_;
   bool is_observer_;
+  ConfigLoader load_changed_config_;
+  std::optional<Config> reloaded_config_;  // Only for its nodes.
   ConnectionOffers offers_;
   std::optional<EntryStream> stream_;
   Nanoseconds open_time_ns_ = 0;     // Of stream_.

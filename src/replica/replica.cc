@@ -88,7 +88,7 @@ struct Replica::Parts final : StatusSource {
         fetch_channel(environment.arena, config.queue_size_bytes),
         snapshotter(view, background_state),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
-        fetcher(view, fetch_receiver),
+        fetcher(view, fetch_receiver, environment.load_changed_config),
         stream_server(view, fetcher.get_offers()),
         clients(view, *this, environment.client_agent_count, random(), environment.arena) {
     agents.client_agents = clients.get_client_agents();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "config/config.h"
 #include "io/clock.h"
@@ -80,6 +81,9 @@ struct PublishedState {
   mutable std::atomic<bool> is_fetching = false;
   mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.
 };
+
+// Returns the content of the node's cluster.toml if it has changed. It may be empty.
+using ConfigLoader = std::function<std::optional<Config>(Nanoseconds now_ns)>;
 
 struct ReplicaView {
   const Config& config;

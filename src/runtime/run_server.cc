@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "client/config_reloader.h"
 #include "client/endpoint.h"
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
@@ -82,6 +83,7 @@ bool is_built_in(const StateMachineType& type) { return &type == &get_ledger_typ
 
 void run_server(const std::filesystem::path& config_path, ReplicaId id, const StateMachineType& type) {
   ignore_write_signals();
+  ConfigReloader config_reloader(config_path);
   Config config = load_config(config_path, std::span(&type, 1));
   config.state_machine_options = get_state_machine_options(config, type);
   const NodeConfig& node = config.get_node(id);
@@ -140,7 +142,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .peer_agent_count = counts.peer_agent_count,
                    .is_alone_on_host = is_alone_on_host(config, node),
                    .is_spinning = cpu_map.is_dedicated,
-                   .executable_id = compute_executable_id(!is_built_in(type))});
+                   .executable_id = compute_executable_id(!is_built_in(type)),
+                   .load_changed_config = std::bind_front(&ConfigReloader::load_changed_config, &config_reloader)});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config));

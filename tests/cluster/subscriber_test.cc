@@ -105,5 +105,17 @@ TEST(SubscriberTest, StalledSubscriberIsToldWhyAndResumes) {
   EXPECT_THAT(reasons, testing::Contains(DisconnectReason::kTooSlow));
 }
 
+TEST(SubscriberTest, ObserverFollowsAReplicaToANewAddress) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(1);
+  cluster.set_key("host", R"("127.0.0.2")");
+  cluster.get_nodes().reload_config();
+  ASSERT_EQ(cluster.get_node(1).address.get_host(), "127.0.0.2");
+  cluster.get_nodes().start_node(1);
+  const Json index = cluster.deposit_amount(1, 5).at("index");
+  wait_until("the observer", [&] { return cluster.get_node_status(2).at("commit_index") >= index; });
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test
