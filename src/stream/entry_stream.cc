@@ -264,11 +264,30 @@ void EntryStream::check_log_end(const StreamFrame& frame) {
 void EntryStream::adopt_notice(StreamConnection& connection) {
   const LeaderNotice* notice = connection.take_new_notice();
   if (notice == nullptr) return;
-  if (timing_.is_current(connection.get_last_header().staleness_ns))
-    cluster_term_starts_ = connection.get_term_starts();
   if (notice->leader_id != 0) leader_id_ = notice->leader_id;
   add_members(notice->membership);
+  if (timing_.is_current(connection.get_last_header().staleness_ns)) {
+    cluster_term_starts_ = connection.get_term_starts();
+    if (options_.local_id == 0 && !is_pinned()) remove_former_members(notice->membership, connection.get_source().id);
+  }
   if (options_.on_membership) options_.on_membership(notice->membership);
+}
+
+// Each one whose host is gone would delay every failover. A new member's id is above all earlier ones, so a lower id
+// never returns. The sources that are in use stay.
+void EntryStream::remove_former_members(const Membership& membership, ReplicaId reporter_id) {
+  ReplicaId max_id = 0;
+  for (const Member& member : membership.get_members()) max_id = std::max(max_id, member.id);
+  const auto is_removed = [&](const StreamSource& source) {
+    return source.id < max_id && membership.find_member(source.id) == nullptr && !observer_ids_.contains(source.id) &&
+           source.id != reporter_id && source.id != get_source_id();
+  };
+  for (const StreamSource& source : options_.sources) {
+    if (!is_removed(source)) continue;
+    pass_.remove_source(source.id);
+    silent_nodes_.remove_node(source.id);
+  }
+  std::erase_if(options_.sources, is_removed);
 }
 
 void EntryStream::mark_source_healthy() {

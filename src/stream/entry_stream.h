@@ -144,6 +144,7 @@ class EntryStream {
   void handle_heartbeat(const StreamFrame& frame);
   void check_log_end(const StreamFrame& frame);
   void adopt_notice(StreamConnection& connection);
+  void remove_former_members(const Membership& membership, ReplicaId reporter_id);
   void mark_source_healthy();
 
   // entry_stream_failover.cc

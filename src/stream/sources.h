@@ -51,10 +51,9 @@ class SourcePass {
   void defer_leader(StreamSource source);
   void defer_fallback(StreamSource source);
   void add_witness(StreamSource source);
-
- private:
   void remove_source(ReplicaId id);
 
+ private:
   std::deque<StreamSource> remaining_;
   ReplicaId last_id_ = 0;
 };

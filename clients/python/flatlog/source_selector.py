@@ -97,8 +97,12 @@ class SourceSelector:
         return min(self.silence_timeout_s, _MAX_CONNECT_TIMEOUT_FACTOR * self.min_silence_timeout_s)
 
     def add_members(self, members: list[Node], is_current: bool) -> None:
-        if is_current:
-            self._outage.member_ids = {node.id for node in members}
+        if is_current and members:
+            member_ids = self._outage.member_ids = {node.id for node in members}
+            # A removed replica whose host is gone would delay every failover. A new member has a higher id.
+            self._nodes = [node for node in self._nodes if node.id in member_ids or node.id > max(member_ids)
+                           or node in self._observers or node == self.attempt.node]
+            self._candidates = deque(attempt for attempt in self._candidates if attempt.node in self._nodes)
         known_ids = {node.id for node in self._nodes}
         new_nodes = [node for node in members if node.id not in known_ids]
         self._nodes += new_nodes

@@ -139,6 +139,21 @@ def test_stopped_replica_is_awaited_without_limit_while_no_node_is_current(monke
     assert read_indexes(lambda request: stale_error, lambda request: next(answers)(request)) == [2, 3]
 
 
+def test_removed_replica_is_not_dialed():
+    requests = []
+
+    def answer_as_removed(request):
+        requests.append(request)
+        return serve_entries(request)
+
+    with serve_node(answer_as_removed, 1) as removed, serve_node(serve_entries, 3) as member:
+        output = build_notice(member) + build_frame(16, ENTRIES[0]) + build_error(ErrorReason.TOO_SLOW)
+        with (serve_node(lambda request: output, 2) as observer,
+              Subscription(make_config(removed, observers=(observer,)), 1, 3) as subscription):
+            assert [command.log_index for command in subscription] == [2, 3]
+    assert not requests
+
+
 def test_first_entries_come_from_a_current_node_if_there_is_one():
     other_history = bytes(8) + ENTRIES[2][8:]  # Without a previous checksum, this one is not verified.
     with (serve_node(lambda request: build_frame(16, other_history, staleness_ns=10**12), 2) as observer,

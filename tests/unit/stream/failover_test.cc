@@ -456,5 +456,17 @@ TEST_F(FailoverTest, SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries) {
   }
 }
 
+TEST_F(FailoverTest, RemovedReplicaDoesNotDelayAFailover) {
+  Membership membership;
+  for (const ReplicaId id : {2, 3}) membership.add_member({id, 1, config.get_node(id).address});
+  nodes[2]->published.leader_notice.store({.term = 1, .leader_id = 1, .membership = membership});
+  network.block_link(1, kClientHostId);
+  EntryStream stream = open_stream({2, 1, 3});
+  stream.read_entries(100 * kMillisecond);
+  nodes.erase(2);
+  commit_entries(3);
+  EXPECT_TRUE(read_to_end(stream, 100 * kMillisecond));
+}
+
 }  // namespace
 }  // namespace flatlog
