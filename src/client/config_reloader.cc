@@ -26,7 +26,7 @@ std::optional<Config> ConfigReloader::load_changed_config(Nanoseconds now_ns) {
     return config;
   } catch (const Error& error) {
     if (std::exchange(failed_change_time_ns_, change_time_ns) != change_time_ns) {
-      log_message(LogLevel::kWarning, "the client keeps its configuration: {}", error.what());
+      log_message(LogLevel::kWarning, "this process keeps its configuration: {}", error.what());
     }
     return std::nullopt;
   }
