@@ -7,11 +7,8 @@ Found by an independent model tester of upgrades.
 **Cause.** The id covered only the library that an address of `create` lay in. No address identifies it in an executable that
 is not position-independent, and a rule may be in any other library.
 
-**Fix.** The id of an embedded state machine covers every library that is loaded at the start. So its replies take one more
-round trip while the leader's system libraries differ from the majority's. The built-in state machines use no library for
-their results, and keep the id of the executable alone.
+**Fix.** The id first covered every library that was loaded at the start. An embedded state machine now has a
+[random id](bug-diverging-leader-answers.md), which covers every other input too. The built-in state machines use no library for
+their results, and keep the id of the executable.
 
-That change made the runtime refer to the built-in state machines without linking them, so embedding programs did not link until
-scripts/test_packages.sh showed it.
-
-**Tests.** `ExecutableIdTest.CoversEveryLibraryOrNone`.
+**Tests.** `ExecutableIdTest.RepeatsOnlyForABuiltInStateMachine`.

@@ -22,14 +22,21 @@ entries before it, which had suspended the check for as long as the voters lagge
 
 **Cost.** 24 bytes per response and [memory for the replies](bug-held-replies-overflow.md). One more round trip while the leader's build is in the minority.
 
+An embedded state machine can also depend on chance, an argument, a file or a library that is loaded later, which no hash shows. So
+its build id is now random, and each of its replies waits for a majority's checksum. That costs it one more round trip, and the
+followers' apply time, at all times. The built-in state machines have no such input.
+
 **What remains.** A leader still answers until the next check, typically 25 to 55 ms, in these cases:
 
-- The cause is outside the build id: nondeterminism, a memory error, or a rule from an argument, a file or a library that is loaded later.
-- The other voters run 0.2.0 or earlier.
-- They have [diverged or were never heard](bug-changed-leader-answers-alone.md).
+- A memory error changes a result of a built-in state machine.
+- The other voters run 0.2.0 or earlier. They send no checksum per response, so a right and a wrong result give the same messages
+  until the next record. Waiting for it is the second alternative above.
+- Diverged and [unheard](bug-changed-leader-answers-alone.md) voters are a majority together, which is beyond the fault bound. No second execution exists.
 - The voter that agreed gets another executable before it reports the next probe.
 
-Queries run only on the leader, so a change that affects only their answers is never detected.
+Queries run only on the leader, so a change that affects only their answers is never detected. The state that they read is the
+majority's. Comparing their answers would need a protocol that runs each query on followers at one index, and that was not built.
 
 **Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord`,
-`ResultProbeScenario` and `MixedBuildScenario`. `LeaderWithAnUnchangedExecutableGivesNoWrongAnswer` is the expected failure.
+`ResultProbeScenario` and `MixedBuildScenario`. `EmbeddedUpgradeTest.LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswer`.
+`LeaderWithAnUnchangedExecutableGivesNoWrongAnswer` is the expected failure for equal build ids.

@@ -4,9 +4,9 @@
 
 namespace flatlog {
 
-// Returns a checksum of the code and initial data of the executable and, with `includes_libraries`, of every loaded
-// shared library. If one of these files is unreadable, nothing shows that another process has the same code, so the
-// result is random.
-std::uint64_t compute_executable_id(bool includes_libraries);
+// Returns a checksum of the code and initial data of the executable. The result is random if nothing shows that another
+// process computes the same results: the file is unreadable, or the state machine `is_embedded`, and may depend on
+// libraries, files or chance.
+std::uint64_t compute_executable_id(bool is_embedded);
 
 }  // namespace flatlog

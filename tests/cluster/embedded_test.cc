@@ -205,6 +205,21 @@ TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {
   EXPECT_EQ(cluster.read_total(), 2400);
 }
 
+TEST(EmbeddedUpgradeTest, LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswer) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  cluster.upgrade_server(1, kUnversionedChange);
+  cluster.transfer_leadership(1);
+  ASSERT_EQ(cluster.pay_amount(800).total, 800);
+  // Only replica 1 declines it. The library retries at the next leader.
+  const Completion completion =
+      BlockingClient(cluster.get_config_path()).execute_command(view_bytes(std::uint64_t{800}), kTimeoutNs);
+  if (completion.status == Status::kOk) {
+    EXPECT_EQ(load_struct<PaymentResult>(completion.get_result()).total, 1600);
+  }
+  EXPECT_EQ(cluster.read_total(), 1600);
+}
+
 // A hold of 100 for one hour, on an account of 1,000.
 class WrongClockTest : public testing::Test {
  protected:
