@@ -12,7 +12,17 @@ the commit limit needed an exemption for each use of a round. It had two, and la
 Raft's commit condition; the commit index may lag. An incarnation record before that no-op counts likewise. The log holds at
 most nine uncommitted records, also in 0.2.0, so the leader appends no more.
 
-**Cost.** A leader that is elected with such a command pending serves no reads until a majority is rebuilt. It cannot tell
-whether its predecessor acknowledged the command. `backup` needs no leader.
+**Cost.** A leader that is elected with such a command pending serves no reads until a majority is rebuilt. `backup` needs no leader.
+
+**What no leader can decide.** Leader 1 of three is gone. Replica 2 stored a command, and then 2 and 3 lost their files.
+
+1. Replica 1 had stored it too, and acknowledged it. Every read must include it.
+2. Replica 1 had a deleted file, or its write never completed. The command was never in the files of a majority, so it must not commit yet.
+
+Replicas 2 and 3 cannot tell these apart, so they can answer a read neither with the command nor without it.
+
+**What remains.** While the command is pending, the tenth reboot or rebuild is not verified. A rolling restart of the affected
+replicas needs at most five. More records would stop a member of 0.2.0, and any number is bounded by the ring
+(`DeletedFileScenario.KnownIssueTenthRebootDuringAPendingCommandIsNotVerified`).
 
 **Tests.** `DeletedFileScenario`.

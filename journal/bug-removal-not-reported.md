@@ -1,6 +1,7 @@
 # Removed replicas were not always told of their removal
 
-**Found by.** A model that read the [first fix](bug-removed-replicas-elect-leader.md). The tests below reproduced each case.
+**Found by.** A model that read the [first fix](bug-removed-replicas-elect-leader.md). The tests below reproduced each case. On eight real
+processes, the first one gave a balance of 6 instead of 107 before the fix, and `not_leader` after it.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -8,7 +8,12 @@ The returning member could not store the no-op that would commit those entries, 
 
 **Fix.** Append requests have the smallest ring size of all members. A new leader assumes it for those that it has not heard.
 
-**What remains.** The value is lost if all running members restart at once. Assuming the smallest possible ring then would
-limit every cluster with a stopped member to 512 KiB in flight. A larger ring on that member ends the outage.
+That value is lost if all running members restart at once, so a process starts with the smallest possible ring.
 
-**Test.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard`.
+**Cost.** After such a restart, at most 512 KiB are uncommitted until the absent member returns or is removed. At 300,000
+commands/s that is some 15 ms of entries, after which clients get `busy`. Storing the size in each data directory would avoid that.
+
+**What no leader can know.** An operator shrinks the ring of a stopped member. The leader admits the same entries as if it had
+not, so that member may need its previous ring before it can complete a majority.
+
+**Tests.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard` and `SmallRingIsRespectedAfterARestartOfAllOtherMembers`.

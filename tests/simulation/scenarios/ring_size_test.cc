@@ -32,10 +32,20 @@ class RingSizeScenario : public Scenario {
     start_nodes({1, 2});
     elect_leader(1);
   }
+
+  // The leader then admits more than that ring holds.
+  void shrink_ring_of_stopped_replica_3() {
+    restart_without_replica_3();
+    get_node(3).set_ring_size_factor(32);
+    start_nodes({3});
+    converge_cluster();
+    crash_nodes({3});
+    get_node(3).set_ring_size_factor(1);
+  }
 };
 
 TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
-  restart_without_replica_3();
+  shrink_ring_of_stopped_replica_3();
   submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
   for (int count = 0; count < 3; ++count) {
     start_nodes({3});
@@ -45,7 +55,7 @@ TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
 }
 
 TEST_F(RingSizeScenario, ShrunkRingDoesNotCommitEntries) {
-  restart_without_replica_3();
+  shrink_ring_of_stopped_replica_3();
   submit_burst([&] { stall_disks({2}, 10 * kSecond); });
   ASSERT_GT(get_status(1).last_index, get_status(1).commit_index + 30);
   crash_nodes({1});
@@ -71,20 +81,19 @@ TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {
   commit_commands(1);
 }
 
-TEST_F(RingSizeScenario, KnownIssueRestartOfAllOtherMembersForgetsASmallRing) {
+TEST_F(RingSizeScenario, SmallRingIsRespectedAfterARestartOfAllOtherMembers) {
   restart_without_replica_3();
   submit_burst([&] { stall_disks({2}, 10 * kSecond); });
   power_off_nodes({2});
   advance_time(kSecond);
   start_nodes({3});
   const CommandId id = get_client().submit_command();
-  check_known_issue(get_cluster().wait_until([&] { return get_history().is_applied(id); }),
-                    "replicas 1 and 3 commit nothing");
+  wait_until("replicas 1 and 3 commit", [&] { return get_history().is_applied(id); });
 }
 
 // Versions before 0.3 write no ring record.
 TEST_F(RingSizeScenario, KnownIssueMemberWithoutARingRecordExitsAfterFetchingABurst) {
-  restart_without_replica_3();
+  shrink_ring_of_stopped_replica_3();
   submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
   start_nodes({3});
   converge_cluster();
