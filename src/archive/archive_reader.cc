@@ -97,7 +97,8 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
     verified_bytes_ += size_bytes;
     file_.seek_to_position(verified_bytes_);
   };
-  Index max_index = last_id_.index + (unread_bytes / sizeof(EntryHeader));
+  // With a reconstructed header, the content may end within the failed entry's header.
+  Index max_index = last_id_.index + std::max<Index>(unread_bytes / sizeof(EntryHeader), 1);
   // Of the last entry that was found.
   std::uint64_t checksum = last_id_.checksum;
   std::size_t end_offset = 0;
@@ -336,7 +337,8 @@ std::optional<Entry> ArchiveCursor::read_file_entry() {
   try {
     return reader_->read_entry();
   } catch (const Error&) {
-    if (!previous_ || reader_->get_last_id().index >= previous_->index) throw;
+    if (!previous_ || (access_ != ArchiveFile::Access::kReadChain && reader_->get_last_id().index >= previous_->index))
+      throw;
     const Index max_index = std::min(reader_->skip_damage(*previous_), file_max_last_index_);
     damaged_end_ = std::max(damaged_end_, {max_index, file_->get_path().string() + " is corrupt or truncated"});
     return reader_->read_entry();
@@ -356,11 +358,19 @@ void ArchiveCursor::check_skipped_damage() const {
                   damaged_end_.second, next_index_, next_index_ - 1));
 }
 
+bool ArchiveCursor::rewind_after_damage() {
+  if (damaged_end_.first < next_index_ || std::exchange(rewind_index_, next_index_) == next_index_) return false;
+  damaged_end_ = {};
+  next_file_position_ = 0;
+  return true;
+}
+
 bool ArchiveCursor::open_next_file() {
-  for (; next_file_position_ < archive_.entry_files_.size(); ++next_file_position_) {
-    const auto& [name, max_last_index] = archive_.entry_files_[next_file_position_];
+  while (next_file_position_ < archive_.entry_files_.size() || rewind_after_damage()) {
+    const auto& [name, max_last_index] = archive_.entry_files_[next_file_position_++];
     if (max_last_index < next_index_) continue;
     if (name.base_index >= next_index_) {
+      if (rewind_after_damage()) continue;
       check_skipped_damage();
       throw ArchiveGap(
           next_index_ - 1,
@@ -375,7 +385,6 @@ bool ArchiveCursor::open_next_file() {
     }
     reader_.emplace(*file_);
     file_max_last_index_ = max_last_index;
-    ++next_file_position_;
     return true;
   }
   if (std::exchange(has_read_committed_files_, true)) return false;

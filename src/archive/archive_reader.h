@@ -40,8 +40,9 @@ class EntryFileReader {
   // gap that entry is unknown, so read_entry then verifies that the first one follows `id`.
   bool match_last_id(const EntryId& id);
 
-  // After read_entry has failed below `previous`, continues with the entry that follows it, and returns 0. If there is
-  // none, continues at the end of the file, and returns the highest index that the file may have held.
+  // After read_entry has failed at or below the entry after `previous`, continues with the entry that follows it, and
+  // returns 0. If there is none, continues at the end of the file, and returns the highest index that the file may have
+  // held.
   Index skip_damage(const EntryId& previous);
 
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
@@ -153,7 +154,11 @@ class ArchiveCursor {
  private:
   // Returns false if no further file can have the next entry.
   bool open_next_file();
-  // Reads from the open file, and skips damage that the checksum chain proves to be below next_index_.
+  // Starts another pass over the files if one has supplied an entry that was skipped as damage, after which the damaged
+  // file may continue.
+  bool rewind_after_damage();
+  // Reads from the open file, and skips damage that the checksum chain proves to be below next_index_. With
+  // kReadChain, it also leaves a file at a damaged next entry, which another one may have.
   std::optional<Entry> read_file_entry();
   // At a gap or at the end of the files, throws if skipped damage may have held the next entry.
   void check_skipped_damage() const;
@@ -167,6 +172,7 @@ class ArchiveCursor {
   std::pair<Index, std::string> damaged_end_;
   Index file_max_last_index_ = kMaxIndex;  // EntryFile::max_last_index of file_.
   std::size_t next_file_position_ = 0;
+  Index rewind_index_ = 0;  // next_index_ at the last rewind.
   bool has_read_committed_files_ = false;
   std::optional<ArchiveFile> file_;
   std::optional<EntryFileReader> reader_;  // Of file_.

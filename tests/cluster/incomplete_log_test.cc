@@ -340,6 +340,17 @@ TEST_F(SalvageTest, BackupSuppliesACorruptEntry) {
   expect_all_deposits({"--from", backup});
 }
 
+TEST_F(SalvageTest, SurvivorAndBackupSupplyEachOthersCorruptEntries) {
+  submit_marker();
+  cluster.run_request({"submit", "--text", "second-command"});
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  run_load_and_kill();
+  corrupt_command(cluster, 1, marker);
+  const std::string path = fmt::format("{}/{:020}.entries", backup, 1);
+  flip_bit(path, read_file(path).find("second-command"));
+  expect_all_deposits({"--from", backup});
+}
+
 TEST_F(SalvageTest, BackupSuppliesALostSnapshot) {
   while (cluster.get_node_status(1).at("first_retained_index") <= 1)
     deposit_count += run_deposits(cluster, kLogWrapDepositCount);

@@ -497,6 +497,39 @@ TEST_F(ArchiveTest, FileShorterThanItsHeaderMattersOnlyBeyondTheOtherFiles) {
   }
 }
 
+TEST_F(ArchiveTest, AnotherDirectorySuppliesACorruptEntry) {
+  const EntryId snapshot_id = write_archive(directory, 2);
+  write_snapshot(other_directory, snapshot_id);
+  const auto read_after_snapshot = [&] {
+    Index index = snapshot_id.index;
+    return ArchiveReader(std::vector{directory, other_directory})
+        .read_entries(3, kMaxIndex, snapshot_id, [&](const Entry& entry) { EXPECT_EQ(entry.header.index, ++index); });
+  };
+  write_archive(directory, 9);
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes));
+  write_archive(other_directory, 4);
+  EXPECT_THAT(read_after_snapshot, throws_error("stop at index 4"));
+  write_archive(other_directory, 5);
+  EXPECT_EQ(read_after_snapshot(), 9);
+
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes));
+  write_archive(directory, 15);
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes));
+  EXPECT_EQ(read_after_snapshot(), 15);
+  EXPECT_THAT([&] { read_archive({directory, other_directory}); }, throws_error("at entry 5"));
+}
+
+TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncatedEntryHeader) {
+  const EntryId known_id = write_archive(directory, 2);
+  write_archive(directory, 9);
+  flip_bit(get_file_path(1), 0);
+  fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (5 * kEntryBytes) + 1);
+  write_archive(other_directory, 2);
+  const ArchiveReader reader(std::vector{directory, other_directory});
+  EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
+              throws_error("stop at index 5"));
+}
+
 TEST_F(ArchiveTest, CorruptLastHeaderDoesNotHideEntriesAfterTheSnapshot) {
   const EntryId snapshot_id = write_archive(root / "history", 30);
   write_snapshot(other_directory, snapshot_id);
