@@ -218,6 +218,17 @@ TEST_F(FullObserverTest, ListingAndBackupNeedNoSnapshot) {
   EXPECT_THAT(cluster_.run_command({"backup", "--directory", directory_.get_path() / "backup"}), Succeeds());
 }
 
+TEST_F(FullObserverTest, ListingAndBackupDoNotWaitForItsSnapshot) {
+  cluster_.set_key("segment_count", "64");
+  cluster_.restart_node(1);
+  wrap_log();
+  ASSERT_EQ(cluster_.get_node_status(1).at("snapshot_index"), 0);
+  ASSERT_GT(cluster_.get_node_status(2).at("snapshot_index"), 0);
+  fill_observer();
+  EXPECT_THAT(cluster_.run_command({"ledger", "list"}), Succeeds());
+  EXPECT_THAT(cluster_.run_command({"backup", "--directory", directory_.get_path() / "backup"}), Succeeds());
+}
+
 TEST_F(FullObserverTest, ArchiverPassesAGap) {
   cluster_.set_key("segment_count", "10");  // The observer's log starts before the replica's.
   cluster_.restart_node(2);
