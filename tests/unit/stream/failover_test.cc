@@ -4,6 +4,7 @@
 
 #include "replica/committed_entry_reader.h"
 #include "stream_cluster.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -341,6 +342,13 @@ TEST_F(FailoverTest, ParallelFetchStartsAfterOneMeasurementOfEachSource) {
   const Nanoseconds start_time_ns = clock.get_monotonic_ns();
   ASSERT_TRUE(start_parallel_fetch());
   EXPECT_LT(clock.get_monotonic_ns() - start_time_ns, 2900 * kMillisecond);
+}
+
+TEST_F(FailoverTest, KnownIssueFollowerMeasuresEverySourceBeforeAParallelFetch) {
+  const Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  ASSERT_TRUE(start_parallel_fetch());
+  check_known_issue(clock.get_monotonic_ns() - start_time_ns < 1500 * kMillisecond,
+                    "the follower uses one connection while it measures the other sources");
 }
 
 TEST_F(FailoverTest, ParallelFetchLeavesASourceThatExits) {
