@@ -68,7 +68,9 @@ class FuzzedReplica final : public RaftHost {
   // Returns a frame that a correct peer could send now.
   std::vector<std::byte> create_frame(Bytes& input) const {
     const auto choice = take_value<std::uint8_t>(input);
-    const auto type = static_cast<PeerMessageType>(1 + choice % 9);
+    // Types 10 to 12 are no PeerMessageType.
+    const int number = 1 + choice % 11;
+    const auto type = static_cast<PeerMessageType>(number < 10 ? number : number + 3);
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
     const PeerHeader header{make_frame_header(type, 0), term, kIncarnationId, RecoveryState::kVerified};
     const Index last_index = log_.get_last_index();
@@ -88,6 +90,9 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(SettingsReport{header});
       case PeerMessageType::kClockNotice:
         return encode_struct(ClockNotice{header, {ClockSource::kLeader, term, now_ns_, now_ns_}});
+      case PeerMessageType::kCommitNotice:
+        return encode_struct(CommitNotice{header, ring_.get_entry_id(log_.get_commit_index())});
+      case PeerMessageType::kCommitNoticeResponse:
       case PeerMessageType::kTimeoutNow:
         break;
     }
