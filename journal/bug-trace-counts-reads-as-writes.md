@@ -13,4 +13,6 @@ traced, since any follower may fall behind on a loaded host. Then 18 of 18 runs 
 **Test.** `test_trace_durability.py`.
 
 An independent model tester saw the changed trace fail in all 9 runs against servers that reply early or skip a sync. That tester also
-found that `--split-writes` with `aio` fails falsely in a PID namespace, where all kernel workers have thread id 0. That is open.
+found that `--split-writes` with `aio` fails falsely, and suspected the thread ids of a PID namespace. Two traces showed the same
+cause as above: a read of a batch that was written in parts, just after its `fdatasync`. So events without those flags are now ignored for
+every batch that has flagged writes. The parts of the `blocking` back end have no flags, so a read can still fail that run falsely.

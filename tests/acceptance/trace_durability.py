@@ -153,8 +153,7 @@ def find_file_syncs(trace: str) -> dict[int, list[tuple[int, int]]]:
 def find_batch_sync(batch: Batch, writes: list[Write], file_syncs: list[tuple[int, int]]) -> Sync | None:
     """`writes` are those that end within `batch`. A volatile write needs an fdatasync that starts after it."""
     # The tracepoint also reports direct reads. Like the parts of the blocking back end, they have neither flag.
-    if any("DSYNC" in write.flags for write in writes):
-        writes = [write for write in writes if "DSYNC" in write.flags or "WRITE" in write.flags]
+    writes = [write for write in writes if "DSYNC" in write.flags or "WRITE" in write.flags] or writes
     if sum(write.size_bytes for write in writes) < batch.end_offset - batch.offset:
         return None
     last_write_time_ns = max(write.time_ns for write in writes)
