@@ -16,8 +16,9 @@ before any release:
 
 **Fix.** Every instance computes the id from the entry, so each registration now says which formula applies, in the upper half of its
 window size. 0.2.0 refuses such an entry instead of computing another id. The leader sets the flag from index 2^44 − 2^36 on, once all
-members and observers understand it, and always after the first such entry. The counter is at least log time in units of 262 µs, so a restore
-does not repeat the numbers of lost entries. Its ids have bit 19 inverted, which separates them from all ids that 0.2.0 gave to
+members and observers understand it, and always after the first such entry. The counter is at least log time in units of 262 µs. That alone
+repeated lost numbers, as an independent model tester of this fix showed, because a restored cluster's log time resumes within 10 minutes
+of the backup. So a restore skips 2^35 numbers, plus up to as many that depend on the new cluster's id. Its ids have bit 19 inverted, which separates them from all ids that 0.2.0 gave to
 the first 524,288 slots, also in a cluster that 0.2.0 restored above 2^44. Restoring to an unused index instead would need another first
 index, which existing consumers compute themselves.
 

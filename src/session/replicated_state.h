@@ -59,7 +59,7 @@ class ReplicatedState {
   // For a restored cluster, whose first entry is `index`, and continues the checksum chain.
   void skip_to_index(Index index) {
     progress_.applied_id.index = index - 1;
-    extension_.session_counter.start_if_due(index);
+    extension_.session_counter.skip_lost_numbers(index, progress_.timestamp_ns);
   }
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }

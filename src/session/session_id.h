@@ -29,14 +29,22 @@ constexpr std::size_t get_session_slot_index(SessionId id, Index registration_in
 // Part of the replicated state.
 struct SessionCounter {
   [[nodiscard]] bool has_started() const { return last_number != 0; }
-  void start_if_due(Index index) {
-    if (!has_started() && index >= kSessionCounterStartIndex) last_number = 1;
+
+  // For a restore at `timestamp_ns` that continues at `first_index`, which differs between restores of one backup.
+  void skip_lost_numbers(Index first_index, Nanoseconds timestamp_ns) {
+    constexpr std::uint64_t kMinDistance = std::uint64_t{1} << 35;  // 104 days of log time.
+    if (first_index < kSessionCounterStartIndex) return;
+    last_number = get_next_number(timestamp_ns) + kMinDistance + (first_index % kMinDistance);
   }
 
-  // Log time is a lower bound of the number, so that a restore does not repeat those of the lost entries.
-  std::uint64_t take_number(Index index, Nanoseconds timestamp_ns) {
+  // Log time is a lower bound, which separates the numbers of lost entries that started the counter from later ones.
+  [[nodiscard]] std::uint64_t get_next_number(Nanoseconds timestamp_ns) const {
     constexpr int kTimeShift = 18;  // 44 bits last until the year 2116.
-    last_number = std::max(last_number + 1, static_cast<std::uint64_t>(timestamp_ns) >> kTimeShift);
+    return std::max(last_number + 1, static_cast<std::uint64_t>(timestamp_ns) >> kTimeShift);
+  }
+
+  std::uint64_t take_number(Index index, Nanoseconds timestamp_ns) {
+    last_number = get_next_number(timestamp_ns);
     // Otherwise get_session_slot_index would take the number for the index.
     if (last_number << kSessionSlotBits == index << kSessionSlotBits) ++last_number;
     return last_number;

@@ -233,11 +233,17 @@ TEST(ReplicatedStateTest, RegistrationOfAnEarlierVersionKeepsItsIdAfterTheCounte
             7U << 20);
 }
 
-TEST(SessionCounterTest, RestoreDoesNotRepeatLostNumbers) {
-  SessionCounter counter{1};
-  SessionCounter backup = counter;
-  for (Index index = 1; index <= 1000; ++index) counter.take_number(index, kSecond);
-  EXPECT_GT(backup.take_number(1, 2 * kSecond), counter.last_number);
+TEST(SessionCounterTest, RestoresRepeatNoLostNumbersAlthoughLogTimeResumesEarlier) {
+  constexpr Nanoseconds kBackupTimeNs = 1'800'000'000 * kSecond;
+  const SessionCounter backup{1};
+  std::set<std::uint64_t> numbers;
+  for (const Index restored_index : {Index{0}, (Index{1} << 44) + 12'345, (Index{1} << 44) + 67'890}) {
+    SessionCounter counter = backup;
+    if (restored_index != 0) counter.skip_lost_numbers(restored_index, kBackupTimeNs);
+    for (int hour = 0; hour < 1000; ++hour) {
+      EXPECT_TRUE(numbers.insert(counter.take_number(1, kBackupTimeNs + (3600 * kSecond * hour))).second);
+    }
+  }
 }
 
 TEST(SessionCounterTest, SlotIsUnambiguousWhenTheCounterReachesTheIndex) {
