@@ -11,5 +11,8 @@ was refreshed only by a new dial.
 **Fix.** A watch abandons its dial when it gets another address. A connect that is unanswered polls the resolver every 100
 ms, and also tries each new address. That is in the network layer, so it also covers peers and streams.
 
-**Tests.** `test_c_client_abandons_a_dial_to_a_previous_address`,
+At first a watch abandoned any pending dial, so that a failover allocated while a silent, removed replica was still listed. A
+tester of the fix found that.
+
+**Tests.** `ReplicaWatchTest`, `test_c_client_abandons_a_dial_to_a_previous_address`,
 `SilentAddressTest.UnansweredConnectDoesNotHideANewAddressOfTheName`.

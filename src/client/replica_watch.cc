@@ -28,7 +28,7 @@ ReplicaWatch::ReplicaWatch(Network& network, Poller& poller, std::uint64_t token
 void ReplicaWatch::assign_replica(ReplicaId id, const Address& address) {
   close_connection("no answer to the handshake", 0);
   // A dial to the previous address may last until the handshake timeout.
-  if (id != 0 && dial_.is_pending()) dial_ = DialAttempt(network_);
+  if (id != 0 && dial_.is_pending() && address != dialed_address_) dial_ = DialAttempt(network_);
   id_ = id;
   address_ = address;
   dial_status_ = DialStatus::kIdle;
@@ -58,7 +58,10 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (connection_.is_open()) return connection_.has_output() ? now_ns + 100 * kMicrosecond : silence_deadline_ns_;
 
   if (id_ == 0) return dial_.get_poll_deadline(now_ns);
-  if (!dial_.is_pending() && now_ns >= next_dial_time_ns_) dial_.start_dial(address_, options_.channel, id_, now_ns);
+  if (!dial_.is_pending() && now_ns >= next_dial_time_ns_) {
+    dialed_address_ = address_;
+    dial_.start_dial(address_, options_.channel, id_, now_ns);
+  }
   return dial_.is_pending() ? dial_.get_poll_deadline(now_ns) : next_dial_time_ns_;
 }
 

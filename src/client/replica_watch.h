@@ -57,6 +57,7 @@ class ReplicaWatch {
   Options options_;
   ReplicaId id_ = 0;
   Address address_;
+  Address dialed_address_;
   DialAttempt dial_;
   DialStatus dial_status_ = DialStatus::kIdle;
   Nanoseconds next_dial_time_ns_ = 0;
