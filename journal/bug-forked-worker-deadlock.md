@@ -9,4 +9,8 @@ Found by an independent model tester of the client libraries.
 **Fix.** A fork waits until no network thread is inside its guard, which is now a reader of a lock that prefers writers. That
 delays a fork by at most one step of a handshake or one reload of the certificates.
 
-**Tests.** `OpensslCleanupGuardTest.ForkWaitsForAGuard`.
+A tester of that fix found the same deadlock on glibc's locks, in 14 of 126 runs with three host names. A fork now also
+waits for lookups, for at most 0.5 s, so that a slow name server does not block it. That tester also crashed a program by an exit
+during an open, after a late load of the library. The opening thread now holds the guard too.
+
+**Tests.** `OpensslCleanupGuardTest`, `LinuxNetworkTest.ForkWaitsForALookup`.

@@ -7,9 +7,18 @@
 #include <limits>
 #include <thread>
 
+#include "base/fork_lock.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
+namespace {
+
+// getaddrinfo holds locks while it reads its configuration. A longer lookup waits for a server, and holds none.
+using LookupLock = ForkLock<Resolver, 500 * kMillisecond>;
+
+[[gnu::constructor]] void register_lookup_lock() { LookupLock::register_fork_handlers(); }
+
+}  // namespace
 
 struct Resolver::CacheEntry {
   static constexpr Nanoseconds kRefreshIntervalNs = kSecond;
@@ -19,6 +28,7 @@ struct Resolver::CacheEntry {
     std::vector<std::string> new_hosts;
     std::string new_error = "the name has no address";
     try {
+      const LookupLock fork_lock;
       new_hosts = lookup_host(name);
     } catch (const Error& lookup_error) {
       new_error = lookup_error.what();

@@ -2,6 +2,8 @@
 // this file's object disables that handler, unless the process has used OpenSSL before, as it may have before a dlopen.
 #pragma once
 
+#include "base/fork_lock.h"
+
 namespace flatlog {
 
 // Call before the first use of OpenSSL. Throws Error if its cleanup has started.
@@ -10,14 +12,8 @@ void register_openssl_use();
 // Returns whether this library uses OpenSSL, and its cleanup has started. No thread may call OpenSSL then.
 bool has_openssl_cleanup_started();
 
-// Held by a background thread while it may call OpenSSL. A fork waits for it, and so does a cleanup that
-// runs nevertheless. Check has_openssl_cleanup_started once it is held.
-class OpensslCleanupGuard {
- public:
-  OpensslCleanupGuard();
-  ~OpensslCleanupGuard();
-  OpensslCleanupGuard(const OpensslCleanupGuard&) = delete;
-  OpensslCleanupGuard& operator=(const OpensslCleanupGuard&) = delete;
-};
+// Held by a thread while it may take OpenSSL's locks. A fork waits for it, and so does a cleanup that runs
+// nevertheless. Check has_openssl_cleanup_started once it is held.
+using OpensslCleanupGuard = ForkLock<struct OpensslTag, 2 * kSecond>;
 
 }  // namespace flatlog

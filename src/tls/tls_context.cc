@@ -139,6 +139,7 @@ void TlsContext::reload_changed_files() {
 }
 
 TlsContext::ContextPointer TlsContext::load_context() const {
+  const OpensslCleanupGuard guard;
   register_openssl_use();
   ERR_clear_error();
   ContextPointer context(SSL_CTX_new(TLS_method()));

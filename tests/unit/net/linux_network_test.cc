@@ -1,6 +1,8 @@
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <future>
+#include <thread>
 
 #include "net/linux_connection.h"
 #include "network_fixture.h"
@@ -92,6 +94,29 @@ TEST_F(LinuxNetworkTest, SlowNameDelaysNoOtherDial) {
   const DialOutcome outcome = wait_dial(*slow_dialer);
   EXPECT_EQ(outcome.status, DialStatus::kFailed);
   EXPECT_EQ(outcome.error, "no such name");
+}
+
+TEST_F(LinuxNetworkTest, ForkWaitsForALookup) {
+  std::atomic<bool> has_started = false;
+  std::atomic<bool> has_finished = false;
+  LinuxNetworkOptions options = make_dialer_options();
+  options.insecure = true;
+  options.lookup_host = [&](const std::string&) {
+    has_started = true;
+    has_started.notify_one();
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    has_finished = true;
+    return std::vector<std::string>{"127.0.0.1"};
+  };
+  const auto dialer = add_network(options).create_dialer();
+  dialer->start_dial(make_address("node.test", address_.port), Channel::kClient, 1);
+  has_started.wait(false);
+  const pid_t child = fork();
+  if (child == 0) _exit(has_finished ? 0 : 1);
+  int status = -1;
+  EXPECT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  wait_dial(*dialer);
 }
 
 // The name has two addresses. The first belongs to a socket that listens but never accepts.
