@@ -219,11 +219,12 @@ TEST_F(FullObserverTest, ListingAndBackupNeedNoSnapshot) {
 }
 
 TEST_F(FullObserverTest, ListingAndBackupDoNotWaitForItsSnapshot) {
-  cluster_.set_key("segment_count", "64");
+  cluster_.set_key("segment_count", "128");
   cluster_.restart_node(1);
-  wrap_log();
+  DepositLoad load(cluster_, 1024);
+  wait_until("the observer's snapshot", [&] { return cluster_.get_node_status(2).at("snapshot_index") > 0; });
+  load.finish_load();
   ASSERT_EQ(cluster_.get_node_status(1).at("snapshot_index"), 0);
-  ASSERT_GT(cluster_.get_node_status(2).at("snapshot_index"), 0);
   fill_observer();
   EXPECT_THAT(cluster_.run_command({"ledger", "list"}), Succeeds());
   EXPECT_THAT(cluster_.run_command({"backup", "--directory", directory_.get_path() / "backup"}), Succeeds());

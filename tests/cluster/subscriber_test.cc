@@ -81,6 +81,24 @@ TEST(SubscriberTest, StartsFromSnapshotAfterTheLogWrapped) {
   EXPECT_EQ(available, deposit_count);
 }
 
+TEST(SubscriberTest, SnapshotLoopContinuesWhileAReplicaIsDown) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  const ReplicaId stopped_id = cluster.find_follower();
+  cluster.get_nodes().kill_node(stopped_id);
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  Subscriber subscriber(cluster.get_config_path(), {.last_index = cluster.deposit_amount(1, 1).at("index"),
+                                                    .state_machine_type = &get_ledger_type()});
+  while (!subscriber.is_finished()) {
+    try {
+      subscriber.read_commands(100 * kMillisecond);
+    } catch (const IndexNotRetained& error) {
+      EXPECT_THAT(error.get_unanswered_node_ids(), testing::Contains(stopped_id));
+      subscriber.load_snapshot();
+    }
+  }
+}
+
 TEST(SubscriberTest, StalledSubscriberIsToldWhyAndResumes) {
   TestCluster cluster({.overrides = {"segment_size_mib=16", "subscriber_timeout_ms=100"}});
   cluster.start_cluster();
