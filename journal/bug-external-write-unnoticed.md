@@ -14,7 +14,10 @@ followed read only headers. An acknowledgement waited until no event was uncheck
 toward no command's commit until the file is unnecessary. A batch or snapshot that was unfinished at the event is read when it
 becomes durable. A close alone delays nothing, and a batch waits only for the events before it.
 
-Without fanotify, `IN_MODIFY` counts for every file that the node is not writing, and a close for the others.
+Without fanotify, `IN_MODIFY` counts for every file that the node is not writing, and a close for the others. AIO causes no
+events, so a node whose first batch has caused none counts every event of a log file. With inotify and another back end, a writer that keeps
+the current segment open is still noticed only when it closes it: the kernel merges its events with the node's. That is
+`ExternalWriteTest.KnownIssueUnattributedWriteToTheCurrentSegmentIsTakenForTheNodes`.
 
 | Alternative | Why not |
 |---|---|

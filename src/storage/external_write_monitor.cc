@@ -45,9 +45,10 @@ void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition
   const std::uint64_t snapshot_sequence = snapshots_.get_newest_sequence();
   const bool is_newest_complete = std::exchange(snapshot_sequence_, snapshot_sequence) == snapshot_sequence;
   for (ExternalWriteDetector* detector : detectors_) {
-    while (const std::optional<FileEvent> event = detector->poll_file_event()) {
-      record_segment_event(*event, submitted_position);
+    while (std::optional<FileEvent> event = detector->poll_file_event()) {
       record_snapshot_event(*event, is_newest_complete);
+      if (event->type == kUnattributedWrite && !has_own_events_.value_or(true)) event->type = kExternalWrite;
+      record_segment_event(*event, submitted_position);
       if (event->type != kUnattributedWrite && is_event_of_file(*event, kMetadataFileName)) {
         record_event(metadata_state_, event->type);
       }
@@ -56,6 +57,8 @@ void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition
   if (durable_position_ < std::min(durable_position, unverified_end_position_)) {
     record_segment_event({kExternalWrite, segments_->find_segment(durable_position - 1)->name}, 0);
   }
+  // A write's event precedes its completion.
+  if (durable_position > durable_position_ && !has_own_events_) has_own_events_ = false;
   durable_position_ = durable_position;
   if (unverified_snapshot_sequence_ != 0 && snapshots_.get_newest_sequence() >= unverified_snapshot_sequence_) {
     unverified_snapshot_sequence_ = 0;
@@ -79,7 +82,10 @@ void ExternalWriteMonitor::record_segment_event(const FileEvent& event, LogPosit
     const std::uint64_t sequence = segment.sequence;
     const bool is_active =
         sequence != kNoSequence && sequence >= durable_position_ / segments_->get_segment_size_bytes();
-    if (is_active && event.type == kUnattributedWrite) continue;
+    if (is_active && event.type == kUnattributedWrite) {
+      has_own_events_ = true;
+      continue;
+    }
     if (is_active && event.type == kExternalWrite) {
       unverified_end_position_ = std::max(unverified_end_position_, submitted_position);
     }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,9 @@ class ExternalWriteMonitor {
   // ---- The disk thread ----
   LogPosition durable_position_ = 0;     // At the previous poll_events.
   std::uint64_t snapshot_sequence_ = 0;  // Of the newest snapshot, at the previous poll_events.
+  // Whether an event may be of this process's log writes, which AIO does not report. Unknown until the first is
+  // durable.
+  std::optional<bool> has_own_events_;
   // An external write can hit a batch or a snapshot that is still being written, which is verified once it is durable.
   LogPosition unverified_end_position_ = 0;
   std::uint64_t unverified_snapshot_sequence_ = 0;  // 0 if there is none.

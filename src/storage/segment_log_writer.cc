@@ -112,6 +112,7 @@ std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
   if (const Index index = snapshots_.get_newest_info().last_id.index; index != snapshot_index_) {
     CHECK_GT(index, snapshot_index_);
     snapshot_index_ = index;
+    event_poll_time_ns_ = 0;  // Its own writes may hide later external ones until they are consumed.
     allocator_->count_free_segments(index, marker_state_.log_position);
     ++work_count;
   }

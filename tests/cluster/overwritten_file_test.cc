@@ -1,5 +1,6 @@
 // Another process writes to the files of a running node.
 #include <fstream>
+#include <optional>
 #include <thread>
 
 #include "cluster/deposit_load.h"
@@ -8,6 +9,9 @@
 
 namespace flatlog::cluster_test {
 namespace {
+
+// In the second batch of a segment. A changed header can count as a deletion, which only a restart ends.
+constexpr std::streamoff kBatchBodyOffset = 6 * kKibibyte;
 
 class OverwrittenFileTest : public testing::Test {
  protected:
@@ -75,28 +79,38 @@ class OverwrittenFileTest : public testing::Test {
     const std::uint64_t deposit_count = fill_first_segment();
     // The snapshotter has then applied the deposits, and does not read them again.
     cluster_.run_request({"admin", "checksum"});
-    const std::fstream writer = corrupt_file("segment-0000", 64 * kKibibyte);
+    const std::fstream writer = corrupt_file("segment-0000", kBatchBodyOffset);
     expect_intact_start_after_next_command(deposit_count);
+  }
+
+  void expect_repair_of_current_segment() {
+    constexpr std::uint64_t kAmount = 100;
+    cluster_.deposit_amount(DepositLoad::kAccountId, kAmount);
+    cluster_.run_request({"admin", "checksum"});
+    const std::fstream writer = corrupt_file("segment-0000", kBatchBodyOffset);
+    expect_intact_start_after_next_command(kAmount);
   }
 
   void expect_repair_of_snapshot_body() {
     cluster_.start_cluster();
     const std::uint64_t deposit_count = run_deposits(cluster_, kLogWrapDepositCount);
     cluster_.run_request({"admin", "snapshot"});
+    // With inotify, the snapshot counts as unfinished until the log writer has consumed the events of its writes.
+    cluster_.deposit_amount(DepositLoad::kAccountId + 1, 1);
     const std::array writers = {corrupt_file("snapshot-0", 4 * kKibibyte), corrupt_file("snapshot-1", 4 * kKibibyte)};
     expect_intact_start_after_next_command(deposit_count);
   }
 
-  // The nodes inherit the filter of the thread that starts them.
-  template <typename Test>
-  void run_without_fanotify(Test test) {
+  // Replaces the cluster. Its nodes inherit the filter from the thread that creates it.
+  void forbid_fanotify(const Arguments& overrides = {}) {
     std::jthread([&] {
       fail_system_call(SYS_fanotify_init, EPERM);
-      EXPECT_NO_THROW(test());
+      EXPECT_NO_THROW(cluster_storage_.emplace(TestClusterOptions{.replica_count = 1, .overrides = overrides}));
     }).join();
   }
 
-  TestCluster cluster_{{.replica_count = 1}};
+  std::optional<TestCluster> cluster_storage_{TestClusterOptions{.replica_count = 1}};
+  TestCluster& cluster_ = *cluster_storage_;
 };
 
 TEST_F(OverwrittenFileTest, CopyOntoTheCurrentSegment) { expect_no_acknowledgement_after_overwrite("segment-0000"); }
@@ -112,28 +126,36 @@ TEST_F(OverwrittenFileTest, TruncationOfAnEarlierSegmentByPath) {
 }
 
 TEST_F(OverwrittenFileTest, TruncationOfAnEarlierSegmentByPathWithInotify) {
-  run_without_fanotify([&] { expect_no_acknowledgement_after_truncation_by_path(); });
+  forbid_fanotify();
+  expect_no_acknowledgement_after_truncation_by_path();
 }
 
 TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegment) { expect_repair_of_earlier_segment(); }
 
 TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegmentWithInotify) {
-  run_without_fanotify([&] { expect_repair_of_earlier_segment(); });
+  forbid_fanotify();
+  expect_repair_of_earlier_segment();
 }
 
 TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBody) { expect_repair_of_snapshot_body(); }
 
 TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBodyWithInotify) {
-  run_without_fanotify([&] { expect_repair_of_snapshot_body(); });
+  forbid_fanotify();
+  expect_repair_of_snapshot_body();
 }
 
 TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegment) {
   cluster_.start_cluster();
   if (!is_node_using_fanotify()) GTEST_SKIP() << "inotify does not tell the node's writes from others";
-  const std::uint64_t deposit_count = run_deposits(cluster_, 100);
-  cluster_.run_request({"admin", "checksum"});
-  const std::fstream writer = corrupt_file("segment-0000", 4 * kKibibyte);
-  expect_intact_start_after_next_command(deposit_count);
+  expect_repair_of_current_segment();
+}
+
+// As in a container that forbids fanotify and io_uring.
+TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegmentWithInotifyAndAio) {
+  forbid_fanotify({"disk_backend=aio"});
+  cluster_.start_cluster();
+  ASSERT_FALSE(is_node_using_fanotify());
+  expect_repair_of_current_segment();
 }
 
 TEST_F(OverwrittenFileTest, NodeContinuesAfterAWriterThatChangedNothing) {

@@ -1,6 +1,7 @@
 // What the log writer does after the events of another process's writes.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {
@@ -21,6 +22,13 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
     append_entries(1);
     for (int count = 0; count < 10; ++count) poll_writer();
     return get_writer().get_durable_index() == get_last_index();
+  }
+
+  // The first batch shows that the node's own writes cause events.
+  void restart_with_own_events() {
+    start_process();
+    disk.add_file_event({kUnattributedWrite, "segment-0001"});
+    ASSERT_TRUE(write_batch());
   }
 
   void corrupt_batch(Index index) {
@@ -56,12 +64,27 @@ TEST_F(ExternalWriteTest, LostEventsCauseACheckOfAllFiles) {
 }
 
 TEST_F(ExternalWriteTest, UnattributedWriteCountsOnlyForAFileThatTheNodeNoLongerWrites) {
+  restart_with_own_events();
   disk.add_file_event({kUnattributedWrite, "segment-0001"});
   disk.add_file_event({kUnattributedWrite, "metadata"});
   EXPECT_TRUE(write_batch());
   disk.overwrite_file("segment-0000", {});
   disk.add_file_event({kUnattributedWrite, "segment-0000"});
   expect_report_before_next_batch("segment-0000");
+}
+
+TEST_F(ExternalWriteTest, UnattributedWriteCountsIfTheNodesWritesCauseNoEvents) {
+  corrupt_batch(66);
+  disk.add_file_event({kUnattributedWrite, "segment-0001"});
+  expect_report_before_next_batch("segment-0001");
+}
+
+// See journal/bug-external-write-unnoticed.md.
+TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteToTheCurrentSegmentIsTakenForTheNodes) {
+  restart_with_own_events();
+  corrupt_batch(66);
+  disk.add_file_event({kUnattributedWrite, "segment-0001"});
+  check_known_issue(!write_batch(), "with inotify and io_uring, the write is noticed only when its file is closed");
 }
 
 TEST_F(ExternalWriteTest, BatchThatWasInFlightIsVerifiedWhenItIsDurable) {
