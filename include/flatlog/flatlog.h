@@ -22,7 +22,7 @@ enum flatlog_error_code {
   FLATLOG_ERROR_OTHER = 1,             // An invalid option or file, or a lack of resources.
   FLATLOG_ERROR_UNAVAILABLE = 2,       // No node served before the timeout.
   FLATLOG_ERROR_REJECTED = 3,          // The replicas refuse the client's certificate or cluster id.
-  FLATLOG_ERROR_NOT_RETAINED = 4,      // No node has the subscription's next entry.
+  FLATLOG_ERROR_NOT_RETAINED = 4,      // No node that answers has the subscription's next entry.
   FLATLOG_ERROR_INDEX_BEYOND_LOG = 5,  // The entry before the subscription's position is not committed.
 };
 
