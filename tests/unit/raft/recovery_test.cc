@@ -401,6 +401,23 @@ TEST_F(RejoinTest, IncarnationIsRecordedOnlyAfterItHasStoredACommittedRound) {
   EXPECT_EQ(get_log().find_incarnation_id(3), kNewIncarnationId);
 }
 
+TEST_F(RejoinTest, IncarnationIsNotRecordedWhileItsRoundIsUncommitted) {
+  start_serving_leader({.peer_feature_level = 1});
+  get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kDamaged, .feature_level = 1};
+  advance_time(kElectionTimeoutNs * 3 / 8, [&] { acknowledge_log({3}, 0); });
+  advance_time(kElectionTimeoutNs * 3 / 8, [&] {
+    sync_log();
+    acknowledge_log({3});
+  });
+  ASSERT_EQ(get_role(), Role::kLeader);
+  EXPECT_EQ(get_log().find_incarnation_id(3), 0);
+  advance_time(kElectionTimeoutNs / 2, [&] {
+    sync_log();
+    acknowledge_log({2, 3});
+  });
+  EXPECT_EQ(get_log().find_incarnation_id(3), kNewIncarnationId);
+}
+
 TEST(IncarnationTableTest, RecordOfARemovedReplicaMakesRoomForAMember) {
   Membership membership;
   IncarnationTable table;
