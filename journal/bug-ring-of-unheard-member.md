@@ -8,12 +8,17 @@ The returning member could not store the no-op that would commit those entries, 
 
 **Fix.** Append requests have the smallest ring size of all members. A new leader assumes it for those that it has not heard.
 
-That value is lost if all running members restart at once, so a process starts with the smallest possible ring.
+That value is lost if all running members restart at once, so each replica stores it in `metadata.min_ring`.
+Until it first differs from the replica's own size, `metadata.ring` has it.
 
-**Cost.** After such a restart, at most 512 KiB are uncommitted until the absent member returns or is removed. At 300,000
-commands/s that is some 15 ms of entries, after which clients get `busy`. Storing the size in each data directory would avoid that.
+**A fix that was replaced.** At first, a process started with the smallest possible ring. That limited the uncommitted entries to
+512 KiB also with equal rings, so that a few milliseconds of disk jitter caused `busy` at the peak load. A model found that by reading.
+
+**Cost.** One small synced write in the background when the size changes. Without either record, as at the first start after 0.2.0,
+a leader assumes that the members it has not heard have no smaller ring than the others.
 
 **What no leader can know.** An operator shrinks the ring of a stopped member. The leader admits the same entries as if it had
 not, so that member may need its previous ring before it can complete a majority.
 
-**Tests.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard` and `SmallRingIsRespectedAfterARestartOfAllOtherMembers`.
+**Tests.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard`, `SmallRingIsRespectedAfterARestartOfAllOtherMembers`,
+`SmallRingIsRespectedAfterRepeatedRestarts`, `EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers` and `DirectoryWithoutRingRecordsAssumesEqualRings`.

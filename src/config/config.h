@@ -76,7 +76,6 @@ struct Config {
   Nanoseconds subscriber_timeout_ns = 10 * kSecond;  // A consumer that accepts nothing for this long is disconnected.
 
   std::size_t ring_size_bytes = 256 * kMebibyte;
-  std::size_t min_ring_size_bytes = kMebibyte;   // Not a key: the lowest ring_size_bytes that any member can have.
   std::size_t queue_size_bytes = 4 * kMebibyte;  // Each queue between two agents.
   std::size_t segment_size_bytes = 128 * kMebibyte;
   std::size_t segment_count = 6;

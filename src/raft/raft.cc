@@ -1,8 +1,6 @@
 // The cycle, message dispatch, and the transitions to the follower role.
 #include "raft/raft.h"
 
-#include <bit>
-
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "raft/read_only_follower.h"
@@ -56,8 +54,6 @@ void Raft::start(const VoteState& state, const EntryId& restored_id) {
   context_.restore_fingerprint = compute_restore_fingerprint(restored_id);
   context_.now_ns = 2 * std::max(context_.options.election_timeout_ns, context_.options.recovery_timeout_ns);
   context_.start_ns = context_.now_ns;
-  // A member that this process has not heard, and no leader has described, may have any ring.
-  context_.min_ring_size_log2 = static_cast<std::uint8_t>(std::countr_zero(context_.options.min_ring_size_bytes));
   handle_state_saved(state);
   synchronize_with_log();
   timer_.reset_deadline();

@@ -4,6 +4,7 @@
 // Algorithm", extended version) and the dissertation (Ongaro, "Consensus: Bridging Theory and Practice").
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -50,6 +51,14 @@ class Raft {
   // time. Only a leader hears all members.
   [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const {
     return context_.has_cluster_feature_level(feature_level);
+  }
+  // The smallest ring of all members, or 0 if unknown. A leader assumes it for members that it has not heard.
+  [[nodiscard]] std::size_t get_min_ring_size_bytes() const {
+    const std::uint8_t size_log2 = std::min(context_.min_ring_size_log2, get_peers().get_local().header.ring_size_log2);
+    return size_log2 == 0 ? 0 : std::size_t{1} << size_log2;
+  }
+  void restore_min_ring_size(std::size_t size_bytes) {
+    context_.min_ring_size_log2 = static_cast<std::uint8_t>(size_bytes == 0 ? 0 : std::countr_zero(size_bytes));
   }
   void fill_status(ReplicaStatus& status) const;
 

@@ -25,8 +25,7 @@ struct RaftOptions {
   Nanoseconds election_timeout_ns = 0;
   Nanoseconds recovery_timeout_ns = 0;
   Nanoseconds disk_stall_timeout_ns = 0;
-  std::size_t max_append_bytes = 0;             // Entries per frame; at least kMaxEntryBytes.
-  std::size_t min_ring_size_bytes = kMebibyte;  // A power of two. No member has a smaller ring.
+  std::size_t max_append_bytes = 0;  // Entries per frame; at least kMaxEntryBytes.
   ClusterSettings local_settings;
   std::uint64_t random_seed = 0;
   StateMachineVersion min_state_machine_version = 1;

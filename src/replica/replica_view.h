@@ -52,6 +52,8 @@ struct PublishedState {
   std::atomic<std::uint32_t> fetching_member_mask = 0;
   // Refreshed with the status.
   std::atomic<RecoveryState> recovery_state = RecoveryState::kUnverified;
+  // Raft::get_min_ring_size_bytes. Refreshed with the status.
+  std::atomic<std::size_t> min_ring_size_bytes = 0;
   // Of the snapshot with which `restore` created the directory, or 0.
   std::atomic<Index> restored_index = 0;
   NodeLimits local_limits;  // Constant once the threads run.

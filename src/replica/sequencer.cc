@@ -35,7 +35,6 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .disk_stall_timeout_ns = config.disk_stall_timeout_ns,
           .max_append_bytes =
               std::clamp(config.queue_size_bytes / 8, kMaxEntryBytes, kMaxPeerFrameBytes - sizeof(AppendRequest)),
-          .min_ring_size_bytes = config.min_ring_size_bytes,
           .local_settings = parts.state.get_local_settings(),
           .random_seed = random_seed,
           .min_state_machine_version = parts.state.get_type().min_version,
@@ -95,6 +94,7 @@ void Sequencer::recover() {
   disk_.is_read_only = parts_.replica.storage.is_read_only();
   log_.set_founding_membership(recovered.founding_membership);
   parts_.published.restored_index = recovered.restored_id.index;
+  raft_.restore_min_ring_size(recovered.min_ring_size_bytes);
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
   check_recovered_results();
   freshness_.reset_term_starts(parts_.state.get_term_starts());

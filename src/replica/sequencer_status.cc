@@ -35,6 +35,7 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
   synchronize_removals();
   raft_.fill_status(status_);
   parts_.published.recovery_state.store(status_.recovery_state, std::memory_order_release);
+  parts_.published.min_ring_size_bytes.store(raft_.get_min_ring_size_bytes(), std::memory_order_relaxed);
   // Readiness checks and rolling restarts wait for the verified state.
   if (raft_.get_peers().get_local().has_diverged()) status_.recovery_state = RecoveryState::kUnverified;
   status_.is_serving = admission_.is_serving() ? 1 : 0;

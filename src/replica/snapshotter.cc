@@ -34,6 +34,7 @@ void Snapshotter::run_step() {
   if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
   if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion()) check_for_deleted_files();
+  save_min_ring_size();
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
   if (replica_.published.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
@@ -59,6 +60,19 @@ void Snapshotter::begin_repair_if_allowed() {
   if (!replica_.published.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   log_message(LogLevel::kInfo, "replica {} begins the repair of its directory", replica_.id);
   replica_.storage.begin_repair();
+}
+
+void Snapshotter::save_min_ring_size() {
+  const std::size_t size_bytes = replica_.published.min_ring_size_bytes;
+  const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
+  if (size_bytes == 0 || has_deleted_file() || now_ns < min_ring_retry_time_ns_) return;
+  try {
+    replica_.storage.save_min_ring_size(size_bytes);
+  } catch (const Error& error) {
+    if (std::exchange(min_ring_retry_time_ns_, now_ns + kMinRetryIntervalNs) != 0) return;
+    log_message(LogLevel::kWarning, "replica {} cannot save min_ring_size_bytes={}, and retries: {}", replica_.id,
+                size_bytes, error.what());
+  }
 }
 
 // The replica keeps running, because its descriptors may be the only way to the data. Its log counts as full.

@@ -50,6 +50,7 @@ class Snapshotter final : public Task {
   };
 
   void begin_repair_if_allowed();
+  void save_min_ring_size();
   void check_for_deleted_files();
   [[nodiscard]] bool has_unreported_deletion() const;
   // An empty `path` reports that no file is deleted.
@@ -75,6 +76,7 @@ class Snapshotter final : public Task {
   Nanoseconds retry_time_ns_ = 0;          // No snapshot is due earlier, because one found the disk full.
   std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
   Nanoseconds file_check_time_ns_ = 0;
+  Nanoseconds min_ring_retry_time_ns_ = 0;  // 0 until save_min_ring_size fails.
 
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;

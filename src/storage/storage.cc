@@ -45,6 +45,7 @@ class DirectoryStorage final : public Storage {
     const MetadataFile& metadata = directory_->metadata;
     recovered_identity_ = metadata.get_identity();
     archive_report_ = read_record_file<ArchiveRecord>(kArchiveFileName).report;
+    min_ring_size_bytes_ = read_record_file<MinRingRecord>(kMinRingFileName).ring_size_bytes;
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
@@ -77,7 +78,8 @@ class DirectoryStorage final : public Storage {
             record_.incarnation_id,
             metadata.get_identity().founding_membership,
             read_restored_id(devices_.log_disk, metadata.get_identity()),
-            FormatMarker(devices_.marker).load_state().has_value()};
+            FormatMarker(devices_.marker).load_state().has_value(),
+            min_ring_size_bytes_ != 0 ? min_ring_size_bytes_ : previous_ring_size_bytes_};
   }
 
   [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }
@@ -143,6 +145,14 @@ class DirectoryStorage final : public Storage {
     save_record_file(kArchiveFileName, ArchiveRecord{.report = report});
   }
 
+  void save_min_ring_size(std::size_t size_bytes) override {
+    // Without a MinRingRecord, the next start takes the size from the RingRecord. Equal rings need no write.
+    if (size_bytes == (min_ring_size_bytes_ != 0 ? min_ring_size_bytes_ : ring_size_bytes_)) return;
+    check_directory_path(devices_.log_disk);
+    save_record_file(kMinRingFileName, MinRingRecord{.ring_size_bytes = size_bytes});
+    min_ring_size_bytes_ = size_bytes;
+  }
+
  private:
   template <typename Record>
   void save_record_file(const char* name, const Record& record) {
@@ -171,6 +181,7 @@ class DirectoryStorage final : public Storage {
 
     if (const auto ring = read_record_file<RingRecord>(kRingFileName);
         ring.ring_size_bytes != 0 && ring.write_generation == directory_->metadata.get_record().write_generation) {
+      previous_ring_size_bytes_ = ring.ring_size_bytes;
       target.set_previous_ring_size(ring.ring_size_bytes);
     }
     snapshots_.select_intact_snapshot();
@@ -288,6 +299,8 @@ class DirectoryStorage final : public Storage {
   StorageOptions options_;
   StorageDevices devices_;
   std::size_t ring_size_bytes_;
+  std::size_t previous_ring_size_bytes_ = 0;  // Of the recovered RingRecord, or 0.
+  std::size_t min_ring_size_bytes_ = 0;       // Of the saved MinRingRecord, or 0.
   std::unique_ptr<Directory> directory_;
   DirectoryIdentity recovered_identity_;  // A copy, for threads that run beside begin_repair.
   ArchiveReport archive_report_;

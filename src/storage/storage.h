@@ -191,6 +191,7 @@ struct RecoveredState {
   Membership founding_membership;  // Empty unless this directory was created by format_storage.
   EntryId restored_id;             // InitialSnapshot::last_id if format_storage had one, else zeros.
   bool has_format_marker = false;
+  std::size_t min_ring_size_bytes = 0;  // From Storage::save_min_ring_size, or 0.
 };
 
 struct SegmentCounts {
@@ -234,6 +235,9 @@ class Storage {
   [[nodiscard]] virtual ArchiveReport get_recovered_archive_report() const = 0;
   // Blocks. Precondition: !is_read_only.
   virtual void save_archive_report(const ArchiveReport& report) = 0;
+  // Saves the smallest ring size of all members, unless it is unchanged. Blocks; for the Task of find_deleted_file.
+  // Precondition: !is_read_only.
+  virtual void save_min_ring_size(std::size_t /*size_bytes*/) {}
   [[nodiscard]] virtual const StorageStatistics& get_statistics() const = 0;
   // Counts the segments whose first entry is above `index`. For any thread, after recover.
   [[nodiscard]] virtual SegmentCounts count_segments_above(Index index) const = 0;

@@ -44,7 +44,6 @@ Config get_small_config() {
   config.disk_stall_timeout_ns = 200 * kMillisecond;
   config.subscriber_timeout_ns = 500 * kMillisecond;
   config.ring_size_bytes = 64 * kKibibyte;
-  config.min_ring_size_bytes = 32 * kKibibyte;
   config.queue_size_bytes = 32 * kKibibyte;
   config.segment_size_bytes = 32 * kKibibyte;
   config.segment_count = 6;

@@ -91,6 +91,37 @@ TEST_F(RingSizeScenario, SmallRingIsRespectedAfterARestartOfAllOtherMembers) {
   wait_until("replicas 1 and 3 commit", [&] { return get_history().is_applied(id); });
 }
 
+TEST_F(RingSizeScenario, SmallRingIsRespectedAfterRepeatedRestarts) {
+  crash_nodes({3});
+  for (int count = 0; count < 3; ++count) {
+    crash_nodes({1, 2});
+    start_nodes({1, 2});
+    elect_leader(1);
+  }
+  submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+  EXPECT_LT(get_status(1).last_index, get_status(1).commit_index + 30);
+}
+
+TEST_F(RingSizeScenario, EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers) {
+  get_node(3).set_ring_size_factor(32);
+  crash_nodes({1, 2, 3});
+  start_nodes({1, 2, 3});
+  converge_cluster();
+  advance_time(kSecond);
+  restart_without_replica_3();
+  submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+  EXPECT_GT(get_status(1).last_index, get_status(1).commit_index + 30);
+}
+
+TEST_F(RingSizeScenario, DirectoryWithoutRingRecordsAssumesEqualRings) {
+  crash_nodes({1, 2, 3});
+  for (const ReplicaId id : {1, 2}) get_node(id).get_disk().delete_file(kRingFileName);
+  start_nodes({1, 2});
+  elect_leader(1);
+  submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+  EXPECT_GT(get_status(1).last_index, get_status(1).commit_index + 30);
+}
+
 // Versions before 0.3 write no ring record.
 TEST_F(RingSizeScenario, KnownIssueMemberWithoutARingRecordExitsAfterFetchingABurst) {
   shrink_ring_of_stopped_replica_3();
