@@ -9,7 +9,9 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
+#include <ctime>
 
 #include "base/logging.h"
 #include "base/units.h"
@@ -23,6 +25,8 @@
 
 namespace flatlog {
 namespace {
+
+constexpr Nanoseconds kMaxClockTickNs = 10 * kMillisecond;
 
 // `operation` is LOCK_SH or LOCK_EX.
 void lock_file(const FileDescriptor& file, int operation, const std::string& path) {
@@ -114,8 +118,14 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
 
   [[nodiscard]] std::uint64_t get_directory_version() const override {
     struct stat status{};
-    if (fstat(directory_.get(), &status) != 0) return 0;
-    return static_cast<std::uint64_t>((status.st_ctim.tv_sec * kSecond) + status.st_ctim.tv_nsec);
+    timespec now{};
+    clock_gettime(CLOCK_REALTIME_COARSE, &now);
+    const auto convert_to_ns = [](const timespec& time) { return (time.tv_sec * kSecond) + time.tv_nsec; };
+    // A later change can get the same timestamp while that is recent. Some filesystems store only seconds.
+    const bool is_settled =
+        fstat(directory_.get(), &status) == 0 && std::abs(convert_to_ns(now) - convert_to_ns(status.st_ctim)) >
+                                                     (status.st_ctim.tv_nsec == 0 ? kSecond : kMaxClockTickNs);
+    return is_settled ? static_cast<std::uint64_t>(convert_to_ns(status.st_ctim)) : ++unsettled_version_;
   }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
@@ -179,6 +189,7 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
       options_.is_read_only ? nullptr : std::make_unique<DirectoryWatcher>(path_);
   FileDescriptor directory_;  // Holds the lock.
   DirectoryAncestors ancestors_{path_, directory_};
+  mutable std::atomic<std::uint64_t> unsettled_version_ = 0;  // Below any timestamp.
 };
 
 }  // namespace

@@ -83,7 +83,7 @@ class Disk {
   // Returns the size of `file`, or nullopt if the full path of `name` no longer leads to it. Does not allocate.
   [[nodiscard]] virtual std::optional<std::uint64_t> find_file_size(const std::string& name,
                                                                     const File& file) const = 0;
-  // Changes when a file is created, deleted or renamed, at the resolution of file timestamps. Does not allocate.
+  // Changes when a file is created, deleted or renamed, and may change at other times. Does not allocate.
   [[nodiscard]] virtual std::uint64_t get_directory_version() const = 0;
   // Creates the file, empty, if it is missing. Creation and renaming are durable after sync_directory.
   virtual std::unique_ptr<File> open_file(const std::string& name) = 0;

@@ -57,6 +57,20 @@ TEST_F(ExternalChangeTest, UnsearchableReplacementOfAnAncestorIsADeletion) {
   expect_path_without_search_permission(false);
 }
 
+// A second change in the same clock tick may get the same timestamp.
+TEST_F(ExternalChangeTest, DirectoryVersionRepeatsOnlyAfterTheTickOfItsLastChange) {
+  const auto is_version_repeated = [&] {
+    const std::uint64_t version = disk_->get_directory_version();
+    return disk_->get_directory_version() == version;
+  };
+  EXPECT_TRUE(wait_until([&] {
+    std::ofstream(path_ / "notes").close();
+    fs::remove(path_ / "notes");
+    return !is_version_repeated();
+  }));
+  EXPECT_TRUE(wait_until(is_version_repeated));
+}
+
 TEST_F(ExternalChangeTest, DeniedAccessNamesTheCommandThatGrantsIt) {
   const fs::path volume = ancestor_ / "volume";
   fs::create_directory(volume);
