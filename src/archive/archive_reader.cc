@@ -66,6 +66,13 @@ bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t siz
 
 }  // namespace
 
+UnconfirmedTail::UnconfirmedTail(const IncompleteArchive& cause, std::filesystem::path directory)
+    : IncompleteArchive(cause.get_last_index(),
+                        fmt::format("{}\n{} has uncommitted entries from index {}, which the lost ones may have "
+                                    "replaced; they are used if it is the only --from",
+                                    cause.what(), directory.string(), cause.get_last_index() + 1)),
+      directory_(std::move(directory)) {}
+
 std::optional<Entry> EntryFileReader::read_entry() {
   const MutableBytes buffer(buffer_);
   std::size_t size_bytes = file_.read_bytes(buffer.first(sizeof(EntryHeader)));
@@ -387,10 +394,20 @@ bool ArchiveCursor::open_next_file() {
     file_max_last_index_ = max_last_index;
     return true;
   }
-  if (std::exchange(has_read_committed_files_, true)) return false;
+  return !std::exchange(has_read_committed_files_, true) && open_uncommitted_file();
+}
+
+bool ArchiveCursor::open_uncommitted_file() {
   const ArchiveFileName* name = archive_.select_uncommitted_file(highest_id_);
-  if (name != nullptr) reader_.emplace(file_.emplace(archive_.open_file(*name)));
-  return name != nullptr;
+  if (name == nullptr) return false;
+  try {
+    check_skipped_damage();
+    archive_.check_backups_are_complete(highest_id_.index);
+  } catch (const IncompleteArchive& error) {
+    throw UnconfirmedTail(error, name->path.parent_path());
+  }
+  reader_.emplace(file_.emplace(archive_.open_file(*name)));
+  return true;
 }
 
 }  // namespace flatlog

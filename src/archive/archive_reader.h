@@ -28,6 +28,18 @@ class ArchiveGap : public IncompleteArchive {
   using IncompleteArchive::IncompleteArchive;
 };
 
+// The backup get_directory() continues with uncommitted entries, where another directory has lost entries that may have
+// replaced them.
+class UnconfirmedTail : public IncompleteArchive {
+ public:
+  UnconfirmedTail(const IncompleteArchive& cause, std::filesystem::path directory);
+
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+
+ private:
+  std::filesystem::path directory_;
+};
+
 // Reads the entries of one file, and verifies their chain.
 class EntryFileReader {
  public:
@@ -154,6 +166,8 @@ class ArchiveCursor {
  private:
   // Returns false if no further file can have the next entry.
   bool open_next_file();
+  // Returns false if none continues the committed entries. Throws UnconfirmedTail.
+  bool open_uncommitted_file();
   // Starts another pass over the files if one has supplied an entry that was skipped as damage, after which the damaged
   // file may continue.
   bool rewind_after_damage();

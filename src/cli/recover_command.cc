@@ -142,6 +142,11 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
   };
   try {
     options.last_index = restore_log();
+  } catch (const UnconfirmedTail& error) {
+    // The tail may have acknowledged commands, and its backup has every committed entry that can be read.
+    options.source_directories = {error.get_directory()};
+    options.last_index = restore_log();
+    result.source_error = error.what();
   } catch (const IncompleteArchive& error) {
     // `recover` has no --to, and what is missing beyond the survivors' log must not cost that log.
     if (error.get_last_index() < backup.last_index) throw;

@@ -52,6 +52,17 @@ struct ArchiveTest : ::testing::Test {
     return writer.get_last_id();
   }
 
+  // The entries are those of history 0.
+  static void write_uncommitted_tail(const fs::path& path, Index commit_index, Index last_index) {
+    ByteVector entries;
+    for (EntryId previous = write_archive(path, commit_index); previous.index < last_index;) {
+      const ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), previous);
+      append_bytes(entries, entry);
+      previous = {previous.index + 1, 1, load_struct<EntryHeader>(entry).checksum};
+    }
+    open_writer(path).store_uncommitted_entries(entries);
+  }
+
   static void write_snapshot(const fs::path& path, const EntryId& last_id) {
     ConstantInput content;
     open_writer(path).append_snapshot({last_id, 100, compute_checksum(ByteVector(100, std::byte{9}))}, content);
@@ -165,19 +176,40 @@ TEST_F(ArchiveTest, EntriesAfterGapAreVerifiedAndNeedSnapshot) {
 }
 
 TEST_F(ArchiveTest, UncommittedEntriesCountOnlyWhereTheyContinueTheCommittedOnes) {
-  ByteVector entries;
-  for (EntryId previous = write_archive(directory, 5); previous.index < 9;) {
-    const ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), previous);
-    append_bytes(entries, entry);
-    previous = {previous.index + 1, 1, load_struct<EntryHeader>(entry).checksum};
-  }
-  open_writer(directory).store_uncommitted_entries(entries);
+  write_uncommitted_tail(directory, 5, 9);
   EXPECT_EQ(read_archive({directory}), 9);
   EXPECT_EQ(read_archive({directory}, 8), 9);
   write_archive(other_directory, 6);
   EXPECT_EQ(read_archive({directory, other_directory}), 9);
   write_archive(other_directory, 7, /*history=*/1);
   EXPECT_EQ(read_archive({directory, other_directory}), 7);
+}
+
+TEST_F(ArchiveTest, UncommittedEntriesReplaceNoUnreadableCommittedOnes) {
+  const EntryId known_id = write_archive(other_directory, 2);
+  write_uncommitted_tail(other_directory, 10, 50);
+  const auto flip_entry = [&](Index index) {
+    flip_bit(get_file_path(11), sizeof(ArchiveHeader) + ((index - 11) * kEntryBytes));
+  };
+  const std::vector<std::function<void()>> faults = {[&] { flip_entry(11); },
+                                                     [&] { fs::resize_file(get_file_path(11), sizeof(ArchiveHeader)); },
+                                                     [&] { fs::resize_file(get_file_path(11), 0); },
+                                                     [&] {
+                                                       open_writer(directory).record_backup_end(15);
+                                                       fs::remove(get_file_path(11));
+                                                     }};
+  for (const std::function<void()>& inject_fault : faults) {
+    fs::remove_all(directory);
+    write_archive(directory, 10);
+    write_archive(directory, 15, /*history=*/1);
+    inject_fault();
+    const ArchiveReader reader(std::vector{directory, other_directory});
+    const auto visit_entry = [](const Entry& entry) { ASSERT_LE(entry.header.index, 10); };
+    for (const Index last_index : {Index{12}, kMaxIndex}) {
+      EXPECT_THAT([&] { reader.read_entries(3, last_index, known_id, visit_entry); }, throws_error("stop at index 10"));
+    }
+    EXPECT_EQ(reader.read_entries(3, 10, known_id, visit_entry), 10);
+  }
 }
 
 TEST_F(ArchiveTest, SecondWriterIsRefused) {
