@@ -57,11 +57,18 @@ bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t siz
   const auto has_reached_limit = [](std::uint64_t content_bytes, std::uint64_t limit_bytes) {
     return limit_bytes > 0 && content_bytes >= limit_bytes && content_bytes < limit_bytes + kMaxBatchSizeBytes;
   };
-  if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
   const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
-  if (names.size() < 2 || !has_reached_limit(size_bytes, limit_bytes)) return false;
+  if (!has_reached_limit(size_bytes, limit_bytes)) return false;
+  if (names.size() < 2) return limit_bytes == kFullFileSizeBytes;
   const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
-  return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
+  return !previous.has_trailer() &&
+         (limit_bytes == kFullFileSizeBytes || has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes));
+}
+
+// Returns the last index before the newest recorded gap of `directory`, or 0.
+Index find_last_gap_base_index(const std::filesystem::path& directory) {
+  const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kGap);
+  return names.empty() ? 0 : names.back().base_index;
 }
 
 }  // namespace
@@ -93,12 +100,39 @@ std::optional<Entry> EntryFileReader::read_entry() {
   throw_corruption();
 }
 
-Index EntryFileReader::skip_damage(const EntryId& previous) {
+std::uint64_t EntryFileReader::count_unverified_bytes() const {
   const std::uint64_t synced_size_bytes = file_.get_header().synced_size_bytes;
-  const std::uint64_t unread_bytes = synced_size_bytes - std::min(verified_bytes_, synced_size_bytes);
-  std::vector<std::byte> content(unread_bytes);
+  return synced_size_bytes - std::min(verified_bytes_, synced_size_bytes);
+}
+
+std::vector<std::byte> EntryFileReader::read_unverified_bytes() {
+  std::vector<std::byte> content(count_unverified_bytes());
   file_.seek_to_position(verified_bytes_);
   content.resize(file_.read_bytes(content));
+  return content;
+}
+
+std::optional<EntryId> EntryFileReader::find_last_id_after_damage(Index max_index) {
+  const std::vector<std::byte> content = read_unverified_bytes();
+  std::optional<EntryId> id;
+  for (std::size_t offset = 0; offset < content.size();) {
+    Bytes remaining = Bytes(content).subspan(offset);
+    const std::optional<Entry> previous = take_entry(remaining);
+    const std::optional<Entry> entry = previous ? take_entry(remaining) : std::nullopt;
+    if (!previous || !entry || !verify_entry(*entry, previous->get_id())) {
+      offset += sizeof(std::uint64_t);
+      continue;
+    }
+    if (entry->header.index > max_index) break;
+    id = entry->get_id();
+    offset += get_entry_size(previous->payload.size());
+  }
+  return id;
+}
+
+Index EntryFileReader::skip_damage(const EntryId& previous) {
+  const std::uint64_t unread_bytes = count_unverified_bytes();
+  const std::vector<std::byte> content = read_unverified_bytes();
   const auto skip_bytes = [&](std::uint64_t size_bytes) {
     last_id_ = previous;
     verified_bytes_ += size_bytes;
@@ -212,21 +246,29 @@ EntryId ArchiveReader::find_last_id(std::span<const ArchiveFileName> names, Inde
     ArchiveFile file = open_file(*std::prev(end), ArchiveFile::Access::kReadChain);
     EntryFileReader reader(file);
     if (!is_index_only(reader.get_last_id())) id = reader.get_last_id();
-    while (reader.get_last_id().index < max_index && reader.read_entry()) id = reader.get_last_id();
+    try {
+      while (reader.get_last_id().index < max_index && reader.read_entry()) id = reader.get_last_id();
+    } catch (const Error&) {
+      id = reader.find_last_id_after_damage(max_index).value_or(id);
+    }
   } catch (const Error&) {
-    return id;  // A read that needs the damaged entry reports it.
+    return id;  // A read that needs the damaged file reports it.
   }
   return id;
 }
 
 void ArchiveReader::check_one_history(Index last_index) const {
-  if (directory_files_.size() < 2) return;
-  for (const std::vector<ArchiveFileName>& names : directory_files_) {
-    const EntryId id = find_last_id(names, last_index);
-    for (const std::vector<ArchiveFileName>& other_names : directory_files_) {
-      if (&other_names == &names) continue;
-      const EntryId other_id = find_last_id(other_names, id.index);
-      if (other_id.index != id.index || other_id == id) continue;
+  for (std::size_t position = 1; position < directory_files_.size(); ++position) {
+    const std::vector<ArchiveFileName>& other_names = directory_files_[position];
+    for (const std::vector<ArchiveFileName>& names : std::span(directory_files_).first(position)) {
+      // The last index that is intact in both decides, since its checksum covers all earlier entries.
+      EntryId id = find_last_id(names, last_index);
+      EntryId other_id = find_last_id(other_names, id.index);
+      while (other_id.index != id.index) {
+        id = find_last_id(names, other_id.index);
+        if (id.index != other_id.index) other_id = find_last_id(other_names, id.index);
+      }
+      if (other_id == id) continue;
       throw_error("entry {} in {} differs from that in {}; use the files of one history", id.index,
                   names.front().path.parent_path().string(), other_names.front().path.parent_path().string());
     }
@@ -248,8 +290,12 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     const ArchiveHeader& header = file.get_header();
     const Index backup_last_index = header.get_backup_last_index();
     const bool has_trailer = file.has_trailer();
-    if (!has_trailer && (backup_last_index != 0 || !is_last_file_full(names, header.synced_size_bytes))) continue;
+    const bool is_full = has_trailer || (backup_last_index == 0 && is_last_file_full(names, header.synced_size_bytes));
+    const Index gap_base_index = find_last_gap_base_index(names.back().path.parent_path());
+    if (!is_full && gap_base_index < std::max<Index>(names.back().base_index, 1)) continue;
     const Index end_index = find_last_id(names, kMaxIndex).index;
+    const bool is_final = has_trailer || (gap_base_index > 0 && gap_base_index >= end_index);
+    if (!is_full && !is_final) continue;
     if (backup_last_index > end_index) continue;  // check_backups_are_complete knows what is missing.
     // A running archiver may have started the next file since the directory was listed.
     const std::vector<ArchiveFileName> current_names =
@@ -264,8 +310,8 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     throw ArchiveGap(last_index,
                      fmt::format("{} is full{}, so the file with the entries from index {} is {}missing; copy all "
                                  "files, or stop at index {} with --to",
-                                 names.back().path.string(), has_trailer ? " or precedes a gap" : "", end_index + 1,
-                                 has_trailer ? "" : "probably ", last_index));
+                                 names.back().path.string(), is_final ? " or precedes a gap" : "", end_index + 1,
+                                 is_final ? "" : "probably ", last_index));
   }
 }
 

@@ -57,6 +57,9 @@ class EntryFileReader {
   // held.
   Index skip_damage(const EntryId& previous);
 
+  // After read_entry has failed, returns the last entry at or below `max_index` that its predecessor's header verifies.
+  std::optional<EntryId> find_last_id_after_damage(Index max_index);
+
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   // Returns `entry`, the last one read, in wire format.
   [[nodiscard]] Bytes get_entry_bytes(const Entry& entry) const {
@@ -66,6 +69,9 @@ class EntryFileReader {
 
  private:
   [[noreturn]] void throw_corruption() const;
+  // Returns the size of the synced content after the last verified entry, which a truncated file lacks in part.
+  [[nodiscard]] std::uint64_t count_unverified_bytes() const;
+  std::vector<std::byte> read_unverified_bytes();
 
   ArchiveFile& file_;
   EntryId last_id_;

@@ -149,6 +149,23 @@ TEST_F(ArchiveTest, FilesOfAnotherHistoryOrClusterAreRefused) {
   EXPECT_THAT([&] { open_writer(directory, /*cluster_id=*/2); }, throws_error("a new directory for each cluster"));
 }
 
+TEST_F(ArchiveTest, CorruptEntryHidesNoOtherHistory) {
+  const EntryId known_id = write_archive(directory, 2);
+  write_archive(directory, 9);
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (3 * kEntryBytes));
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (7 * kEntryBytes));
+  write_archive(other_directory, 4);
+  for (const Index other_last_index : {7, 8, 20}) {
+    write_archive(other_directory, other_last_index, /*history=*/1);
+    for (const auto& paths : {std::vector{directory, other_directory}, std::vector{other_directory, directory}}) {
+      const ArchiveReader reader(paths);
+      EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
+                  throws_error("one history"));
+      EXPECT_EQ(reader.read_entries(3, 4, known_id, [](const Entry&) {}), 4);
+    }
+  }
+}
+
 TEST_F(ArchiveTest, UnknownVersionIsRefusedByName) {
   write_archive(directory, 1);
   flip_bit(get_file_path(1), offsetof(ArchiveHeader, version));
@@ -468,6 +485,27 @@ TEST_F(ArchiveTest, ArchiveWithoutItsFileAfterAGapIsIncomplete) {
   write_archive(directory, 5);
   open_writer(directory).skip_to_index(51);
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 6"));
+}
+
+// Releases before 0.3 wrote no trailer.
+TEST_F(ArchiveTest, GapFileShowsThatLaterFilesAreMissing) {
+  write_archive(directory, 5);
+  open_writer(directory).skip_to_index(51);
+  fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (5 * kEntryBytes));
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 6"));
+  write_archive(directory, 6);
+  EXPECT_EQ(read_archive({directory}), 6);
+}
+
+TEST_F(ArchiveTest, FullLastFileAfterATrailerIsComplete) {
+  write_archive(directory, kEntriesPerFile + 1);
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
+  const ByteVector payload(kMaxCommandBytes);
+  for (std::size_t size_bytes = kEntryBytes; size_bytes < 256 * kMebibyte; size_bytes += kMaxEntryBytes) {
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+  }
+  writer.sync_entries();
+  EXPECT_EQ(read_archive({directory}), writer.get_last_id().index);
 }
 
 TEST_F(ArchiveTest, RolloverThatWasInterruptedIsCompleted) {
