@@ -12,6 +12,6 @@ replica answered no heartbeat meanwhile.
 now always waits for the leader's own replies, since one poll no longer applies all that is committed.
 
 **Cost.** One clock read per 32 entries. A slow follower keeps acknowledging, so it can fall behind by its whole ring, and must apply
-that before it serves as the leader. A state machine that takes over about 1 ms per command still needs a longer election timeout.
+that before it serves as the leader, so [transfers consider the backlog](bug-slow-replica-leads.md). A state machine that takes over about 1 ms per command still needs a longer election timeout.
 
 **Test.** `SlowStateMachineTest.BacklogOnTheFollowersCausesNoElection`.

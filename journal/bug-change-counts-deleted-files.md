@@ -14,3 +14,12 @@ a deleted file is not promoted. The refusal is `replica_not_caught_up`.
 
 **Tests.** `DeletedFileScenario.RemovalLeavesAMajorityWithoutDeletedFiles`, `RemovalDoesNotCountALeaderWithADeletedFile`,
 `LearnerWithADeletedFileIsNotPromoted` and `NoChangeIsAppendedThatCannotCommit`.
+
+## Gaps of the first fix
+
+An independent model tester of the fix found both.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A voter counted for `recovery_timeout_ms` after its exit. The change could not commit, and blocked that voter's removal | A voter counts only while it would count for commands | `DeletedFileScenario.ChangeCountsNoVoterThatHasJustStopped` |
+| A voter of 0.2.0 reports a deleted file as a full log, and counted | Such a voter does not count, also if its log is only full | `MembershipChangeTest.VoterOfAnEarlierVersionWithAFullLogDoesNotCount` |

@@ -39,14 +39,14 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
 inline constexpr std::uint8_t kFeatureLevel = 2;
 
 // The bits of FrameHeader::reserved, from feature level 2. Each describes the sending process.
-inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
-inline constexpr std::uint16_t kErasedHostsFlag = 2;   // An operator asserts that it cannot run on a previous host.
-inline constexpr std::uint16_t kIsolatedFlag = 4;      // It reaches at most a majority of undamaged voters.
-inline constexpr std::uint16_t kLaterLogFlag = 8;      // In a response: it knows a later log than the recipient's.
-inline constexpr std::uint16_t kFirstStartFlag = 16;   // It started before its first vote, with a FormatMarker.
-inline constexpr std::uint16_t kFoundingLogFlag = 32;  // It has no entry after its formatted or restored state.
-inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less than the recovery timeout.
-inline constexpr std::uint16_t kUnheardFlag = 128;     // In an append request: the recipient's responses do not arrive.
+inline constexpr std::uint16_t kCurrentDiskFlag = 1;    // An operator asserts that its disk is not old.
+inline constexpr std::uint16_t kErasedHostsFlag = 2;    // An operator asserts that it cannot run on a previous host.
+inline constexpr std::uint16_t kIsolatedFlag = 4;       // It reaches at most a majority of undamaged voters.
+inline constexpr std::uint16_t kLaterLogFlag = 8;       // In a response: it knows a later log than the recipient's.
+inline constexpr std::uint16_t kFirstStartFlag = 16;    // It started before its first vote, with a FormatMarker.
+inline constexpr std::uint16_t kFoundingLogFlag = 32;   // It has no entry after its formatted or restored state.
+inline constexpr std::uint16_t kRecentStartFlag = 64;   // It has run for less than the recovery timeout.
+inline constexpr std::uint16_t kUnheardFlag = 128;      // In a request: the recipient's responses do not arrive.
 inline constexpr std::uint16_t kSilentVoterFlag = 256;  // A voter does not answer it.
 
 // A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.

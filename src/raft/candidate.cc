@@ -21,7 +21,10 @@ bool Ballot::send_due_requests(std::uint64_t is_transfer) {
     } else if (!vote.is_granted || request_type_ == PeerMessageType::kPreVoteRequest) {
       // A later grant of a pre-vote may confirm the leader's exit.
       context_.record_request(*peer);
-      context_.host.send_frame(*peer, view_bytes(request));
+      VoteRequest addressed = request;
+      if (context_.now_ns - peer->last_message_ns > context_.options.election_timeout_ns)
+        addressed.header.frame.reserved |= kUnheardFlag;
+      context_.host.send_frame(*peer, view_bytes(addressed));
     }
   }
   // A voter that notices the leader's failure a moment later refuses the first request.

@@ -32,7 +32,7 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
       transfer_(context, replicator_),
       reports_(context),
       clock_steering_(context, reports_, candidate.get_ballot()),
-      monitor_(context, replicator_, reports_, get_election_duration_ns(candidate)),
+      monitor_(context, recovery, replicator_, reports_, get_election_duration_ns(candidate)),
       term_start_index_(context.log.get_last_index() + 1),
       // The first responses take a round trip, as the votes did.
       first_quorum_check_ns_(context.now_ns + context.options.election_timeout_ns +
@@ -223,8 +223,12 @@ Leader::Verdict Leader::start_automatic_transfer() {
   const bool is_disk_behind = (disk.is_stalled || is_ring_filling) && disk.durable_index < log.get_commit_index();
   // Without an intact majority, a successor could not commit the pending commands, and so would not even serve reads.
   const bool needs_other_log = disk.has_deleted_file ? has_quorum_log_space_ : disk.is_log_full;
-  if ((is_disk_behind || needs_other_log) && context_.now_ns >= context_.next_automatic_transfer_ns &&
-      transfer_.start_transfer(0) == Reason::kNone) {
+  const bool has_disk_fault = is_disk_behind || needs_other_log;
+  // A target with a similar apply backlog would only hand over again.
+  const Nanoseconds max_apply_delay_ns = has_disk_fault ? kNoDeadline : context_.options.disk_stall_timeout_ns / 2;
+  if ((has_disk_fault || replicator_.has_local_apply_backlog()) &&
+      context_.now_ns >= context_.next_automatic_transfer_ns &&
+      transfer_.start_transfer(0, max_apply_delay_ns) == Reason::kNone) {
     context_.next_automatic_transfer_ns =
         context_.now_ns + kAutomaticTransferIntervalFactor * context_.options.disk_stall_timeout_ns;
   }

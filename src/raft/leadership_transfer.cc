@@ -11,7 +11,8 @@ bool LeadershipTransfer::has_just_failed() const {
 const Peer* LeadershipTransfer::find_target(ReplicaId target_id) const {
   const auto get_rank = [&](const Peer& peer) {
     const Progress& progress = replicator_.get_progress(peer);
-    return std::pair(progress.match_index, progress.last_response_ns);
+    return std::tuple(replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2),
+                      progress.match_index, progress.last_response_ns);
   };
   const Peer* target = nullptr;
   for (const Peer* peer : context_.peers.get_voters()) {
@@ -23,12 +24,14 @@ const Peer* LeadershipTransfer::find_target(ReplicaId target_id) const {
   return target;
 }
 
-Reason LeadershipTransfer::start_transfer(ReplicaId target_id) {
+Reason LeadershipTransfer::start_transfer(ReplicaId target_id, Nanoseconds max_apply_delay_ns) {
   if (is_active()) return Reason::kChangeInProgress;
   if (target_id != 0 && !context_.log.get_membership().has_voter(target_id)) return Reason::kUnknownReplica;
   if (target_id == context_.options.id) return Reason::kNone;
   const Peer* target = find_target(target_id);
-  if (target == nullptr) return Reason::kReplicaNotCaughtUp;
+  // A new leader serves nothing until it has applied its backlog.
+  if (target == nullptr || !replicator_.is_applying_within(*target, max_apply_delay_ns))
+    return Reason::kReplicaNotCaughtUp;
   log_message(LogLevel::kInfo, "replica {} transfers leadership to replica {}", context_.options.id, target->id);
   target_id_ = target->id;
   start_ns_ = context_.now_ns;
@@ -39,7 +42,11 @@ Reason LeadershipTransfer::start_transfer(ReplicaId target_id) {
 
 // The timeout does not run while the target responds, and writes or the followers' results are slow but not stalled.
 void LeadershipTransfer::extend_deadline(const Peer& target) {
-  if (next_request_ns_ != 0 || context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns) return;
+  // This replica's own backlog only shrinks meanwhile, and would grow again between two attempts.
+  const bool is_applying =
+      context_.is_awaiting_results && context_.applied_results.index < context_.log.get_commit_index();
+  if (next_request_ns_ != 0 || (!is_applying && context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns))
+    return;
   if (replicator_.is_keeping_up(target)) deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
 }
 
@@ -57,7 +64,9 @@ void LeadershipTransfer::run_cycle() {
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
   // candidacy would depose it but could not win.
-  if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * (context_.now_ns - start_ns_));
+  const Nanoseconds max_write_ns = context_.options.disk_stall_timeout_ns + context_.options.election_timeout_ns;
+  const Nanoseconds write_ns = std::min(context_.now_ns - start_ns_, max_write_ns);
+  if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * write_ns);
   send_timeout_now(target);
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
 }

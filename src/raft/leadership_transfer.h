@@ -14,8 +14,8 @@ class LeadershipTransfer {
   [[nodiscard]] bool is_active() const { return target_id_ != 0; }
   // Returns whether a transfer was abandoned since the leader's previous timer.
   [[nodiscard]] bool has_just_failed() const;
-  // `target_id` 0 selects the follower with the longest durable log.
-  Reason start_transfer(ReplicaId target_id);
+  // `target_id` 0 selects the follower with the longest durable log, and prefers those without an apply backlog.
+  Reason start_transfer(ReplicaId target_id, Nanoseconds max_apply_delay_ns = kNoDeadline);
   // Precondition: is_active().
   void run_cycle();
   void send_timeout_now(const Peer& target);

@@ -7,7 +7,9 @@ namespace {
 
 // Such a replica counts toward no commit of a command or a change, and is damaged at its next start.
 bool has_deleted_file(const RaftContext& context, const Peer& peer) {
-  return context.is_local(peer) ? context.disk.has_deleted_file : peer.header.is_log_full == kLogHasDeletedFile;
+  if (context.is_local(peer)) return context.disk.has_deleted_file;
+  // A version before 0.3 reports a deleted file as a full log.
+  return peer.header.feature_level < 2 ? peer.header.is_log_full != 0 : peer.header.is_log_full == kLogHasDeletedFile;
 }
 
 // Returns whether a majority of the voters of `membership` have all their files and satisfy `is_working`.
@@ -28,8 +30,9 @@ Reason Leader::append_membership(const Membership& membership) {
   if (context_.log.has_uncommitted_membership()) return Reason::kChangeInProgress;
   if (!has_room_for(sizeof(Membership))) return Reason::kRingFull;
   // The change applies at once, and no later entry commits before it.
-  if (!has_working_majority(context_, membership,
-                            [&](const Peer& peer) { return !peer.is_damaged() && context_.is_answering(peer); })) {
+  if (!has_working_majority(context_, membership, [&](const Peer& peer) {
+        return !peer.is_damaged() && context_.is_answering(peer) && monitor_.is_reachable(peer);
+      })) {
     return Reason::kReplicaNotCaughtUp;
   }
   context_.append_entry(EntryType::kMembership, view_bytes(membership));

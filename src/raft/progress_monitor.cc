@@ -16,6 +16,7 @@ constexpr int kBackoffResetFactor = 4;
 constexpr int kElectionDurationFactor = 4;
 // After a slow commit, a stall causes refusals only after this many further disk stall timeouts.
 constexpr int kSlowDiskDelayFactor = 3;
+constexpr std::uint8_t kMinHeardMaskFeatureLevel = 2;
 
 // Returns whether the oldest uncommitted entry, or else the last entry, is recent.
 bool has_timely_commits(const RaftContext& context) {
@@ -28,9 +29,10 @@ bool has_timely_commits(const RaftContext& context) {
 
 }  // namespace
 
-ProgressMonitor::ProgressMonitor(RaftContext& context, const Replicator& replicator, const MemberReports& reports,
-                                 Nanoseconds election_duration_ns)
+ProgressMonitor::ProgressMonitor(RaftContext& context, const RecoveryQuorum& recovery, const Replicator& replicator,
+                                 const MemberReports& reports, Nanoseconds election_duration_ns)
     : context_(context),
+      recovery_(recovery),
       replicator_(replicator),
       reports_(reports),
       min_timeout_ns_(kElectionDurationFactor * election_duration_ns),
@@ -111,10 +113,13 @@ void ProgressMonitor::update_delivery_gap(const Peer& peer) {
   if (context_.now_ns - faults.last_delivery.time_ns >= kMinDeliveryGapNs) faults.last_gap_ns = context_.now_ns;
 }
 
+bool ProgressMonitor::is_reachable(const Peer& peer) const {
+  return !has_exited(peer) && get_silence_ns(peer) <= context_.options.get_min_silence_timeout_ns();
+}
+
 void ProgressMonitor::update_reachability() {
-  const Nanoseconds timeout_ns = context_.options.get_min_silence_timeout_ns();
-  has_reachable_quorum_ = has_majority(
-      [&](const Peer& peer) { return !get_faults(peer).has_exited && get_silence_ns(peer) <= timeout_ns; });
+  has_reachable_quorum_ = has_majority([&](const Peer& peer) { return is_reachable(peer) && peer.is_verified(); }) ||
+                          recovery_.can_complete_round([&](const Peer& peer) { return is_reachable(peer); });
 }
 
 void ProgressMonitor::update_stall() {
@@ -153,7 +158,7 @@ void ProgressMonitor::update_backoff() {
   }
 }
 
-// A voter that this leader does not hear counts if `successor` hears it, which one before 0.3 does not report.
+// A voter that this leader does not hear counts if `successor` hears it.
 bool ProgressMonitor::has_healthy_majority(const Peer& successor) const {
   const std::span<Peer* const> voters = context_.peers.get_voters();
   return has_majority([&](const Peer& peer) {
@@ -161,6 +166,8 @@ bool ProgressMonitor::has_healthy_majority(const Peer& successor) const {
     // Late deliveries are attributed to this replica's links.
     if (context_.is_local(peer)) return is_quorum_stalled() && is_eligible(peer);
     if (get_silence_ns(peer) <= context_.options.election_timeout_ns) return is_eligible(peer);
+    // A version before 0.3 does not report that, and commits take precedence over this leader's reads.
+    if (successor.header.feature_level < kMinHeardMaskFeatureLevel) return !has_exited(peer);
     const auto index = std::ranges::find(voters, &peer) - voters.begin();
     return ((reports_.get_report(successor).member.heard_voter_mask >> index) & 1U) != 0;
   });

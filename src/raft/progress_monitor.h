@@ -8,8 +8,8 @@ namespace flatlog {
 // Detects that a leader cannot commit, and whether other voters could. It affects availability only, never safety.
 class ProgressMonitor {
  public:
-  ProgressMonitor(RaftContext& context, const Replicator& replicator, const MemberReports& reports,
-                  Nanoseconds election_duration_ns);
+  ProgressMonitor(RaftContext& context, const RecoveryQuorum& recovery, const Replicator& replicator,
+                  const MemberReports& reports, Nanoseconds election_duration_ns);
 
   // Call once per heartbeat interval, after the replicator has recorded the local progress.
   void run_timer();
@@ -21,7 +21,9 @@ class ProgressMonitor {
   void handle_exit(const Peer& peer);
   [[nodiscard]] bool has_exited(const Peer& peer) const { return get_faults(peer).has_exited; }
 
-  // False if every majority has a voter that has exited, or was silent for longer than a tolerated pause.
+  // False if `peer` has exited, or was silent for longer than a tolerated pause.
+  [[nodiscard]] bool is_reachable(const Peer& peer) const;
+  // False if the reachable voters include no verified majority, and cannot complete a rejoin round either.
   [[nodiscard]] bool has_reachable_quorum() const { return has_reachable_quorum_; }
   // True if commits have stopped, and every majority has a voter that is silent, is not verified, fetches, or has a
   // stalled disk, a full log or a deleted file.
@@ -73,6 +75,7 @@ class ProgressMonitor {
   void update_backoff();
 
   RaftContext& context_;
+  const RecoveryQuorum& recovery_;
   const Replicator& replicator_;
   const MemberReports& reports_;
   PerPeer<PeerFaults> faults_{};

@@ -16,10 +16,13 @@ constexpr int kCommitNoticeDivisor = 10;
 
 Replicator::Replicator(RaftContext& context, const RecoveryQuorum& recovery) : context_(context), recovery_(recovery) {
   for (const Peer* peer : context.peers.get_others()) reset_progress(*peer);
+  get_mutable_progress(context.peers.get_local()).apply_delay = {context.log.get_commit_index(), context.now_ns};
 }
 
 void Replicator::reset_progress(const Peer& peer) {
-  get_mutable_progress(peer) = {.next_index = context_.log.get_last_index() + 1, .stream_id = ++last_stream_id_};
+  get_mutable_progress(peer) = {.next_index = context_.log.get_last_index() + 1,
+                                .stream_id = ++last_stream_id_,
+                                .apply_delay = {context_.log.get_commit_index(), context_.now_ns, context_.now_ns}};
 }
 
 // The leader writes in parallel with its followers, so it counts only its durable index (dissertation, section 10.2.1).
@@ -28,6 +31,8 @@ void Replicator::record_local_progress(std::uint64_t read_round) {
   local.match_index = context_.disk.durable_index;
   if (!context_.disk.has_deleted_file) local.intact_match_index = local.match_index;
   local.last_response_ns = context_.now_ns;
+  local.apply_delay.record_applied_index(context_.applied_results.index, context_.log.get_commit_index(),
+                                         context_.now_ns);
   if (!context_.is_verified()) return;
   local.verified_match_index = local.match_index;
   local.verified_read_round = read_round;
@@ -66,6 +71,7 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
 
 void Replicator::record_results(Progress& progress, const AppendResponse& response) {
   if (response.applied.index >= progress.applied.index) progress.applied = response.applied;
+  progress.apply_delay.record_applied_index(progress.applied.index, context_.log.get_commit_index(), context_.now_ns);
   progress.reports_results = response.build_id != 0;
   progress.has_other_build = progress.reports_results && response.build_id != context_.options.build_id;
   if (progress.has_other_build) {
@@ -163,6 +169,16 @@ bool Replicator::is_keeping_up(const Peer& peer) const {
   const Nanoseconds reached_target_ns = get_progress(peer).reached_target_ns;
   return is_caught_up(peer) || (is_healthy(peer) && reached_target_ns != 0 &&
                                 context_.now_ns - reached_target_ns < context_.options.disk_stall_timeout_ns);
+}
+
+bool Replicator::is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const {
+  const Progress& progress = get_progress(peer);
+  return !progress.reports_results || context_.now_ns - progress.apply_delay.reached_target_ns < max_delay_ns;
+}
+
+bool Replicator::has_local_apply_backlog() const {
+  const Nanoseconds target_ns = get_progress(context_.peers.get_local()).apply_delay.target_ns;
+  return context_.now_ns - target_ns > context_.options.disk_stall_timeout_ns;
 }
 
 }  // namespace flatlog

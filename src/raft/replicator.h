@@ -5,6 +5,18 @@
 
 namespace flatlog {
 
+// Bounds the time from the commit of an entry until a member has applied it, by sampling the commit index.
+struct ApplyDelay {
+  Index target_index = 0;
+  Nanoseconds target_ns = 0;          // When target_index was the commit index.
+  Nanoseconds reached_target_ns = 0;  // The target_ns of the last target that the member has applied.
+
+  void record_applied_index(Index applied_index, Index commit_index, Nanoseconds now_ns) {
+    if (applied_index < target_index) return;
+    *this = {commit_index, now_ns, applied_index >= commit_index ? now_ns : target_ns};
+  }
+};
+
 // What a leader knows about one incarnation of a member in this term.
 struct Progress {
   // ---- Sending ----
@@ -36,6 +48,7 @@ struct Progress {
   bool has_other_build = false;
   Index same_build_index = 0;  // What it has received while it ran this replica's build.
   ResultProbe applied;
+  ApplyDelay apply_delay;
 };
 
 // What every append request of a cycle announces.
@@ -67,6 +80,11 @@ class Replicator {
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   // Returns whether `peer` is verified and stores entries as fast as they commit, though perhaps with a delay.
   [[nodiscard]] bool is_keeping_up(const Peer& peer) const;
+  // Returns whether `peer` has applied what was committed `max_delay_ns` ago. A version before 0.3 does not report
+  // that, and acknowledges no entries while it has a long backlog.
+  [[nodiscard]] bool is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const;
+  // Returns whether this replica has not applied what was committed one disk stall timeout ago.
+  [[nodiscard]] bool has_local_apply_backlog() const;
 
  private:
   Progress& get_mutable_progress(const Peer& peer) { return progress_[context_.peers.get_slot_index(peer)]; }

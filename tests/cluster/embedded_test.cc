@@ -117,6 +117,11 @@ TEST(SlowStateMachineTest, BacklogOnTheFollowersCausesNoElection) {
       ++submitted_count;
     }
     for (const Completion& completion : loop->poll(10 * kMillisecond)) {
+      if (completion.status == Status::kBusy) {
+        --submitted_count;
+        continue;
+      }
+      ASSERT_EQ(completion.status, Status::kOk);
       ++completed_count;
       last_index = std::max(last_index, completion.index);
     }

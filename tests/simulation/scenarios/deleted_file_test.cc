@@ -24,7 +24,7 @@ class DeletedFileScenario : public Scenario {
   void expect_refused_change(RequestType type, ReplicaId id) {
     const ReplicaId leader_id = wait_for_leader();
     const Membership membership = get_status(leader_id).membership;
-    EXPECT_FALSE(send_member_request(leader_id, type, id).is_ok());
+    EXPECT_EQ(send_member_request(leader_id, type, id).header.reason, Reason::kReplicaNotCaughtUp);
     EXPECT_EQ(get_status(leader_id).membership, membership);
   }
 
@@ -183,6 +183,19 @@ TEST_F(DeletedFileScenario, LearnerWithADeletedFileIsNotPromoted) {
   rebuild_node(4);
   wait_until("the promotion", [&] { return send_member_request(1, RequestType::kPromoteLearner, 4).is_ok(); });
   commit_commands(1);
+}
+
+TEST_F(DeletedFileScenario, ChangeCountsNoVoterThatHasJustStopped) {
+  for (const bool has_exited : {true, false}) {
+    start_cluster({.replica_count = 4, .spare_count = 1});
+    delete_files({3});
+    has_exited ? crash_nodes({4}) : power_off_nodes({4});
+    advance_time((has_exited ? 10 : 70) * kMillisecond);
+    expect_refused_change(RequestType::kAddLearner, 5);
+    ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, 4).is_ok());
+    advance_time(10 * kMillisecond);
+    commit_commands(1);
+  }
 }
 
 TEST_F(DeletedFileScenario, NoChangeIsAppendedThatCannotCommit) {

@@ -161,7 +161,8 @@ TEST_F(SlowResultScenario, StoppingLeaderWaitsWhileResultsAdvance) {
 TEST_F(SlowResultScenario, StoppingLeaderExitsIfResultsDoNotAdvance) {
   send_commands(1);
   get_node(1).request_shutdown();
-  advance_time(1500 * kMillisecond);
+  const Config& config = get_cluster().get_config();
+  advance_time(config.disk_stall_timeout_ns + config.election_timeout_ns + 5 * config.heartbeat_interval_ns);
   EXPECT_FALSE(get_node(1).is_running());
 }
 

@@ -262,6 +262,17 @@ TEST_F(ProgressScenario, BareMajorityWithAStalledDiskServesReads) {
   }
 }
 
+TEST_F(ProgressScenario, VoterThatCannotReceiveCausesNoStepDown) {
+  start_with_default_timeouts(3);
+  for (const ReplicaId id : {1, 2}) get_network().block_link(id, 3);
+  get_network().block_link(3, 1);
+  advance_time(300 * kMillisecond);
+  stall_disks({1}, kHangDurationNs);
+  get_client().submit_command();
+  advance_time(5 * kSecond);
+  EXPECT_EQ(get_query_status(1), Status::kOk);
+}
+
 TEST_F(ProgressScenario, QueryThatNeedsANewEntryIsRefusedInAStall) {
   ClusterOptions options{.replica_count = 3};
   options.config.state_machine_options["timer_interval_ns"] = 50 * kMillisecond;

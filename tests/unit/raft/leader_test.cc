@@ -150,6 +150,25 @@ TEST_F(ReadTest, UnverifiedReplicaConfirmsNothing) {
   EXPECT_FALSE(is_read_confirmed());
 }
 
+using ReachabilityTest = RaftTest;
+
+TEST_F(ReachabilityTest, VoterThatCannotCompleteAQuorumDoesNotDelayTheRefusal) {
+  for (const RecoveryState state : {RecoveryState::kDamaged, RecoveryState::kUnverified}) {
+    for (const bool has_exited : {true, false}) {
+      start_serving_leader();
+      get_peer(2).recovery_state = state;
+      get_peer(2).incarnation_id += 1000;
+      advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3}); });
+      ASSERT_TRUE(get_raft().can_serve());
+      if (has_exited) get_raft().handle_peer_exit(3);
+      advance_time(has_exited ? kMillisecond : 62 * kMillisecond, [&] { acknowledge_log({2}); });
+      EXPECT_FALSE(get_raft().can_serve()) << get_name(state) << " has_exited=" << has_exited;
+      acknowledge_log({3});
+      EXPECT_TRUE(get_raft().can_serve());
+    }
+  }
+}
+
 class TransferTest : public RaftTest {
  protected:
   void SetUp() override { start_serving_leader(); }
@@ -185,6 +204,96 @@ TEST_F(TransferTest, LeaderWithAStalledDiskHandsOver) {
   EXPECT_TRUE(get_raft().is_transferring());
 }
 
+class ApplyBacklogTest : public RaftTest {
+ protected:
+  void SetUp() override { start_serving_leader(); }
+
+  // Commits one entry per millisecond. Each replica applies the committed entries after its delay in `delays_ms_`.
+  void run_load(Nanoseconds duration_ns) {
+    advance_time(duration_ns, [&] {
+      if (get_raft().can_serve()) get_raft().append_entry(EntryType::kNoOp);
+      sync_log();
+      commit_indexes_.push_back(get_log().get_commit_index());
+      get_raft().report_applied_results({get_applied_index(1)});
+      for (const ReplicaId id : {3, 2}) {
+        AppendResponse response = make_acknowledgement(id);
+        response.build_id = 1;
+        response.applied.index = get_applied_index(id);
+        deliver_frame(id, view_bytes(response));
+      }
+    });
+  }
+
+  Index get_applied_index(ReplicaId id) {
+    const std::size_t delay_ms = delays_ms_[id];
+    return delay_ms < commit_indexes_.size() ? commit_indexes_[commit_indexes_.size() - 1 - delay_ms] : 0;
+  }
+
+  std::map<ReplicaId, std::size_t> delays_ms_;
+  std::vector<Index> commit_indexes_;
+};
+
+TEST_F(ApplyBacklogTest, TransferToAFollowerWithABacklogIsRefused) {
+  delays_ms_ = {{2, 1000}};
+  run_load(kSecond);
+  for (int count = 0; count < 300; ++count) {
+    run_load(10 * kMillisecond);
+    ASSERT_EQ(get_raft().start_transfer(2), Reason::kReplicaNotCaughtUp) << "count=" << count;
+  }
+  delays_ms_ = {};
+  run_load(10 * kMillisecond);
+  EXPECT_EQ(get_raft().start_transfer(2), Reason::kNone);
+}
+
+TEST_F(ApplyBacklogTest, StoppingLeaderPrefersAFollowerWithoutABacklog) {
+  delays_ms_ = {{2, 1000}};
+  run_load(2 * kSecond);
+  get_raft().stop_campaigning();
+  run_load(10 * kMillisecond);
+  EXPECT_FALSE(has_sent(2, PeerMessageType::kTimeoutNow));
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, LeaderWithABacklogAnswersItsCommandsAndHandsOver) {
+  delays_ms_ = {{1, 1500}, {2, 1000}};
+  get_raft().report_awaiting_results(true);
+  run_load(600 * kMillisecond);
+  for (int count = 0; count < 140; ++count) {
+    ASSERT_TRUE(get_raft().is_transferring()) << "count=" << count;
+    run_load(10 * kMillisecond);
+  }
+  ASSERT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+  get_raft().report_awaiting_results(false);
+  run_load(10 * kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SimilarBacklogsCauseNoTransfer) {
+  for (const std::size_t leader_delay_ms : {400, 600}) {
+    start_serving_leader();
+    commit_indexes_.clear();
+    delays_ms_ = {{1, leader_delay_ms}, {2, leader_delay_ms - 300}, {3, leader_delay_ms - 300}};
+    for (int count = 0; count < 300; ++count) {
+      run_load(10 * kMillisecond);
+      ASSERT_FALSE(get_raft().is_transferring()) << "leader_delay_ms=" << leader_delay_ms;
+    }
+  }
+}
+
+using StepDownTest = RaftTest;
+
+// A version before 0.3 does not report which voters it hears.
+TEST_F(StepDownTest, SuccessorOfAnEarlierVersionMayReachASilentVoterUnlessThatHasExited) {
+  for (const bool has_exited : {false, true}) {
+    start_serving_leader({.peer_feature_level = 1});
+    if (has_exited) get_raft().handle_peer_exit(3);
+    get_raft().append_entry(EntryType::kNoOp);
+    get_disk().is_stalled = true;
+    advance_time(kSecond, [&] { acknowledge_log({2}); });
+    EXPECT_EQ(get_raft().is_leader(), has_exited);
+  }
+}
+
 class MembershipChangeTest : public RaftTest {
  protected:
   void SetUp() override { start_serving_leader({.learner_count = 1}); }
@@ -197,6 +306,16 @@ TEST_F(MembershipChangeTest, AppliesFromItsAppend) {
   EXPECT_TRUE(get_log().has_uncommitted_membership());
   acknowledge_log({4});
   EXPECT_FALSE(get_log().has_uncommitted_membership());
+}
+
+// A version before 0.3 reports a deleted file as a full log.
+TEST_F(MembershipChangeTest, VoterOfAnEarlierVersionWithAFullLogDoesNotCount) {
+  get_peer(2).is_log_full = 1;
+  acknowledge_log({2});
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
+  get_peer(2).feature_level = kFeatureLevel;
+  acknowledge_log({2});
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kNone);
 }
 
 TEST_F(MembershipChangeTest, OnlyOneIsUncommitted) {
