@@ -100,8 +100,9 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
       if (peer.id != 0 && (peer.flags & PeerStatus::kRecordsFlag) == 0)
         report["members_without_records"].push_back(peer.id);
     }
-    report["working_voters"] = Json::array();
+    report["working_voters"] = report["answering_members"] = Json::array();
     for (const PeerStatus& peer : node.status.peers) {
+      if (peer.is_answering != 0) report["answering_members"].push_back(peer.id);
       if (is_working_voter(node.status, peer)) report["working_voters"].push_back(peer.id);
     }
     report["tables"] = make_tables_json(type, node.status);

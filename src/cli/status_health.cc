@@ -225,13 +225,19 @@ void check_disks(const Json& report, Warnings& warnings) {
 // A writer that waits for a free segment also counts as a stalled disk.
 bool has_full_log(const Json& node) { return node["log_free_bytes"] == 0; }
 
+// Either direction may fail alone. Precondition: there is a leader.
+bool is_cut_off(const Json& report, const Json& node) {
+  return node["leader_id"] != report["leader_id"] || std::ranges::count(report["answering_members"], node["id"]) == 0;
+}
+
 std::string describe_impairment(const Json& report, const Json& id) {
   for (const Json& node : report["replicas"]) {
     if (node["id"] != id) continue;
     if (node["reachable"] == false) return "is unreachable";
     if (node["disk_stalled"] == true) return has_full_log(node) ? "has a full log" : "has a stalled disk";
     if (node["verified"] == false) return fmt::format("is {}", node["recovery_state"].get<std::string>());
-    if (node["has_deleted_file"] == true) return "has a deleted file";
+    if (node["has_deleted_file"] == true)
+      return is_cut_off(report, node) ? "has a deleted file and is cut off from the leader" : "has a deleted file";
   }
   return "lags, has no log space or is cut off from the leader";
 }
@@ -265,8 +271,9 @@ bool has_spare_voter(const Json& report) {
   if (!report.contains("working_voters")) return false;
   const std::size_t voter_count = std::ranges::count_if(report["replicas"], [&](const Json& node) {
     const auto is_listed = [&](const char* key) { return std::ranges::count(report[key], node["id"]) > 0; };
-    return is_listed("working_voters") || (is_listed("voters") && node["has_deleted_file"] == true &&
-                                           node["verified"] == true && node["disk_stalled"] == false);
+    return is_listed("working_voters") ||
+           (is_listed("voters") && node["has_deleted_file"] == true && node["verified"] == true &&
+            node["disk_stalled"] == false && !is_cut_off(report, node));
   });
   return voter_count > report["voters"].size() / 2 + 1;
 }

@@ -200,6 +200,21 @@ TEST(DeletedFileTest, StatusAdvisesARestartOnlyIfTheOthersAreAMajority) {
   }
 }
 
+TEST(DeletedFileTest, StatusCountsNoPartitionedVoterTowardARebuild) {
+  TestCluster cluster({.overrides = {"fault_injection=true"}});
+  cluster.start_cluster();
+  const ReplicaId id = cluster.find_follower();
+  cluster.run_request({"admin", "inject-fault", "--replica", std::to_string(id), "--partition"});
+  cluster.deposit_amount(1, 1);
+  delete_metadata_file(cluster, id);
+  delete_metadata_file(cluster, 6 - id - cluster.wait_for_leader());  // The ids add up to 6.
+  wait_until("the advice under a leader", [&] {
+    const std::string warnings = cluster.get_status().at("warnings").dump();
+    return warnings.find("has a deleted file and is cut off") != std::string::npos &&
+           warnings.find("restart no such voter") != std::string::npos;
+  });
+}
+
 TEST(DeletedFileTest, RenamedDirectoryAcknowledgesNothingUntilItIsBack) {
   TestCluster cluster({.replica_count = 1});
   cluster.start_cluster();
