@@ -9,6 +9,6 @@ Found by an independent model tester of the clients.
 **Fix.** A notice from a current node removes each replica that is not a member and whose id is below a member's. Such an id is
 never added again. A higher one may be a spare, and stays.
 
-**Cost.** None.
+**Cost.** It hid entries that only a removed replica retains: bug-removed-replica-not-asked.md.
 
 **Tests.** `FailoverTest.RemovedReplicaDoesNotDelayAFailover`, `test_removed_replica_is_not_dialed`.

@@ -26,8 +26,9 @@ std::string describe_gap(Index requested_index, Index first_available_index,
         requested_index, first_available_index, hint);
   }
   return fmt::format(
-      "index {} may be retained only by nodes {}, which do not answer. To skip nothing, start them and read again. On "
-      "the other nodes, the first available index is {}{}",
+      "index {} may be retained only by nodes {}, which do not answer. To skip nothing, start them cut off from the "
+      "other nodes, whose snapshot would replace their logs, and read again. On the other nodes, the first available "
+      "index is {}{}",
       requested_index, fmt::join(unanswered_ids, ","), first_available_index, hint);
 }
 
@@ -268,7 +269,8 @@ void EntryStream::adopt_notice(StreamConnection& connection) {
   add_members(notice->membership);
   if (timing_.is_current(connection.get_last_header().staleness_ns)) {
     cluster_term_starts_ = connection.get_term_starts();
-    if (options_.local_id == 0 && !is_pinned()) remove_former_members(notice->membership, connection.get_source().id);
+    if (options_.local_id == 0 && !is_pinned() && !outage_.needs_former_members)
+      remove_former_members(notice->membership, connection.get_source().id);
   }
   if (options_.on_membership) options_.on_membership(notice->membership);
 }
@@ -285,9 +287,20 @@ void EntryStream::remove_former_members(const Membership& membership, ReplicaId 
   for (const StreamSource& source : options_.sources) {
     if (!is_removed(source)) continue;
     pass_.remove_source(source.id);
-    silent_nodes_.remove_node(source.id);
+    // A later gap is not delayed again by one that stays silent.
+    if (former_members_.try_emplace(source.id, source).second) silent_nodes_.remove_node(source.id);
   }
   std::erase_if(options_.sources, is_removed);
+}
+
+// The members may all have started from a later snapshot.
+void EntryStream::restore_former_members() {
+  outage_.needs_former_members = true;
+  for (const auto& [id, source] : former_members_) {
+    if (std::ranges::count(options_.sources, id, &StreamSource::id) > 0) continue;
+    options_.sources.push_back(source);
+    pass_.append_source(source);
+  }
 }
 
 void EntryStream::mark_source_healthy() {

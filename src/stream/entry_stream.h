@@ -121,6 +121,7 @@ class EntryStream {
     std::optional<Nanoseconds> start_time_ns;
     std::size_t pass_count = 0;
     std::set<ReplicaId> lacking_ids;
+    bool needs_former_members = false;
     std::optional<Membership> membership;  // Of a current node that lacks the next entry. Empty before version 0.3.
     std::size_t conflict_count = 0;        // Answers of current nodes that did not continue the last entry.
     std::optional<Nanoseconds> behind_time_ns;      // When a current node had first not committed the last entry.
@@ -145,6 +146,8 @@ class EntryStream {
   void check_log_end(const StreamFrame& frame);
   void adopt_notice(StreamConnection& connection);
   void remove_former_members(const Membership& membership, ReplicaId reporter_id);
+  // Adds them to the sources and to the end of the pass, until a source serves the stream or it seeks.
+  void restore_former_members();
   void mark_source_healthy();
 
   // entry_stream_failover.cc
@@ -180,6 +183,7 @@ class EntryStream {
   Nanoseconds rare_read_interval_ns_;
   Nanoseconds read_end_time_ns_;  // Of the last read_entries, within a heartbeat interval.
   std::set<ReplicaId> observer_ids_;
+  std::map<ReplicaId, StreamSource> former_members_;
   SourceList witnesses_;        // Of a pinned stream: the replicas, whose leader knows the end of the log.
   ReplicaId leader_id_ = 0;     // As last reported, or 0.
   ReplicaId retaining_id_ = 0;  // The node that last reported the lowest first available index.

@@ -54,6 +54,10 @@ bool EntryStream::start_next_attempt() {
   probe_time_ns_ = now_ns;
   connection_ = silent_nodes_.take_ready_connection(now_ns);
   if (connection_) return true;
+  if (pass_.is_finished() &&
+      (outage_.first_available_index || count_reason(outage_.disconnects, DisconnectReason::kUnreadable) > 0)) {
+    restore_former_members();
+  }
   if (pass_.is_finished()) finish_pass();
   if (now_ns < retry_time_ns_) return false;
 
@@ -135,7 +139,7 @@ bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& di
 bool EntryStream::may_retain_next_entry(ReplicaId id) const {
   const std::optional<Membership>& membership = outage_.membership;
   const bool is_removed = membership && membership->member_count > 0 && membership->find_member(id) == nullptr;
-  return !lacks_next_entry(id) && (observer_ids_.contains(id) || !is_removed);
+  return !lacks_next_entry(id) && !former_members_.contains(id) && (observer_ids_.contains(id) || !is_removed);
 }
 
 // Only a subscriber may skip entries. Any other caller continues from a snapshot, and so waits for no stopped node.

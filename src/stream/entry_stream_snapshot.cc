@@ -63,6 +63,7 @@ constexpr std::size_t kMaxAbandonedDownloadCount = 3;
 
 std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler& handle_snapshot) {
   using enum DisconnectReason;
+  restore_former_members();
   restart_pass(0, 0);
   silent_nodes_.close_connections();
   const Nanoseconds start_time_ns = clock_.get_monotonic_ns();

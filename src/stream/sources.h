@@ -48,6 +48,7 @@ class SourcePass {
   // Makes the next source serve even if it leads. Precondition: !is_finished().
   void accept_leader() { remaining_.front().avoids_leader = false; }
   void add_source(const StreamSource& source) { remaining_.push_front(source); }
+  void append_source(const StreamSource& source) { remaining_.push_back(source); }
   void defer_leader(StreamSource source);
   void defer_fallback(StreamSource source);
   void add_witness(StreamSource source);

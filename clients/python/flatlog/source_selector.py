@@ -20,6 +20,7 @@ _MAX_CONNECT_TIMEOUT_FACTOR = 8  # A dead node delays each pass by its connect t
 _MIN_CONFLICT_COUNT = 3  # Corruption in transit does not recur.
 # How long a node must have been silent or stopped before the selector reports a gap without its answer.
 _RETENTION_TIMEOUT_S = 5.0
+_GAP_REASONS = (ErrorReason.NOT_RETAINED, ErrorReason.UNREADABLE)
 
 
 class StreamEndedError(TransportError):
@@ -63,6 +64,7 @@ class _Outage:
     pass_count: int = 0
     lacking_nodes: set[Node] = field(default_factory=set)  # They answered that they cannot send the next entry.
     has_current_node: bool = False  # Among lacking_nodes.
+    needs_former_members: bool = False
     member_ids: set[int] = field(default_factory=set)  # As a current node reported them.
     conflicts: list[ChecksumError] = field(default_factory=list)  # The latest ones, of current nodes.
     behind_time_s: float = math.inf  # Of the first NodeBehindError.
@@ -79,6 +81,7 @@ class SourceSelector:
         self._nodes = [node for group in (config.observers, config.replicas)
                        for node in random.sample(group, len(group))]
         self._observers = config.observers
+        self._former_members: dict[int, Node] = {}
         self.attempt = Attempt(self._nodes[0])
         self._candidates = deque(Attempt(node) for node in self._nodes)
         self._outage = _Outage()
@@ -98,11 +101,9 @@ class SourceSelector:
 
     def add_members(self, members: list[Node], is_current: bool) -> None:
         if is_current and members:
-            member_ids = self._outage.member_ids = {node.id for node in members}
-            # A removed replica whose host is gone would delay every failover. A new member has a higher id.
-            self._nodes = [node for node in self._nodes if node.id in member_ids or node.id > max(member_ids)
-                           or node in self._observers or node == self.attempt.node]
-            self._candidates = deque(attempt for attempt in self._candidates if attempt.node in self._nodes)
+            self._outage.member_ids = {node.id for node in members}
+            if not self._outage.needs_former_members:
+                self._remove_former_members(self._outage.member_ids)
         known_ids = {node.id for node in self._nodes}
         new_nodes = [node for node in members if node.id not in known_ids]
         self._nodes += new_nodes
@@ -110,6 +111,9 @@ class SourceSelector:
 
     def select_node(self, next_index: int) -> Attempt:
         """Returns the next attempt. Raises if the pass has shown that a retry cannot help."""
+        if not self._candidates and any(isinstance(error, StreamEndedError) and error.reason in _GAP_REASONS
+                                        for error in self._outage.failures.values()):
+            self._restore_former_members()
         if not self._candidates:
             self._finish_pass(next_index)
         self.attempt = self._candidates.popleft()
@@ -149,8 +153,7 @@ class SourceSelector:
             self._defer_attempt(self.attempt._replace(is_fallback=True))
         else:
             self._outage.failures[node] = error
-            if (reason in (ErrorReason.NOT_RETAINED, ErrorReason.UNREADABLE)
-                    or isinstance(error, ChecksumError | NodeBehindError | NodeStaleError)):
+            if reason in _GAP_REASONS or isinstance(error, ChecksumError | NodeBehindError | NodeStaleError):
                 self._outage.lacking_nodes.add(node)
             if isinstance(error, StreamEndedError) and reason is ErrorReason.NOT_RETAINED:
                 self._outage.has_current_node |= error.is_current
@@ -163,6 +166,22 @@ class SourceSelector:
         candidates = deque(Attempt(node) for node in self._nodes)
         candidates.rotate(-self._nodes.index(self.attempt.node) - (not self._has_delivered))
         self._candidates, self._outage.failures, self._has_delivered = candidates, {}, False
+
+    def _remove_former_members(self, member_ids: set[int]) -> None:
+        """One whose host is gone would delay every failover. A new member has a higher id."""
+        nodes = [node for node in self._nodes if node.id not in member_ids and node.id < max(member_ids)
+                 and node not in self._observers and node != self.attempt.node]
+        self._former_members.update((node.id, node) for node in nodes)
+        self._nodes = [node for node in self._nodes if node not in nodes]
+        self._candidates = deque(attempt for attempt in self._candidates if attempt.node not in nodes)
+
+    def _restore_former_members(self) -> None:
+        """Asks them until a node delivers, because the members may all have started from a later snapshot."""
+        self._outage.needs_former_members = True
+        known_ids = {node.id for node in self._nodes}
+        nodes = [node for node in self._former_members.values() if node.id not in known_ids]
+        self._nodes += nodes
+        self._candidates.extend(Attempt(node) for node in nodes)
 
     def _list_attempts(self) -> list[Attempt]:
         return [Attempt(node) for node in sorted(self._nodes, key=self._first_timeouts_s.__contains__)]
@@ -214,6 +233,7 @@ class SourceSelector:
         """Raises NotRetainedError, unless a node that has not answered is to be awaited."""
         outage, now_s = self._outage, time.monotonic()
         nodes = [node for node in self._nodes if node not in outage.lacking_nodes
+                 and node.id not in self._former_members
                  and (node in self._observers or node.id in outage.member_ids or not outage.member_ids)]
         if not outage.has_current_node and any(node not in self._observers for node in nodes):
             self._failure_times_s.clear()  # Without a leader no entry is recycled, so waiting loses nothing.

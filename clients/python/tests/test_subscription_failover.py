@@ -127,7 +127,7 @@ def test_stopped_node_is_awaited_instead_of_reporting_not_retained():
 
 def test_error_names_the_node_that_stays_stopped(monkeypatch):
     monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 0.3)
-    with pytest.raises(NotRetainedError, match="may be retained") as raised:
+    with pytest.raises(NotRetainedError, match="may be retained.*start them cut off from the other nodes") as raised:
         read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5), close_connection)
     assert raised.value.unanswered_node_ids == [1]
 
@@ -152,6 +152,14 @@ def test_removed_replica_is_not_dialed():
               Subscription(make_config(removed, observers=(observer,)), 1, 3) as subscription):
             assert [command.log_index for command in subscription] == [2, 3]
     assert not requests
+
+
+def test_removed_replica_serves_what_the_members_lack():
+    error = build_error(ErrorReason.NOT_RETAINED, 5)
+    with (serve_node(serve_entries, 1) as removed, serve_node(lambda request: error, 3) as member,
+          serve_node(lambda request: build_notice(member) + error, 2) as observer,
+          Subscription(make_config(removed, observers=(observer,)), 1, 3) as subscription):
+        assert [command.log_index for command in subscription] == [2, 3]
 
 
 def test_first_entries_come_from_a_current_node_if_there_is_one():

@@ -464,6 +464,24 @@ TEST_F(FailoverTest, SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries) {
   }
 }
 
+TEST_F(FailoverTest, RemovedReplicaServesWhatTheMembersLack) {
+  commit_entries(1000);
+  nodes[1]->storage.compact_log(ids[10], ByteVector(100));
+  Membership membership;
+  for (const ReplicaId id : {2, 3}) membership.add_member({id, 1, config.get_node(id).address});
+  for (const ReplicaId id : {2, 3}) {
+    nodes[id]->published.leader_notice.store({.term = 1, .leader_id = 1, .membership = membership});
+    recycle_entries(id, 500);
+  }
+  for (const bool needs_snapshot : {false, true}) {
+    EntryStream stream = open_stream({2, 3, 1}, {.first_index = 500, .is_subscriber = true});
+    ASSERT_TRUE(read_to_end(stream, 10 * kSecond));
+    stream.seek_to_index(needs_snapshot ? 1 : 11);
+    ASSERT_TRUE(!needs_snapshot || download_snapshot(stream));
+    EXPECT_TRUE(read_to_end(stream, 10 * kSecond));
+  }
+}
+
 TEST_F(FailoverTest, RemovedReplicaDoesNotDelayAFailover) {
   Membership membership;
   for (const ReplicaId id : {2, 3}) membership.add_member({id, 1, config.get_node(id).address});
