@@ -9,8 +9,7 @@ A reboot of the only intact voter left it unverified, and the next restart left 
 the commit limit needed an exemption for each use of a round. It had two, and lacked the third.
 
 **Fix.** The exemptions are gone. A round is complete once a quorum has stored its no-op in the leader's term, which is
-Raft's commit condition; the commit index may lag. An incarnation record before that no-op counts likewise. The log holds at
-most nine uncommitted records, also in 0.2.0, so the leader appends no more.
+Raft's commit condition; the commit index may lag. An incarnation record before that no-op counts likewise.
 
 **Cost.** A leader that is elected with such a command pending serves no reads until a majority is rebuilt. `backup` needs no leader.
 
@@ -21,8 +20,12 @@ most nine uncommitted records, also in 0.2.0, so the leader appends no more.
 
 Replicas 2 and 3 cannot tell these apart, so they can answer a read neither with the command nor without it.
 
-**What remains.** While the command is pending, the tenth reboot or rebuild is not verified. A rolling restart of the affected
-replicas needs at most five. More records would stop a member of 0.2.0, and any number is bounded by the ring
-(`DeletedFileScenario.KnownIssueTenthRebootDuringAPendingCommandIsNotVerified`).
+**The tenth record.** At first, the tenth reboot or rebuild during a pending command was not verified, because the log had room for nine
+uncommitted records. But a leader appends records only after a round has completed behind all earlier ones, and at most nine at a time. So
+when a tenth arrives, the first is before a no-op that no later leader lacks, and every replica counts it as committed. A
+follower stops rather than truncate it (`EveryRebootDuringAPendingCommandIsVerified`).
+
+0.2.0 aborts on a tenth record, so a leader appends one only while all members run 0.3. With a stopped member, the limit of nine remains:
+the leader cannot know with which executable it returns. After a tenth record, a return to 0.2.0 needs a snapshot that covers it.
 
 **Tests.** `DeletedFileScenario`.

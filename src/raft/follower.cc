@@ -97,7 +97,7 @@ AppendStatus Follower::accept_entry(const Entry& entry) {
     if (index <= log.get_base_index() || !verify_entry(entry, log.get_ring().get_entry_id(index - 1))) {
       return AppendStatus::kMismatch;
     }
-    if (index <= log.get_commit_index()) throw_conflict(index);
+    if (index <= log.get_final_index()) throw_conflict(index);
     // With no write in flight, no completion can refer to a truncated entry.
     if (!is_writer_idle()) return AppendStatus::kBusy;
     log.truncate_entries(index - 1);

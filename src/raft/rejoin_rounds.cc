@@ -75,7 +75,8 @@ bool RejoinRounds::needs_record(const Peer& peer) const {
   const ReplicatedLog& log = context_.log;
   // A verified member may have moved before records started. One that is superseded takes a new id first.
   if (peer.header.recovery_state == RecoveryState::kVerified && log.find_incarnation_id(peer.id) != 0) return false;
-  return peer.is_member && rejoin_index_ != 0 && log.can_append_incarnation_record() &&
+  return peer.is_member && rejoin_index_ != 0 &&
+         (log.can_append_incarnation_record() || context_.has_cluster_feature_level(2)) &&
          std::min(replicator_.get_progress(peer).match_index, completed_index_) >= rejoin_index_ &&
          log.has_incarnation_records() && log.find_incarnation_id(peer.id) != peer.header.incarnation_id;
 }

@@ -24,8 +24,9 @@ void ReplicatedLog::replace_membership(const Membership& membership) {
 
 void ReplicatedLog::add_incarnation_record(Index index, const IncarnationRecord& record) {
   std::size_t uncommitted_count = 0;
+  const Index final_index = can_append_incarnation_record() ? commit_index_ : recent_records_.front().index;
   for (const RecentRecord& recent : get_recent_records()) {
-    if (recent.index <= commit_index_) {
+    if (recent.index <= final_index) {
       incarnations_.store_record(recent.record, get_committed_membership());
       incarnations_index_ = recent.index;
     } else {
@@ -64,7 +65,7 @@ bool ReplicatedLog::has_uncommitted_incarnation(ReplicaId id) const {
 }
 
 void ReplicatedLog::truncate_entries(Index last_index) {
-  CHECK_GE(last_index, commit_index_);
+  CHECK_GE(last_index, get_final_index());
   ring_.truncate_entries(last_index);
   while (recent_count_ > 0 && recent_records_[recent_count_ - 1].index > last_index) --recent_count_;
   ++incarnation_version_;

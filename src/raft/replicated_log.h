@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -30,6 +31,9 @@ class ReplicatedLog {
   // The lowest index whose id is known. It is committed.
   [[nodiscard]] Index get_base_index() const { return ring_.get_first_index() - 1; }
   [[nodiscard]] Index get_commit_index() const { return commit_index_; }
+  // No later leader lacks the entries up to here. It exceeds the commit index only while limit_commit_index delays
+  // that.
+  [[nodiscard]] Index get_final_index() const { return std::max(commit_index_, incarnations_index_); }
   [[nodiscard]] Nanoseconds get_last_timestamp_ns() const { return last_timestamp_ns_; }
   [[nodiscard]] bool contains_entry(const EntryId& id) const {
     return id.index >= get_base_index() && id.index <= get_last_index() && ring_.get_entry_id(id.index) == id;
@@ -52,6 +56,7 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t find_incarnation_id(ReplicaId id) const;
   [[nodiscard]] bool has_incarnation_records() const { return recent_count_ > 0 || !incarnations_.is_empty(); }
   [[nodiscard]] bool has_uncommitted_incarnation(ReplicaId id) const;
+  // False if the log would then have more uncommitted records than a version before 0.3 accepts.
   [[nodiscard]] bool can_append_incarnation_record() const {
     return recent_count_ < recent_records_.size() || recent_records_.front().index <= commit_index_;
   }
@@ -74,7 +79,7 @@ class ReplicatedLog {
   void advance_commit(Index index) {
     if (index > commit_index_) commit_index_ = index;
   }
-  // Precondition: last_index >= get_commit_index().
+  // Precondition: last_index >= get_final_index().
   void truncate_entries(Index last_index);
   // Replaces the log by a snapshot.
   void reset_to_snapshot(const SnapshotBase& base);
@@ -105,7 +110,8 @@ class ReplicatedLog {
   Membership former_members_;
   Index membership_index_ = 0;
   std::uint64_t membership_version_ = 0;
-  // A leader appends at most one record per member at a time, and only after all earlier ones are committed.
+  // A leader appends at most one record per member at a time, and only after a round has completed that follows all
+  // earlier ones. So a record that kMaxMembers others follow is final, and counts as committed.
   IncarnationTable incarnations_;                           // Committed records only.
   Index incarnations_index_ = 0;                            // None of those has a higher index.
   std::array<RecentRecord, kMaxMembers> recent_records_{};  // The later ones, in index order.

@@ -1,6 +1,5 @@
 // Replicas whose files are deleted while they run.
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -138,16 +137,20 @@ TEST_F(DeletedFileScenario, UncommittedIncarnationRecordsAreBounded) {
   expect_no_acknowledgement(id);
 }
 
-TEST_F(DeletedFileScenario, KnownIssueTenthRebootDuringAPendingCommandIsNotVerified) {
-  expect_no_acknowledgement(submit_after_deletion({1, 2}));
-  for (std::size_t count = 0; count < kMaxMembers; ++count) {
+TEST_F(DeletedFileScenario, EveryRebootDuringAPendingCommandIsVerified) {
+  const CommandId id = submit_after_deletion({1, 2});
+  expect_no_acknowledgement(id);
+  for (std::size_t count = 0; count < 3 * kMaxMembers; ++count) {
     power_off_nodes({3});
     start_and_verify_node(3);
   }
-  power_off_nodes({3});
-  start_nodes({3});
-  check_known_issue(get_cluster().wait_until([&] { return get_status(3).recovery_state == RecoveryState::kVerified; }),
-                    "replica 3 stays unverified");
+  expect_no_acknowledgement(id);
+  force_election();
+  for (const ReplicaId deleted_id : {1, 2}) rebuild_node(deleted_id);
+  converge_cluster();
+  crash_nodes({1, 2, 3});
+  start_nodes({1, 2, 3});
+  converge_cluster();
 }
 
 TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRejoinOfTheOnlyIntactVoter) {
