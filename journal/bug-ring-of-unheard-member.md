@@ -21,4 +21,5 @@ a leader assumes that the members it has not heard have no smaller ring than the
 not, so that member may need its previous ring before it can complete a majority.
 
 **Tests.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard`, `SmallRingIsRespectedAfterARestartOfAllOtherMembers`,
-`SmallRingIsRespectedAfterRepeatedRestarts`, `EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers` and `DirectoryWithoutRingRecordsAssumesEqualRings`.
+`SmallRingIsRespectedAfterRepeatedRestarts`, `FollowerLearnsOfASmallRingFromItsLeader`,
+`EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers` and `DirectoryWithoutRingRecordsAssumesEqualRings`.

@@ -102,6 +102,25 @@ TEST_F(RingSizeScenario, SmallRingIsRespectedAfterRepeatedRestarts) {
   EXPECT_LT(get_status(1).last_index, get_status(1).commit_index + 30);
 }
 
+TEST_F(RingSizeScenario, FollowerLearnsOfASmallRingFromItsLeader) {
+  get_node(3).set_ring_size_factor(32);
+  crash_nodes({1, 2, 3});
+  start_nodes({1, 2, 3});
+  elect_leader(1);
+  converge_cluster();
+  crash_nodes({3});
+  get_node(3).set_ring_size_factor(1);
+  start_nodes({3});
+  converge_cluster();
+  advance_time(kSecond);
+  crash_nodes({1, 2, 3});
+  start_nodes({1, 2});
+  elect_leader(2);
+  submit_burst([&] { stall_disks({1}, 10 * kSecond); });
+  EXPECT_GT(get_status(2).last_index, get_status(2).commit_index);
+  EXPECT_LT(get_status(2).last_index, get_status(2).commit_index + 30);
+}
+
 TEST_F(RingSizeScenario, EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers) {
   get_node(3).set_ring_size_factor(32);
   crash_nodes({1, 2, 3});
