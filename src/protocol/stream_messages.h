@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/checksum.h"
 #include "flatlog/subscriber.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
@@ -40,7 +41,7 @@ enum class StreamFrameType : std::uint16_t {
   kLogEnd = 21,
   // StreamNotice, if the request includes_notices. It is the first frame, and is repeated when the notice changes.
   kNotice = 22,
-  kRemoval = 23,  // No payload. The node knows that the requester's removal is committed.
+  kRemoval = 23,  // RemovalFrame. The node knows that the requester's removal is committed.
 };
 
 struct StreamRequest {
@@ -62,8 +63,20 @@ struct StreamHeader {
   // Time since the node last had all that a leader had committed, in that leader's own term. For a leader, the age of
   // its last confirmed read round. An observer includes its source's.
   Nanoseconds staleness_ns = 0;
+
+  // Never 0. From 0.3 on, frame.reserved has it if the consumer is a node.
+  [[nodiscard]] std::uint16_t compute_header_checksum() const {
+    StreamHeader header = *this;
+    header.frame.reserved = 0;
+    return static_cast<std::uint16_t>(1 + (compute_checksum(view_bytes(header)) % UINT16_MAX));
+  }
 };
 static_assert(sizeof(StreamHeader) == 32);
+
+struct RemovalFrame {
+  StreamHeader header;
+  std::uint64_t removed_id = 0;  // May be absent. It is the requester's, unless its Hello was corrupt.
+};
 
 // Later versions may append fields to these two.
 struct StreamNotice {

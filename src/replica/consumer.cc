@@ -15,12 +15,12 @@ constexpr Nanoseconds kRetryDelayDivisor = 4;
 constexpr Nanoseconds kLivenessCheckDivisor = 8;  // Of subscriber_timeout_ns.
 constexpr Nanoseconds kDrainingDurationNs = 2 * kMillisecond;
 
-std::vector<std::byte> encode_notice(const StreamRound& round) {
+std::vector<std::byte> encode_notice(const StreamRound& round, bool has_checksum) {
   const TermStarts term_starts = round.term_starts->load();
   const Bytes starts = std::as_bytes(term_starts.get_starts());
   const StreamNotice notice{round.notice, static_cast<std::uint32_t>(term_starts.get_starts().size()),
                             compute_payload_checksum(starts)};
-  const StreamHeader header = round.make_header(StreamFrameType::kNotice, sizeof(notice) + starts.size());
+  const StreamHeader header = round.make_header(StreamFrameType::kNotice, sizeof(notice) + starts.size(), has_checksum);
   std::vector<std::byte> frame(header.frame.size_bytes);
   store_struct(frame, header);
   store_struct(MutableBytes(frame).subspan(sizeof(header)), notice);
@@ -44,7 +44,7 @@ Consumer::Consumer(ConnectionPointer connection, const Config& config, std::atom
 template <typename Payload>
 void Consumer::send_struct(const StreamRound& round, StreamFrameType type, const Payload& payload) {
   std::array<std::byte, sizeof(StreamHeader) + sizeof(Payload)> frame{};
-  store_struct(frame, round.make_header(type, sizeof(Payload)));
+  store_struct(frame, round.make_header(type, sizeof(Payload), is_node()));
   store_struct(MutableBytes(frame).subspan(sizeof(StreamHeader)), payload);
   send_frame(round, frame);
 }
@@ -61,7 +61,7 @@ bool Consumer::poll_connection(const StreamRound& round) {
     if (round.now_ns <= request_time_ns_) return false;
     if (output_.empty() && notice_version_ < round.notice_version) {
       notice_version_ = round.notice_version;
-      send_frame(round, encode_notice(round));
+      send_frame(round, encode_notice(round, is_node()));
       heartbeat_time_ns_ = 0;
     }
   }
@@ -151,7 +151,7 @@ void Consumer::send_heartbeat_if_due(const StreamRound& round) {
       round.now_ns - round.staleness_ns >= sent_up_to_date_time_ns_ + (heartbeat_interval_ns_ / 2);
   if (round.now_ns < heartbeat_time_ns_ && !forwards_heartbeat) return;
   if (request_.includes_notices != 0) return send_struct(round, StreamFrameType::kHeartbeat, round.heartbeat_state);
-  send_frame(round, view_bytes(round.make_header(StreamFrameType::kHeartbeat, 0)));
+  send_frame(round, view_bytes(round.make_header(StreamFrameType::kHeartbeat, 0, is_node())));
 }
 
 void Consumer::flush_output(const StreamRound& round) {
@@ -179,7 +179,7 @@ void Consumer::finish_stream() {
 }
 
 void Consumer::finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index) {
-  const StreamHeader header = round.make_header(StreamFrameType::kError, sizeof(StreamError));
+  const StreamHeader header = round.make_header(StreamFrameType::kError, sizeof(StreamError), is_node());
   const StreamError error{first_available_index, reason};
   output_.reserve(output_.size() + header.frame.size_bytes);
   for (const Bytes part : {view_bytes(header), view_bytes(error)})

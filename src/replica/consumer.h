@@ -24,8 +24,12 @@ struct StreamRound {
   bool is_leader = false;
   bool is_partitioned = false;
 
-  [[nodiscard]] StreamHeader make_header(StreamFrameType type, std::size_t payload_size_bytes) const {
-    return {make_frame_header(type, sizeof(StreamHeader) + payload_size_bytes), term, commit_index, staleness_ns};
+  [[nodiscard]] StreamHeader make_header(StreamFrameType type, std::size_t payload_size_bytes,
+                                         bool has_checksum) const {
+    StreamHeader header{make_frame_header(type, sizeof(StreamHeader) + payload_size_bytes), term, commit_index,
+                        staleness_ns};
+    if (has_checksum) header.frame.reserved = header.compute_header_checksum();
+    return header;
   }
 };
 

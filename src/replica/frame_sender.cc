@@ -33,7 +33,7 @@ MutableBytes FrameSender::get_payload_buffer(const Consumer& consumer) {
 
 void FrameSender::send_buffer(const StreamRound& round, Consumer& consumer, StreamFrameType type,
                               std::size_t payload_size_bytes) {
-  store_struct(buffer_, round.make_header(type, payload_size_bytes));
+  store_struct(buffer_, round.make_header(type, payload_size_bytes, consumer.is_node()));
   consumer.send_frame(round, Bytes(buffer_).first(sizeof(StreamHeader) + payload_size_bytes));
 }
 

@@ -25,11 +25,16 @@ constexpr Nanoseconds kLoadedIdleReadIntervalNs = 500 * kMicrosecond;
 constexpr std::uint64_t kMinDatagramRunLength = 16;
 constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
 constexpr Nanoseconds kWarningIntervalNs = 10 * kSecond;
+// A receiver waits for a whole frame, and for a whole batch with a checksum. On a slow link, that counts as silence.
+constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
+
+bool can_extend_batch(std::size_t size_bytes, bool has_checksum) {
+  return has_checksum ? size_bytes < kMaxMergedBytes : size_bytes + kMaxPeerFrameBytes <= kBufferBytes;
+}
 
 // Under load a batch has a request for every one or two entries, and their headers would take a quarter of it.
 // If `next`, which follows `previous` in memory, continues it, makes `previous` carry both and returns true.
 bool merge_append_requests(MutableBytes& previous, Index previous_last_index, Bytes next) {
-  constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
   const auto is_append = [](Bytes frame) {
     return !frame.empty() && PeerMessageType{load_struct<FrameHeader>(frame).type} == PeerMessageType::kAppendRequest;
   };
@@ -281,12 +286,24 @@ PeerAgent::Stream& PeerAgent::select_connected_stream(Link& link, Stream& stream
 
 std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& stream) {
   std::size_t work_count = 0;
+  // Batches with checksums are smaller, so a call sends several.
+  for (std::size_t sent_bytes = 0; sent_bytes < kMaxPeerFrameBytes;) {
+    std::size_t size_bytes = 0;
+    work_count += send_batch(link, queue, stream, size_bytes);
+    if (!sends_checksums_ || size_bytes < kMaxMergedBytes || !stream.unsent.empty()) break;
+    sent_bytes += size_bytes;
+  }
+  return work_count;
+}
+
+std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream, std::size_t& size_bytes) {
+  std::size_t work_count = 0;
   const std::size_t checksum_bytes = sends_checksums_ ? sizeof(ChecksumFrame) : 0;
   if (stream.unsent.empty()) {
-    std::size_t size_bytes = checksum_bytes;
+    size_bytes = checksum_bytes;
     MutableBytes last_frame = stream.output.subspan(size_bytes, 0);
     Index last_index = 0;  // Of the last record.
-    while (size_bytes + kMaxPeerFrameBytes <= stream.output.size()) {
+    while (can_extend_batch(size_bytes, sends_checksums_)) {
       const Bytes record = queue.peek_record();
       if (record.empty()) break;
       const auto outbound = load_struct<OutboundRecord>(record);

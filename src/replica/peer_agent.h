@@ -94,6 +94,8 @@ class PeerAgent final : public Agent {
   void handle_remote_close(Link& link, Stream& stream);
   static Stream& select_connected_stream(Link& link, Stream& stream);
   std::size_t send_frames(Link& link, RecordQueue& queue, Stream& stream);
+  // Sets `size_bytes` if it starts a batch.
+  std::size_t send_batch(Link& link, RecordQueue& queue, Stream& stream, std::size_t& size_bytes);
   // The batch is the first `size_bytes` of stream.output, of which `checksum_bytes` are reserved. Returns true if it
   // was sent in datagrams, and otherwise leaves it in stream.unsent.
   bool start_batch(Stream& stream, std::size_t size_bytes, std::size_t checksum_bytes) const;

@@ -63,7 +63,10 @@ void RemovalMonitor::read_response(const StreamRound& round, Exchange& exchange)
   try {
     const std::optional<StreamFrame> frame = exchange.connection->read_frame(0);
     if (!frame) return;
-    if (frame->get_type() == StreamFrameType::kRemoval && !exchange.connection->has_observer_certificate())
+    const bool has_own_id =
+        frame->payload.empty() || std::ranges::equal(frame->payload, view_bytes(std::uint64_t{replica_.id}));
+    if (frame->get_type() == StreamFrameType::kRemoval && has_own_id &&
+        !exchange.connection->has_observer_certificate())
       handle_report(round, exchange.connection->get_source().id);
   } catch (const StreamFailure& failure) {
     if (failure.get_reason() == DisconnectReason::kRejected) {
@@ -84,9 +87,11 @@ bool RemovalMonitor::try_answer_request(const StreamRound& round, Consumer& cons
   }
   if (type == StreamFrameType::kReportRemoval && !round.is_partitioned) handle_report(round, sender_id);
   const bool is_removed = replica_.published.memberships.load().committed.has_removed(sender_id);
-  const StreamHeader response =
-      round.make_header(is_removed ? StreamFrameType::kRemoval : StreamFrameType::kHeartbeat, 0);
-  consumer.send_frame(round, view_bytes(response));
+  const RemovalFrame response{is_removed
+                                  ? round.make_header(StreamFrameType::kRemoval, sizeof(RemovalFrame::removed_id), true)
+                                  : round.make_header(StreamFrameType::kHeartbeat, 0, true),
+                              sender_id};
+  consumer.send_frame(round, view_bytes(response).first(response.header.frame.size_bytes));
   consumer.finish_stream();
   return true;
 }

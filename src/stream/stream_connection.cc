@@ -212,6 +212,9 @@ std::optional<StreamFrame> StreamConnection::take_frame() {
   if (result.status == FrameStatus::kMalformed) throw_failure(DisconnectReason::kCorrupt, "invalid frame size");
   input_ = input_.subspan(result.frame.size());
   const StreamFrame frame{load_struct<StreamHeader>(result.frame), result.frame.subspan(sizeof(StreamHeader))};
+  if (frame.header.frame.reserved != 0 && frame.header.frame.reserved != frame.header.compute_header_checksum()) {
+    throw_failure(DisconnectReason::kCorrupt, "a frame header has a wrong checksum");
+  }
   if (frame.header.staleness_ns < 0) throw_failure(DisconnectReason::kCorrupt, "negative staleness_ns");
   last_header_ = frame.header;
   if (!startup_duration_ns_ && frame.get_type() == StreamFrameType::kHeartbeat) startup_duration_ns_ = 0;

@@ -65,8 +65,9 @@ TEST(RemovedReplicaTest, FormatRefusesARemovedReplica) {
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("was removed"));
 }
 
-TEST(RemovedReplicaTest, ResponseOfAnObserverCertificateIsIgnored) {
-  TestCluster cluster({.replica_count = 1, .init_arguments = {"--tls", "--observers=1"}});
+// Answers the removal queries of replica 1 as node 2, which `init_arguments` create as an observer.
+bool is_removed_by_response(const std::vector<std::string>& init_arguments, Bytes response) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = init_arguments});
   // Replica 1 takes node 2 for a spare, and without a leader it trusts one.
   std::string text = read_file(cluster.get_config_path());
   cluster.start_cluster();
@@ -82,17 +83,55 @@ TEST(RemovedReplicaTest, ResponseOfAnObserverCertificateIsIgnored) {
       create_linux_network(make_node_network_options(cluster.get_nodes().get_config(), 2));
   const std::unique_ptr<Listener> listener = network->create_listener(std::array{Channel::kStream});
   network->start_listening();
-  const StreamHeader response{.frame = make_frame_header(StreamFrameType::kRemoval, sizeof(StreamHeader))};
   // A replica that accepts a response sends no further query.
   std::vector<ConnectionPointer> connections;
   wait_until("three queries", [&] {
     if (ConnectionPointer connection = listener->accept_connection()) {
-      connection->write_bytes(view_bytes(response));
+      connection->write_bytes(response);
       connections.push_back(std::move(connection));
     }
     return connections.size() == 3 || is_removed(cluster, 1);
   });
-  EXPECT_FALSE(is_removed(cluster, 1));
+  return is_removed(cluster, 1);
+}
+
+TEST(RemovedReplicaTest, ResponseOfAnObserverCertificateIsIgnored) {
+  const StreamHeader response{.frame = make_frame_header(StreamFrameType::kRemoval, sizeof(StreamHeader))};
+  EXPECT_FALSE(is_removed_by_response({"--tls", "--observers=1"}, view_bytes(response)));
+}
+
+RemovalFrame make_removal_frame(StreamFrameType type, ReplicaId removed_id) {
+  RemovalFrame frame{{.frame = make_frame_header(type, sizeof(RemovalFrame))}, removed_id};
+  frame.header.frame.reserved = frame.header.compute_header_checksum();
+  return frame;
+}
+
+TEST(RemovedReplicaTest, IntactResponseIsAccepted) {
+  EXPECT_TRUE(is_removed_by_response({"--observers=1"}, view_bytes(make_removal_frame(StreamFrameType::kRemoval, 1))));
+}
+
+TEST(RemovedReplicaTest, ResponseWithACorruptTypeIsIgnored) {
+  RemovalFrame response = make_removal_frame(StreamFrameType::kNotice, 1);
+  response.header.frame.type ^= 1;
+  EXPECT_FALSE(is_removed_by_response({"--observers=1"}, view_bytes(response)));
+}
+
+TEST(RemovedReplicaTest, ResponseAboutAnotherReplicaIsIgnored) {
+  EXPECT_FALSE(is_removed_by_response({"--observers=1"}, view_bytes(make_removal_frame(StreamFrameType::kRemoval, 3))));
+}
+
+TEST(RemovedReplicaTest, ResponseToANodeHasAHeaderChecksum) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(2);
+  const std::unique_ptr<Network> network =
+      create_linux_network(make_node_network_options(cluster.get_nodes().get_config(), 2));
+  LinuxClock clock;
+  StreamConnection connection(
+      *network, clock, {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
+      {.type = StreamFrameType::kSubscribe, .first_index = 1, .silence_timeout_ns = kTimeoutNs});
+  const StreamHeader header = connection.wait_for_frame(StreamFrameType::kEntries).header;
+  EXPECT_EQ(header.frame.reserved, header.compute_header_checksum());
 }
 
 TEST(RemovedReplicaTest, RemovalSurvivesARollbackOfTheVolume) {

@@ -1,4 +1,7 @@
 // Plaintext peer connections on a link that corrupts bytes.
+#include "protocol/peer_checksum.h"
+
+#include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -34,6 +37,31 @@ TEST_F(PeerChecksumScenario, CorruptCommitIndexCommitsNothing) {
   advance_time(20 * kMillisecond);
   ASSERT_GT(get_status(1).last_index, get_status(1).commit_index);
   EXPECT_LE(get_status(2).commit_index, get_status(1).commit_index);
+}
+
+// On a slow link, a follower hears nothing until all bytes that a checksum covers have arrived.
+TEST_F(PeerChecksumScenario, ChecksumDelaysAFrameByFewBytes) {
+  constexpr Sequence kCommandCount = 60;
+  ClusterOptions options{.replica_count = 3};
+  options.config.insecure = true;
+  options.config.ring_size_bytes = 2 * kMebibyte;
+  options.config.segment_size_bytes = 2 * kMebibyte;
+  start_cluster(options);
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  std::uint64_t max_covered_bytes = 0;
+  edit_frames([&](MutableBytes frame) {
+    if (load_struct<FrameHeader>(frame).type != ChecksumFrame::kType) return;
+    max_covered_bytes = std::max(max_covered_bytes, load_struct<ChecksumFrame>(frame).covered_bytes);
+  });
+  get_node(1).pause_process(10 * kMillisecond);
+  for (Sequence sequence = 1; sequence <= kCommandCount; ++sequence) {
+    client.send_command(session_id, sequence, get_history().create_command(2 * kKibibyte));
+  }
+  converge_cluster();
+  edit_frames([](MutableBytes) {});
+  EXPECT_GT(max_covered_bytes, 4 * kKibibyte);
+  EXPECT_LT(max_covered_bytes, 16 * kKibibyte);
 }
 
 TEST_F(PeerChecksumScenario, FollowerContinuesAfterAFlippedBitInAnyByte) {
