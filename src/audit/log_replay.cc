@@ -259,8 +259,9 @@ void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
   Index snapshot_index =
       archive_ ? archive_->find_snapshot_above(std::max(start_index_, get_applied_index())) : kMaxIndex;
   while (snapshot_index > min_index) {
-    const std::optional<Index> index =
-        find_snapshot(open_stream({.first_index = min_index, .last_index = snapshot_index - 1}));
+    // A full node cannot tell whether it has a snapshot below its newest, so waiting for it would never end the search.
+    const std::optional<Index> index = find_snapshot(
+        open_stream({.first_index = min_index, .last_index = snapshot_index - 1, .retention_timeout_ns = 0}));
     if (!index) break;
     snapshot_index = *index;
   }

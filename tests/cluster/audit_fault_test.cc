@@ -240,6 +240,13 @@ TEST_F(FullObserverTest, ArchiverPassesAGap) {
               Succeeds());
 }
 
+TEST_F(FullObserverTest, AuditReportsThatNoNodeRetainsTheEntry) {
+  wrap_log();
+  fill_observer();
+  const CommandResult result = cluster_.run_command({"tail", "--results", "--from", "1", "--to", "2"});
+  EXPECT_EQ(result.exit_status, 3) << result.error;
+}
+
 TEST_F(FullObserverTest, AuditReadsItsArchiveAlthoughTheObserverRetainsTheEntry) {
   cluster_.set_key("segment_count", "64");
   cluster_.restart_node(2);
