@@ -62,7 +62,7 @@ void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition
   durable_position_ = durable_position;
   if (unverified_snapshot_sequence_ != 0 && snapshots_.get_newest_sequence() >= unverified_snapshot_sequence_) {
     unverified_snapshot_sequence_ = 0;
-    record_event(snapshot_state_, kExternalWrite);
+    record_event(snapshot_states_.at(snapshots_.get_newest_slot()), kExternalWrite);
   }
 }
 
@@ -99,11 +99,16 @@ void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event, bool is
   const bool is_unattributed = event.type == kUnattributedWrite;
   if (is_event_of_file(event, snapshot_names_.at(newest_slot)) &&
       (!is_unattributed || (is_newest_complete && snapshots_.get_newest_sequence() == snapshot_sequence_))) {
-    record_event(snapshot_state_, event.type);
+    record_event(snapshot_states_.at(newest_slot), event.type);
   }
-  if (is_event_of_file(event, snapshot_names_.at(1 - newest_slot)) && event.type == kExternalWrite &&
-      snapshots_.get_last_sequence() > snapshot_sequence_) {
-    unverified_snapshot_sequence_ = snapshots_.get_last_sequence();
+  if (!is_event_of_file(event, snapshot_names_.at(1 - newest_slot))) return;
+  FileState& older_state = snapshot_states_.at(1 - newest_slot);
+  if (snapshots_.get_last_sequence() <= snapshot_sequence_) {
+    if (!is_unattributed || is_newest_complete) record_event(older_state, event.type);
+  } else if (!is_unattributed) {
+    // The save replaces the header, so no batch waits. The periodic check covers a save that fails.
+    record_event(older_state, kExternalClose);
+    if (event.type == kExternalWrite) unverified_snapshot_sequence_ = snapshots_.get_last_sequence();
   }
 }
 
@@ -121,52 +126,91 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     return fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName);
   }
   for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
-    if (is_corrupt(segment_states_[number++], [&] { return is_segment_readable(segment.sequence, get_extent()); })) {
-      ++statistics_.corrupt_read_count;
+    if (is_corrupt(segment_states_[number++], [&] { return is_segment_usable(segment, get_extent); })) {
+      // Another snapshot of the same index would cover no more.
+      if (get_snapshot_index() < get_extent().last_index) ++statistics_.corrupt_read_count;
       return fmt::format("{}/{}", log_disk_.get_path(), segment.name);
     }
   }
-  if (!is_corrupt(snapshot_state_, [&] { return snapshots_.verify_newest(); })) return {};
-  ++statistics_.corrupt_read_count;
-  return snapshots_.get_newest_path();
+  for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
+    if (is_corrupt(snapshot_states_.at(slot), [&] { return snapshots_.verify_file(slot); })) {
+      ++statistics_.corrupt_read_count;
+      return snapshots_.get_path(slot);
+    }
+  }
+  return {};
 }
 
-// As in recovery, a corrupt range does not matter if the next intact batch starts at or below the snapshot's index + 1.
+// Recovery finds a segment by the sequence in its file. So a needed segment must still have its own, even if the
+// snapshot covers all that it holds so far, and no other file may have a needed one.
+bool ExternalWriteMonitor::is_segment_usable(const Segment& segment,
+                                             const std::function<DurableExtent()>& get_extent) const {
+  const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
+  const std::uint64_t sequence = segment.sequence;
+  const DurableExtent extent = get_extent();
+  const bool is_live = sequence != kNoSequence;
+  // Its first batch is in flight. That batch replaces the header, or poll_events has the file verified again.
+  if (is_live && sequence * segment_size_bytes >= extent.end_position) return true;
+  const std::uint64_t end_offset =
+      is_live ? std::min(segment_size_bytes, extent.end_position - (sequence * segment_size_bytes))
+              : segment_size_bytes;
+  const std::uint64_t found_sequence = segments_->read_sequence(segment, end_offset).value_or(sequence);
+  if (segment.sequence != sequence) return true;  // Recycled during the read.
+  if (found_sequence != sequence)
+    return !is_segment_needed(sequence, extent) && !is_segment_needed(found_sequence, extent);
+  return !is_segment_needed(sequence, extent) || is_segment_readable(sequence, extent);
+}
+
+// The snapshot is loaded anew, because a newer one lets the writer recycle the segment during a read.
+bool ExternalWriteMonitor::is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const {
+  return sequence != kNoSequence &&
+         sequence >= segments_->find_first_needed_sequence(get_snapshot_index(), extent.end_position);
+}
+
+// As in recovery, a corrupt range does not matter if the next intact batch starts at or below the snapshot's index + 1,
+// but an intact batch that does not chain to the previous one ends the log.
 bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const DurableExtent& extent) const {
-  if (sequence == kNoSequence) return true;
   const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
   const LogPosition end_position = std::min((sequence + 1) * segment_size_bytes, extent.end_position);
   const Segment* next_segment = end_position < extent.end_position ? segments_->find_segment(end_position) : nullptr;
   const Index end_index = next_segment != nullptr ? next_segment->first_index.load() : extent.last_index + 1;
-  // The snapshot is loaded anew, because a newer one lets the writer recycle the segment during the read.
-  const auto is_covered = [&](Index index) { return index <= snapshots_.get_newest_info().last_id.index + 1; };
+  const auto is_covered = [&](Index index) { return index <= get_snapshot_index() + 1; };
   BatchReader reader(*segments_, transfer_size_bytes_);
   reader.set_end_position(end_position);
-  for (LogPosition position = sequence * segment_size_bytes; position < end_position && !is_covered(end_index);) {
+  std::optional<std::uint64_t> previous_checksum;
+  for (LogPosition position = sequence * segment_size_bytes; position < end_position;) {
     if (const std::optional<Batch> batch = reader.read_batch(position)) {
+      if (previous_checksum && batch->header.previous_checksum != *previous_checksum) return false;
+      previous_checksum = batch->header.prefix.checksum;
       position = batch->header.get_end_position();
       continue;
     }
     const auto header = reader.find_header(position + segments_->get_block_size_bytes(), end_position);
-    if (!header || !is_covered(header->first_index)) return is_covered(end_index);
+    if (!header || !is_covered(header->first_index))
+      return is_covered(end_index) || !is_segment_needed(sequence, extent);
+    previous_checksum.reset();
     position = header->position;
   }
   return true;
 }
 
+// Recovery takes any intact identity, and needs both records unless it has a marker.
 bool ExternalWriteMonitor::is_metadata_readable(std::uint64_t min_sequence) const {
   const AlignedBuffer buffer(metadata_->get_size_bytes());
   const Bytes bytes = buffer.read_file(metadata_->get_file(), 0);
   if (bytes.size() < metadata_->get_size_bytes()) return false;
-  const auto has_identity = [&](std::size_t offset) {
-    return decode_record<DirectoryIdentity>(bytes.subspan(offset), 0).has_value();
-  };
-  const auto has_record = [&](std::uint64_t copy) {
-    const auto record = decode_record<MetadataRecord>(bytes.subspan(metadata_->get_record_offset(copy)),
-                                                      metadata_->get_identity().salt);
-    return record && record->sequence >= min_sequence;
-  };
-  return (has_identity(0) || has_identity(get_slot_size_bytes(log_disk_))) && (has_record(0) || has_record(1));
+  const std::uint64_t salt = metadata_->get_identity().salt;
+  bool has_identity = false;
+  MetadataRecord newest_record;
+  for (const std::uint64_t copy : {0, 1}) {
+    const auto identity = decode_record<DirectoryIdentity>(bytes.subspan(copy * get_slot_size_bytes(log_disk_)), 0);
+    const auto record = decode_record<MetadataRecord>(bytes.subspan(metadata_->get_record_offset(copy)), salt);
+    if (!record || (identity && identity->salt != salt)) return false;
+    has_identity = has_identity || identity.has_value();
+    if (record->sequence >= newest_record.sequence) newest_record = *record;
+  }
+  return has_identity && newest_record.sequence >= min_sequence &&
+         newest_record.write_generation == metadata_->get_record().write_generation;
 }
 
 }  // namespace flatlog

@@ -50,6 +50,9 @@ class ExternalWriteMonitor {
   void record_event(FileState& file, FileEvent::Type type);
   void record_segment_event(const FileEvent& event, LogPosition submitted_position);
   void record_snapshot_event(const FileEvent& event, bool is_newest_complete);
+  [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }
+  [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent) const;
+  [[nodiscard]] bool is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const;
   [[nodiscard]] bool is_segment_readable(std::uint64_t sequence, const DurableExtent& extent) const;
   [[nodiscard]] bool is_metadata_readable(std::uint64_t min_sequence) const;
 
@@ -63,7 +66,7 @@ class ExternalWriteMonitor {
   const SegmentSet* segments_ = nullptr;
   std::vector<FileState> segment_states_;  // By file number.
   FileState metadata_state_;
-  FileState snapshot_state_;  // Of the newest snapshot.
+  std::array<FileState, kSnapshotSlotCount> snapshot_states_;
   std::atomic<std::uint64_t> write_count_ = 0;
   std::size_t close_check_countdown_ = 0;  // Calls of find_corrupt_file until it reads closed files again.
 

@@ -38,18 +38,9 @@ File& SegmentAllocator::allocate_segment(const BatchHeader& first_batch, Nanosec
   return *segment.file;
 }
 
-// A durable batch that starts at or below snapshot_index + 1 makes all older segments unnecessary.
 void SegmentAllocator::count_free_segments(Index snapshot_index, LogPosition durable_position) {
   CHECK_LE(durable_position, end_position_);
-  const std::size_t segment_size_bytes = segments_.get_segment_size_bytes();
-  const std::uint64_t durable_end_sequence = round_up(durable_position, segment_size_bytes) / segment_size_bytes;
-  first_needed_sequence_ = 0;
-  for (const Segment& segment : segments_.get_segments()) {
-    const bool covers_older = segment.first_index <= snapshot_index + 1;
-    if (covers_older && segment.sequence < durable_end_sequence) {
-      first_needed_sequence_ = std::max(first_needed_sequence_, segment.sequence.load());
-    }
-  }
+  first_needed_sequence_ = segments_.find_first_needed_sequence(snapshot_index, durable_position);
   free_segment_count_ = std::ranges::count_if(segments_.get_segments(), [&](const Segment& segment) {
     return segment.sequence == kNoSequence || segment.sequence < first_needed_sequence_;
   });

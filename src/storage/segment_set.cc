@@ -44,17 +44,30 @@ void SegmentSet::load_headers() {
 // A snapshot may cover the batches before the first intact header. A free segment can have leftovers with the sequence
 // number of a live one.
 void SegmentSet::load_later_header(Segment& segment) const {
+  const auto header = find_intact_header(segment, segment_size_bytes_);
+  if (!header || find_segment(header->position) != nullptr) return;
+  segment.first_batch = *header;
+  segment.set_contents(header->position / segment_size_bytes_, header->first_index);
+}
+
+std::optional<BatchHeader> SegmentSet::find_intact_header(const Segment& segment, std::uint64_t end_offset) const {
   const AlignedBuffer buffer(round_up(kMebibyte, block_size_bytes_));
-  for (std::uint64_t offset = 0; offset < segment_size_bytes_; offset += buffer.get_bytes().size()) {
+  for (std::uint64_t offset = 0; offset < end_offset; offset += buffer.get_bytes().size()) {
     const Bytes bytes = buffer.read_file(*segment.file, offset);
-    for (std::size_t start = 0; start < bytes.size(); start += block_size_bytes_) {
-      const auto header = decode_batch_header(bytes.subspan(start), offset + start);
-      if (!header) continue;
-      if (find_segment(header->position) != nullptr) return;
-      segment.first_batch = *header;
-      return segment.set_contents(header->position / segment_size_bytes_, header->first_index);
+    for (std::size_t start = 0; start < bytes.size() && offset + start < end_offset; start += block_size_bytes_) {
+      if (const auto header = decode_batch_header(bytes.subspan(start), offset + start)) return header;
     }
   }
+  return std::nullopt;
+}
+
+std::optional<std::uint64_t> SegmentSet::read_sequence(const Segment& segment, std::uint64_t end_offset) const {
+  const AlignedBuffer buffer(block_size_bytes_);
+  const Bytes block = buffer.read_file(*segment.file, 0);
+  const bool is_header_intact = decode_record<BatchHeader>(block, salt_).has_value();
+  const auto header = is_header_intact ? decode_batch_header(block, 0) : find_intact_header(segment, end_offset);
+  if (header) return header->position / segment_size_bytes_;
+  return is_header_intact ? std::optional(kNoSequence) : std::nullopt;
 }
 
 void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end_sequence) {
@@ -103,6 +116,19 @@ Index SegmentSet::find_first_index_above(Index index) const {
     if (first_index > index) lowest_index = std::min(lowest_index, first_index);
   }
   return lowest_index;
+}
+
+std::uint64_t SegmentSet::find_first_needed_sequence(Index snapshot_index, LogPosition durable_position) const {
+  const std::uint64_t durable_end_sequence = round_up(durable_position, segment_size_bytes_) / segment_size_bytes_;
+  std::uint64_t first_sequence = 0;
+  for (const Segment& segment : segments_) {
+    // In this order, a concurrent recycling cannot pair a new sequence with an old first_index.
+    const std::uint64_t sequence = segment.sequence;
+    if (sequence < durable_end_sequence && segment.first_index <= snapshot_index + 1) {
+      first_sequence = std::max(first_sequence, sequence);
+    }
+  }
+  return first_sequence;
 }
 
 SegmentCounts SegmentSet::count_segments_above(Index index) const {

@@ -34,7 +34,7 @@ struct Segment {
 
 std::string get_segment_name(std::size_t file_number);
 
-// The const methods neither block nor allocate, and any thread may call them.
+// Any thread may call the const methods. Except for read_sequence, they neither block nor allocate.
 class SegmentSet {
  public:
   SegmentSet(Disk& disk, const DirectoryIdentity& identity, std::size_t segment_count);
@@ -61,12 +61,18 @@ class SegmentSet {
   [[nodiscard]] std::uint64_t get_oldest_sequence() const;
   // Returns the lowest first_index above `index`, or kNoIndex.
   [[nodiscard]] Index find_first_index_above(Index index) const;
+  // A durable batch that starts at or below snapshot_index + 1 makes all older segments unnecessary.
+  [[nodiscard]] std::uint64_t find_first_needed_sequence(Index snapshot_index, LogPosition durable_position) const;
   [[nodiscard]] SegmentCounts count_segments_above(Index index) const;
 
   // Returns the header at the start of `bytes`, if it is an intact header of a batch at `offset` of a segment.
   [[nodiscard]] std::optional<BatchHeader> decode_batch_header(Bytes bytes, std::uint64_t offset) const;
+  // Returns the sequence that load_headers would take from the file, which is kNoSequence for a free one. Returns
+  // nullopt if the file has no intact header before `end_offset`.
+  [[nodiscard]] std::optional<std::uint64_t> read_sequence(const Segment& segment, std::uint64_t end_offset) const;
 
  private:
+  [[nodiscard]] std::optional<BatchHeader> find_intact_header(const Segment& segment, std::uint64_t end_offset) const;
   void load_later_header(Segment& segment) const;
   void write_whole_file(Segment& segment, const StorageOptions& options);
 

@@ -85,14 +85,19 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
 
 std::string get_snapshot_name(std::size_t slot) { return fmt::format("snapshot-{}", slot); }
 
-void SnapshotSlots::load_headers() {
+std::optional<SnapshotHeader> SnapshotSlots::read_header(std::size_t slot) const {
   const AlignedBuffer buffer(get_slot_size_bytes(disk_));
+  const auto header = decode_record<SnapshotHeader>(buffer.read_file(*files_.at(slot), 0), 0);
+  return header && has_valid_chunk_size(*header, get_slot_size_bytes(disk_)) ? header : std::nullopt;
+}
+
+void SnapshotSlots::load_headers() {
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     files_[slot] = open_existing_file(disk_, get_snapshot_name(slot));
     if (!files_[slot]) continue;
-    const auto header = decode_record<SnapshotHeader>(buffer.read_file(*files_[slot], 0), 0);
-    if (!header || !has_valid_chunk_size(*header, get_slot_size_bytes(disk_))) continue;
-    if (header->cluster_id != options_.cluster_id || header->replica_id != options_.replica_id) {
+    const auto header = read_header(slot);
+    if (!header) continue;
+    if (is_foreign(*header)) {
       throw_error("{}/{} belongs to replica {} of cluster {}, not to replica {} of cluster {}; use another directory",
                   disk_.get_path(), get_snapshot_name(slot), header->replica_id, header->cluster_id,
                   options_.replica_id, options_.cluster_id);
@@ -108,9 +113,12 @@ std::string SnapshotSlots::get_path(std::size_t slot) const {
 
 std::string SnapshotSlots::verify_slot(std::size_t slot) const { return verify_chunks({slot, headers_.at(slot)}); }
 
-bool SnapshotSlots::verify_newest() const {
+bool SnapshotSlots::verify_file(std::size_t slot) const {
   const SlotContents newest = newest_.load();
-  if (newest.header.sequence == 0) return true;
+  if (slot != newest.slot || newest.header.sequence == 0) {
+    const auto header = read_header(slot);
+    return !header || !is_foreign(*header);
+  }
   // The slot may have been reused during the read.
   return (!is_newest_lost() && verify_chunks(newest).empty()) || get_newest_sequence() != newest.header.sequence;
 }
@@ -185,10 +193,8 @@ bool SnapshotSlots::is_newest_truncated() const {
 bool SnapshotSlots::is_newest_overwritten() const {
   const SlotContents newest = newest_.load();
   if (newest.header.sequence == 0) return false;
-  const AlignedBuffer buffer(get_slot_size_bytes(disk_));
-  const auto header = decode_record<SnapshotHeader>(buffer.read_file(*files_.at(newest.slot), 0), 0);
-  const bool is_unchanged = header && header->replica_id == newest.header.replica_id &&
-                            header->sequence == newest.header.sequence &&
+  const auto header = read_header(newest.slot);
+  const bool is_unchanged = header && !is_foreign(*header) && header->sequence == newest.header.sequence &&
                             header->info.checksum == newest.header.info.checksum;
   // The slot may have been reused during the read.
   return !is_unchanged && get_newest_sequence() == newest.header.sequence;

@@ -38,9 +38,9 @@ class SnapshotSlots final : public SnapshotStore {
   // Of the last writer, whose snapshot may be unfinished.
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] std::size_t get_newest_slot() const { return newest_.load().slot; }
-  [[nodiscard]] std::string get_newest_path() const { return get_path(get_newest_slot()); }
-  // Reads all of the newest snapshot, and returns whether it is intact.
-  [[nodiscard]] bool verify_newest() const;
+  [[nodiscard]] std::string get_path(std::size_t slot) const;
+  // Reads all of the newest snapshot, or the header of the other one. Returns whether the next start can use the file.
+  [[nodiscard]] bool verify_file(std::size_t slot) const;
   // Makes the existing files durable.
   void sync_files();
   // Durably creates the missing files.
@@ -69,7 +69,10 @@ class SnapshotSlots final : public SnapshotStore {
     std::uint64_t file_size_bytes = 0;  // When it became the newest.
   };
 
-  [[nodiscard]] std::string get_path(std::size_t slot) const;
+  [[nodiscard]] std::optional<SnapshotHeader> read_header(std::size_t slot) const;
+  [[nodiscard]] bool is_foreign(const SnapshotHeader& header) const {
+    return header.cluster_id != options_.cluster_id || header.replica_id != options_.replica_id;
+  }
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
   // Returns why the content is unreadable, or an empty string.
   [[nodiscard]] std::string verify_chunks(const SlotContents& contents) const;

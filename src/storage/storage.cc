@@ -108,7 +108,7 @@ class DirectoryStorage final : public Storage {
   [[nodiscard]] std::string find_deleted_file() override {
     std::string path = writer_.get_file_monitor().check_all_files(snapshots_.get_newest_info().last_id.index);
     // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
-    if (!path.empty()) recorded_position_ = log_state_.durable_tail.load().end_position;
+    recorded_position_ = path.empty() ? 0 : log_state_.durable_tail.load().end_position;
     if (!has_all_records_ && path.empty()) {
       has_all_records_ = try_save_record([&] {
         save_start_record();

@@ -136,6 +136,18 @@ TEST_F(DirectoryVerdictTest, CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDa
   }
 }
 
+TEST_F(DirectoryVerdictTest, CorruptLastHeaderThatTheRunningNodeRepairedIsNoDamage) {
+  const BatchLocation location = find_batch(get_last_index());
+  disk.flip_bit(location.file_name, location.offset);
+  disk.add_file_event({FileEvent::Type::kExternalWrite, "segment-0000"});
+  clock.sleep_for(kSecond);
+  poll_writer();
+  ASSERT_NE(storage->find_deleted_file(), "");
+  save_snapshot(ring->get_last_id());
+  ASSERT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(inspect_and_start(), kVerified);
+}
+
 TEST_F(DirectoryVerdictTest, ShortStartRecordIsRead) {
   const std::uint64_t salt = 5;
   write_record(*disk.open_file(kStartFileName), 0, kDiskBufferAlignment, ShortStartRecord{{}, 6, 7}, salt);

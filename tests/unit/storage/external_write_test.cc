@@ -1,6 +1,7 @@
 // What the log writer does after the events of another process's writes.
 #include <gmock/gmock.h>
 
+#include "storage/files.h"
 #include "support/known_issue.h"
 #include "support/storage_harness.h"
 
@@ -34,6 +35,29 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
   void corrupt_batch(Index index) {
     const BatchLocation location = find_batch(index);
     disk.flip_bit(location.file_name, location.offset + sizeof(BatchHeader));
+  }
+
+  // Overwrites a range of `target_name` with the same range of `source`, and adds the event.
+  void copy_range(const std::vector<std::byte>& source, const char* target_name, std::size_t size_bytes,
+                  std::size_t offset = 0) {
+    std::vector<std::byte> content = disk.copy_image().at(target_name);
+    std::ranges::copy(Bytes(source).subspan(offset, size_bytes), MutableBytes(content).subspan(offset).begin());
+    disk.overwrite_file(target_name, content);
+    disk.add_file_event({kExternalWrite, target_name});
+  }
+
+  void copy_first_block(const char* source_name, const char* target_name) {
+    copy_range(disk.copy_image().at(source_name), target_name, disk.get_block_size_bytes());
+  }
+
+  void write_foreign_snapshot_header(const char* name) {
+    const std::size_t size_bytes = get_slot_size_bytes(disk);
+    const SnapshotHeader header{.cluster_id = options.cluster_id,
+                                .replica_id = options.replica_id + 1,
+                                .chunk_size_bytes = static_cast<std::uint32_t>(size_bytes),
+                                .sequence = 1};
+    write_record(*disk.open_file(name), 0, size_bytes, header, 0);
+    disk.add_file_event({kExternalWrite, name});
   }
 
   void expect_report_before_next_batch(const std::string& name) {
@@ -118,6 +142,102 @@ TEST_F(ExternalWriteTest, CorruptMetadataIsReported) {
   for (const std::uint64_t slot : {2, 3}) disk.flip_bit("metadata", slot * get_slot_size_bytes(disk));
   disk.add_file_event({kExternalWrite, "metadata"});
   expect_report_before_next_batch("metadata");
+}
+
+TEST_F(ExternalWriteTest, FreeHeaderInTheCurrentSegmentIsReportedUntilThatSegmentIsObsolete) {
+  save_snapshot(ring->get_last_id());
+  copy_first_block("segment-0003", "segment-0001");
+  expect_report_before_next_batch("segment-0001");
+  save_snapshot(ring->get_last_id());
+  const std::uint64_t corrupt_read_count = get_statistics().corrupt_read_count;
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0001"));
+  EXPECT_EQ(get_statistics().corrupt_read_count, corrupt_read_count);
+  commit_batches(70);
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  commit_batches(1);
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ExternalWriteTest, StaleHeaderAfterACorruptFirstHeaderIsReported) {
+  save_snapshot(ring->get_last_id());
+  disk.flip_bit("segment-0001", 0);
+  copy_range(disk.copy_image().at("segment-0000"), "segment-0001", disk.get_block_size_bytes(),
+             disk.get_block_size_bytes());
+  expect_report_before_next_batch("segment-0001");
+}
+
+TEST_F(ExternalWriteTest, CoveredCorruptFirstHeaderIsAccepted) {
+  save_snapshot(ring->get_last_id());
+  disk.flip_bit("segment-0001", 0);
+  disk.add_file_event({kExternalWrite, "segment-0001"});
+  commit_batches(1);
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ExternalWriteTest, CopyOfTheCurrentSegmentOntoACoveredOneIsReported) {
+  save_snapshot(ring->get_last_id());
+  copy_first_block("segment-0001", "segment-0000");
+  expect_report_before_next_batch("segment-0000");
+}
+
+TEST_F(ExternalWriteTest, CopyOfASegmentOntoAFreeOneIsReportedUntilASnapshotCoversIt) {
+  copy_first_block("segment-0000", "segment-0003");
+  expect_report_before_next_batch("segment-0003");
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ExternalWriteTest, IntactBatchOfAnotherHistoryIsReportedAlthoughASnapshotCoversIt) {
+  save_snapshot(ring->get_last_id());
+  BatchLocation location = find_batch(67);
+  ++location.header.write_generation;
+  std::vector<std::byte> content = disk.copy_image().at("segment-0001");
+  const std::uint64_t salt = load_struct<DirectoryIdentity>(disk.copy_image().at("metadata")).salt;
+  encode_record(location.header, salt, MutableBytes(content).subspan(location.offset));
+  copy_range(content, "segment-0001", content.size());
+  expect_report_before_next_batch("segment-0001");
+}
+
+TEST_F(ExternalWriteTest, EitherCorruptMetadataRecordIsReportedUntilItIsRewritten) {
+  for (const std::uint64_t slot : {2, 3}) {
+    disk.flip_bit("metadata", slot * get_slot_size_bytes(disk));
+    disk.add_file_event({kExternalWrite, "metadata"});
+    expect_report_before_next_batch("metadata");
+    for (int count = 0; count < 2; ++count) save_hard_state();
+    EXPECT_EQ(storage->find_deleted_file(), "");
+  }
+}
+
+TEST_F(ExternalWriteTest, OneIdentityOfAnotherDirectoryIsReported) {
+  auto identity = load_struct<DirectoryIdentity>(disk.copy_image().at("metadata"));
+  ++identity.salt;
+  write_record(*disk.open_file("metadata"), get_slot_size_bytes(disk), get_slot_size_bytes(disk), identity, 0);
+  disk.add_file_event({kExternalWrite, "metadata"});
+  expect_report_before_next_batch("metadata");
+}
+
+TEST_F(ExternalWriteTest, ForeignSnapshotInTheOlderSlotIsReportedUntilItIsOverwritten) {
+  save_snapshot(ring->get_last_id());
+  write_foreign_snapshot_header("snapshot-1");
+  expect_report_before_next_batch("snapshot-1");
+  EXPECT_GT(get_statistics().corrupt_read_count, 0);
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ExternalWriteTest, ForeignSnapshotInTheNewestSlotIsReportedUntilItIsOverwritten) {
+  save_snapshot(ring->get_last_id());
+  write_foreign_snapshot_header("snapshot-0");
+  expect_report_before_next_batch("snapshot-0");
+  save_snapshot(ring->get_last_id());
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("snapshot-0"));
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
 }
 
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
