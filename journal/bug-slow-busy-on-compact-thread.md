@@ -29,5 +29,18 @@ tolerated pause. For the same reason, the first 100 ms on a dedicated leader are
 then send a burst, which must not be refused, and an overload that starts with the same burst gives the thread the same input
 until it has read it. The rest is open (`SocketBacklogTest.KnownIssueOverloadIsDetectedLate`).
 
+**An attempt that failed: earlier detection.** After a tolerated burst the waiting time stops rising within 40 ms, and in an overload it does
+not. So a detector that follows that trend could decide after about 45 ms. To measure the most that it could gain, the threshold was
+lowered without regard to pauses. Three runs each on real processes, with the load above, at a load average of 23 to 29:
+
+| Threshold, ms | First `busy`, ms | `busy` p99 of the first second, ms | `ok` in the first second |
+|---|---|---|---|
+| 100 | 106 to 128 | 482 to 772 | 149,000 to 167,000 |
+| 45 | 61 to 83 | 1,169 to 2,111 | 82,000 to 94,000 |
+| 10 | 39 to 43 | 651 to 1,133 | 54,000 to 105,000 |
+
+The first refusal came sooner, but the p99 and the throughput were worse, so the threshold stays. Detection is not the main delay. The
+sessions' move from datagrams to TCP may be, which was not measured.
+
 **Tests.** `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
 and `SocketBacklogScenario`.

@@ -220,7 +220,9 @@ Leader::Verdict Leader::start_automatic_transfer() {
   // Commits continue without this replica's disk, but only until its ring is full.
   const DiskState& disk = context_.disk;
   const bool is_ring_filling = log.get_ring().get_free_bytes() < log.get_ring().get_capacity_bytes() / 2;
-  const bool is_disk_behind = (disk.is_stalled || is_ring_filling) && disk.durable_index < log.get_commit_index();
+  // If every disk is slow, a transfer only interrupts the service.
+  const bool has_slower_disk = disk.is_stalled && monitor_.has_replicating_follower();
+  const bool is_disk_behind = (has_slower_disk || is_ring_filling) && disk.durable_index < log.get_commit_index();
   // Without an intact majority, a successor could not commit the pending commands, and so would not even serve reads.
   const bool needs_other_log = disk.has_deleted_file ? has_quorum_log_space_ : disk.is_log_full;
   const bool has_disk_fault = is_disk_behind || needs_other_log;

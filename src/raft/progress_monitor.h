@@ -35,6 +35,10 @@ class ProgressMonitor {
     return is_quorum_stalled() && (!has_eligible_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_);
   }
 
+  [[nodiscard]] bool has_replicating_follower() const {
+    return context_.peers.count_voters([this](const Peer& peer) { return is_replicating(peer); }) > 0;
+  }
+
   // Returns the voter that should replace this leader now, or null.
   [[nodiscard]] const Peer* find_successor() const;
   void record_step_down();

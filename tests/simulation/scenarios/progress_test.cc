@@ -143,6 +143,18 @@ TEST_F(ProgressScenario, UniformlySlowDisksCauseNoRefusal) {
   }
 }
 
+TEST_F(ProgressScenario, SimilarlySlowDisksCauseNoTransfer) {
+  start_with_default_timeouts(3);
+  delay_writes({1}, 650 * kMillisecond);
+  delay_writes({2, 3}, 600 * kMillisecond);
+  std::size_t refusal_count = 0;
+  for (int count = 0; count < 400; ++count, advance_time(50 * kMillisecond)) {
+    if (count % 4 == 0) get_client().submit_command();
+    refusal_count += get_status(1).is_serving == 0 ? 1 : 0;
+  }
+  EXPECT_EQ(refusal_count, 0);
+}
+
 TEST_F(ProgressScenario, MajorityThatNeedsASlowDiskHoldsAtMostOneElection) {
   for (const ReplicaId slow_id : {1, 2}) {
     start_with_default_timeouts(3);
