@@ -240,6 +240,19 @@ TEST_F(ExternalWriteTest, ForeignSnapshotInTheNewestSlotIsReportedUntilItIsOverw
   EXPECT_EQ(start_process(), RecoveryState::kVerified);
 }
 
+// See journal/bug-corrupt-unneeded-segment-header.md.
+TEST_F(ExternalWriteTest, KnownIssueCorruptHeaderOfAFreeSegmentIsDamageAfterARebootAtARollover) {
+  disk.flip_bit("segment-0003", 0);
+  disk.add_file_event({kExternalWrite, "segment-0003"});
+  do {
+    commit_batches(1);
+  } while (find_batch(get_last_index()).header.get_end_position() % options.segment_size_bytes != 0);
+  const bool is_reported = !storage->find_deleted_file().empty();
+  reboot_host(1);
+  check_known_issue(is_reported || start_process() != RecoveryState::kDamaged,
+                    "the check accepts a corrupt header that a start without a marker takes for the next segment's");
+}
+
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
   corrupt_batch(10);
   disk.add_file_event({kExternalClose, "segment-0000"});
