@@ -71,10 +71,28 @@ class _Outage:
     failures: dict[Node, Exception] = field(default_factory=dict)  # Of this pass.
 
 
+class _ReportedGap(NamedTuple):
+    missing_index: int
+    report_time_s: float
+    failure_times_s: dict[Node, float]  # Of the nodes that did not answer.
+
+
+# The last one by cluster id. A caller accepts a gap with a new subscription, and the log may wrap again during a wait.
+_reported_gaps: dict[int, _ReportedGap] = {}
+
+
+def _get_inherited_failure_times(cluster_id: int, first_index: int) -> dict[Node, float]:
+    """Returns the failure times of the last gap, if it is recent and `first_index` is above its missing index."""
+    gap = _reported_gaps.get(cluster_id)
+    if gap is None or first_index <= gap.missing_index or time.monotonic() - gap.report_time_s > _RETENTION_TIMEOUT_S:
+        return {}
+    return dict(gap.failure_times_s)
+
+
 class SourceSelector:
     """Tries the nodes in passes. A pass ends when a node delivers, or when all have failed."""
 
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, first_index: int) -> None:
         self.min_silence_timeout_s = 3 * config.election_timeout_s
         self.max_staleness_s = 6 * config.election_timeout_s
         self.probe_interval_s = 20 * config.election_timeout_s
@@ -83,11 +101,13 @@ class SourceSelector:
         self._observers = config.observers
         self._former_members: dict[int, Node] = {}
         self.attempt = Attempt(self._nodes[0])
-        self._candidates = deque(Attempt(node) for node in self._nodes)
+        self._cluster_id = config.cluster_id
         self._outage = _Outage()
         self._timeout_counts: Counter[Node] = Counter()  # Each doubles the node's timeout.
-        self._first_timeouts_s: dict[Node, float] = {}  # Of the nodes that have been silent since.
-        self._failure_times_s: dict[Node, float] = {}  # Since when _report_gap has awaited a node.
+        # Since when _report_gap has awaited a node.
+        self._failure_times_s = _get_inherited_failure_times(config.cluster_id, first_index)
+        self._first_timeouts_s = dict(self._failure_times_s)  # Of the nodes that have been silent since.
+        self._candidates = deque(self._list_attempts())
         self._decay_time_s = 0.0
         self._has_delivered = False
 
@@ -240,4 +260,5 @@ class SourceSelector:
             return
         times_s = [self._failure_times_s.setdefault(node, self._first_timeouts_s.get(node, now_s)) for node in nodes]
         if now_s - max(times_s, default=-math.inf) >= _RETENTION_TIMEOUT_S:
+            _reported_gaps[self._cluster_id] = _ReportedGap(next_index, now_s, dict(zip(nodes, times_s, strict=True)))
             raise NotRetainedError(next_index, first_available_index, sorted(node.id for node in nodes))

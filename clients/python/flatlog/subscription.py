@@ -45,7 +45,7 @@ class Subscription:
         check_range("last_index", last_index, first_index, MAX_INDEX)
         self.last_error = ""
         self._connector = Connector(resolve_config(config), Channel.STREAM, identity)
-        self._selector = SourceSelector(self._connector.config)
+        self._selector = SourceSelector(self._connector.config, first_index)
         self._connection: Connection | None = None
         self._silence_deadline_s = 0.0
         self._request_time_s = 0.0

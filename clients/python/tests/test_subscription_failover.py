@@ -139,6 +139,25 @@ def test_stopped_replica_is_awaited_without_limit_while_no_node_is_current(monke
     assert read_indexes(lambda request: stale_error, lambda request: next(answers)(request)) == [2, 3]
 
 
+@pytest.mark.parametrize("answer_replica", [close_connection, lambda request: b""], ids=["stopped", "silent"])
+def test_subscription_after_an_accepted_gap_does_not_wait_again(monkeypatch, answer_replica):
+    monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 2.0)
+    requests = []
+
+    def answer_observer(request):
+        requests.append(request)
+        return build_error(ErrorReason.NOT_RETAINED, 9)
+
+    with serve_node(answer_observer, 2) as observer, serve_node(answer_replica) as replica:
+        config = make_config(replica, observers=(observer,), election_timeout_s=0.1)
+        for first_index in (1, 2):
+            requests.clear()
+            with Subscription(config, first_index) as subscription, pytest.raises(NotRetainedError) as raised:
+                next(subscription)
+            assert raised.value.unanswered_node_ids == [replica.id]
+    assert len(requests) <= 2  # After a timeout, one more pass renews the first available index.
+
+
 def test_removed_replica_is_not_dialed():
     requests = []
 
