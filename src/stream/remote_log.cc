@@ -37,6 +37,7 @@ void RemoteLog::check_access() {
       query_node(node);
       return;
     } catch (const StreamFailure& failure) {
+      if (failure.get_reason() == DisconnectReason::kTooManySubscribers) return;  // Another node may have a slot.
       causes += fmt::format("\n  {}", failure.what());
       is_rejected |= failure.get_reason() == DisconnectReason::kRejected;
     }

@@ -190,10 +190,12 @@ class FullObserverTest : public testing::Test {
  protected:
   FullObserverTest() { cluster_.start_cluster(); }
 
-  void fill_observer() {
+  void fill_observer() { fill_node("2"); }
+
+  void fill_node(const std::string& id) {
     const std::string index = cluster_.deposit_amount(1, 1).at("index").dump();
     while (subscribers_.size() < 4) {
-      const Arguments arguments = {"tail", "--config", cluster_.get_config_path(), "--replica", "2", "--from",
+      const Arguments arguments = {"tail", "--config", cluster_.get_config_path(), "--replica", id, "--from",
                                    index,  "--json"};
       subscribers_.emplace_back(arguments).wait_for_output("deposit");
     }
@@ -238,6 +240,11 @@ TEST_F(FullObserverTest, ArchiverPassesAGap) {
   EXPECT_THAT(cluster_.run_command(
                   {"archive", "--directory", directory_.get_path(), "--allow-gap", "--to", fmt::to_string(last_index)}),
               Succeeds());
+}
+
+TEST_F(FullObserverTest, ArchiverReadsFromAFreeObserverWhileTheReplicaIsFull) {
+  fill_node("1");
+  EXPECT_THAT(cluster_.run_command({"archive", "--directory", directory_.get_path(), "--to", "2"}), Succeeds());
 }
 
 TEST_F(FullObserverTest, AuditReportsThatNoNodeRetainsTheEntry) {
