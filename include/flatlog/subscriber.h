@@ -121,8 +121,7 @@ class Subscriber {
   // Loads a node's newest snapshot at or above get_next_index() into the state machine, continues
   // after it and returns its index. Throws Error if state_machine_type is not set or no node has one.
   Index load_snapshot();
-  // Throws Error if state_machine_type is not set, or until a load_snapshot that failed is repeated. Call it again
-  // after read_commands and load_snapshot, which replace the instance if the cluster has raised a capacity.
+  // Throws Error if state_machine_type is not set, or until a load_snapshot that failed is repeated.
   [[nodiscard]] const StateMachine& get_state_machine() const;
 
  private:

@@ -132,14 +132,7 @@ bool LogReplay::wait_for_task(Nanoseconds timeout_ns) {
 }
 
 void LogReplay::load_snapshot() {
-  const auto load_content = [&](SnapshotInput& content) {
-    try {
-      state_.load_snapshot(content);
-    } catch (...) {
-      state_.clear_state();
-      throw;
-    }
-  };
+  const auto load_content = [&](SnapshotInput& content) { state_.load_snapshot(content); };
   const auto load_download = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& content) {
     load_content(content);
   };

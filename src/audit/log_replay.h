@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "archive/archive_reader.h"
+#include "audit/growing_state.h"
 #include "flatlog/audit.h"
-#include "stream/growing_state.h"
 #include "stream/remote_log.h"
 
 namespace flatlog {

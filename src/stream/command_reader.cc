@@ -9,7 +9,7 @@ CommandReader::CommandReader(EntryStream stream, const Config& config, const Sta
     throw_error("first_index={} cannot be used with state_machine_type; start at 1, or call load_snapshot",
                 stream_.get_next_index());
   }
-  local_state_ = std::make_unique<GrowingState>(*type, config);
+  local_state_ = std::make_unique<LocalState>(config, *type);
 }
 
 std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeout_ns) {
@@ -24,7 +24,7 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
     undelivered_index_ = load_struct<EntryHeader>(entries).index;
     is_state_incomplete_ = local_state_ != nullptr;
     while (const std::optional<Entry> entry = take_entry(entries)) {
-      if (local_state_) local_state_->apply_entry(*entry);
+      if (local_state_) local_state_->state.apply_entry(*entry);
       if (entry->header.type == EntryType::kCommand) commands_.push_back(make_committed_command(*entry));
     }
     is_state_incomplete_ = false;
@@ -43,7 +43,7 @@ Index CommandReader::load_snapshot() {
   if (!local_state_) throw_error("load_snapshot needs SubscriberOptions::state_machine_type");
   const auto info = stream_.download_snapshot([&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& input) {
     is_state_incomplete_ = true;
-    local_state_->load_snapshot(input);
+    local_state_->state.load_snapshot(input);
     is_state_incomplete_ = false;
   });
   if (!info) {
@@ -56,7 +56,7 @@ Index CommandReader::load_snapshot() {
 const StateMachine& CommandReader::get_state_machine() const {
   if (!local_state_) throw_error("get_state_machine needs SubscriberOptions::state_machine_type");
   check_state_is_complete();
-  return local_state_->get_state().get_state_machine();
+  return local_state_->state.get_state_machine();
 }
 
 void CommandReader::check_state_is_complete() const {

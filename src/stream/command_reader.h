@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "stream/entry_stream.h"
-#include "stream/growing_state.h"
+#include "stream/local_state.h"
 
 namespace flatlog {
 
@@ -33,7 +33,7 @@ class CommandReader {
   void check_state_is_complete() const;
 
   EntryStream stream_;
-  std::unique_ptr<GrowingState> local_state_;
+  std::unique_ptr<LocalState> local_state_;
   bool is_state_incomplete_ = false;        // An exception interrupted a change of local_state_.
   std::optional<Index> undelivered_index_;  // The first of a batch that an exception interrupted.
   std::vector<CommittedCommand> commands_;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "stream/local_state.h"
 #include "stream_cluster.h"
 
 namespace flatlog {
@@ -109,32 +108,23 @@ TEST_F(CommandReaderTest, FailedReadDoesNotAdvanceTheNextIndex) {
   EXPECT_FALSE(reader.is_finished());
 }
 
-TEST_F(CommandReaderTest, StateMachineGrowsWithTheClustersCapacities) {
+// A caller may keep the reference, so a larger instance must not replace it.
+TEST_F(CommandReaderTest, RaisedCapacityFailsTheReadAndKeepsTheStateMachine) {
   commit_commands(10);
+  CommandReader reader(open_stream({2}), config, &type);
+  const StateMachine& state_machine = reader.get_state_machine();
+  while (reader.get_next_index() < ids.size()) reader.read_commands(kSecond);
   ClusterSettings settings = origin->state.get_local_settings();
   settings.max_sessions *= 2;
   commit_entry({.timestamp_ns = 5, .type = EntryType::kSettings}, view_bytes(settings));
-  commit_entry({.timestamp_ns = 5, .session_id = session_id, .sequence = ++sequence, .type = EntryType::kCommand},
-               ByteVector(7));
-  CommandReader reader(open_stream({2}, {.last_index = ids.back().index}), config, &type);
-  while (!reader.is_finished()) reader.read_commands(kSecond);
-  EXPECT_EQ(reader.get_state_machine().get_occupancy()[0], 1007);
-}
+  ASSERT_THAT([&] { reader.read_commands(kSecond); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("and start again")));
+  EXPECT_EQ(state_machine.get_occupancy()[0], 1000);
 
-TEST_F(CommandReaderTest, SnapshotReplacesTheStateMachineOnlyIfItNeedsMoreCapacity) {
-  commit_commands(10);
-  VectorOutput snapshot;
-  origin->state.save_snapshot(snapshot);
-  nodes[2]->storage.compact_log(ids.back(), snapshot.content);
-  CommandReader reader(open_stream({2}), config, &type);
-  const StateMachine* state_machine = &reader.get_state_machine();
-  reader.load_snapshot();
-  EXPECT_EQ(&reader.get_state_machine(), state_machine);
-
-  config.max_sessions /= 2;
-  CommandReader small_reader(open_stream({2}), config, &type);
-  small_reader.load_snapshot();
-  EXPECT_EQ(small_reader.get_state_machine().get_occupancy()[0], 1000);
+  config.max_sessions = settings.max_sessions;
+  CommandReader larger_reader(open_stream({2}, {.last_index = ids.back().index}), config, &type);
+  while (!larger_reader.is_finished()) larger_reader.read_commands(kSecond);
+  EXPECT_EQ(larger_reader.get_state_machine().get_occupancy()[0], 1000);
 }
 
 }  // namespace

@@ -1,9 +1,7 @@
-#include "stream/growing_state.h"
+#include "audit/growing_state.h"
 
 #include <algorithm>
 #include <vector>
-
-#include "config/config_file.h"
 
 namespace flatlog {
 namespace {
@@ -55,9 +53,9 @@ class RewindableInput final : public SnapshotInput {
   bool is_rewound_ = false;
 };
 
-// A capacity of 0 keeps the value of `options`, or the type's default.
-StateMachineOptions make_options(const StateMachineType& type, StateMachineOptions options,
-                                 const StateMachineSettings& settings) {
+// A capacity of 0 keeps the type's default.
+StateMachineOptions make_options(const StateMachineType& type, const StateMachineSettings& settings) {
+  StateMachineOptions options;
   for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
     const std::string& name = type.capacity_names[index];
     if (!name.empty() && settings.capacities[index] != 0) options[name] = settings.capacities[index];
@@ -73,37 +71,31 @@ bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& setti
 
 }  // namespace
 
-GrowingState::Instance::Instance(const StateMachineType& type, const StateMachineOptions& options,
-                                 const ClusterSettings& capacities)
-    : state(type, make_options(type, options, capacities.state_machine),
-            {capacities.max_sessions, capacities.max_window_slots}, arena) {
+GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSettings& capacities)
+    : state(type, make_options(type, capacities.state_machine), {capacities.max_sessions, capacities.max_window_slots},
+            arena) {
   state.throw_on_divergence();
   arena.shrink_address_space();
 }
 
-GrowingState::GrowingState(const StateMachineType& type) : type_(type) { clear_state(); }
-
-GrowingState::GrowingState(const StateMachineType& type, const Config& config)
-    : type_(type),
-      options_(get_state_machine_options(config, type)),
-      instance_(std::make_unique<Instance>(
-          type, options_,
-          ClusterSettings{.max_sessions = config.max_sessions, .max_window_slots = config.max_window_slots})) {}
-
-void GrowingState::clear_state() { instance_ = std::make_unique<Instance>(type_, options_, kInitialCapacities); }
+GrowingState::GrowingState(const StateMachineType& type)
+    : type_(type), instance_(std::make_unique<Instance>(type, kInitialCapacities)) {}
 
 void GrowingState::load_snapshot(SnapshotInput& input) {
+  instance_ = std::make_unique<Instance>(type_, kInitialCapacities);
+  auto loaded = std::make_unique<Instance>(type_, kInitialCapacities);
   RewindableInput rewindable(input);
   try {
-    instance_->state.load_snapshot(rewindable);
+    loaded->state.load_snapshot(rewindable);
   } catch (const Error&) {
     // A load that fails for a capacity has already read the snapshot's settings.
-    const ClusterSettings settings = instance_->state.get_settings();
-    if (has_capacity_for(instance_->state, settings)) throw;
-    instance_ = std::make_unique<Instance>(type_, options_, settings);
+    const ClusterSettings settings = loaded->state.get_settings();
+    if (has_capacity_for(loaded->state, settings)) throw;
+    loaded = std::make_unique<Instance>(type_, settings);
     rewindable.rewind_input();
-    instance_->state.load_snapshot(rewindable);
+    loaded->state.load_snapshot(rewindable);
   }
+  instance_ = std::move(loaded);
 }
 
 void GrowingState::apply_entry(const Entry& entry) {
@@ -112,7 +104,7 @@ void GrowingState::apply_entry(const Entry& entry) {
     if (!has_capacity_for(instance_->state, settings)) {
       MemorySnapshot snapshot;
       instance_->state.save_snapshot(snapshot);
-      instance_ = std::make_unique<Instance>(type_, options_, settings);
+      instance_ = std::make_unique<Instance>(type_, settings);
       instance_->state.load_snapshot(snapshot);
     }
   }
