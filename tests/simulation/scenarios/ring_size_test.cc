@@ -106,7 +106,11 @@ TEST_F(RingSizeScenario, FollowerLearnsOfASmallRingFromItsLeader) {
   get_node(3).set_ring_size_factor(32);
   crash_nodes({1, 2, 3});
   start_nodes({1, 2, 3});
-  elect_leader(1);
+  // As the leader, replica 2 finds that all rings are large.
+  elect_leader(2);
+  converge_cluster();
+  advance_time(kSecond);
+  ASSERT_TRUE(send_member_request(2, RequestType::kTransferLeadership, 1).is_ok());
   converge_cluster();
   crash_nodes({3});
   get_node(3).set_ring_size_factor(1);
