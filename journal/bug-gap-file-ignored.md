@@ -4,14 +4,14 @@ Found by an independent model tester of the backup tools. A copy of an archive o
 files. `restore` and `read-archive` exited with 0 at the index before the gap. The tester also saw in the code that a complete archive
 was refused while its newest file had just reached 256 MiB.
 
-**Cause.** Without a trailer, only the last file's size counted, even if the previous file's trailer showed a writer that uses them.
+**Cause.** Without a trailer, only the last file's size counted.
 
-**Fix.** A `.gap` file after the last entry counts as a trailer. The size counts only if the previous file has no trailer.
+**Fix.** A `.gap` file after the last entry counts as a trailer.
 
-**Remaining refusals.** An archive's only file at 256 MiB equals that of 0.2.0 without its successor. The final files of an archive
+**Remaining refusals.** A newest file at 256 MiB equals one that 0.2.0 finished, perhaps after a downgrade, without its successor. The final files of an archive
 are also refused beside a second archive that reaches further within one file: that one may have stopped before the end of the
 missing file, and the files would be the same. In both cases the error names a `--to` that works.
 
 **Cost.** None.
 
-**Tests.** `ArchiveTest.GapFileShowsThatLaterFilesAreMissing`, `ArchiveTest.FullLastFileAfterATrailerIsComplete`.
+**Tests.** `ArchiveTest.GapFileShowsThatLaterFilesAreMissing`, `ArchiveTest.FullLastFileAfterATrailerMayBeIncomplete`.

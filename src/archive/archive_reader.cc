@@ -57,12 +57,11 @@ bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t siz
   const auto has_reached_limit = [](std::uint64_t content_bytes, std::uint64_t limit_bytes) {
     return limit_bytes > 0 && content_bytes >= limit_bytes && content_bytes < limit_bytes + kMaxBatchSizeBytes;
   };
+  if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
   const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
-  if (!has_reached_limit(size_bytes, limit_bytes)) return false;
-  if (names.size() < 2) return limit_bytes == kFullFileSizeBytes;
+  if (names.size() < 2 || !has_reached_limit(size_bytes, limit_bytes)) return false;
   const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
-  return !previous.has_trailer() &&
-         (limit_bytes == kFullFileSizeBytes || has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes));
+  return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
 }
 
 // Returns the last index before the newest recorded gap of `directory`, or 0.
@@ -138,8 +137,8 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
     verified_bytes_ += size_bytes;
     file_.seek_to_position(verified_bytes_);
   };
-  // With a reconstructed header, the content may end within the failed entry's header.
-  Index max_index = last_id_.index + std::max<Index>(unread_bytes / sizeof(EntryHeader), 1);
+  Index max_index = last_id_.index + (unread_bytes / sizeof(EntryHeader));
+  bool ends_with_entry = false;
   // Of the last entry that was found.
   std::uint64_t checksum = last_id_.checksum;
   std::size_t end_offset = 0;
@@ -155,13 +154,15 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
     const bool has_intact_header = offset == end_offset && header.checksum == compute_entry_checksum(header, checksum);
     if (!has_intact_header && (!entry || header.payload_checksum != compute_payload_checksum(entry->payload))) continue;
     checksum = header.checksum;
+    ends_with_entry = entry && remaining.empty();
     end_offset = std::min(offset + get_entry_size(header.payload_size_bytes), unread_bytes);
     if (has_intact_header) {
       max_index = std::min(max_index, header.index + ((unread_bytes - end_offset) / sizeof(EntryHeader)));
     }
   }
   skip_bytes(unread_bytes);
-  return max_index;
+  // A reconstructed header has only the present size, so a partial entry may be the remainder of any number.
+  return file_.is_header_reconstructed() && !ends_with_entry ? kMaxIndex : max_index;
 }
 
 void EntryFileReader::throw_corruption() const {

@@ -497,7 +497,8 @@ TEST_F(ArchiveTest, GapFileShowsThatLaterFilesAreMissing) {
   EXPECT_EQ(read_archive({directory}), 6);
 }
 
-TEST_F(ArchiveTest, FullLastFileAfterATrailerIsComplete) {
+// After a downgrade, 0.2.0 may have started the next file.
+TEST_F(ArchiveTest, FullLastFileAfterATrailerMayBeIncomplete) {
   write_archive(directory, kEntriesPerFile + 1);
   ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
   const ByteVector payload(kMaxCommandBytes);
@@ -505,7 +506,7 @@ TEST_F(ArchiveTest, FullLastFileAfterATrailerIsComplete) {
     writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
   }
   writer.sync_entries();
-  EXPECT_EQ(read_archive({directory}), writer.get_last_id().index);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
 }
 
 TEST_F(ArchiveTest, RolloverThatWasInterruptedIsCompleted) {
@@ -598,6 +599,19 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncatedEntryHeader) {
   const ArchiveReader reader(std::vector{directory, other_directory});
   EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
               throws_error("stop at index 5"));
+}
+
+TEST_F(ArchiveTest, TruncatedFileWithACorruptHeaderMayHaveHeldAnyIndex) {
+  const EntryId known_id = write_archive(directory, 2);
+  write_archive(directory, 9);
+  flip_bit(get_file_path(1), 0);
+  write_archive(other_directory, 7);
+  for (const std::size_t partial_bytes : {kEntryBytes - 1, std::size_t{1}}) {
+    fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes) + partial_bytes);
+    const ArchiveReader reader(std::vector{directory, other_directory});
+    EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
+                throws_error("stop at index 7"));
+  }
 }
 
 TEST_F(ArchiveTest, CorruptLastHeaderDoesNotHideEntriesAfterTheSnapshot) {
