@@ -31,6 +31,10 @@ ExternalWriteMonitor::ExternalWriteMonitor(const StorageOptions& options, const 
   }
 }
 
+void ExternalWriteMonitor::start_watching() {
+  for (ExternalWriteDetector* detector : detectors_) detector->start_watching();
+}
+
 void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const SegmentSet& segments,
                                             LogPosition durable_position) {
   metadata_ = &metadata;
@@ -38,7 +42,21 @@ void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const 
   segment_states_ = std::vector<FileState>(segments.get_segments().size());
   durable_position_ = durable_position;
   snapshot_sequence_ = snapshots_.get_newest_sequence();
-  for (ExternalWriteDetector* detector : detectors_) detector->start_watching();
+  for (ExternalWriteDetector* detector : detectors_) {
+    while (const std::optional<FileEvent> event = detector->poll_file_event()) record_startup_event(*event);
+  }
+}
+
+// So far, this process has written only the metadata and free segments.
+void ExternalWriteMonitor::record_startup_event(const FileEvent& event) {
+  const bool is_unattributed = event.type == kUnattributedWrite;
+  record_snapshot_event(event, true);
+  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
+    FileState& state = segment_states_[number++];
+    if (is_unattributed && segment.sequence == kNoSequence) continue;
+    if (is_event_of_file(event, segment.name)) record_event(state, event.type);
+  }
+  if (!is_unattributed && is_event_of_file(event, kMetadataFileName)) record_event(metadata_state_, event.type);
 }
 
 void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition submitted_position) {

@@ -26,6 +26,8 @@ class ExternalWriteMonitor {
   ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots,
                        StorageStatistics& statistics);
 
+  // Precedes the first read of recovery.
+  void start_watching();
   // Precedes the calls below but get_write_count. Precondition: all files are open.
   void start_monitoring(const MetadataFile& metadata, const SegmentSet& segments, LogPosition durable_position);
 
@@ -48,6 +50,7 @@ class ExternalWriteMonitor {
   };
 
   void record_event(FileState& file, FileEvent::Type type);
+  void record_startup_event(const FileEvent& event);
   void record_segment_event(const FileEvent& event, LogPosition submitted_position);
   void record_snapshot_event(const FileEvent& event, bool is_newest_complete);
   [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }

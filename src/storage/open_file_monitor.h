@@ -20,6 +20,8 @@ class OpenFileMonitor {
                   StorageStatistics& statistics)
       : disk_(devices.log_disk), external_writes_(options, devices, snapshots, statistics) {}
 
+  // Precedes the first read of recovery.
+  void start_watching() { external_writes_.start_watching(); }
   // Precedes start_monitoring. Takes LogScan::segment_tails.
   void set_segment_tails(const SegmentSet& segments, std::span<const BatchHeader> tails);
   // Precedes the calls below but has_deleted_file. Precondition: all files are open.

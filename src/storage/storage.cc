@@ -41,6 +41,7 @@ class DirectoryStorage final : public Storage {
 
   RecoveredState recover(RecoveryTarget& target) override {
     CHECK(directory_ == nullptr);
+    writer_.get_file_monitor().start_watching();
     directory_ = std::make_unique<Directory>(options_, devices_);
     const MetadataFile& metadata = directory_->metadata;
     recovered_identity_ = metadata.get_identity();

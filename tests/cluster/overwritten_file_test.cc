@@ -50,11 +50,37 @@ class OverwrittenFileTest : public testing::Test {
   void expect_intact_start_after_next_command(std::uint64_t balance) {
     wait_until("an acknowledged command",
                [&] { return cluster_.run_command({"submit", "--text", "probe"}).exit_status == 0; });
-    cluster_.get_nodes().kill_node(1);
+    expect_intact_start(balance);
+  }
+
+  // If the periodic check has read the overwritten header, the node refuses commands until a restart.
+  void expect_refusal_or_intact_start(std::uint64_t balance) {
+    bool is_acknowledged = false;
+    int attempt_count = 0;
+    wait_until("an acknowledged command or a lasting report", [&] {
+      is_acknowledged = cluster_.run_command({"submit", "--text", "probe", "--timeout-ms", "500"}).exit_status == 0;
+      return is_acknowledged || (++attempt_count >= 4 && cluster_.get_node_status(1).at("has_deleted_file") == true);
+    });
+    if (is_acknowledged) expect_intact_start(balance);
+  }
+
+  void expect_intact_start(std::uint64_t balance) {
+    const auto get_state = [&] { return cluster_.get_node_status(1).value("recovery_state", Json()); };
+    if (is_rebooted_) {
+      cluster_.reboot_node(1);
+    } else {
+      cluster_.get_nodes().kill_node(1);
+    }
     cluster_.get_nodes().start_node(1);
-    wait_until("a recovery state",
-               [&] { return cluster_.get_node_status(1).value("recovery_state", Json()).is_string(); });
-    ASSERT_EQ(cluster_.get_node_status(1).at("recovery_state"), "verified");
+    wait_until("a recovery state", [&] { return get_state().is_string(); });
+    if (is_rebooted_) {
+      ASSERT_NE(get_state(), "damaged");
+      wait_until("the verified state", [&] {
+        return get_state() == "verified" ||
+               (cluster_.run_command({"admin", "allow-bare-majority"}).exit_status == 0 && get_state() == "verified");
+      });
+    }
+    ASSERT_EQ(get_state(), "verified");
     EXPECT_EQ(cluster_.read_balance(DepositLoad::kAccountId), balance);
   }
 
@@ -96,7 +122,7 @@ class OverwrittenFileTest : public testing::Test {
     const std::uint64_t deposit_count = run_deposits(cluster_, kLogWrapDepositCount);
     cluster_.run_request({"admin", "snapshot"});
     // With inotify, the snapshot counts as unfinished until the log writer has consumed the events of its writes.
-    cluster_.deposit_amount(DepositLoad::kAccountId + 1, 1);
+    if (!is_node_using_fanotify()) cluster_.deposit_amount(DepositLoad::kAccountId + 1, 1);
     const std::array writers = {corrupt_file("snapshot-0", 4 * kKibibyte), corrupt_file("snapshot-1", 4 * kKibibyte)};
     expect_intact_start_after_next_command(deposit_count);
   }
@@ -111,6 +137,7 @@ class OverwrittenFileTest : public testing::Test {
 
   std::optional<TestCluster> cluster_storage_{TestClusterOptions{.replica_count = 1}};
   TestCluster& cluster_ = *cluster_storage_;
+  bool is_rebooted_ = false;  // Whether expect_intact_start deletes the marker.
 };
 
 TEST_F(OverwrittenFileTest, CopyOntoTheCurrentSegment) { expect_no_acknowledgement_after_overwrite("segment-0000"); }
@@ -148,6 +175,42 @@ TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegment) {
   cluster_.start_cluster();
   if (!is_node_using_fanotify()) GTEST_SKIP() << "inotify does not tell the node's writes from others";
   expect_repair_of_current_segment();
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegmentBeforeAReboot) {
+  is_rebooted_ = true;
+  expect_repair_of_earlier_segment();
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBodyBeforeAReboot) {
+  is_rebooted_ = true;
+  expect_repair_of_snapshot_body();
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfABatchHeaderInAnEarlierSegment) {
+  cluster_.start_cluster();
+  const std::uint64_t deposit_count = fill_first_segment();
+  cluster_.run_request({"admin", "checksum"});
+  const std::fstream writer = corrupt_file("segment-0000", 64 * kKibibyte);
+  expect_refusal_or_intact_start(deposit_count);
+}
+
+TEST_F(OverwrittenFileTest, OpenWriterOfABatchHeaderInTheCurrentSegmentBeforeAReboot) {
+  is_rebooted_ = true;
+  cluster_.start_cluster();
+  if (!is_node_using_fanotify()) GTEST_SKIP() << "inotify does not tell the node's writes from others";
+  const std::uint64_t deposit_count = run_deposits(cluster_, 100);
+  cluster_.run_request({"admin", "checksum"});
+  const std::fstream writer = corrupt_file("segment-0000", 4 * kKibibyte);
+  expect_refusal_or_intact_start(deposit_count);
+}
+
+TEST_F(OverwrittenFileTest, FreeHeaderOntoTheCoveredCurrentSegment) {
+  cluster_.start_cluster();
+  cluster_.deposit_amount(1, 1);
+  cluster_.run_request({"admin", "snapshot"});
+  std::fstream(get_path("segment-0000")) << read_file(get_path("segment-0002")).substr(0, 4 * kKibibyte);
+  EXPECT_THAT(cluster_.run_command({"submit", "--text", "lost", "--timeout-ms", "500"}), testing::Not(Succeeds()));
 }
 
 // As in a container that forbids fanotify and io_uring.

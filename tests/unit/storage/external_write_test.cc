@@ -1,6 +1,8 @@
 // What the log writer does after the events of another process's writes.
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "storage/files.h"
 #include "support/known_issue.h"
 #include "support/storage_harness.h"
@@ -251,6 +253,47 @@ TEST_F(ExternalWriteTest, KnownIssueCorruptHeaderOfAFreeSegmentIsDamageAfterAReb
   reboot_host(1);
   check_known_issue(is_reported || start_process() != RecoveryState::kDamaged,
                     "the check accepts a corrupt header that a start without a marker takes for the next segment's");
+}
+
+TEST_F(ExternalWriteTest, WritesToOtherNamesAreIgnored) {
+  corrupt_batch(10);
+  for (const char* name : {"notes", "segment-0000.copy", "snapshot-0.copy", "metadata.copy"}) {
+    for (const FileEvent::Type type : {kExternalWrite, kUnattributedWrite, kExternalClose}) {
+      disk.add_file_event({type, name});
+    }
+  }
+  EXPECT_TRUE(write_batch());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+}
+
+class WriteDuringRecoveryTest : public ExternalWriteTest, public testing::WithParamInterface<FileEvent::Type> {
+ protected:
+  void replay_entry(const Entry& entry) override {
+    StorageHarness::replay_entry(entry);
+    if (!std::exchange(is_write_pending_, false)) return;
+    disk.flip_bit("segment-0000", sizeof(BatchHeader));
+    disk.add_file_event({GetParam(), "segment-0000"});
+  }
+
+  bool is_write_pending_ = true;
+};
+
+TEST_P(WriteDuringRecoveryTest, IsVerifiedBeforeTheFirstBatch) {
+  ASSERT_EQ(start_process(), RecoveryState::kVerified);
+  expect_report_before_next_batch("segment-0000");
+}
+
+INSTANTIATE_TEST_SUITE_P(EventTypes, WriteDuringRecoveryTest, testing::Values(kExternalWrite, kUnattributedWrite));
+
+// See journal/bug-external-write-unnoticed.md.
+TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteRightAfterASnapshotIsTakenForTheNodes) {
+  const std::unique_ptr<SnapshotWriter> writer = storage->get_snapshot_store().create_writer({});
+  writer->write_bytes(make_random_bytes(20'000, 1));
+  writer->finish_content(ring->get_last_id());
+  writer->publish_snapshot();
+  disk.flip_bit("snapshot-0", 10'000);
+  disk.add_file_event({kUnattributedWrite, "snapshot-0"});
+  check_known_issue(!write_batch(), "with inotify, the write is noticed only when its file is closed");
 }
 
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
