@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/batch_reader.h"
+#include "storage/log_scan.h"
 
 namespace flatlog {
 namespace {
@@ -195,18 +196,19 @@ bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const Dur
   const auto is_covered = [&](Index index) { return index <= get_snapshot_index() + 1; };
   BatchReader reader(*segments_, transfer_size_bytes_);
   reader.set_end_position(end_position);
-  std::optional<std::uint64_t> previous_checksum;
+  std::optional<BatchHeader> previous;
   for (LogPosition position = sequence * segment_size_bytes; position < end_position;) {
     if (const std::optional<Batch> batch = reader.read_batch(position)) {
-      if (previous_checksum && batch->header.previous_checksum != *previous_checksum) return false;
-      previous_checksum = batch->header.prefix.checksum;
+      if (previous && batch->header.previous_checksum != previous->prefix.checksum) return false;
+      previous = batch->header;
       position = batch->header.get_end_position();
       continue;
     }
+    if (previous && !can_skip_corruption(*previous, get_snapshot_index())) return !is_segment_needed(sequence, extent);
     const auto header = reader.find_header(position + segments_->get_block_size_bytes(), end_position);
     if (!header || !is_covered(header->first_index))
       return is_covered(end_index) || !is_segment_needed(sequence, extent);
-    previous_checksum.reset();
+    previous.reset();
     position = header->position;
   }
   return true;

@@ -34,7 +34,7 @@ std::optional<Batch> skip_covered_corruption(const SegmentSet& segments, const M
 std::optional<Batch> read_next_batch(const SegmentSet& segments, const MetadataRecord& record, Index snapshot_index,
                                      const BatchHeader& previous, BatchReader& reader) {
   const std::optional<Batch> batch = reader.read_batch(previous.get_end_position());
-  if (!batch && previous.last_index < snapshot_index) {
+  if (!batch && can_skip_corruption(previous, snapshot_index)) {
     return skip_covered_corruption(segments, record, snapshot_index, previous.get_end_position(), reader);
   }
   return batch && is_next_batch(batch->header, previous, record) ? batch : std::nullopt;
@@ -84,7 +84,7 @@ void replay_batches(const SegmentSet& segments, const MetadataRecord& record, In
   } while (batch);
   if (scan.last_batch.size_bytes == 0) return;
   // Of a last batch that the snapshot covers, the log needs only the header.
-  while (scan.damage.empty() && scan.last_batch.last_index < snapshot_index) {
+  while (scan.damage.empty() && can_skip_corruption(scan.last_batch, snapshot_index)) {
     const std::optional<BatchHeader> header = reader.read_header(scan.last_batch.get_end_position());
     if (!header || header->last_index > snapshot_index || !is_next_batch(*header, scan.last_batch, record)) break;
     scan.last_batch = *header;

@@ -21,6 +21,12 @@ struct LogScan {
   std::string damage;                      // Why durable data is known to be missing; empty if it is not.
 };
 
+// Whether a scan may skip unreadable batches after `previous`. If `previous` reaches the snapshot's index, those
+// batches hold later entries or cancel some of its own.
+inline bool can_skip_corruption(const BatchHeader& previous, Index snapshot_index) {
+  return previous.last_index < snapshot_index;
+}
+
 std::string describe_lost_range(LogPosition end_position, LogPosition durable_position);
 
 // Passes the entries that follow `snapshot_id` to `on_entry`. Reads from the segment that holds the

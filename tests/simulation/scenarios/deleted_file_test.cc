@@ -1,5 +1,6 @@
 // Replicas whose files are deleted while they run.
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -151,6 +152,22 @@ TEST_F(DeletedFileScenario, EveryRebootDuringAPendingCommandIsVerified) {
   crash_nodes({1, 2, 3});
   start_nodes({1, 2, 3});
   converge_cluster();
+}
+
+// See journal/bug-pending-command-blocks-rejoin.md.
+TEST_F(DeletedFileScenario, KnownIssueTenthRebootIsNotVerifiedWhileAMemberIsStopped) {
+  start_with_learner();
+  crash_nodes({4});
+  advance_time(10 * kSecond);
+  expect_no_acknowledgement(submit_after_deletion({1, 2}));
+  for (std::size_t count = 0; count < kMaxMembers; ++count) {
+    power_off_nodes({3});
+    start_and_verify_node(3);
+  }
+  power_off_nodes({3});
+  start_nodes({3});
+  check_known_issue(get_cluster().wait_until([&] { return get_status(3).recovery_state == RecoveryState::kVerified; }),
+                    "replica 3 stays unverified");
 }
 
 TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRejoinOfTheOnlyIntactVoter) {

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "protocol/incarnation_table.h"
 #include "storage/files.h"
 #include "support/known_issue.h"
 #include "support/storage_harness.h"
@@ -62,6 +63,31 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
     disk.add_file_event({kExternalWrite, name});
   }
 
+  // Cancels the entries from 71 to 75 with a batch that is then corrupted, and saves a snapshot at index 72.
+  void corrupt_covered_truncation(std::size_t batch_count, std::size_t entries_per_batch) {
+    append_entries(5);
+    drain_writer();
+    truncate_log(70);
+    for (; batch_count > 0; --batch_count) {
+      append_entries(entries_per_batch - 1);
+      commit_batches(1);
+    }
+    save_snapshot(appended_ids[72]);
+    corrupt_batch(71);
+    disk.add_file_event({kExternalWrite, "segment-0001"});
+  }
+
+  void expect_report_until_snapshot_at(Index index) {
+    expect_report_before_next_batch("segment-0001");
+    commit_batches(index + 1 - get_last_index());
+    save_snapshot(appended_ids[index - 1]);
+    EXPECT_THAT(storage->find_deleted_file(), EndsWith("segment-0001"));
+    save_snapshot(appended_ids[index]);
+    EXPECT_EQ(storage->find_deleted_file(), "");
+    EXPECT_EQ(start_process(), RecoveryState::kVerified);
+    EXPECT_EQ(get_last_index(), index + 1);
+  }
+
   void expect_report_before_next_batch(const std::string& name) {
     EXPECT_FALSE(write_batch());
     EXPECT_THAT(storage->find_deleted_file(), EndsWith(name));
@@ -81,6 +107,21 @@ TEST_F(ExternalWriteTest, CorruptBatchIsReportedUntilASnapshotCoversIt) {
   EXPECT_EQ(storage->find_deleted_file(), "");
   EXPECT_FALSE(get_writer().has_deleted_file());
   EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ExternalWriteTest, CorruptTruncationIsReportedUntilASnapshotExceedsTheCancelledEntries) {
+  corrupt_covered_truncation(3, 1);
+  expect_report_until_snapshot_at(76);
+}
+
+TEST_F(ExternalWriteTest, CorruptTruncationAtTheEndOfTheLogIsReported) {
+  corrupt_covered_truncation(1, 2);
+  expect_report_until_snapshot_at(76);
+}
+
+TEST_F(ExternalWriteTest, CorruptTruncationDamagesTheNextStart) {
+  corrupt_covered_truncation(3, 1);
+  EXPECT_EQ(start_process(), RecoveryState::kDamaged);
 }
 
 TEST_F(ExternalWriteTest, LostEventsCauseACheckOfAllFiles) {
@@ -294,6 +335,22 @@ TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteRightAfterASnapshotIsTakenF
   disk.flip_bit("snapshot-0", 10'000);
   disk.add_file_event({kUnattributedWrite, "snapshot-0"});
   check_known_issue(!write_batch(), "with inotify, the write is noticed only when its file is closed");
+}
+
+// See journal/bug-corrupt-host-record.md.
+TEST_F(ExternalWriteTest, KnownIssueCorruptHostRecordIsAMoveAfterAReboot) {
+  const std::uint64_t location_id = recovered.incarnation_id & kLocationIdMask;
+  reboot_host(1);
+  start_process();
+  ASSERT_EQ(recovered.incarnation_id & kLocationIdMask, location_id);
+  disk.flip_bit("metadata.host", 0);
+  disk.add_file_event({kExternalWrite, "metadata.host"});
+  commit_batches(1);
+  const bool is_reported = !storage->find_deleted_file().empty();
+  reboot_host(1);
+  start_process();
+  check_known_issue(is_reported || (recovered.incarnation_id & kLocationIdMask) == location_id,
+                    "the running node neither reports nor rewrites a corrupt host record");
 }
 
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
