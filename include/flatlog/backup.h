@@ -14,8 +14,8 @@ namespace flatlog {
 struct BackupOptions {
   // Accepts the loss of the commands that only these replicas hold. What can be read from them is still used.
   std::vector<ReplicaId> lost_replica_ids;
-  // Backups and archives of the cluster. Without a majority, they supply the snapshot or the entries that damaged nodes
-  // lack, so that the entries after those can be used.
+  // Backups and archives of the cluster. Without a majority, they supply the snapshot or the entries that the nodes
+  // lack, also where that lets a damaged node's later entries be used.
   std::vector<std::filesystem::path> source_directories = {};
 };
 

@@ -70,14 +70,14 @@ Index find_last_gap_base_index(const std::filesystem::path& directory) {
   return names.empty() ? 0 : names.back().base_index;
 }
 
-}  // namespace
+// Returns the last index before the .uncommitted file in the directory of `names`, or nullopt.
+std::optional<Index> find_uncommitted_base_index(std::span<const ArchiveFileName> names) {
+  const std::vector<ArchiveFileName> uncommitted =
+      list_archive_files(names.front().path.parent_path(), ArchiveFileType::kUncommitted);
+  return uncommitted.empty() ? std::nullopt : std::optional(uncommitted.back().base_index);
+}
 
-UnconfirmedTail::UnconfirmedTail(const IncompleteArchive& cause, std::filesystem::path directory)
-    : IncompleteArchive(cause.get_last_index(),
-                        fmt::format("{}\n{} has uncommitted entries from index {}, which the lost ones may have "
-                                    "replaced; they are used if it is the only --from",
-                                    cause.what(), directory.string(), cause.get_last_index() + 1)),
-      directory_(std::move(directory)) {}
+}  // namespace
 
 std::optional<Entry> EntryFileReader::read_entry() {
   const MutableBytes buffer(buffer_);
@@ -166,8 +166,10 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
 }
 
 void EntryFileReader::throw_corruption() const {
-  throw_error("{} is corrupt or truncated at entry {}; replace it with an intact copy, or stop at index {}",
-              file_.get_path().string(), last_id_.index + 1, last_id_.index);
+  // An .uncommitted file is used only as a whole.
+  const bool is_committed = file_.get_header().type == ArchiveFileType::kEntries;
+  throw_error("{} is corrupt or truncated at entry {}; replace it with an intact copy{}", file_.get_path().string(),
+              last_id_.index + 1, is_committed ? fmt::format(", or stop at index {}", last_id_.index) : "");
 }
 
 bool EntryFileReader::match_last_id(const EntryId& id) {
@@ -175,9 +177,11 @@ bool EntryFileReader::match_last_id(const EntryId& id) {
   return last_id_ == id;
 }
 
-ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories) {
+ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories,
+                             const std::optional<ArchiveOrigin>& origin)
+    : origin_(origin.value_or(ArchiveOrigin{})) {
   if (directories.empty()) throw_error("no backup or archive directory was given");
-  bool has_origin = false;
+  bool has_origin = origin.has_value();
   for (const std::filesystem::path& directory : directories) {
     const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
@@ -221,7 +225,11 @@ EntryId ArchiveReader::read_snapshot(
     Index max_index, const std::function<void(const ArchiveHeader&, SnapshotInput&)>& read_content) const {
   const auto end = std::ranges::upper_bound(snapshot_files_, max_index, {}, &ArchiveFileName::base_index);
   if (end == snapshot_files_.begin()) return {};
-  verify_snapshot(open_file(*std::prev(end)));
+  try {
+    verify_snapshot(open_file(*std::prev(end)));
+  } catch (const Error& error) {
+    throw IncompleteArchive(std::prev(end)->base_index - 1, error.what());
+  }
   ArchiveFile file = open_file(*std::prev(end));
   FileInput input(file);
   read_content(file.get_header(), input);
@@ -256,6 +264,13 @@ EntryId ArchiveReader::find_last_id(std::span<const ArchiveFileName> names, Inde
     return id;  // A read that needs the damaged file reports it.
   }
   return id;
+}
+
+std::vector<EntryId> ArchiveReader::find_last_ids(Index max_index) const {
+  std::vector<EntryId> ids(directory_files_.size());
+  std::ranges::transform(directory_files_, ids.begin(),
+                         [&](const auto& names) { return find_last_id(names, max_index); });
+  return ids;
 }
 
 void ArchiveReader::check_one_history(Index last_index) const {
@@ -296,7 +311,7 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     if (!is_full && gap_base_index < std::max<Index>(names.back().base_index, 1)) continue;
     const Index end_index = find_last_id(names, kMaxIndex).index;
     const bool is_final = has_trailer || (gap_base_index > 0 && gap_base_index >= end_index);
-    if (!is_full && !is_final) continue;
+    if (!is_final && (!is_full || find_uncommitted_base_index(names) == end_index)) continue;
     if (backup_last_index > end_index) continue;  // check_backups_are_complete knows what is missing.
     // A running archiver may have started the next file since the directory was listed.
     const std::vector<ArchiveFileName> current_names =
@@ -322,7 +337,7 @@ bool ArchiveReader::is_backup(std::span<const ArchiveFileName> names) const {
     return snapshot.base_index == header.base_id.index &&
            snapshot.path.parent_path() == names.front().path.parent_path();
   };
-  return header.get_backup_last_index() != 0 ||
+  return header.get_backup_last_index() != 0 || find_uncommitted_base_index(names).has_value() ||
          (!is_index_only(header.base_id) && std::ranges::any_of(snapshot_files_, precedes_entries));
 }
 
@@ -377,9 +392,7 @@ std::optional<Entry> ArchiveCursor::read_entry() {
       return entry;
     }
   }
-  check_skipped_damage();
-  archive_.check_backups_are_complete(highest_id_.index);
-  archive_.check_newest_files_are_present(highest_id_.index);
+  check_files_are_complete();
   if (highest_id_.index + 1 < next_index_) {
     throw_error("index {} was requested, but the files end before index {}", next_index_, highest_id_.index + 1);
   }
@@ -410,6 +423,12 @@ void ArchiveCursor::check_skipped_damage() const {
       next_index_ - 1,
       fmt::format("{}, and may have held entry {}; replace it with an intact copy, or stop at index {}",
                   damaged_end_.second, next_index_, next_index_ - 1));
+}
+
+void ArchiveCursor::check_files_are_complete() const {
+  check_skipped_damage();
+  archive_.check_backups_are_complete(highest_id_.index);
+  archive_.check_newest_files_are_present(highest_id_.index);
 }
 
 bool ArchiveCursor::rewind_after_damage() {
@@ -445,13 +464,21 @@ bool ArchiveCursor::open_next_file() {
 }
 
 bool ArchiveCursor::open_uncommitted_file() {
-  const ArchiveFileName* name = archive_.select_uncommitted_file(highest_id_);
+  const Index commit_index = highest_id_.index;
+  const ArchiveFileName* name = nullptr;
+  try {
+    name = archive_.select_uncommitted_file(highest_id_);
+  } catch (const Error& error) {
+    throw IncompleteArchive(commit_index, fmt::format("{}, or stop at index {}", error.what(), commit_index));
+  }
   if (name == nullptr) return false;
   try {
-    check_skipped_damage();
-    archive_.check_backups_are_complete(highest_id_.index);
+    check_files_are_complete();
   } catch (const IncompleteArchive& error) {
-    throw UnconfirmedTail(error, name->path.parent_path());
+    throw IncompleteArchive(
+        error.get_last_index(),
+        fmt::format("{}\n{} has uncommitted entries from index {}, which the lost ones may have replaced", error.what(),
+                    name->path.parent_path().string(), commit_index + 1));
   }
   reader_.emplace(file_.emplace(archive_.open_file(*name)));
   return true;

@@ -28,18 +28,6 @@ class ArchiveGap : public IncompleteArchive {
   using IncompleteArchive::IncompleteArchive;
 };
 
-// The backup get_directory() continues with uncommitted entries, where another directory has lost entries that may have
-// replaced them.
-class UnconfirmedTail : public IncompleteArchive {
- public:
-  UnconfirmedTail(const IncompleteArchive& cause, std::filesystem::path directory);
-
-  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
-
- private:
-  std::filesystem::path directory_;
-};
-
 // Reads the entries of one file, and verifies their chain.
 class EntryFileReader {
  public:
@@ -82,8 +70,9 @@ class EntryFileReader {
 // The union of some backups and archives of one cluster.
 class ArchiveReader {
  public:
-  // Throws Error if a directory has no archive files.
-  explicit ArchiveReader(std::span<const std::filesystem::path> directories);
+  // Throws Error if a directory has no archive files. Without `origin`, some file must have an intact header.
+  explicit ArchiveReader(std::span<const std::filesystem::path> directories,
+                         const std::optional<ArchiveOrigin>& origin = std::nullopt);
 
   [[nodiscard]] ClusterId get_cluster_id() const { return origin_.cluster_id; }
   [[nodiscard]] std::string_view get_state_machine_name() const {
@@ -110,6 +99,10 @@ class ArchiveReader {
   // Throws if two directories have different entries at or below `last_index`, also where no read would compare them.
   void check_one_history(Index last_index) const;
 
+  // Returns the last intact committed entry at or below `max_index` of each directory, or zeros.
+  [[nodiscard]] std::vector<EntryId> find_last_ids(Index max_index) const;
+  [[nodiscard]] const std::vector<ArchiveFileName>& get_uncommitted_files() const { return uncommitted_files_; }
+
   // Calls `visit_entry` for the entries from `first_index` to `last_index`, or to the end if that is
   // kMaxIndex. They must follow `previous`, if given. Returns the last index visited, or first_index - 1.
   // The entries end with those of the .uncommitted file with the highest TailRank that continues the committed ones.
@@ -128,7 +121,8 @@ class ArchiveReader {
                                       ArchiveFile::Access access = ArchiveFile::Access::kRead) const;
   // Returns the last intact entry at or below `max_index` in the file of `names` that would hold that index, or zeros.
   [[nodiscard]] EntryId find_last_id(std::span<const ArchiveFileName> names, Index max_index) const;
-  // Whether the first file of `names` records a backup's end or follows a snapshot of its directory.
+  // Whether the directory of `names` has an .uncommitted file, or its first file records a backup's end or follows its
+  // snapshot.
   [[nodiscard]] bool is_backup(std::span<const ArchiveFileName> names) const;
   // Returns null if no file continues `committed_id`.
   [[nodiscard]] const ArchiveFileName* select_uncommitted_file(const EntryId& committed_id) const;
@@ -172,7 +166,8 @@ class ArchiveCursor {
  private:
   // Returns false if no further file can have the next entry.
   bool open_next_file();
-  // Returns false if none continues the committed entries. Throws UnconfirmedTail.
+  // Returns false if none continues the committed entries. Throws IncompleteArchive if a directory has lost entries
+  // that may have replaced those of the file.
   bool open_uncommitted_file();
   // Starts another pass over the files if one has supplied an entry that was skipped as damage, after which the damaged
   // file may continue.
@@ -182,6 +177,8 @@ class ArchiveCursor {
   std::optional<Entry> read_file_entry();
   // At a gap or at the end of the files, throws if skipped damage may have held the next entry.
   void check_skipped_damage() const;
+  // Throws IncompleteArchive if a damaged or missing file may have held entries above highest_id_.
+  void check_files_are_complete() const;
 
   const ArchiveReader& archive_;
   ArchiveFile::Access access_;

@@ -73,7 +73,8 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
   // A follower learns of a commit after the client does, so without a leader these may be acknowledged commands.
   Bytes entries = select_uncommitted_entries(log_ends, writer.get_last_id());
   SalvageResult salvaged;
-  if (!logs.has_majority(log.get_config()) && std::ranges::any_of(log_ends, &LogEnd::is_damaged)) {
+  if (!logs.has_majority(log.get_config()) &&
+      (!options.source_directories.empty() || std::ranges::any_of(log_ends, &LogEnd::is_damaged))) {
     salvaged = salvage_entries(log, log_ends, options.source_directories, writer);
     entries = salvaged.tail;
     result.detached_directories = salvaged.detached_directories;

@@ -13,7 +13,7 @@ std::optional<EntryTree::Key> EntryTree::find_parent(const Entry& entry) const {
   return std::nullopt;
 }
 
-bool EntryTree::add_entries(Bytes entries) {
+bool EntryTree::add_entries(Bytes entries, bool are_committed) {
   const std::size_t initial_count = nodes_.size();
   for (Bytes remaining = entries; const std::optional<Entry> entry = take_entry(remaining); entries = remaining) {
     const std::optional<Key> parent = find_parent(*entry);
@@ -21,8 +21,9 @@ bool EntryTree::add_entries(Bytes entries) {
     const EntryHeader& header = entry->header;
     const Key key(header.index, header.checksum);
     nodes_.try_emplace(key, Node{entry->get_id(), *parent, {entries.data(), remaining.data()}});
-    if (header.index - header.commit_distance <= commit_index_) continue;
-    commit_index_ = header.index - header.commit_distance;
+    const Index commit_index = are_committed ? header.index : header.index - header.commit_distance;
+    if (commit_index <= commit_index_) continue;
+    commit_index_ = commit_index;
     commit_witness_ = key;
   }
   return nodes_.size() > initial_count;

@@ -14,7 +14,7 @@ class EntryTree {
   explicit EntryTree(const EntryId& root) : root_(root) {}
 
   // Adds each of `entries` that is new, and follows the root or an added entry. Returns whether there was one.
-  bool add_entries(Bytes entries);
+  bool add_entries(Bytes entries, bool are_committed = false);
   // Returns the entries that an added one proves to be committed, and makes the last of them the root.
   std::vector<std::byte> take_committed_entries();
   // Returns the entries of the history with the highest TailRank.

@@ -1,5 +1,7 @@
 #include "backup/log_salvage.h"
 
+#include <ranges>
+
 #include "archive/archive_reader.h"
 #include "backup/entry_tree.h"
 #include "base/logging.h"
@@ -26,28 +28,31 @@ void skip_to_snapshot(ArchiveWriter& writer, const SnapshotInfo& info, SnapshotI
   sync_directory_entries(writer.get_directory());
 }
 
-// Also makes `writer` continue after the newest snapshot of `directories`, if that is above its last entry.
-ArchiveReader open_sources(std::vector<std::filesystem::path> directories, ClusterId cluster_id,
+// Also makes `writer` continue after the newest intact snapshot of `directories`, if that is above its last entry.
+ArchiveReader open_sources(std::vector<std::filesystem::path> directories, const Config& config,
                            ArchiveWriter& writer) {
-  ArchiveReader archive(directories);
-  if (archive.get_cluster_id() != cluster_id) {
-    throw_error("{} belongs to cluster {:016x}, and the nodes to {:016x}; use the files of one cluster",
-                directories.front().string(), archive.get_cluster_id(), cluster_id);
-  }
-  if (archive.find_snapshot_above(writer.get_last_id().index) == kMaxIndex) return archive;
-  // No checksum ties that snapshot to the entries that the nodes have sent.
+  const ArchiveOrigin origin = make_archive_origin(config.cluster_id, config.state_machine);
+  ArchiveReader archive(directories, origin);
   if (writer.get_last_id().index > 0) directories.push_back(writer.get_directory());
-  ArchiveReader(directories).check_one_history(kMaxIndex);
-  archive.read_snapshot(kMaxIndex, [&](const ArchiveHeader& header, SnapshotInput& content) {
-    skip_to_snapshot(writer, {header.base_id, header.synced_size_bytes, header.content_checksum}, content);
-  });
+  ArchiveReader(directories, origin).check_one_history(kMaxIndex);
+  for (Index max_index = kMaxIndex - 1; archive.find_snapshot_above(writer.get_last_id().index) <= max_index;) {
+    try {
+      archive.read_snapshot(max_index, [&](const ArchiveHeader& header, SnapshotInput& content) {
+        skip_to_snapshot(writer, {header.base_id, header.synced_size_bytes, header.content_checksum}, content);
+      });
+    } catch (const IncompleteArchive& error) {
+      log_message(LogLevel::kWarning, "{}", error.what());
+      max_index = error.get_last_index();
+    }
+  }
   return archive;
 }
 
-// Passes the entries of `archive` that continue `previous` to `on_entries`.
+// Passes the committed entries of `archive` that continue `previous` to `on_entries`.
 void read_archived_entries(const ArchiveReader& archive, EntryId previous,
                            const std::function<void(Bytes)>& on_entries) {
   ArchiveCursor cursor(archive, previous.index + 1, previous);
+  cursor.ignore_uncommitted_files();
   const auto read_entry = [&]() -> std::optional<Entry> {
     try {
       return cursor.read_entry();
@@ -64,6 +69,30 @@ void read_archived_entries(const ArchiveReader& archive, EntryId previous,
   on_entries(entries);
 }
 
+// Returns the entries of an .uncommitted file up to its damage, and those after the damage that continue `previous`.
+std::vector<std::byte> read_uncommitted_entries(const ArchiveFileName& name, const EntryId& previous) {
+  ArchiveFile file(name, ArchiveFile::Access::kReadChain);
+  EntryFileReader reader(file);
+  std::vector<std::byte> entries;
+  const auto read_to_end = [&] {
+    try {
+      while (const std::optional<Entry> entry = reader.read_entry()) {
+        std::ranges::copy(reader.get_entry_bytes(*entry), std::back_inserter(entries));
+      }
+      return true;
+    } catch (const Error&) {
+      return false;  // The restore reports the error.
+    }
+  };
+  if (!read_to_end() && reader.skip_damage(previous) == 0) read_to_end();
+  return entries;
+}
+
+EntryId get_last_id(Bytes entries, EntryId previous) {
+  while (const std::optional<Entry> entry = take_entry(entries)) previous = entry->get_id();
+  return previous;
+}
+
 bool contains_entry(Bytes entries, const EntryId& id) {
   while (const std::optional<Entry> entry = take_entry(entries)) {
     if (entry->get_id() == id) return true;
@@ -78,6 +107,22 @@ void truncate_entries(std::vector<std::byte>& entries, Index index) {
     if (entry->header.index >= index) break;
   }
   entries.resize(entries.size() - removed.size());
+}
+
+// Returns the best tail of `tree`, below the first index at which `archive` has another entry after its damage.
+std::vector<std::byte> select_tail(const EntryTree& tree, const EntryId& root,
+                                   const std::optional<ArchiveReader>& archive) {
+  std::vector<std::byte> tail = tree.select_tail();
+  const auto matches_archive = [&](Index max_index) {
+    return !archive || std::ranges::all_of(archive->find_last_ids(max_index), [&](const EntryId& id) {
+      return id.index <= root.index || contains_entry(tail, id);
+    });
+  };
+  const Index last_index = get_last_id(tail, root).index;
+  if (tail.empty() || matches_archive(last_index)) return tail;
+  truncate_entries(tail,
+                   *std::ranges::partition_point(std::views::iota(root.index + 1, last_index + 1), matches_archive));
+  return tail;
 }
 
 // Makes `writer` continue after the newest snapshot of the damaged nodes that `tail` does not lead to, which is also
@@ -167,17 +212,26 @@ void save_detached_entries(RemoteLog& log, ReplicaId id, const EntryTree& tree, 
 SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
                               const std::vector<std::filesystem::path>& source_directories, ArchiveWriter& writer) {
   std::optional<ArchiveReader> archive;
-  if (!source_directories.empty()) archive = open_sources(source_directories, log.get_config().cluster_id, writer);
+  if (!source_directories.empty()) archive = open_sources(source_directories, log.get_config(), writer);
   EntryTree tree(writer.get_last_id());
   EntryId max_snapshot_id;
   bool has_progress = true;
-  const auto add_entries = [&](Bytes entries) {
-    has_progress |= tree.add_entries(entries);
+  const auto add_entries = [&](Bytes entries, bool are_committed = false) {
+    has_progress |= tree.add_entries(entries, are_committed);
     writer.append_entries(tree.take_committed_entries());
+  };
+  const auto add_source_entries = [&](const ArchiveReader& sources) {
+    const auto add_committed_entries = [&](Bytes entries) { add_entries(entries, /*are_committed=*/true); };
+    read_archived_entries(sources, writer.get_last_id(), add_committed_entries);
+    // The tail may fill a hole in the sources.
+    const EntryId last_id = get_last_id(select_tail(tree, writer.get_last_id(), archive), writer.get_last_id());
+    if (last_id != writer.get_last_id()) read_archived_entries(sources, last_id, add_committed_entries);
+    for (const ArchiveFileName& name : sources.get_uncommitted_files())
+      add_entries(read_uncommitted_entries(name, last_id));
   };
   // One node's entries may fill a hole in those that another has already sent.
   while (std::exchange(has_progress, false)) {
-    if (archive) read_archived_entries(*archive, writer.get_last_id(), add_entries);
+    if (archive) add_source_entries(*archive);
     for (const LogEnd& log_end : log_ends) add_entries(log_end.entries);
     for (const LogEnd& log_end : log_ends) {
       if (!log_end.is_damaged()) continue;
@@ -188,7 +242,7 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
     tree = EntryTree(writer.get_last_id());
     has_progress = true;
   }
-  SalvageResult result{.tail = tree.select_tail()};
+  SalvageResult result{.tail = select_tail(tree, writer.get_last_id(), archive)};
   if (max_snapshot_id.index > writer.get_last_id().index && !contains_entry(result.tail, max_snapshot_id)) {
     result.corrupt_snapshot_index = max_snapshot_id.index;
     truncate_entries(result.tail, max_snapshot_id.index);

@@ -7,9 +7,13 @@
 
 namespace flatlog {
 
+inline bool is_backup_complete(const BackupResult& backup) {
+  return backup.detached_directories.empty() && backup.corrupt_snapshot_index == 0;
+}
+
 // Fails a command that has written all its files, if those cannot restore every entry that the nodes store.
 inline void check_backup_is_complete(const BackupResult& backup) {
-  if (backup.detached_directories.empty() && backup.corrupt_snapshot_index == 0) return;
+  if (is_backup_complete(backup)) return;
   std::string details;
   if (backup.corrupt_snapshot_index != 0) {
     details = fmt::format("\n  a corrupt snapshot shows that entries {} to {} were committed", backup.last_index + 1,

@@ -134,7 +134,10 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
   if (backup.last_index == 0) return result;
-  RestoreOptions options{.source_directories = arguments.backup_options.source_directories};
+  // The backup has all that can be used of --from, which is read again only to report what it lacks. After a hole, it
+  // may also have uncommitted entries that the backup has cancelled.
+  RestoreOptions options;
+  if (is_backup_complete(backup)) options.source_directories = arguments.backup_options.source_directories;
   options.source_directories.push_back(backup_directory);
   const auto restore_log = [&] {
     return init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
@@ -142,16 +145,9 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
   };
   try {
     options.last_index = restore_log();
-  } catch (const UnconfirmedTail& error) {
-    // The tail may have acknowledged commands, and its backup has every committed entry that can be read.
-    options.source_directories = {error.get_directory()};
-    options.last_index = restore_log();
-    result.source_error = error.what();
   } catch (const IncompleteArchive& error) {
-    // `recover` has no --to, and what is missing beyond the survivors' log must not cost that log.
-    if (error.get_last_index() < backup.last_index) throw;
-    options.last_index = error.get_last_index();
-    restore_log();
+    options.source_directories = {backup_directory};
+    options.last_index = restore_log();
     result.source_error = error.what();
   }
   print_result(arguments, config_path, options);
@@ -195,7 +191,10 @@ void run_recover(const RecoverArguments& arguments) {
   }
   check_backup_is_complete(result.backup);
   if (!result.source_error.empty())
-    throw_error("the new cluster may lack later commands of --from: {}", result.source_error);
+    throw_error(
+        "the new cluster has the committed and uncommitted entries that could be read, but may lack later commands of "
+        "--from: {}",
+        result.source_error);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 
+#include "archive/archive_file.h"
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
 #include "config/config_file.h"
@@ -94,6 +95,30 @@ TEST(IncompleteLogTest, DamagedLogsFillEachOthersHoles) {
   ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
   restored.get_nodes().start_nodes();
   EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
+}
+
+TEST(IncompleteLogTest, UncommittedEntryOfASurvivorFillsAHoleInAnArchive) {
+  const TemporaryDirectory directory;
+  const fs::path archive = directory.get_path() / "archive";
+  const fs::path backup = directory.get_path() / "backup";
+  TestCluster cluster;
+  const ReplicaId survivor_id = (cluster.start_cluster() % 3) + 1;
+  wait_for_write(cluster, survivor_id, cluster.deposit_amount(1, 1).at("index"));
+  cluster.get_nodes().kill_node(survivor_id);
+  const Json index = cluster.deposit_amount(1, 1).at("index");
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", index.dump()}), Succeeds());
+  restart_only(cluster, {survivor_id});
+  const Index commit_index = cluster.run_command({"backup", "--lost-replicas", "1,2,3", "--directory", backup})
+                                 .parse_json()
+                                 .at("commit_index");
+  const std::string tail = read_file(backup / fmt::format("{:020}.uncommitted", commit_index + 1));
+  const fs::path path = archive / fmt::format("{:020}.entries", 1);
+  flip_bit(path, read_file(path).find(tail.substr(sizeof(ArchiveHeader), sizeof(EntryHeader))));
+  const CommandResult result =
+      cluster.run_command({"recover", "--survivors", fmt::to_string(survivor_id), "--lost-replicas", "1,2,3", "--from",
+                           archive, "--hosts", "127.0.0.1", "--directory", directory.get_path() / "new"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json().at("last_index"), index);
 }
 
 TEST(IncompleteLogTest, MembersThatTheConfigurationLacksAreRead) {
@@ -315,6 +340,21 @@ TEST_F(SalvageTest, ArchiveWithoutItsNewestFileFailsACompletedRecovery) {
   EXPECT_GE(result.parse_json().at("last_index"), index + 3);
 }
 
+TEST_F(SalvageTest, TruncatedOlderSnapshotFailsACompletedRecovery) {
+  const Index index = cluster.run_request({"admin", "snapshot"}).at("index");
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  fs::resize_file(fmt::format("{}/{:020}.snapshot", backup, index), sizeof(ArchiveHeader));
+  run_load_and_kill();
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).snapshot_directory / "snapshot-0"));
+  ASSERT_TRUE(fs::remove(cluster.get_node(1).data_directory / "metadata"));
+  restart_only(cluster, {1});
+  const CommandResult result =
+      cluster.run_command({"recover", "--survivors", "1", "--lost-replicas", "1", "--from", backup, "--hosts",
+                           "127.0.0.1", "--directory", directory.get_path() / "new"});
+  ASSERT_THAT(result, FailsWith("may lack later commands"));
+  EXPECT_GE(result.parse_json().at("last_index"), index + 3);
+}
+
 TEST_F(SalvageTest, CommandsAfterAHoleAreKeptAndFailTheRecovery) {
   submit_marker();
   run_load_and_kill();
@@ -363,25 +403,12 @@ TEST_F(SalvageTest, BackupSuppliesALostSnapshot) {
   expect_all_deposits({"--from", backup});
 }
 
-// The only survivor was a leader whose last commands were cancelled. They outnumber the entries that replaced them.
-struct CancelledTailTest : testing::Test {
+// The only survivor was a leader whose last commands reached no other replica.
+struct UncommittedTailTest : testing::Test {
   static constexpr std::uint32_t kCancelledCount = 200;
   static constexpr std::uint64_t kAcknowledgedCount = 3;
 
-  CancelledTailTest() {
-    append_uncommitted_commands();
-    old_content = read_file(segment_path);
-    for (const ReplicaId id : {1, 2, 3}) {
-      if (id != survivor_id) cluster.get_nodes().start_node(id);
-    }
-    cluster.deposit_amount(2, 1);
-    cluster.get_nodes().start_node(survivor_id);
-    cluster.wait_for_convergence();
-    for (std::uint64_t count = 0; count < kAcknowledgedCount; ++count) {
-      last_index = cluster.deposit_amount(1, 1).at("index");
-    }
-    wait_for_write(cluster, survivor_id, last_index);
-  }
+  UncommittedTailTest() { append_uncommitted_commands(); }
 
   void append_uncommitted_commands() {
     Client client(cluster.get_config_path());
@@ -439,6 +466,23 @@ struct CancelledTailTest : testing::Test {
   Index last_index = 0;
 };
 
+// The only survivor was a leader whose last commands were cancelled. They outnumber the entries that replaced them.
+struct CancelledTailTest : UncommittedTailTest {
+  CancelledTailTest() {
+    old_content = read_file(segment_path);
+    for (const ReplicaId id : {1, 2, 3}) {
+      if (id != survivor_id) cluster.get_nodes().start_node(id);
+    }
+    cluster.deposit_amount(2, 1);
+    cluster.get_nodes().start_node(survivor_id);
+    cluster.wait_for_convergence();
+    for (std::uint64_t count = 0; count < kAcknowledgedCount; ++count) {
+      last_index = cluster.deposit_amount(1, 1).at("index");
+    }
+    wait_for_write(cluster, survivor_id, last_index);
+  }
+};
+
 TEST_F(CancelledTailTest, LaterCommandsAtItsIndexesAreSaved) {
   stop_and_revert_segment(kDiskBufferAlignment / 2);
   const CommandResult result = run_backup();
@@ -463,6 +507,85 @@ TEST_F(CancelledTailTest, CorruptSnapshotAtOneOfItsIndexesIsNamed) {
   stop_and_revert_segment(std::string::npos);
   flip_bit(cluster.get_node(survivor_id).snapshot_directory / "snapshot-0", kDiskBufferAlignment + 100);
   EXPECT_THAT(run_backup(), FailsWith(fmt::format("to {} were committed", last_index)));
+}
+
+// `backup` and the intact survivor have the cancelled tail, and `archive` has the entries that replaced it.
+struct DamagedSourceTest : UncommittedTailTest {
+  DamagedSourceTest() {
+    tail_last_index = run_backup().parse_json().at("last_index");
+    restart_only(cluster, {(survivor_id % 3) + 1, ((survivor_id + 1) % 3) + 1});
+    replacement_index = cluster.run_request({"submit", "--text", "replacement"}).at("index");
+    last_index = cluster.deposit_amount(1, 1).at("index");
+    EXPECT_THAT(cluster.run_command({"archive", "--directory", archive, "--to", fmt::to_string(last_index)}),
+                Succeeds());
+    restart_only(cluster, {survivor_id});
+  }
+
+  static fs::path find_file(const fs::path& source, std::string_view extension) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
+      if (entry.path().extension() == extension) return entry.path();
+    }
+    throw_error("{} has no {} file", source.string(), extension);
+  }
+
+  // Expects a new cluster, and then `expected_error`. Returns the recovered index.
+  Index recover_from_source(const fs::path& source, const std::string& expected_error) {
+    fs::remove_all(output_directory);
+    const CommandResult result =
+        cluster.run_command({"recover", "--survivors", fmt::to_string(survivor_id), "--lost-replicas", "1,2,3",
+                             "--from", source, "--replicas", "1", "--base-port", "0", "--directory", output_directory});
+    EXPECT_THAT(result, FailsWith(expected_error));
+    if (!fs::exists(output_directory / "replica-1/metadata")) throw_error("no cluster was created: {}", result.error);
+    const Index index = result.parse_json().at("last_index");
+    const TestCluster restored({.replica_count = 1});
+    EXPECT_EQ(restored.run_command({"restore", "--from", output_directory / "backup"}).parse_json().at("last_index"),
+              index);
+    return index;
+  }
+
+  fs::path archive = directory.get_path() / "archive";
+  fs::path output_directory = directory.get_path() / "new";
+  Index tail_last_index = 0;
+  Index replacement_index = 0;
+};
+
+TEST_F(DamagedSourceTest, SurvivorSuppliesTheRestOfATruncatedBackup) {
+  for (const char* extension : {".entries", ".uncommitted"}) {
+    const fs::path path = find_file(backup, extension);
+    for (const std::uintmax_t size_bytes : {fs::file_size(path) / 2, std::uintmax_t{0}}) {
+      fs::resize_file(path, size_bytes);
+      if (size_bytes > 0) flip_bit(path, 0);  // Without its header, the file may have held any index.
+      EXPECT_EQ(recover_from_source(backup, "may lack later commands"), tail_last_index);
+    }
+  }
+}
+
+TEST_F(DamagedSourceTest, CorruptArchiveStillCancelsTheTail) {
+  const fs::path path = find_file(archive, ".entries");
+  flip_bit(path, read_file(path).find("replacement"));
+  EXPECT_EQ(recover_from_source(archive, "is corrupt"), replacement_index - 1);
+
+  // Now no intact entry follows the last common one.
+  const std::string content = read_file(path);
+  Bytes entries = std::as_bytes(std::span(content)).subspan(sizeof(ArchiveHeader));
+  const std::string survivor_log = read_file(segment_path);
+  const auto get_offset = [&] { return content.size() - entries.size(); };
+  while (survivor_log.find(content.substr(get_offset(), sizeof(EntryHeader))) != std::string::npos) {
+    ASSERT_TRUE(take_entry(entries));
+  }
+  flip_bit(path, get_offset() + offsetof(EntryHeader, timestamp_ns));
+  EXPECT_EQ(recover_from_source(archive, "is corrupt"), load_struct<EntryHeader>(entries).index);
+}
+
+TEST_F(DamagedSourceTest, BackupDoesNotRestoreATailThatDetachedEntriesCancel) {
+  restart_only(cluster, {});
+  survivor_id = (survivor_id % 3) + 1;
+  const auto [path, offset] = find_command(cluster, survivor_id, "committed");
+  const std::size_t size_bytes =
+      find_command(cluster, survivor_id, "replacement").second - sizeof(EntryHeader) - offset;
+  std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << std::string(size_bytes, 'x');
+  restart_only(cluster, {survivor_id});
+  EXPECT_LT(recover_from_source(backup, "no intact one follows entry"), replacement_index);
 }
 
 TEST(IncompleteLogTest, RecoverForOtherHostsFailsIfTheRestoreWould) {

@@ -229,6 +229,43 @@ TEST_F(ArchiveTest, UncommittedEntriesReplaceNoUnreadableCommittedOnes) {
   }
 }
 
+TEST_F(ArchiveTest, UncommittedEntriesDoNotReplaceTheNewestFileOfAnArchive) {
+  write_uncommitted_tail(other_directory, 12, 50);
+  write_archive(directory, 12);
+  write_archive(directory, 15, /*history=*/1);
+  fs::remove(get_file_path(11));
+  for (const Index last_index : {Index{13}, Index{50}, kMaxIndex}) {
+    EXPECT_THAT([&] { read_archive({directory, other_directory}, 1, last_index); }, throws_error("stop at index 12"));
+  }
+  EXPECT_EQ(read_archive({directory, other_directory}, 1, 12), 12);
+}
+
+TEST_F(ArchiveTest, DamagedUncommittedFileAdvisesTheLastCommittedIndex) {
+  write_uncommitted_tail(directory, 5, 9);
+  for (const std::size_t size_bytes : {sizeof(ArchiveHeader) + (2 * kEntryBytes), std::size_t{0}}) {
+    fs::resize_file(list_archive_files(directory, ArchiveFileType::kUncommitted).at(0).path, size_bytes);
+    EXPECT_THAT([&] { read_archive({directory}); },
+                ThrowsMessage<Error>(testing::EndsWith("copy, or stop at index 5")));
+    EXPECT_EQ(read_archive({directory}, 1, 5), 5);
+  }
+}
+
+// Releases before 0.3 wrote no trailer, and recorded no end of a backup.
+TEST_F(ArchiveTest, UncommittedFileShowsThatAFullFileIsTheLast) {
+  {
+    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
+    const ByteVector payload(kMaxCommandBytes);
+    const auto encode_next_entry = [&] {
+      return encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id());
+    };
+    while (writer.get_last_id().index * kMaxEntryBytes < 256 * kMebibyte) writer.append_entries(encode_next_entry());
+    writer.sync_entries();
+    writer.store_uncommitted_entries(encode_next_entry());
+  }
+  EXPECT_EQ(read_archive({directory}),
+            list_archive_files(directory, ArchiveFileType::kUncommitted).at(0).base_index + 1);
+}
+
 TEST_F(ArchiveTest, SecondWriterIsRefused) {
   const ArchiveWriter writer = open_writer(directory);
   EXPECT_THAT([&] { open_writer(directory); }, throws_error("another process"));
