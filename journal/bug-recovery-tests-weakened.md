@@ -18,4 +18,4 @@ round, unless a full ring postpones the next one. `RoundDoesNotCountALaterIncarn
 **Two more faults of the simulator.** A flipped bit in the header of a retained segment can outlast a verification and make a
 later start damaged, so that replica now counts toward the minority until the header is overwritten, as with an unreadable block.
 And most seeds stalled under `verify_other_incarnation`, so its test depended on their order. A first repair added a second bug to the mutation.
-An independent model tester showed that the test then passed without the named bug. That addition is gone, and the test examines 25 failing seeds instead of 5.
+An independent model tester showed that the test then passed without the named bug. That addition is gone.

@@ -61,11 +61,17 @@ class OverwrittenFileTest : public testing::Test {
       is_acknowledged = cluster_.run_command({"submit", "--text", "probe", "--timeout-ms", "500"}).exit_status == 0;
       return is_acknowledged || (++attempt_count >= 4 && cluster_.get_node_status(1).at("has_deleted_file") == true);
     });
-    if (is_acknowledged) expect_intact_start(balance);
+    if (is_acknowledged) return expect_intact_start(balance);
+    const std::string state = restart_node();
+    if (state != "damaged") expect_verified_balance(state, balance);
   }
 
-  void expect_intact_start(std::uint64_t balance) {
-    const auto get_state = [&] { return cluster_.get_node_status(1).value("recovery_state", Json()); };
+  void expect_intact_start(std::uint64_t balance) { expect_verified_balance(restart_node(), balance); }
+
+  Json get_state() { return cluster_.get_node_status(1).value("recovery_state", Json()); }
+
+  // Returns the first recovery state that the new process reports.
+  std::string restart_node() {
     if (is_rebooted_) {
       cluster_.reboot_node(1);
     } else {
@@ -73,8 +79,12 @@ class OverwrittenFileTest : public testing::Test {
     }
     cluster_.get_nodes().start_node(1);
     wait_until("a recovery state", [&] { return get_state().is_string(); });
+    return get_state();
+  }
+
+  void expect_verified_balance(const std::string& first_state, std::uint64_t balance) {
     if (is_rebooted_) {
-      ASSERT_NE(get_state(), "damaged");
+      ASSERT_NE(first_state, "damaged");
       wait_until("the verified state", [&] {
         return get_state() == "verified" ||
                (cluster_.run_command({"admin", "allow-bare-majority"}).exit_status == 0 && get_state() == "verified");

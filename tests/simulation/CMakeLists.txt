@@ -70,7 +70,7 @@ set_tests_properties(RandomRun.FixedSeeds RandomRun.StorageFaults RandomRun.Data
 
 # Passes if a random run with the deliberate bug `name` fails with a message that matches `pattern`.
 function(flatlog_add_random_mutation_test name pattern)
-  cmake_parse_arguments(PARSE_ARGV 2 argument "STORAGE_FAULTS;DATAGRAM_FAULTS;RECOVERY_FAULTS;OTHER_SYMPTOMS;FREQUENT_STALLS" "" "")
+  cmake_parse_arguments(PARSE_ARGV 2 argument "STORAGE_FAULTS;DATAGRAM_FAULTS;RECOVERY_FAULTS;OTHER_SYMPTOMS" "" "")
   set(seeds 1..2000)
   if(argument_STORAGE_FAULTS)
     set(seeds 1000001..1002000)
@@ -84,8 +84,6 @@ function(flatlog_add_random_mutation_test name pattern)
   # The first seeds that fail may show the bug in another way than `pattern`.
   if(argument_OTHER_SYMPTOMS)
     set(max_failure_count 5)
-  elseif(argument_FREQUENT_STALLS)
-    set(max_failure_count 25)
   endif()
   add_test(NAME Mutation.${name} COMMAND flatlog_mutation_simulator --seeds ${seeds} --max-failures ${max_failure_count})
   set_tests_properties(Mutation.${name} PROPERTIES ENVIRONMENT FLATLOG_MUTATION=${name}
@@ -120,7 +118,7 @@ flatlog_add_random_mutation_test(skip_deduplication "applied twice|CHECK")
 flatlog_add_random_mutation_test(skip_log_comparison ${lost_commit})
 flatlog_add_random_mutation_test(skip_request_ordering "send order changed" DATAGRAM_FAULTS)
 flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
-flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit} FREQUENT_STALLS)
+flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
 # One for each rule of the recovery quorum.
 foreach(name exempt_small_membership formatted_replica_votes share_permission count_moved_replica
