@@ -167,6 +167,10 @@ void Follower::send_report(const Peer& leader) {
 
 void Follower::handle_clock_notice(const ClockNotice& notice) {
   ClockAnchor anchor = import_anchor(notice.anchor, context_.host.get_monotonic_ns());
+  if (notice.header.feature_level < 2 && context_.has_received_anchor) {
+    anchor =
+        correct_unbounded_delay(anchor, context_.log_clock.get_anchor(), context_.options.get_max_notice_interval_ns());
+  }
   const Nanoseconds max_offset_ns = std::max(notice.max_offset_ns, anchor.offset_ns);
   if (max_offset_ns <= anchor.offset_ns + context_.options.election_timeout_ns) {
     return adopt_clock_anchor(correct_delay(anchor, max_offset_ns, context_.log_clock.get_anchor()));
@@ -182,6 +186,7 @@ void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {
   if (anchor.term == known.term && anchor.origin_time_ns <= known.origin_time_ns) return;
   if (anchor.term != known.term) request_report();
   context_.log_clock.set_anchor(anchor);
+  context_.has_received_anchor = true;
   context_.host.save_clock_anchor(anchor);
 }
 

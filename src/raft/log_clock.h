@@ -17,6 +17,9 @@ ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns);
 // An imported anchor is behind by its delay. Returns `anchor` with the offset that `earlier` implies, less the possible
 // drift between them, as far as that lies between its own offset and `max_offset_ns`.
 ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier);
+// As correct_delay, for an anchor from version 0.2, whose delay has no bound. It changes nothing unless both have one
+// leader and no slowdown, and `earlier` was issued at most `max_interval_ns` before `anchor`.
+ClockAnchor correct_unbounded_delay(ClockAnchor anchor, const ClockAnchor& earlier, Nanoseconds max_interval_ns);
 // Returns the anchor that reflects more of the leaders' decisions. Of two copies of one anchor, it returns the one
 // that was delayed less.
 const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second);

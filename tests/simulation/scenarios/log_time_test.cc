@@ -107,6 +107,31 @@ TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {
   EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
 }
 
+TEST_F(LogTimeScenario, DelayedVotesAfterARebootDoNotMoveLogTime) {
+  power_off_nodes(all_ids_);
+  for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, 150 * kMillisecond);
+  start_nodes(all_ids_);
+  wait_until("a replica wins", [&] {
+    return std::ranges::any_of(all_ids_, [&](ReplicaId id) { return get_status(id).role == Role::kLeader; });
+  });
+  for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, 0);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, DelayedFirstNoticeAfterARebootDoesNotMoveLogTime) {
+  power_off_nodes(all_ids_);
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
+  start_nodes(all_ids_);
+  elect_leader(1);
+  converge_cluster();
+  const std::vector<PeerFrame> notices = get_dropped_frames();
+  advance_time(kSecond);
+  deliver_frames(notices);
+  advance_time(10 * kMillisecond);
+  crash_nodes({1});
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
 TEST_F(LogTimeScenario, OneHostThatDidNotRebootKeepsLogTime) {
   power_off_nodes({1, 2, 3, 4});
   crash_nodes({5});

@@ -97,6 +97,9 @@ class RaftTest : public testing::Test, private RaftHost {
   AppendResponse get_append_response(ReplicaId id) {
     return load_struct<AppendResponse>(sent_frames_.at({id, PeerMessageType::kAppendResponse}));
   }
+  VoteResponse get_vote_response(ReplicaId id) {
+    return load_struct<VoteResponse>(sent_frames_.at({id, PeerMessageType::kVoteResponse}));
+  }
   void forget_sent_frames() { sent_frames_.clear(); }
 
  private:
