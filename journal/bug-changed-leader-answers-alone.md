@@ -10,7 +10,8 @@ knew that voter to have another build.
 
 **Cost.** In that state the leader holds its replies until the voter returns, even if its results are right.
 
-**What remains.** A leader that has not heard the stopped voter in its term still answers alone. It does not know that
+**What remains.** An [embedded state machine always waits](bug-embedded-leader-answers-alone.md). With a built-in one, a
+leader that has not heard the stopped voter in its term still answers alone. It does not know that
 voter's build, and waiting would stop a cluster with one diverged voter at every failure of its leader.
 
 **Tests.** `DivergenceScenario.ChangedLeaderDoesNotAnswerAloneBesideADivergedAndAPausedVoter`.

@@ -34,8 +34,8 @@ followers' apply time, at all times. The built-in state machines have no such in
 - Diverged and [unheard](bug-changed-leader-answers-alone.md) voters are a majority together, which is beyond the fault bound. No second execution exists.
 - The voter that agreed gets another executable before it reports the next probe.
 
-Queries run only on the leader, so a change that affects only their answers is never detected. The state that they read is the
-majority's. Comparing their answers would need a protocol that runs each query on followers at one index, and that was not built.
+For an embedded state machine, later fixes cover [voters of 0.2.0](bug-embedded-leader-trusts-old-voters.md),
+[unheard voters](bug-embedded-leader-answers-alone.md) and [queries](bug-embedded-queries-unchecked.md).
 
 **Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord`,
 `ResultProbeScenario` and `MixedBuildScenario`. `EmbeddedUpgradeTest.LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswer`.

@@ -81,6 +81,11 @@ class PeerTable {
     return std::ranges::count_if(get_voters(), [&](const Peer* peer) { return predicate(*peer); });
   }
 
+  // Result records need this, because version 0.1 reports no probe.
+  [[nodiscard]] bool can_majority_report_probes() const {
+    return count_voters([](const Peer& peer) { return peer.header.feature_level > 0; }) >= get_quorum_size();
+  }
+
  private:
   PerPeer<Peer> slots_{};
   std::array<Peer*, kMaxMembers> voters_{};

@@ -31,6 +31,7 @@ struct RaftOptions {
   StateMachineVersion min_state_machine_version = 1;
   StateMachineVersion max_state_machine_version = 1;
   std::uint64_t build_id = 0;
+  bool is_embedded = false;  // The state machine is not built in.
 
   // A shorter silence may be a pause, which must have no effect.
   [[nodiscard]] Nanoseconds get_min_silence_timeout_ns() const {
@@ -74,6 +75,8 @@ class RaftHost {
   [[nodiscard]] virtual Nanoseconds get_monotonic_ns() const = 0;
   // For Raft::restore_clock_anchor in the next process of the same boot.
   virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
+  // `frame` is a QueryRequest or QueryResponse of the current term.
+  virtual void handle_query_frame(const Peer& /*peer*/, Bytes /*frame*/) {}
 };
 
 enum class InputStatus : std::uint8_t {

@@ -32,12 +32,10 @@ Index HeldReplies::compute_agreed_index() const {
   for (const Peer* peer : peers.get_voters()) {
     if (peer->header.result_state == ResultState::kDiverged) continue;
     const Progress& progress = raft_.get_replicator().get_progress(*peer);
-    const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term || !progress.reports_results;
-    indexes[vote_count++] = peer == &peers.get_local() ? kMaxIndex
-                                                       : std::max(trusts_build ? progress.same_build_index : 0,
-                                                                  find_matching_index(progress.applied));
+    indexes[vote_count++] = peer == &peers.get_local() ? kMaxIndex : find_confirmed_index(*peer);
     // A voter with another build could contradict the results when it returns.
-    if (progress.has_other_build || (progress.last_response_ns >= oldest_ns && !progress.is_fetching)) ++current_count;
+    const bool has_other_build = progress.has_other_build || raft_.get_options().is_embedded;
+    if (has_other_build || (progress.last_response_ns >= oldest_ns && !progress.is_fetching)) ++current_count;
   }
   // Diverged voters count for commits but have no vote, so fewer than a majority of the others may be running.
   const std::size_t diverged_count = peers.get_voters().size() - vote_count;
@@ -45,6 +43,18 @@ Index HeldReplies::compute_agreed_index() const {
   const std::size_t needed_count = std::min(vote_count / 2 + 1, std::max(current_count, min_count));
   std::ranges::sort(indexes, std::greater());
   return indexes[needed_count - 1];
+}
+
+Index HeldReplies::find_confirmed_index(const Peer& peer) const {
+  // Version 0.2 reports its checksum only at result records, and none follows one that covers the last command.
+  if (raft_.get_options().is_embedded && peer.header.feature_level == 1 &&
+      raft_.get_peers().can_majority_report_probes()) {
+    const bool is_recorded = state_.get_result_checksum() == state_.get_result_checker().get_recorded_checksum();
+    return is_recorded ? state_.get_applied_id().index : find_matching_index(raft_.get_report(peer).probe);
+  }
+  const Progress& progress = raft_.get_replicator().get_progress(peer);
+  const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term || !progress.reports_results;
+  return std::max(trusts_build ? progress.same_build_index : 0, find_matching_index(progress.applied));
 }
 
 // The checksum is chained, so an equal one confirms every earlier result.

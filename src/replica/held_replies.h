@@ -34,7 +34,8 @@ class HeldReplies {
   // Call on a leader, after it has advanced the commit index and before it applies entries.
   void update_agreed_index() {
     if (confirmed_term_ != raft_.get_vote_state().term && !confirm_term_start()) return;
-    agreed_index_ = raft_.get_replicator().has_seen_other_build() ? compute_agreed_index() : kMaxIndex;
+    const bool may_differ = raft_.get_options().is_embedded || raft_.get_replicator().has_seen_other_build();
+    agreed_index_ = may_differ ? compute_agreed_index() : kMaxIndex;
   }
   // Returns whether a reply that is computed now must be held.
   [[nodiscard]] bool is_holding() const { return state_.get_applied_id().index > agreed_index_; }
@@ -52,6 +53,8 @@ class HeldReplies {
   // nothing: the results may have differed under an earlier leader or process.
   bool confirm_term_start();
   [[nodiscard]] Index compute_agreed_index() const;
+  // Returns the index up to which `peer` counts as having the leader's results.
+  [[nodiscard]] Index find_confirmed_index(const Peer& peer) const;
   // Returns an index up to which a replica with `results` is known to have the leader's, or 0.
   [[nodiscard]] Index find_matching_index(const ResultProbe& results) const;
 

@@ -84,7 +84,8 @@ struct Replica::Parts final : StatusSource {
                       select_category(environment.arena, "state and sessions")),
         background_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
                          environment.arena),
-        peer_router(view, select_category(environment.arena, "connections and queues")),
+        peer_router(view, environment.is_embedded ? QueryChecker::kMinPeerQueueBytes : 0,
+                    select_category(environment.arena, "connections and queues")),
         fetch_channel(environment.arena, config.queue_size_bytes),
         snapshotter(view, background_state),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
@@ -97,7 +98,7 @@ struct Replica::Parts final : StatusSource {
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
                        fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker,
-                       compute_build_id(config, type, environment.executable_id)},
+                       compute_build_id(config, type, environment.executable_id), environment.is_embedded},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();

@@ -68,13 +68,11 @@ void ResultAuditor::run_leader(bool has_log_space) {
   const ResultProbe& probe = state_.get_result_checker().get_probe();
   const bool is_confirmed = probe.index != 0 && count_votes(probe);
   const PeerTable& peers = raft_.get_peers();
-  const bool can_majority_report =
-      peers.count_voters([](const Peer& peer) { return peer.header.feature_level > 0; }) >= peers.get_quorum_size();
   // A voter that lags by more than the probe's timeout would never report the current probe.
   const auto is_approaching_probe = [&](const Peer& peer) {
     const Progress& progress = raft_.get_replicator().get_progress(peer);
-    return progress.applied.index != 0 && progress.applied.index < probe.index && progress.match_index >= probe.index &&
-           now_ns - progress.last_response_ns < timeout_ns;
+    return progress.reports_results && progress.applied.index != 0 && progress.applied.index < probe.index &&
+           progress.match_index >= probe.index && now_ns - progress.last_response_ns < timeout_ns;
   };
   if (peers.count_voters(is_approaching_probe) > 0) lag_time_ns_ = now_ns;
   const bool has_timed_out = now_ns - std::max(wait_start_ns_, lag_time_ns_) >= kProbeTimeoutFactor * timeout_ns;
@@ -83,9 +81,13 @@ void ResultAuditor::run_leader(bool has_log_space) {
       (has_log_space && raft_.has_quorum_log_space()) || probe.checksum != state_.get_result_checksum();
   const bool is_due = is_confirmed ? now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor
                                    : probe.index == 0 || (has_timed_out && can_replace_probe);
+  // A transfer waits for the held replies, which a voter of version 0.2 confirms only at a record.
+  const bool is_awaited = raft_.get_options().is_embedded && replies_.awaits_results() &&
+                          peers.count_voters([](const Peer& peer) { return peer.header.feature_level == 1; }) > 0;
   const EntryRing& ring = replica_.ring;
-  if (!is_due || !can_majority_report || raft_.get_result_state() >= ResultState::kOutvoted ||
-      ring.get_free_bytes() < ring.get_capacity_bytes() / kRingReserveDivisor || raft_.is_transferring()) {
+  if (!is_due || !peers.can_majority_report_probes() || raft_.get_result_state() >= ResultState::kOutvoted ||
+      ring.get_free_bytes() < ring.get_capacity_bytes() / kRingReserveDivisor ||
+      (raft_.is_transferring() && !is_awaited)) {
     return;
   }
   ResultRecord record;

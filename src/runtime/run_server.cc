@@ -143,6 +143,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                    .is_alone_on_host = is_alone_on_host(config, node),
                    .is_spinning = cpu_map.is_dedicated,
                    .executable_id = compute_executable_id(!is_built_in(type)),
+                   .is_embedded = !is_built_in(type),
                    .load_changed_config = std::bind_front(&ConfigReloader::load_changed_config, &config_reloader)});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 

@@ -33,8 +33,8 @@ class EmbeddedCluster : public TestCluster {
 
   void start_server(ReplicaId id, const PaymentBuild& build, std::int64_t wall_clock_error_s = 0) {
     std::ofstream(get_directory() / fmt::format("node-{}.build", id))
-        << fmt::format("{} {} {} {} {}", build.min_version, build.max_version, build.version_1_limit,
-                       build.apply_delay_ns, wall_clock_error_s);
+        << fmt::format("{} {} {} {} {} {}", build.min_version, build.max_version, build.version_1_limit,
+                       build.apply_delay_ns, wall_clock_error_s, build.query_error);
     servers_.start_node(id);
   }
 
@@ -223,6 +223,15 @@ TEST(EmbeddedUpgradeTest, LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswe
     EXPECT_EQ(load_struct<PaymentResult>(completion.get_result()).total, 1600);
   }
   EXPECT_EQ(cluster.read_total(), 1600);
+}
+
+TEST(EmbeddedUpgradeTest, LeaderWithAChangedQueryGivesNoWrongAnswer) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  cluster.upgrade_server(1, {.query_error = 1});
+  cluster.transfer_leadership(1);
+  cluster.pay_amount(800);
+  EXPECT_EQ(cluster.read_total(), 800);
 }
 
 // A hold of 100 for one hour, on an account of 1,000.

@@ -297,6 +297,7 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   Random random(seed);
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
+  options.node.is_embedded = seed % 1'000'000 >= kEmbeddedSeedOffset;
   if (seed >= kFirstRecoveryFaultSeed) {
     options.replica_count = draw_one_of(random, {1, 1, 2, 2, 3, 3, 3, 3, 4, 5, 5, 5, 6, 7, 8});
     options.spare_count = std::min<std::size_t>(draw_one_of(random, {0, 2, 4, 9}), 10 - options.replica_count);

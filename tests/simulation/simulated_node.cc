@@ -45,7 +45,9 @@ struct SimulatedNode::Process {
                  .is_alone_on_host = node.environment_.options.is_alone_on_host,
                  // Only dedicated mode has several peer agents.
                  .is_spinning = node.environment_.options.peer_agent_count > 1,
-                 .executable_id = node.executable_id_}) {}
+                 .executable_id =
+                     node.environment_.options.is_embedded ? node.scheduler_.get_random()() : node.executable_id_,
+                 .is_embedded = node.environment_.options.is_embedded}) {}
 
   PublishedState published;
   Config config;

@@ -20,6 +20,7 @@ struct NodeOptions {
   double worker_preemption_probability = 0;           // That a datagram worker stops at a step inside its poll.
   Nanoseconds max_timer_slack_ns = kMillisecond;      // Added to the sleeps of tasks.
   bool is_alone_on_host = false;
+  bool is_embedded = false;  // As ReplicaEnvironment::is_embedded. Each process then has a random executable id.
   bool is_restored = false;  // A founding member starts from the snapshot of a cluster without commands.
   SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
 };

@@ -37,6 +37,12 @@ TEST(RandomRunTest, DatagramFaultRunsAreRepeatableAndExerciseTheDatagramPath) {
   EXPECT_GT(total.preemption_count, 50);
 }
 
+TEST(RandomRunTest, EmbeddedStateMachineKeepsAllProperties) {
+  for (std::uint64_t seed = kEmbeddedSeedOffset; seed < kEmbeddedSeedOffset + 20; ++seed) {
+    EXPECT_NO_THROW(run_random_simulation(seed)) << "seed " << seed;
+  }
+}
+
 TEST(SeedSweepTest, ReportsExceptionsAndSignalsAndRunsTheOtherSeeds) {
   const SweepResult result = run_sweep({.first_seed = 1, .last_seed = 20, .job_count = 2}, [](std::uint64_t seed) {
     require_property(seed != 3, "expected failure");

@@ -619,12 +619,143 @@ TEST_F(DivergenceScenario, LeaderWithAnUnchangedExecutableGivesNoWrongAnswer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(2000).total, 2000), "2000");
 }
 
-TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
-  start_cluster(kVersion1);
-  pay_2400();
-  restart_node(1, {.executable_id = 2, .query_error = 1});
-  ASSERT_TRUE(transfer_leadership(1));
-  check_known_issue(read_total() == 2400, "the leader's query result differs from the majority's");
+class EmbeddedScenario : public PaymentScenario {
+ protected:
+  // Replica 1 leads with `leader_build`, and the total is 800.
+  void start_embedded_cluster(const PaymentBuild& leader_build, std::size_t replica_count = 3) {
+    ClusterOptions options{.replica_count = replica_count};
+    options.node.is_embedded = true;
+    options.config.segment_size_bytes *= 64;
+    start_cluster(kVersion1, options);
+    allow_divergence();
+    pay_amount(800);
+    restart_node(1, leader_build);
+    ASSERT_TRUE(transfer_leadership(1));
+  }
+
+  // Reduces the frames of replicas 2 and 3 to what version 0.2 sends to a leader.
+  void emulate_version_02_voters() {
+    SimulatedNetwork& network = get_cluster().get_network();
+    network.set_frame_filter([&network](HostId source, HostId destination, Bytes frame) {
+      auto header = load_struct<PeerHeader>(frame);
+      const PeerMessageType type{header.frame.type};
+      if (source == 1 || type > PeerMessageType::kClockNotice) return type != PeerMessageType::kQueryResponse;
+      std::vector<std::byte> bytes(frame.begin(), frame.end());
+      if (type == PeerMessageType::kAppendResponse) bytes.resize(offsetof(AppendResponse, build_id));
+      header.frame.size_bytes = bytes.size();
+      header.feature_level = 1;
+      store_struct(bytes, header);
+      network.inject_frame(source, destination, bytes);
+      return false;
+    });
+    get_cluster().advance_time(kSecond);
+  }
+
+  static void send_payment(RawClient& client, std::uint64_t amount) {
+    client.send_request(RequestType::kCommand, {.session_id = client.register_session(), .sequence = 1, .mark = 1},
+                        view_bytes(amount));
+  }
+};
+
+TEST_F(EmbeddedScenario, LeaderWithAChangedQueryReturnsTheResultOfTheMajority) {
+  for (const std::size_t replica_count : {3, 5}) {
+    start_embedded_cluster({.query_error = 1}, replica_count);
+    if (replica_count == 5) restart_node(2, {.query_error = 1});
+    EXPECT_EQ(read_total(), 800);
+  }
+}
+
+TEST_F(EmbeddedScenario, QueryWithoutAMajorityIsRefusedWhileCommandsContinue) {
+  start_embedded_cluster({.query_error = 1});
+  restart_node(3, {.query_error = 2});
+  RawClient client(get_cluster(), 1, 301);
+  client.send_request(RequestType::kQuery, {});
+  EXPECT_EQ(client.receive_reply().header.reason, Reason::kChangeInProgress);
+  get_node(3).crash_process();
+  client.send_request(RequestType::kQuery, {});
+  EXPECT_EQ(client.receive_reply().header.reason, Reason::kChangeInProgress);
+  EXPECT_EQ(pay_amount(1).total, 801);
+}
+
+TEST_F(EmbeddedScenario, QueryCheckIsRepeatedAfterALoss) {
+  start_embedded_cluster({.query_error = 1});
+  get_cluster().get_network().set_frame_filter([](HostId, HostId, Bytes frame) {
+    return PeerMessageType{load_struct<FrameHeader>(frame).type} != PeerMessageType::kQueryResponse;
+  });
+  RawClient client(get_cluster(), 1);
+  client.send_request(RequestType::kQuery, {});
+  ASSERT_FALSE(client.try_receive_reply(kSecond));
+  get_cluster().get_network().set_frame_filter(nullptr);
+  EXPECT_EQ(load_struct<PaymentResult>(client.receive_reply().payload).total, 800);
+}
+
+TEST_F(EmbeddedScenario, QueriesOfAnySizeAreCheckedWithoutATimeoutWhileCommandsCommit) {
+  start_embedded_cluster({.query_error = 1});
+  for (const ReplicaId id : {2, 3}) get_cluster().get_network().set_host_delay(id, 2 * kMillisecond);
+  RawClient writer(get_cluster(), 1, 301);
+  RawClient reader(get_cluster(), 1);
+  const SessionId session_id = writer.register_session();
+  constexpr Sequence kRequestCount = 40;
+  for (Sequence sequence = 1; sequence <= kRequestCount; ++sequence) {
+    writer.send_request(RequestType::kCommand, {.session_id = session_id, .sequence = sequence, .mark = 1},
+                        view_bytes(std::uint64_t{2}));
+    reader.send_request(RequestType::kQuery, {}, std::vector<std::byte>(kMaxCommandBytes / sequence));
+    get_cluster().advance_time(kMillisecond / 2);
+  }
+  for (Sequence count = 0; count < kRequestCount; ++count) {
+    const auto reply = reader.try_receive_reply(get_cluster().get_config().election_timeout_ns / 4);
+    ASSERT_TRUE(reply && reply->header.status == Status::kOk) << "count=" << count;
+    EXPECT_EQ(load_struct<PaymentResult>(reply->payload).total % 2, 0);
+  }
+}
+
+TEST_F(EmbeddedScenario, ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard) {
+  start_embedded_cluster(kVersion1);
+  restart_node(3, {.version_1_limit = 0});
+  get_node(2).crash_process();
+  restart_node(1, kUnversionedChange);
+  RawClient client(get_cluster(), wait_for_leader(), 301);
+  send_payment(client, 800);
+  ASSERT_FALSE(client.try_receive_reply(kSecond));
+  restart_nodes({3, 2}, kVersion1);
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
+  EXPECT_EQ(read_total(), 1600);
+}
+
+TEST_F(EmbeddedScenario, LeaderAnswersAloneIfAllOtherVotersHaveDiverged) {
+  start_embedded_cluster(kVersion1);
+  restart_nodes({2, 3}, {.version_1_limit = 0});
+  EXPECT_EQ(pay_amount(800).total, 1600);
+  EXPECT_EQ(read_total(), 1600);
+}
+
+TEST_F(EmbeddedScenario, ChangedLeaderGivesNoWrongResultBesideVersion02Voters) {
+  start_embedded_cluster(kUnversionedChange);
+  emulate_version_02_voters();
+  RawClient client(get_cluster(), 1);
+  send_payment(client, 800);
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
+}
+
+TEST_F(EmbeddedScenario, Version02VotersConfirmResultsAlsoForAStoppingLeader) {
+  start_embedded_cluster(kVersion1);
+  emulate_version_02_voters();
+  EXPECT_EQ(pay_amount(800).total, 1600);
+  save_snapshots();
+  restart_nodes({2, 3}, kVersion1);  // They have no probe to report afterwards.
+  EXPECT_EQ(read_total(), 1600);
+  EXPECT_EQ(pay_amount(800).total, 2400);
+  RawClient client(get_cluster(), 1);
+  send_payment(client, 800);
+  get_cluster().advance_time(kMillisecond / 2);
+  get_node(1).request_shutdown();
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
+}
+
+TEST_F(EmbeddedScenario, KnownIssueVersion02VotersCheckNoQuery) {
+  start_embedded_cluster({.query_error = 1});
+  emulate_version_02_voters();
+  check_known_issue(read_total() == 800, "the leader's query result differs from the majority's");
 }
 
 TEST_F(VersionScenario, PartitionedObserverHoldsTheVersionBack) {
