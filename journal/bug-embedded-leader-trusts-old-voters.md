@@ -13,7 +13,7 @@ The first attempt held replies for ever after a voter had returned to 0.2.0 with
 about to report, so the probe was never replaced. Only a voter that still reports that index now delays the replacement.
 
 **Cost.** While the leader needs such a voter, replies wait for a record: a median of 23 ms and at most 64 ms at 10,000 commands/s, instead of
-about 4 ms. Upgrading the leader last avoids it. The built-in state machines do not wait, because their results are tested against 0.2.0.
+about 4 ms. Upgrading the leader last avoids it. The built-in state machines do not wait, because no embedder changes them.
 
 **What remains.** A leader of 0.2.0 holds no reply, and a voter of 0.1.x reports no checksum.
 
