@@ -747,6 +747,8 @@ TEST_F(EmbeddedScenario, Version02VotersConfirmResultsAlsoForAStoppingLeader) {
   EXPECT_EQ(pay_amount(800).total, 2400);
   RawClient client(get_cluster(), 1);
   send_payment(client, 800);
+  ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+  send_payment(client, 800);  // The next record is not due before the transfer starts.
   get_cluster().advance_time(kMillisecond / 2);
   get_node(1).request_shutdown();
   EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
