@@ -113,14 +113,17 @@ class EntryStream {
   // Another node may still send it.
   [[nodiscard]] std::optional<Index> get_first_available_index() const { return outage_.previous_available_index; }
   // Whether node `id` has answered that it cannot send the next entry.
-  [[nodiscard]] bool lacks_next_entry(ReplicaId id) const { return outage_.lacking_ids.contains(id); }
+  [[nodiscard]] bool lacks_next_entry(ReplicaId id) const {
+    return outage_.not_retained_ids.contains(id) || outage_.lacking_ids.contains(id);
+  }
 
  private:
   // What went wrong since a source last served the stream.
   struct Outage {
     std::optional<Nanoseconds> start_time_ns;
     std::size_t pass_count = 0;
-    std::set<ReplicaId> lacking_ids;
+    std::set<ReplicaId> not_retained_ids;  // That answer is final.
+    std::set<ReplicaId> lacking_ids;  // Stale, unreadable or corrupt at their last attempt, after all of those answers.
     bool needs_former_members = false;
     std::optional<Membership> membership;  // Of a current node that lacks the next entry. Empty before version 0.3.
     std::size_t conflict_count = 0;        // Answers of current nodes that did not continue the last entry.
@@ -154,6 +157,7 @@ class EntryStream {
   // Returns false if no attempt is due.
   bool start_next_attempt();
   void handle_failure(const StreamFailure& failure);
+  void record_answer(ReplicaId id, DisconnectReason reason);
   [[nodiscard]] bool has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const;
   [[nodiscard]] bool may_retain_next_entry(ReplicaId id) const;
   // Throws IndexNotRetained, unless one of the nodes of `disconnects` is to be awaited. Returns whether that wait has

@@ -111,9 +111,7 @@ void EntryStream::handle_failure(const StreamFailure& failure) {
   }
   if (!outage_.start_time_ns) outage_.start_time_ns = now_ns;
   if (source.is_witness) return;
-  if (reason == kNotRetained || reason == kUnreadable || reason == kStale || reason == kCorrupt) {
-    outage_.lacking_ids.insert(source.id);
-  }
+  record_answer(source.id, reason);
   if (reason == kNotRetained &&
       failure.get_first_available_index() < outage_.first_available_index.value_or(kMaxIndex)) {
     outage_.first_available_index = failure.get_first_available_index();
@@ -121,6 +119,19 @@ void EntryStream::handle_failure(const StreamFailure& failure) {
   }
   outage_.disconnects[source.id] = failure.get_disconnect();
   if (options_.on_disconnect) options_.on_disconnect(failure.get_disconnect());
+}
+
+void EntryStream::record_answer(ReplicaId id, DisconnectReason reason) {
+  using enum DisconnectReason;
+  outage_.lacking_ids.erase(id);
+  if (reason == kUnreadable || reason == kStale || reason == kCorrupt) outage_.lacking_ids.insert(id);
+  if (reason != kNotRetained || !outage_.not_retained_ids.insert(id).second) return;
+  // These nodes may have fetched the entry after their answer and before node `id` recycled it.
+  const std::set<ReplicaId> expired_ids = std::exchange(outage_.lacking_ids, {});
+  if (options_.retention_timeout_ns == 0) return;
+  for (const StreamSource& source : options_.sources) {
+    if (expired_ids.contains(source.id) && outage_.disconnects.contains(source.id)) pass_.append_source(source);
+  }
 }
 
 // A node that is full or slow may still have the next entry.

@@ -62,8 +62,10 @@ class _Outage:
     """What went wrong since a node last served the subscription."""
 
     pass_count: int = 0
-    lacking_nodes: set[Node] = field(default_factory=set)  # They answered that they cannot send the next entry.
-    has_current_node: bool = False  # Among lacking_nodes.
+    not_retained_nodes: set[Node] = field(default_factory=set)  # That answer is final.
+    # Those, and the nodes that were stale, unreadable or corrupt at their last attempt, after all of those answers.
+    lacking_nodes: set[Node] = field(default_factory=set)
+    has_current_node: bool = False  # Among not_retained_nodes.
     needs_former_members: bool = False
     member_ids: set[int] = field(default_factory=set)  # As a current node reported them.
     conflicts: list[ChecksumError] = field(default_factory=list)  # The latest ones, of current nodes.
@@ -175,8 +177,11 @@ class SourceSelector:
             self._outage.failures[node] = error
             if reason in _GAP_REASONS or isinstance(error, ChecksumError | NodeBehindError | NodeStaleError):
                 self._outage.lacking_nodes.add(node)
+            elif node not in self._outage.not_retained_nodes:
+                self._outage.lacking_nodes.discard(node)
             if isinstance(error, StreamEndedError) and reason is ErrorReason.NOT_RETAINED:
                 self._outage.has_current_node |= error.is_current
+                self._record_not_retained(node)
             if isinstance(error, NodeBehindError):
                 self._outage.behind_time_s = min(self._outage.behind_time_s, time.monotonic())
         return f"{node}: {error}"
@@ -186,6 +191,21 @@ class SourceSelector:
         candidates = deque(Attempt(node) for node in self._nodes)
         candidates.rotate(-self._nodes.index(self.attempt.node) - (not self._has_delivered))
         self._candidates, self._outage.failures, self._has_delivered = candidates, {}, False
+
+    def reset_outage(self) -> None:
+        """Discards the nodes' answers, which are about an earlier index."""
+        self._outage = _Outage()
+
+    def _record_not_retained(self, node: Node) -> None:
+        """Asks the other lacking nodes again, because they may have fetched the entry before `node` recycled it."""
+        outage = self._outage
+        if node in outage.not_retained_nodes:
+            return
+        expired_nodes = outage.lacking_nodes - outage.not_retained_nodes - {node}
+        outage.lacking_nodes -= expired_nodes
+        outage.not_retained_nodes.add(node)
+        self._candidates.extend(Attempt(other) for other in self._nodes
+                                if other in expired_nodes and other in outage.failures)
 
     def _remove_former_members(self, member_ids: set[int]) -> None:
         """One whose host is gone would delay every failover. A new member has a higher id."""

@@ -145,6 +145,7 @@ class Subscription:
             cluster_id = self._connector.config.cluster_id
             if error.first_available_index != compute_restored_first_index(self._next_index, cluster_id):
                 raise
+            self._selector.reset_outage()
             self._next_index = error.first_available_index
             return
         try:

@@ -4,11 +4,11 @@ import struct
 import time
 
 import pytest
-from scripted_node import load_vectors, make_config, serve_node
+from scripted_node import CLUSTER_ID, load_vectors, make_config, serve_node
 from xxhash import xxh3_64_intdigest
 
 from flatlog import BeyondLogError, ChecksumError, NotRetainedError, Subscription, source_selector
-from flatlog.stream_protocol import ErrorReason
+from flatlog.stream_protocol import ErrorReason, compute_restored_first_index
 
 ENTRIES = [bytes.fromhex(entry["hex"]) for entry in load_vectors("stream.json")["entries"]]
 
@@ -130,6 +130,37 @@ def test_error_names_the_node_that_stays_stopped(monkeypatch):
     with pytest.raises(NotRetainedError, match="may be retained.*start them cut off from the other nodes") as raised:
         read_indexes(lambda request: build_error(ErrorReason.NOT_RETAINED, 5), close_connection)
     assert raised.value.unanswered_node_ids == [1]
+
+
+@pytest.mark.parametrize("first_answer", [build_frame(17, staleness_ns=10**12), build_error(ErrorReason.UNREADABLE)],
+                         ids=["stale", "unreadable"])
+def test_node_that_could_not_serve_before_the_gap_is_awaited(first_answer):
+    answers = iter([lambda request: first_answer] + [close_connection] * 4 + [serve_entries])
+    assert read_indexes(lambda request: next(answers)(request),
+                        lambda request: build_error(ErrorReason.NOT_RETAINED, 5)) == [2, 3]
+
+
+def test_node_that_stays_stale_counts_as_answered():
+    with pytest.raises(NotRetainedError) as raised:
+        read_indexes(lambda request: build_frame(17, staleness_ns=10**12),
+                     lambda request: build_error(ErrorReason.NOT_RETAINED, 5))
+    assert raised.value.unanswered_node_ids == []
+
+
+def test_full_node_is_awaited_at_the_start_of_a_restored_log():
+    start_index = compute_restored_first_index(1, CLUSTER_ID)
+
+    def answer_replica(request):
+        if struct.unpack_from("<Q", request, 8)[0] < start_index:
+            return build_error(ErrorReason.NOT_RETAINED, start_index)
+        return build_error(ErrorReason.TOO_MANY_SUBSCRIBERS)
+
+    with (serve_node(lambda request: build_error(ErrorReason.NOT_RETAINED, start_index + 100), 2) as observer,
+          serve_node(answer_replica) as replica,
+          Subscription(make_config(replica, observers=(observer,))) as subscription):
+        while subscription.next_index < start_index:
+            subscription.read_commands(timeout_s=0.05)
+        assert subscription.read_commands(timeout_s=0.5) == []
 
 
 def test_stopped_replica_is_awaited_without_limit_while_no_node_is_current(monkeypatch):

@@ -78,6 +78,33 @@ TEST_F(FailoverTest, NotRetainedNamesTheSilentNodeAfterWaitingForIt) {
               ThrowsMessage<IndexNotRetained>(HasSubstr("index is 700")));
 }
 
+TEST_F(FailoverTest, NotRetainedNamesAStoppedNodeThatWasStaleEarlier) {
+  for (const auto& [id, node] : nodes) node->set_leader(0);
+  std::list<EntryStream> streams;  // They pause at different positions of a pass.
+  for (Nanoseconds duration_ns = kSecond; duration_ns < 2 * kSecond; duration_ns += 200 * kMillisecond) {
+    streams.emplace_back(open_stream({3, 2, 1}, {.unavailable_timeout_ns = kNoDeadline, .is_subscriber = true}))
+        .read_entries(duration_ns);
+  }
+  nodes.clear();
+  for (const ReplicaId id : {1, 2}) start_node(id).set_leader(1);
+  commit_entries(1000);
+  for (const ReplicaId id : {1, 2}) recycle_entries(id, 500);
+  for (EntryStream& stream : streams) {
+    EXPECT_THAT([&] { stream.read_entries(10 * kSecond); },
+                ThrowsMessage<IndexNotRetained>(HasSubstr("only by nodes 3,")));
+  }
+}
+
+TEST_F(FailoverTest, NodeThatStaysStaleDoesNotDelayNotRetained) {
+  nodes[3]->follows_leader = false;
+  nodes[3]->set_leader(0);
+  run_load(kSecond);
+  recycle_entries(2, 500);
+  EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+  EXPECT_THAT([&] { stream.read_entries(100 * kMillisecond); },
+              ThrowsMessage<IndexNotRetained>(HasSubstr("no longer retained")));
+}
+
 TEST_F(FailoverTest, DeadNodeDoesNotDelayTheEndOfALongOutage) {
   network.get_conditions().handshake_timeout_ns = 20 * kSecond;
   network.block_link(3, kClientHostId);
