@@ -251,8 +251,13 @@ void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
   const Index min_index = std::max<Index>(cause.get_first_available_index(), 2) - 1;
   Index snapshot_index =
       archive_ ? archive_->find_snapshot_above(std::max(start_index_, get_applied_index())) : kMaxIndex;
+  // With the restored snapshot there is no gap, so a full or silent node that may have it is awaited.
+  if (snapshot_index > min_index && is_restored_snapshot(min_index)) {
+    snapshot_index =
+        find_snapshot(open_stream({.first_index = min_index, .last_index = min_index})).value_or(snapshot_index);
+  }
   while (snapshot_index > min_index) {
-    // A full node cannot tell whether it has a snapshot below its newest, so waiting for it would never end the search.
+    // The gap is certain, and the reported index must work without a full or silent node.
     const std::optional<Index> index = find_snapshot(
         open_stream({.first_index = min_index, .last_index = snapshot_index - 1, .retention_timeout_ns = 0}));
     if (!index) break;
@@ -262,11 +267,14 @@ void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
   skip_to_snapshot(snapshot_index, cause.get_unanswered_node_ids());
 }
 
-void LogReplay::skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids) {
-  const Index next_index = std::max(start_index_, get_applied_index()) + 1;
+bool LogReplay::is_restored_snapshot(Index snapshot_index) const {
   const ClusterId cluster_id = log_ ? log_->get_config().cluster_id : archive_->get_cluster_id();
-  if (snapshot_index + 1 != compute_restored_first_index(next_index, cluster_id)) {
-    throw IndexNotRetained(next_index, snapshot_index + 1, unanswered_node_ids);
+  return snapshot_index + 1 == compute_restored_first_index(get_next_result_index(), cluster_id);
+}
+
+void LogReplay::skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids) {
+  if (!is_restored_snapshot(snapshot_index)) {
+    throw IndexNotRetained(get_next_result_index(), snapshot_index + 1, unanswered_node_ids);
   }
   start_index_ = snapshot_index;
   is_started_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <future>
 #include <optional>
@@ -66,6 +67,9 @@ class LogReplay {
   // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node or archive has
   // a newer one at or below start_index, which the next call of apply_entries then loads.
   bool select_newer_snapshot(Index first_available_index, Nanoseconds retention_timeout_ns);
+  [[nodiscard]] Index get_next_result_index() const { return std::max(start_index_, get_applied_index()) + 1; }
+  // Whether the snapshot at `snapshot_index` is the one of a restore up to get_next_result_index() - 1.
+  [[nodiscard]] bool is_restored_snapshot(Index snapshot_index) const;
   // Throws, unless start_index is the index from which this cluster was restored.
   void handle_not_retained(const IndexNotRetained& cause);
   // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.

@@ -104,13 +104,14 @@ void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const 
 
 // Makes the entries after a gap restorable. Returns false if no node has a snapshot from the gap's end to the
 // archive's last index.
-bool store_missing_snapshot(RemoteLog& log, ArchiveWriter& writer, const ArchiveOptions& options) {
+bool store_missing_snapshot(ArchiveSource& source, ArchiveWriter& writer, const ArchiveOptions& options) {
   if (writer.get_missing_snapshot_index() == 0) return true;
+  source.reporter.finish_reports();
   const auto store_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
     writer.store_snapshot(info, content);
   };
   const auto download_snapshot = [&](Index max_index) {
-    return log
+    return source.log
         .open_stream({.first_index = writer.get_missing_snapshot_index(),
                       .last_index = max_index,
                       .unavailable_timeout_ns = kRetentionTimeoutNs,
@@ -159,7 +160,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       EntryStream& stream = source->stream;
       try {
         // The entries go first, because the nodes recycle the oldest ones during a download.
-        if (append_interval(stream, writer)) store_missing_snapshot(log, writer, options);
+        if (append_interval(stream, writer)) store_missing_snapshot(*source, writer, options);
       } catch (const IndexNotRetained& error) {
         writer.sync_entries();
         skip_gap(log, stream, writer, options, error);
@@ -183,7 +184,7 @@ Index run_archive(const std::filesystem::path& config_path, const std::filesyste
       if (!failed_ids.empty()) reload_config(failed_ids);
     }
   } while ((!options.on_progress || options.on_progress(writer.get_synced_index())) && !source->stream.is_finished());
-  if (source->stream.is_finished() && !store_missing_snapshot(source->log, writer, options)) {
+  if (source->stream.is_finished() && !store_missing_snapshot(*source, writer, options)) {
     throw_error(
         "no node has a snapshot from index {} to {}, which a restore after the gap needs; run it again, with a higher "
         "--to if the nodes' snapshots are newer",

@@ -238,15 +238,20 @@ class LiveTask final : public ConsumerTask {
     if (consumer.is_subscription() && requested_index < first_index) {
       return consumer.finish_with_error(round, DisconnectReason::kNotRetained, first_index);
     }
+    const SnapshotStore& store = replica.storage.get_snapshot_store();
+    const auto is_requested = [&](const SnapshotInfo& info) {
+      return info.last_id.index >= requested_index && info.last_id.index <= consumer.get_request().last_index;
+    };
+    // In this order, a snapshot that becomes the previous one between the calls is not missed.
     const bool lacks_snapshot = consumer.is_snapshot_download() && !replica.storage.is_read_only() &&
-                                replica.storage.get_snapshot_store().get_newest_info().last_id.index < requested_index;
+                                !is_requested(store.get_newest_info()) && !is_requested(store.get_previous_info());
     consumer.finish_with_error(round,
                                lacks_snapshot ? DisconnectReason::kNoSnapshot : DisconnectReason::kTooManySubscribers);
   }
 
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
-    if (!consumer.has_slot()) {
+    if (!consumer.has_slot() && !consumer.reports_archive()) {
       refuse_request(round, consumer);
       return Outcome::kWaiting;
     }

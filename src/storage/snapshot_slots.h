@@ -54,6 +54,7 @@ class SnapshotSlots final : public SnapshotStore {
   // ---- SnapshotStore ----
 
   [[nodiscard]] SnapshotInfo get_newest_info() const override { return newest_.load().header.info; }
+  [[nodiscard]] SnapshotInfo get_previous_info() const override { return previous_.load().header.info; }
   std::unique_ptr<SnapshotReader> open_newest() override { return open_slot(newest_.load()); }
   std::unique_ptr<SnapshotReader> open_previous() override { return open_slot(previous_.load()); }
   std::unique_ptr<SnapshotReader> open_for_salvage(Index max_index) override;

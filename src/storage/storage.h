@@ -160,6 +160,8 @@ class SnapshotStore {
   virtual ~SnapshotStore() = default;
   // Does not block or allocate; for any thread. last_id.index is 0 if there is no snapshot.
   [[nodiscard]] virtual SnapshotInfo get_newest_info() const = 0;
+  // The same for the snapshot before the newest.
+  [[nodiscard]] virtual SnapshotInfo get_previous_info() const = 0;
   // Returns null if there is no snapshot.
   virtual std::unique_ptr<SnapshotReader> open_newest() = 0;
   // Returns the snapshot before the newest, or null. Its content is unverified, and the next writer overwrites it.

@@ -1,23 +1,39 @@
 #include "stream/archive_reporter.h"
 
+#include <utility>
+
 namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kReportIntervalNs = 2 * kSecond;
 constexpr Nanoseconds kReportTimeoutNs = 5 * kSecond;
+constexpr Nanoseconds kFinishTimeoutNs = kSecond;
 
 }  // namespace
 
-std::vector<ReplicaId> ArchiveReporter::report_index(Index synced_index, Index gap_index) {
-  std::vector<ReplicaId> failed_ids;
+void ArchiveReporter::poll_connections() {
   connections_.remove_if([&](StreamConnection& connection) {
     try {
       return connection.read_frame(0).has_value();
     } catch (const StreamFailure&) {
-      failed_ids.push_back(connection.get_source().id);
+      failed_ids_.push_back(connection.get_source().id);
       return true;
     }
   });
+}
+
+void ArchiveReporter::finish_reports() {
+  const Nanoseconds deadline_ns = next_report_ns_ - kReportIntervalNs + kFinishTimeoutNs;
+  for (poll_connections(); !connections_.empty() && clock_.get_monotonic_ns() < deadline_ns; poll_connections()) {
+    clock_.sleep_for(kMillisecond);
+  }
+  for (const StreamConnection& connection : connections_) failed_ids_.push_back(connection.get_source().id);
+  connections_.clear();
+}
+
+std::vector<ReplicaId> ArchiveReporter::report_index(Index synced_index, Index gap_index) {
+  poll_connections();
+  std::vector<ReplicaId> failed_ids = std::exchange(failed_ids_, {});
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (now_ns < next_report_ns_) return failed_ids;
   next_report_ns_ = now_ns + kReportIntervalNs;

@@ -19,12 +19,18 @@ class ArchiveReporter {
   // Call it several times a second. It never blocks, and returns the replicas at which a report has failed.
   // `gap_index` is the first index of a gap to report, or 0.
   std::vector<ReplicaId> report_index(Index synced_index, Index gap_index);
+  // Call it before a blocking request, because a report holds a subscriber slot until it is sent. It blocks for at most
+  // 1 s after the reports started, and cancels those that have not finished by then.
+  void finish_reports();
 
  private:
+  void poll_connections();
+
   const Config& config_;
   Network& network_;
   Clock& clock_;
   std::list<StreamConnection> connections_;
+  std::vector<ReplicaId> failed_ids_;  // Since the last report_index.
   Nanoseconds next_report_ns_ = 0;
 };
 

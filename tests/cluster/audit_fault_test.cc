@@ -142,6 +142,49 @@ TEST(AuditFaultTest, ArchiveOfARestoredClusterHasNoGapAndContinuesTheRestoredInd
   }
 }
 
+TEST(AuditFaultTest, AuditAfterTheRestoredIndexWaitsForAFullReplica) {
+  const TemporaryDirectory backup;
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  const Index restored_index = cluster.deposit_amount(1, 5).at("index");
+  run_archive_to(cluster, backup.get_path(), restored_index);
+  TestCluster restored({.replica_count = 1, .overrides = {"max_subscribers=1"}, .init_arguments = {"--observers=1"}});
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup.get_path()}), Succeeds());
+  restored.get_nodes().start_node(1);
+  const std::string index = restored.deposit_amount(1, 2).at("index").dump();
+  restored.run_request({"admin", "snapshot"});
+  restored.get_nodes().start_node(2);
+  restored.wait_for_convergence();
+
+  const Arguments arguments = {"tail", "--results", "--from", fmt::to_string(restored_index + 1), "--to", index};
+  {
+    FlatlogProcess subscriber(
+        Arguments{"tail", "--config", restored.get_config_path(), "--replica=1", "--from", index});
+    subscriber.wait_for_output("deposit");
+    const CommandResult result = restored.run_command(arguments);
+    EXPECT_EQ(result.exit_status, 1) << result;
+  }
+  EXPECT_EQ(restored.run_request(arguments).at("available"), 7);
+}
+
+TEST(AuditFaultTest, ArchiverDownloadsItsSnapshotWithTheLastSubscriberSlot) {
+  const TemporaryDirectory archive;
+  TestCluster cluster({.replica_count = 1, .overrides = {"max_subscribers=1"}});
+  cluster.start_cluster();
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const std::string index = cluster.run_request({"admin", "snapshot"}).at("index").dump();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive.get_path(), "--allow-gap", "--to", index}),
+              Succeeds());
+  // With one entry to read, the archiver's first report starts immediately before its download.
+  for (const fs::directory_entry& file : fs::directory_iterator(archive.get_path())) {
+    if (file.path().extension() == ".snapshot") fs::remove(file);
+  }
+  const std::string last_index = cluster.deposit_amount(1, 1).at("index").dump();
+  cluster.deposit_amount(1, 1);
+  EXPECT_THAT(cluster.run_command({"archive", "--directory", archive.get_path(), "--to", last_index}), Succeeds());
+  EXPECT_EQ(list_archive_files(archive.get_path(), ArchiveFileType::kSnapshot).size(), 1);
+}
+
 TEST(AuditFaultTest, OneProcessHoldsManyReaders) {
   const TestCluster cluster;
   std::list<AuditReader> readers;
@@ -251,6 +294,19 @@ TEST_F(FullObserverTest, AuditReportsThatNoNodeRetainsTheEntry) {
   wrap_log();
   fill_observer();
   const CommandResult result = cluster_.run_command({"tail", "--results", "--from", "1", "--to", "2"});
+  EXPECT_EQ(result.exit_status, 3) << result.error;
+}
+
+TEST_F(FullObserverTest, AuditReportsThatAllSnapshotsAreAboveARetainedEntry) {
+  const std::string index = fmt::to_string(wrap_log());
+  for (int count = 0; count < 2; ++count) {
+    cluster_.deposit_amount(1, 1);
+    const Json snapshot_index = cluster_.run_request({"admin", "snapshot"}).at("index");
+    wait_until("the observer's snapshot",
+               [&] { return cluster_.get_node_status(2).at("snapshot_index") >= snapshot_index; });
+  }
+  fill_observer();
+  const CommandResult result = cluster_.run_command({"tail", "--results", "--from", index, "--to", index});
   EXPECT_EQ(result.exit_status, 3) << result.error;
 }
 

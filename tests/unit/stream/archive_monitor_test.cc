@@ -33,6 +33,14 @@ TEST_F(ArchiveMonitorTest, CutOffReplicaReportsNoLag) {
   EXPECT_FALSE(get_details(3).archive.has_lag());
 }
 
+TEST_F(ArchiveMonitorTest, FullReplicaRecordsAReport) {
+  commit_entries(10);
+  config.max_subscribers = 1;
+  const ConnectionPointer connection = dial_node(3);
+  send_report(3, 9);
+  EXPECT_EQ(get_details(3).archive.next_index, 9);
+}
+
 TEST_F(ArchiveMonitorTest, IndexFallsOnceNoArchiverReportsIt) {
   commit_entries(10);
   send_report(3, 9);

@@ -82,6 +82,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   [[nodiscard]] Nanoseconds get_oldest_write_time_ns() const override { return 0; }
 
   [[nodiscard]] SnapshotInfo get_newest_info() const override { return snapshot_info; }
+  [[nodiscard]] SnapshotInfo get_previous_info() const override { return {}; }
   std::unique_ptr<SnapshotReader> open_newest() override {
     return snapshot.empty() ? nullptr : std::make_unique<MemorySnapshotReader>(*this);
   }
