@@ -95,6 +95,19 @@ class StreamScenario : public Scenario {
   std::unique_ptr<SimulatedEndpoint> endpoint_;
 };
 
+TEST_F(StreamScenario, ObserverThatRestartsAloneServesAllItsEntries) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  commit_commands(10);
+  converge_cluster();
+  advance_time(kSecond);
+  const Index last_index = get_status(4).durable_index;
+  power_off_nodes({1, 2, 3, 4});
+  start_nodes({4});
+  EntryStream stream = open_stream({4}, last_index);
+  EXPECT_FALSE(stream.read_entries(5 * kSecond).entries.empty());
+  start_nodes({1, 2, 3});
+}
+
 TEST_F(StreamScenario, ReplicaWithLostEntriesStopsInsteadOfFetching) {
   lose_commands(0);
   commit_checkpoints(get_cluster().get_config().ring_size_bytes / 8 / sizeof(EntryHeader));
