@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <limits>
 #include <system_error>
 #include <utility>
 
@@ -53,6 +54,19 @@ bool is_only_version_corrupt(ArchiveHeader header) {
   return false;
 }
 
+// Changes at most one byte of `header` so that its checksum matches. Returns false if that is impossible.
+bool repair_header(ArchiveHeader& header) {
+  for (std::byte& byte : view_mutable_bytes(header)) {
+    const std::byte stored_byte = byte;
+    for (unsigned mask = 0; mask <= std::numeric_limits<std::uint8_t>::max(); ++mask) {
+      byte = stored_byte ^ static_cast<std::byte>(mask);
+      if (header.header_checksum == compute_header_checksum(header)) return true;
+    }
+    byte = stored_byte;
+  }
+  return false;
+}
+
 }  // namespace
 
 ArchiveOrigin make_archive_origin(ClusterId cluster_id, std::string_view state_machine) {
@@ -75,6 +89,18 @@ std::vector<ArchiveFileName> list_archive_files(const fs::path& directory, Archi
   }
   std::ranges::sort(names, {}, &ArchiveFileName::base_index);
   return names;
+}
+
+Index read_backup_last_index(std::span<const ArchiveFileName> names) {
+  for (const ArchiveFileName& name : names) {
+    // A read that needs an unreadable file reports it.
+    const FilePointer file(std::fopen(name.path.c_str(), "re"), &std::fclose);
+    ArchiveHeader header;
+    if (file && std::fread(&header, sizeof(header), 1, file.get()) == 1 && repair_header(header)) {
+      return header.get_backup_last_index();
+    }
+  }
+  return kUnknownBackupLastIndex;
 }
 
 FileDescriptor lock_directory(const fs::path& directory) {

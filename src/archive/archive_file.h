@@ -4,9 +4,11 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
+#include "flatlog/subscriber.h"
 #include "os/file_descriptor.h"
 #include "protocol/entry.h"
 
@@ -18,6 +20,8 @@ inline constexpr std::uint64_t kArchiveTrailer = 0x5458454E474F4C46;  // "FLOGNE
 inline constexpr std::uint32_t kArchiveVersion = 1;
 // Of an entries file that follows a gap, whose base_id has only an index.
 inline constexpr std::uint32_t kArchiveVersionAfterGap = 2;
+// The last index of a backup that is still being written, or whose headers are unreadable. No entries reach it.
+inline constexpr Index kUnknownBackupLastIndex = kMaxIndex;
 
 enum class ArchiveFileType : std::uint32_t {
   kEntries = 1,
@@ -69,6 +73,10 @@ struct ArchiveFileName {
 
 // Returns the files of `type` in `directory`, by base index.
 std::vector<ArchiveFileName> list_archive_files(const std::filesystem::path& directory, ArchiveFileType type);
+
+// Returns ArchiveHeader::get_backup_last_index of the first of one directory's .entries files whose header has at most
+// one corrupt byte, or kUnknownBackupLastIndex.
+Index read_backup_last_index(std::span<const ArchiveFileName> names);
 
 // Creates `directory` with mode 0700 if it is missing, and locks it until the result is destroyed.
 // Throws Error if it is locked.

@@ -59,7 +59,12 @@ bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t siz
   };
   if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
   const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
-  if (names.size() < 2 || !has_reached_limit(size_bytes, limit_bytes)) return false;
+  if (!has_reached_limit(size_bytes, limit_bytes)) return false;
+  // Truncation or corruption may have destroyed a trailer.
+  const std::uint64_t end_offset = sizeof(ArchiveHeader) + size_bytes;
+  const std::uint64_t file_size_bytes = std::filesystem::file_size(names.back().path);
+  if (file_size_bytes != end_offset && file_size_bytes <= end_offset + sizeof(kArchiveTrailer)) return true;
+  if (names.size() < 2) return false;
   const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
   return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
 }
@@ -185,11 +190,11 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories,
   for (const std::filesystem::path& directory : directories) {
     const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
-    Index backup_last_index = 0;
+    const Index backup_last_index = read_backup_last_index(names);
     if (const std::optional<ArchiveFileName> name = find_intact_header(directory)) {
       if (!std::exchange(has_origin, true))
         origin_ = ArchiveFile(*name, ArchiveFile::Access::kRead).get_header().origin;
-      backup_last_index = open_file(*name).get_header().get_backup_last_index();
+      std::ignore = open_file(*name);  // Refuses a directory of another cluster.
     }
     directory_files_.push_back(names);
     for (std::size_t index = 0; index < names.size(); ++index) {
@@ -294,6 +299,12 @@ void ArchiveReader::check_one_history(Index last_index) const {
 void ArchiveReader::check_backups_are_complete(Index last_index) const {
   const auto& [required_index, directory] = required_end_;
   if (last_index >= required_index) return;
+  if (required_index == kUnknownBackupLastIndex) {
+    throw ArchiveGap(last_index,
+                     fmt::format("the last index of {} is unknown, because its backup was interrupted or each .entries "
+                                 "file has a corrupt header; use a complete copy, or stop at index {}",
+                                 directory.string(), last_index));
+  }
   throw ArchiveGap(
       last_index,
       fmt::format("the backup {} is incomplete: entries {} to {} are missing; copy all its files, or stop at index {}",
@@ -317,9 +328,10 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     const std::vector<ArchiveFileName> current_names =
         list_archive_files(names.back().path.parent_path(), ArchiveFileType::kEntries);
     if (!current_names.empty() && current_names.back().base_index > names.back().base_index) continue;
-    // The final files of an archive may be stored apart from its newest one.
+    // The final files of an archive may be stored apart from its newest one. A directory that overlaps them may be
+    // another archive, which ends earlier.
     const auto continues_archive = [&](const std::vector<ArchiveFileName>& other_names) {
-      return other_names.back().base_index >= std::max(end_index, names.back().base_index + 1) &&
+      return other_names.front().base_index >= std::max(end_index, names.back().base_index + 1) &&
              !is_backup(other_names);
     };
     if (std::ranges::any_of(directory_files_, continues_archive)) continue;
@@ -337,7 +349,7 @@ bool ArchiveReader::is_backup(std::span<const ArchiveFileName> names) const {
     return snapshot.base_index == header.base_id.index &&
            snapshot.path.parent_path() == names.front().path.parent_path();
   };
-  return header.get_backup_last_index() != 0 || find_uncommitted_base_index(names).has_value() ||
+  return read_backup_last_index(names) != 0 || find_uncommitted_base_index(names).has_value() ||
          (!is_index_only(header.base_id) && std::ranges::any_of(snapshot_files_, precedes_entries));
 }
 

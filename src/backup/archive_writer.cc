@@ -188,7 +188,10 @@ void ArchiveWriter::record_backup_end(Index last_index) {
 // `entries` are the first that the file will get, if they follow a gap.
 void ArchiveWriter::start_file(Bytes entries) {
   sync_entries();
-  ArchiveHeader header{.type = ArchiveFileType::kEntries, .origin = origin_, .base_id = last_id_};
+  ArchiveHeader header{.type = ArchiveFileType::kEntries,
+                       .origin = origin_,
+                       .base_id = last_id_,
+                       .content_checksum = backup_last_index_};
   if (is_index_only(last_id_)) {
     if (missing_snapshot_index_ != 0) publish_empty_file(ArchiveFileType::kPendingSnapshot);
     header.version = kArchiveVersionAfterGap;

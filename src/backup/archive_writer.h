@@ -43,6 +43,8 @@ class ArchiveWriter {
   void store_uncommitted_entries(Bytes entries);
   // Also fails if the newest file is no longer in the directory.
   void sync_entries();
+  // Marks each later .entries file as part of an incomplete backup, until record_backup_end.
+  void start_backup() { backup_last_index_ = kUnknownBackupLastIndex; }
   // Records in each .entries file that the directory is a backup up to `last_index`. It is the last call.
   void record_backup_end(Index last_index);
 
@@ -57,6 +59,7 @@ class ArchiveWriter {
   EntryId last_id_;
   Index synced_index_ = 0;
   Index missing_snapshot_index_ = 0;
+  Index backup_last_index_ = 0;  // For the header of a new .entries file.
   std::vector<ArchiveFileName> gap_names_;
   std::optional<ArchiveFile> file_;
 };

@@ -21,7 +21,11 @@ void skip_to_snapshot(ArchiveWriter& writer, const SnapshotInfo& info, SnapshotI
     for (const ArchiveFileName& name : list_archive_files(writer.get_directory(), type)) {
       if (name.base_index == info.last_id.index) continue;
       create_private_directory(directory);
-      std::filesystem::rename(name.path, directory / name.path.filename());
+      const ArchiveFileName moved_name{directory / name.path.filename(), name.base_index};
+      std::filesystem::rename(name.path, moved_name.path);
+      if (type == ArchiveFileType::kEntries) {
+        ArchiveFile(moved_name, ArchiveFile::Access::kReadWrite).save_backup_last_index(0);
+      }
       sync_directory_entries(directory);
     }
   }

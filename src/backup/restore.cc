@@ -101,8 +101,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
       ids.size() == membership.member_count || std::ranges::all_of(membership.get_members(), [&](const Member& member) {
         return fs::exists(get_format_record_path(config_path, config.cluster_id, member.id));
       });
-  std::error_code error;  // The directory may be read-only.
-  if (is_complete) fs::remove(get_restore_intent_path(config_path), error);
+  if (is_complete) remove_restore_intent(config_path);
   return result;
 }
 

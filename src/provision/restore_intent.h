@@ -19,6 +19,13 @@ inline void save_restore_intent(const std::filesystem::path& config_path) {
   if (std::ofstream(path)) sync_directory_entries(path.parent_path());
 }
 
+// Does nothing if the configuration's directory is read-only.
+inline void remove_restore_intent(const std::filesystem::path& config_path) {
+  const std::filesystem::path path = get_restore_intent_path(config_path);
+  std::error_code error;
+  if (std::filesystem::remove(path, error)) sync_directory_entries(path.parent_path());
+}
+
 inline void check_no_restore_intent(const std::filesystem::path& config_path) {
   const std::filesystem::path path = get_restore_intent_path(config_path);
   if (!std::filesystem::exists(path)) return;

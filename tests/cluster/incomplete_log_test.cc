@@ -113,12 +113,29 @@ TEST(IncompleteLogTest, UncommittedEntryOfASurvivorFillsAHoleInAnArchive) {
                                  .at("commit_index");
   const std::string tail = read_file(backup / fmt::format("{:020}.uncommitted", commit_index + 1));
   const fs::path path = archive / fmt::format("{:020}.entries", 1);
-  flip_bit(path, read_file(path).find(tail.substr(sizeof(ArchiveHeader), sizeof(EntryHeader))));
-  const CommandResult result =
-      cluster.run_command({"recover", "--survivors", fmt::to_string(survivor_id), "--lost-replicas", "1,2,3", "--from",
-                           archive, "--hosts", "127.0.0.1", "--directory", directory.get_path() / "new"});
-  ASSERT_THAT(result, Succeeds());
-  EXPECT_EQ(result.parse_json().at("last_index"), index);
+  const std::string content = read_file(path);
+  const std::size_t offset = content.find(tail.substr(sizeof(ArchiveHeader), sizeof(EntryHeader)));
+  const auto expect_all_entries = [&](const char* output_name) {
+    const CommandResult result = cluster.run_command({"recover", "--survivors", fmt::to_string(survivor_id),
+                                                      "--lost-replicas", "1,2,3", "--from", archive, "--hosts",
+                                                      "127.0.0.1", "--directory", directory.get_path() / output_name});
+    ASSERT_THAT(result, Succeeds());
+    EXPECT_EQ(result.parse_json().at("last_index"), index);
+  };
+  flip_bit(path, offset);
+  expect_all_entries("after-corruption");
+
+  // Now the archive starts after that entry.
+  Bytes entries = std::as_bytes(std::span(content)).subspan(offset);
+  ArchiveHeader header = ArchiveFile({path, 0}, ArchiveFile::Access::kRead).get_header();
+  const std::optional<Entry> entry = take_entry(entries);
+  CHECK(entry.has_value());
+  header.base_id = entry->get_id();
+  ArchiveFile file(archive, header);
+  file.append_bytes(entries);
+  file.publish_file();
+  fs::remove(path);
+  expect_all_entries("after-gap");
 }
 
 TEST(IncompleteLogTest, MembersThatTheConfigurationLacksAreRead) {
@@ -195,6 +212,27 @@ TEST(IncompleteLogTest, UnfinishedRecoverOrRestoreCannotBeFormatted) {
   const TestCluster restored({.replica_count = 1});
   EXPECT_THAT(restored.run_command({"restore", "--from", new_directory / "backup"}), FailsWith("cannot list"));
   EXPECT_THAT(restored.run_command({"format", "--replica", "1"}), FailsWith("has not finished"));
+}
+
+TEST(IncompleteLogTest, KilledBackupRestoresOnlyToAnExplicitIndex) {
+  const TemporaryDirectory directory;
+  TestCluster cluster({.replica_count = 1, .overrides = {"segment_size_mib=16"}});
+  cluster.start_cluster();
+  run_deposits(cluster, 1000);
+  // SIGXFSZ kills the process in the write that exceeds the limit.
+  FlatlogProcess process(
+      {"backup", "--config", cluster.get_config_path(), "--directory", directory.get_path() / "backup"},
+      {"/usr/bin/env", "--default-signal=XFSZ", "prlimit", "--core=0", "--fsize=16384"});
+  process.wait_for_result();
+  ASSERT_FALSE(fs::is_empty(directory.get_path()));
+  const fs::path backup = fs::directory_iterator(directory.get_path())->path();
+  ASSERT_THAT(backup.filename().string(), testing::StartsWith("backup.incomplete-"));
+
+  const TestCluster restored({.replica_count = 1});
+  EXPECT_THAT(run_flatlog({"read-archive", "--directory", backup}), FailsWith("was interrupted"));
+  EXPECT_THAT(run_flatlog({"ledger", "list", "--archive", backup}), FailsWith("was interrupted"));
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), FailsWith("was interrupted"));
+  EXPECT_THAT(restored.run_command({"restore", "--from", backup, "--to", "10"}), Succeeds());
 }
 
 TEST(IncompleteLogTest, RecoverSizesTheTablesForItsPeakRate) {
@@ -558,6 +596,13 @@ TEST_F(DamagedSourceTest, SurvivorSuppliesTheRestOfATruncatedBackup) {
       EXPECT_EQ(recover_from_source(backup, "may lack later commands"), tail_last_index);
     }
   }
+}
+
+TEST_F(DamagedSourceTest, ArchiveWithACorruptLastEntryReplacesALongerTail) {
+  const fs::path path = find_file(archive, ".entries");
+  flip_bit(path, fs::file_size(path) - 20);
+  ASSERT_LT(last_index, tail_last_index);
+  EXPECT_EQ(recover_from_source(archive, "is corrupt"), last_index - 1);
 }
 
 TEST_F(DamagedSourceTest, CorruptArchiveStillCancelsTheTail) {

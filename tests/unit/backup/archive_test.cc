@@ -354,6 +354,31 @@ TEST_F(ArchiveTest, BackupWithoutItsLastFileIsIncomplete) {
   EXPECT_EQ(read_archive({directory, other_directory}), 30);
 }
 
+TEST_F(ArchiveTest, CorruptHeaderHidesNoMissingUncommittedFile) {
+  const EntryId snapshot_id = write_archive(other_directory, 2);
+  write_snapshot(directory, snapshot_id);
+  write_uncommitted_tail(directory, 5, 9);
+  open_writer(directory).record_backup_end(9);
+  const fs::path tail_path = list_archive_files(directory, ArchiveFileType::kUncommitted).at(0).path;
+  const auto read_after_snapshot = [&](Index last_index) {
+    return ArchiveReader(std::vector{directory}).read_entries(3, last_index, snapshot_id, [](const Entry&) {});
+  };
+  const auto expect_tail_is_required = [&] {
+    EXPECT_EQ(read_after_snapshot(kMaxIndex), 9);
+    fs::rename(tail_path, root / "moved");
+    EXPECT_THAT([&] { read_after_snapshot(kMaxIndex); }, throws_error("stop at index 5"));
+    EXPECT_EQ(read_after_snapshot(5), 5);
+    fs::rename(root / "moved", tail_path);
+  };
+  for (std::size_t offset = 0; offset < sizeof(ArchiveHeader); ++offset) {
+    flip_bit(get_file_path(3), offset);
+    expect_tail_is_required();
+    flip_bit(get_file_path(3), offset);
+  }
+  std::fstream(get_file_path(3)) << std::string(sizeof(ArchiveHeader), '\0');
+  expect_tail_is_required();
+}
+
 TEST_F(ArchiveTest, UncommittedCommandOutranksLongerTailOfNoOps) {
   const EntryId committed_id = write_archive(directory, 5);
   write_archive(other_directory, 5);
@@ -506,6 +531,36 @@ TEST_F(ArchiveTest, ArchiveWithoutItsNewestFileIsIncomplete) {
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 21"));
   write_archive(directory, 21);
   EXPECT_EQ(read_archive({directory}), 21);
+}
+
+TEST_F(ArchiveTest, SecondArchiveDoesNotReplaceTheNewestFileOfAnArchive) {
+  write_archive(directory, 29);
+  fs::remove(get_file_path(21));
+  write_archive(other_directory, 22);
+  EXPECT_THAT([&] { read_archive({directory, other_directory}); }, throws_error("stop at index 22"));
+  EXPECT_EQ(read_archive({directory, other_directory}, 1, 22), 22);
+}
+
+TEST_F(ArchiveTest, DamagedTrailerHidesNoMissingFile) {
+  const EntryId known_id = write_archive(directory, 1);
+  write_archive(other_directory, 1);
+  const ByteVector payload(kMaxCommandBytes);
+  const Index full_index = (kMebibyte / kMaxEntryBytes) + 2;
+  for (const fs::path& path : {directory, other_directory}) {
+    ArchiveWriter writer(path, make_archive_origin(1, "ledger"), kMebibyte);
+    while (writer.get_last_id().index < full_index + (path == directory ? 2 : 1)) {
+      writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+    }
+    writer.sync_entries();
+  }
+  ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
+  const std::size_t size_bytes = fs::file_size(get_file_path(1));
+  flip_bit(get_file_path(1), size_bytes - 1);
+  for (const std::size_t removed_bytes : {0, 1, 9}) {
+    fs::resize_file(get_file_path(1), size_bytes - removed_bytes);
+    const ArchiveReader reader(std::vector{directory, other_directory});
+    EXPECT_THAT([&] { reader.read_entries(2, kMaxIndex, known_id, [](const Entry&) {}); }, throws_error("is full"));
+  }
 }
 
 TEST_F(ArchiveTest, BackupDoesNotReplaceTheNewestFileOfAnArchive) {

@@ -3,6 +3,7 @@
 #include "backends.h"
 #include "disk/linux_disk.h"
 #include "provision/cluster_init.h"
+#include "provision/restore_intent.h"
 #include "storage/aligned_buffer.h"
 #include "support/io_test_support.h"
 #include "sync_recorder.h"
@@ -50,6 +51,14 @@ TEST_F(DurabilityTest, ArchiveFileSyncsItsContentItsHeaderAndItsName) {
 TEST_F(DurabilityTest, ConfigurationIsSyncedBeforeItsName) {
   init_cluster({.directory = path_});
   EXPECT_THAT(take_disk_requests(), ElementsAre(StartsWith("sync cluster.toml."), "sync data"));
+}
+
+TEST_F(DurabilityTest, CreationAndDeletionOfTheRestoreIntentAreSynced) {
+  save_restore_intent(path_ / "cluster.toml");
+  EXPECT_THAT(take_disk_requests(), ElementsAre("sync data"));
+  remove_restore_intent(path_ / "cluster.toml");
+  EXPECT_THAT(take_disk_requests(), ElementsAre("sync data"));
+  EXPECT_TRUE(std::filesystem::is_empty(path_));
 }
 
 TEST_F(DurabilityTest, KeysAndCertificatesAreSyncedBeforeTheirNames) {
