@@ -196,19 +196,21 @@ bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const Dur
   const auto is_covered = [&](Index index) { return index <= get_snapshot_index() + 1; };
   BatchReader reader(*segments_, transfer_size_bytes_);
   reader.set_end_position(end_position);
-  std::optional<BatchHeader> previous;
+  std::optional<std::uint64_t> previous_checksum;
+  const Segment* segment = segments_->find_segment(sequence * segment_size_bytes);
+  bool can_skip = segment != nullptr && is_covered(segment->first_index);
   for (LogPosition position = sequence * segment_size_bytes; position < end_position;) {
     if (const std::optional<Batch> batch = reader.read_batch(position)) {
-      if (previous && batch->header.previous_checksum != previous->prefix.checksum) return false;
-      previous = batch->header;
+      if (previous_checksum && batch->header.previous_checksum != *previous_checksum) return false;
+      previous_checksum = batch->header.prefix.checksum;
+      can_skip = can_skip_corruption(batch->header, get_snapshot_index());
       position = batch->header.get_end_position();
       continue;
     }
-    if (previous && !can_skip_corruption(*previous, get_snapshot_index())) return !is_segment_needed(sequence, extent);
     const auto header = reader.find_header(position + segments_->get_block_size_bytes(), end_position);
-    if (!header || !is_covered(header->first_index))
-      return is_covered(end_index) || !is_segment_needed(sequence, extent);
-    previous.reset();
+    if (!can_skip || !is_covered(header ? header->first_index : end_index)) return !is_segment_needed(sequence, extent);
+    if (!header) return true;
+    previous_checksum.reset();
     position = header->position;
   }
   return true;

@@ -77,6 +77,21 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
     disk.add_file_event({kExternalWrite, "segment-0001"});
   }
 
+  // Cancels the entries from 71 on, and corrupts the batch that held `index`. The snapshot covers the whole log.
+  void expect_report_of_cancelled_batch(Index index) {
+    const BatchLocation location = find_batch(index);
+    truncate_log(70);
+    commit_batches(2);
+    save_snapshot(appended_ids[72]);
+    disk.flip_bit(location.file_name, location.offset + sizeof(BatchHeader));
+    disk.add_file_event({kExternalWrite, location.file_name});
+    clock.sleep_for(kSecond);
+    poll_writer();
+    EXPECT_THAT(storage->find_deleted_file(), EndsWith(location.file_name));
+    commit_batches(1);
+    EXPECT_EQ(start_process(), RecoveryState::kDamaged);
+  }
+
   void expect_report_until_snapshot_at(Index index) {
     expect_report_before_next_batch("segment-0001");
     commit_batches(index + 1 - get_last_index());
@@ -122,6 +137,22 @@ TEST_F(ExternalWriteTest, CorruptTruncationAtTheEndOfTheLogIsReported) {
 TEST_F(ExternalWriteTest, CorruptTruncationDamagesTheNextStart) {
   corrupt_covered_truncation(3, 1);
   EXPECT_EQ(start_process(), RecoveryState::kDamaged);
+}
+
+TEST_F(ExternalWriteTest, CorruptCancelledBatchBeforeAnotherIsReported) {
+  for (int count = 0; count < 2; ++count) {
+    append_entries(5);
+    drain_writer();
+  }
+  expect_report_of_cancelled_batch(71);
+}
+
+TEST_F(ExternalWriteTest, CorruptCancelledBatchAtTheStartOfASegmentIsReported) {
+  do {
+    append_entries(1);
+    drain_writer();
+  } while (find_batch(get_last_index()).offset != 0);
+  expect_report_of_cancelled_batch(get_last_index());
 }
 
 TEST_F(ExternalWriteTest, LostEventsCauseACheckOfAllFiles) {
