@@ -80,34 +80,68 @@ Json make_tables_json(const StateMachineType* type, const ReplicaStatus& status)
   return tables;
 }
 
+// Returns the leader of the latest term if deleted files keep it from committing its first entry, or else 0. Such a
+// leader serves nothing, but rebuilds a restarted voter.
+ReplicaId find_blocked_leader(const NodeStatuses& nodes) {
+  const NodeStatus& leader = *std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
+    return std::tuple(has_answered(node), node.status.term, node.status.role == Role::kLeader);
+  });
+  const ReplicaStatus& status = leader.status;
+  if (status.role != Role::kLeader || status.recovery_state != RecoveryState::kVerified ||
+      status.commit_index == status.last_index || !leader.details ||
+      leader.details->result_state != ResultState::kConsistent) {
+    return 0;
+  }
+  const std::size_t deleted_count = std::ranges::count_if(nodes, [&](const NodeStatus& node) {
+    return status.membership.has_voter(node.id) && node.details && node.details->has_deleted_file != 0;
+  });
+  const std::size_t working_count =
+      std::ranges::count_if(status.peers, [&](const PeerStatus& peer) { return is_working_voter(status, peer); });
+  const std::size_t quorum_size = status.membership.get_quorum_size();
+  return working_count < quorum_size && working_count + deleted_count >= quorum_size ? leader.id : 0;
+}
+
+// `status` is the leader's.
+void add_members_json(Json& report, const ReplicaStatus& status) {
+  report["voters"] = report["learners"] = Json::array();
+  for (const Member& member : status.membership.get_members()) {
+    report[member.is_voter != 0 ? "voters" : "learners"].push_back(member.id);
+  }
+  report["has_fixed_membership"] = status.membership.is_fixed();
+  report["members_without_records"] = Json::array();
+  for (const PeerStatus& peer : status.peers) {
+    if (peer.id != 0 && (peer.flags & PeerStatus::kRecordsFlag) == 0)
+      report["members_without_records"].push_back(peer.id);
+  }
+  report["working_voters"] = report["answering_members"] = Json::array();
+  for (const PeerStatus& peer : status.peers) {
+    if (peer.is_answering != 0) report["answering_members"].push_back(peer.id);
+    if (is_working_voter(status, peer)) report["working_voters"].push_back(peer.id);
+  }
+}
+
 Json make_report(const Config& config, const NodeStatuses& nodes) {
   const std::vector<StateMachineType> types = get_built_in_types();
   const StateMachineType* built_in_type = find_state_machine_type(config, types);
   const ReplicaId leader_id = find_serving_leader(nodes);
+  const ReplicaId blocked_leader_id = leader_id == 0 ? find_blocked_leader(nodes) : 0;
   Json report = {{"leader_id", make_optional_id(leader_id)}, {"replicas", Json::array()}, {"observers", Json::array()}};
   for (const NodeStatus& node : nodes) {
     const StateMachineType reported_type = node.details ? decode_names(node.details->names) : StateMachineType();
     const StateMachineType* type = built_in_type != nullptr ? built_in_type : &reported_type;
     report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node, type));
-    if (node.id != leader_id) continue;
-    report["voters"] = report["learners"] = Json::array();
-    for (const Member& member : node.status.membership.get_members()) {
-      report[member.is_voter != 0 ? "voters" : "learners"].push_back(member.id);
-    }
-    report["has_fixed_membership"] = node.status.membership.is_fixed();
-    report["members_without_records"] = Json::array();
-    for (const PeerStatus& peer : node.status.peers) {
-      if (peer.id != 0 && (peer.flags & PeerStatus::kRecordsFlag) == 0)
-        report["members_without_records"].push_back(peer.id);
-    }
-    report["working_voters"] = report["answering_members"] = Json::array();
-    for (const PeerStatus& peer : node.status.peers) {
-      if (peer.is_answering != 0) report["answering_members"].push_back(peer.id);
-      if (is_working_voter(node.status, peer)) report["working_voters"].push_back(peer.id);
-    }
+    if (node.id != leader_id && node.id != blocked_leader_id) continue;
+    add_members_json(report, node.status);
     report["tables"] = make_tables_json(type, node.status);
   }
-  if (leader_id == 0) report["explanation"] = explain_missing_leader(nodes);
+  if (blocked_leader_id != 0) {
+    report["blocked_leader_id"] = blocked_leader_id;
+    report["explanation"] =
+        fmt::format("replica {} is elected, but cannot serve until a majority of the voters runs without deleted files",
+                    blocked_leader_id);
+  } else if (leader_id == 0) {
+    report["explanation"] = explain_missing_leader(nodes);
+  }
   add_health_json(report, LinuxClock().get_wall_ns() / kSecond);
   return report;
 }

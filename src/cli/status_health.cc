@@ -227,7 +227,8 @@ bool has_full_log(const Json& node) { return node["log_free_bytes"] == 0; }
 
 // Either direction may fail alone. Precondition: there is a leader.
 bool is_cut_off(const Json& report, const Json& node) {
-  return node["leader_id"] != report["leader_id"] || std::ranges::count(report["answering_members"], node["id"]) == 0;
+  const Json leader_id = report.value("blocked_leader_id", report["leader_id"]);
+  return node["leader_id"] != leader_id || std::ranges::count(report["answering_members"], node["id"]) == 0;
 }
 
 std::string describe_impairment(const Json& report, const Json& id) {

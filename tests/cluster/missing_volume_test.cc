@@ -215,6 +215,45 @@ TEST(DeletedFileTest, StatusCountsNoPartitionedVoterTowardARebuild) {
   });
 }
 
+TEST(DeletedFileTest, StatusAdvisesARestartAfterAnElectionDuringAPendingCommand) {
+  TestCluster cluster({.overrides = {"fault_injection=true"}});
+  const ReplicaId leader_id = cluster.start_cluster();
+  const ReplicaId follower_id = (leader_id % 3) + 1;
+  std::array follower_ids{follower_id, static_cast<ReplicaId>((follower_id % 3) + 1)};
+  const auto set_disk_delays = [&](const char* delay_us) {
+    for (const ReplicaId id : follower_ids)
+      cluster.run_request({"admin", "inject-fault", "--replica", std::to_string(id), "--disk-delay-us", delay_us});
+  };
+  const auto has_advice = [&](const char* advice) {
+    return cluster.get_status().at("warnings").dump().find(advice) != std::string::npos;
+  };
+  DepositLoad load(cluster);
+  load.wait_for_acknowledgements(1);
+  set_disk_delays("3000000");
+  wait_until("pending commands", [&] {
+    const Json status = cluster.get_node_status(leader_id);
+    return status.at("durable_index") >= status.at("commit_index").get<Index>() + 64;
+  });
+  for (const ReplicaId id : follower_ids) delete_metadata_file(cluster, id);
+  set_disk_delays("0");
+  const Json term = cluster.get_node_status(leader_id).at("term");
+  cluster.get_nodes().kill_node(leader_id);
+  wait_until("an election", [&] {
+    const Json status = cluster.get_node_status(follower_id);
+    return status.at("term") > term && !status.at("leader_id").is_null();
+  });
+  EXPECT_FALSE(has_advice("restart one such node"));
+
+  cluster.get_nodes().start_node(leader_id);
+  wait_until("the advice to restart", [&] { return has_advice("restart one such node"); });
+  EXPECT_TRUE(cluster.get_status().at("leader_id").is_null());
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", cluster.get_directory() / "backup"}), Succeeds());
+  // A rolling restart ends with the leader.
+  if (cluster.get_node_status(follower_id).at("role") == "leader") std::ranges::reverse(follower_ids);
+  for (const ReplicaId id : follower_ids) cluster.restart_node(id);
+  expect_consistent_state(cluster, load.finish_load(), 3);
+}
+
 TEST(DeletedFileTest, RenamedDirectoryAcknowledgesNothingUntilItIsBack) {
   TestCluster cluster({.replica_count = 1});
   cluster.start_cluster();
