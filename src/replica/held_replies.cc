@@ -5,6 +5,17 @@
 
 namespace flatlog {
 
+void ProbeQueue::record_probe(Term term, std::uint64_t incarnation_id, const ResultProbe& probe, Index applied_index) {
+  // The probes expire with the Progress that they came from.
+  if (const std::pair source(term, incarnation_id); std::exchange(source_, source) != source) {
+    while (!probes_.empty()) probes_.pop();
+    reached_probe_ = {};
+  }
+  const Index last_index = probes_.empty() ? reached_probe_.index : probes_[probes_.size() - 1].index;
+  if (probe.index > last_index && probes_.size() < kCapacity) probes_.push(probe);
+  while (!probes_.empty() && probes_.front().index <= applied_index) reached_probe_ = probes_.pop();
+}
+
 bool HeldReplies::push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload) {
   if (replies_.size() == capacity_) return false;
   HeldReply& reply = replies_.emplace();
@@ -23,7 +34,7 @@ bool HeldReplies::confirm_term_start() {
   return true;
 }
 
-Index HeldReplies::compute_agreed_index() const {
+Index HeldReplies::compute_agreed_index() {
   const PeerTable& peers = raft_.get_peers();
   const Nanoseconds oldest_ns = raft_.get_running_time_ns() - election_timeout_ns_;
   std::array<Index, kMaxMembers> indexes{};
@@ -45,7 +56,7 @@ Index HeldReplies::compute_agreed_index() const {
   return indexes[needed_count - 1];
 }
 
-Index HeldReplies::find_confirmed_index(const Peer& peer) const {
+Index HeldReplies::find_confirmed_index(const Peer& peer) {
   // Version 0.2 reports its checksum only at result records, and none follows one that covers the last command.
   if (raft_.get_options().is_embedded && peer.header.feature_level == 1 &&
       raft_.get_peers().can_majority_report_probes()) {
@@ -54,7 +65,11 @@ Index HeldReplies::find_confirmed_index(const Peer& peer) const {
   }
   const Progress& progress = raft_.get_replicator().get_progress(peer);
   const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term || !progress.reports_results;
-  return std::max(trusts_build ? progress.same_build_index : 0, find_matching_index(progress.applied));
+  ProbeQueue& probes = probe_queues_[raft_.get_peers().get_slot_index(peer)];
+  probes.record_probe(raft_.get_vote_state().term, peer.header.incarnation_id, progress.applied,
+                      state_.get_applied_id().index);
+  return std::max({trusts_build ? progress.same_build_index : 0, find_matching_index(progress.applied),
+                   find_matching_index(probes.get_reached_probe())});
 }
 
 // The checksum is chained, so an equal one confirms every earlier result.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <utility>
+#include <vector>
 
 #include "base/fixed_queue.h"
 #include "flatlog/subscriber.h"
@@ -19,6 +21,26 @@ struct HeldReply {
   std::array<std::byte, kMaxResultBytes> payload{};
 };
 
+// The results that one voter has reported at indexes that the leader has yet to apply.
+class ProbeQueue {
+ public:
+  explicit ProbeQueue(Arena& arena) : probes_(arena, kCapacity) {}
+
+  // `probe` is the latest one of `incarnation_id` in `term`, and `applied_index` is the leader's.
+  void record_probe(Term term, std::uint64_t incarnation_id, const ResultProbe& probe, Index applied_index);
+  // Returns the latest recorded probe whose index the leader has applied.
+  [[nodiscard]] const ResultProbe& get_reached_probe() const { return reached_probe_; }
+
+ private:
+  // A poll adds at most one probe, and a slow leader's poll takes a heartbeat interval. Dropping one only delays
+  // replies until the next.
+  static constexpr std::size_t kCapacity = 256;
+
+  FixedQueue<ResultProbe> probes_;  // Ordered by index.
+  ResultProbe reached_probe_;
+  std::pair<Term, std::uint64_t> source_;  // The term and incarnation id of the probes.
+};
+
 // A leader's replies whose results the voters with other builds could still outvote. See "Result checks" in
 // docs/consensus.md.
 class HeldReplies {
@@ -29,7 +51,9 @@ class HeldReplies {
         state_(state),
         election_timeout_ns_(election_timeout_ns),
         capacity_(capacity),
-        replies_(arena, capacity) {}
+        replies_(arena, capacity) {
+    for (std::size_t index = 0; index < kPeerSlotCount; ++index) probe_queues_.emplace_back(arena);
+  }
 
   // Call on a leader, after it has advanced the commit index and before it applies entries.
   void update_agreed_index() {
@@ -52,9 +76,9 @@ class HeldReplies {
   // Returns whether a majority has the results with which this leader started. Until then, an equal build proves
   // nothing: the results may have differed under an earlier leader or process.
   bool confirm_term_start();
-  [[nodiscard]] Index compute_agreed_index() const;
+  [[nodiscard]] Index compute_agreed_index();
   // Returns the index up to which `peer` counts as having the leader's results.
-  [[nodiscard]] Index find_confirmed_index(const Peer& peer) const;
+  [[nodiscard]] Index find_confirmed_index(const Peer& peer);
   // Returns an index up to which a replica with `results` is known to have the leader's, or 0.
   [[nodiscard]] Index find_matching_index(const ResultProbe& results) const;
 
@@ -62,7 +86,8 @@ class HeldReplies {
   const ReplicatedState& state_;
   const Nanoseconds election_timeout_ns_;
   const std::size_t capacity_;
-  FixedQueue<HeldReply> replies_;  // Ordered by applied.index.
+  FixedQueue<HeldReply> replies_;         // Ordered by applied.index.
+  std::vector<ProbeQueue> probe_queues_;  // By peer slot.
   Index agreed_index_ = kMaxIndex;
   ResultProbe term_start_;  // At the first entry of the last term that this replica led.
   Term confirmed_term_ = 0;

@@ -47,6 +47,34 @@ TEST_F(MixedBuildScenario, RepliesAreReleasedUnderConstantLoad) {
   EXPECT_LT(measure_duration_ns(20), 20 * get_cluster().get_config().heartbeat_interval_ns);
 }
 
+// A poll applies only a part of a backlog, so a leader that is rarely polled stays behind its followers.
+TEST_F(MixedBuildScenario, RepliesAreReleasedWhileTheFollowersAreAhead) {
+  constexpr Sequence kBatchSize = 30;
+  constexpr Sequence kCommandCount = 100 * kBatchSize;
+  for (const std::size_t replica_count : {3, 5}) {
+    ClusterOptions options{.replica_count = replica_count};
+    options.node.is_embedded = true;
+    options.node.max_poll_delay_ns = kMicrosecond;
+    options.config.ring_size_bytes = options.config.segment_size_bytes = 4 * kMebibyte;
+    options.config.queue_size_bytes = options.config.max_in_flight_bytes = kMebibyte;
+    options.config.max_window_slots = 8192;
+    start_cluster(options);
+    RawClient client(get_cluster(), 1);
+    const SessionId session_id = client.register_session(kCommandCount);
+    Sequence reply_count = 0;
+    for (Sequence sequence = 1; sequence <= kCommandCount; ++sequence) {
+      client.send_command(session_id, sequence, get_history().create_command(64));
+      if (sequence % kBatchSize != 0) continue;
+      get_node(1).pause_process(2 * kMillisecond);
+      advance_time((2 * kMillisecond) + 1);
+      for (; const auto reply = client.try_receive_reply(0); ++reply_count)
+        ASSERT_EQ(reply->header.status, Status::kOk);
+    }
+    ASSERT_GT(get_status(2).applied_index, get_status(1).applied_index);
+    EXPECT_GT(reply_count, kCommandCount - (15 * kBatchSize)) << "replica_count=" << replica_count;
+  }
+}
+
 TEST_F(MixedBuildScenario, RepliesOfAllClientAgentsAreHeld) {
   constexpr std::size_t kAgentCount = 6;
   constexpr Sequence kCommandCount = 100;  // Just below the start of an overload of one agent.
