@@ -14,7 +14,7 @@ One voter took 400 µs per command, at 6,000 commands/s.
 would not do: after a stall, old entries commit at once on every replica. The leader prefers targets without a backlog, refuses a requested
 transfer to one with a backlog, and hands over if it has one itself. A transfer waits for the leader's own applies.
 
-**Cost.** A slow leader refuses commands while it answers its backlog. A slow replica can still win an election, and then hands over
+**Cost.** A slow leader refuses commands while it answers its backlog ([since removed](bug-slow-leader-transfer-stops-commits.md)). A slow replica can still win an election, and then hands over
 after `disk_stall_timeout_ms`.
 
 **Tests.** `ApplyBacklogTest`.

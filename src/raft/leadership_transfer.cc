@@ -37,6 +37,7 @@ Reason LeadershipTransfer::start_transfer(ReplicaId target_id, Nanoseconds max_a
   start_ns_ = context_.now_ns;
   deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
   next_request_ns_ = 0;
+  skips_replies_ = false;
   return Reason::kNone;
 }
 
@@ -60,7 +61,11 @@ void LeadershipTransfer::run_cycle() {
   const Peer& target = context_.peers.get_or_add_peer(target_id_);
   const Progress& progress = replicator_.get_progress(target);
   const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
-  if (ready_index < context_.log.get_last_index() || context_.is_awaiting_results) return extend_deadline(target);
+  // The target answers the clients' retries sooner than this replica could apply its backlog.
+  skips_replies_ |= replicator_.has_local_apply_backlog() &&
+                    replicator_.is_applying_within(target, context_.options.disk_stall_timeout_ns / 2);
+  if (ready_index < context_.log.get_last_index() || (context_.is_awaiting_results && !skips_replies_))
+    return extend_deadline(target);
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
   // candidacy would depose it but could not win.

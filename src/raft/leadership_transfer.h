@@ -32,6 +32,7 @@ class LeadershipTransfer {
   Nanoseconds start_ns_ = 0;
   Nanoseconds deadline_ns_ = 0;
   Nanoseconds next_request_ns_ = 0;  // 0 before the first TimeoutNow.
+  bool skips_replies_ = false;       // This transfer does not wait for the pending replies.
   Index applied_index_sum_ = 0;
   Nanoseconds last_apply_ns_ = 0;  // When applied_index_sum_ last changed.
 };

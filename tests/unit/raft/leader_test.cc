@@ -254,10 +254,31 @@ TEST_F(ApplyBacklogTest, StoppingLeaderPrefersAFollowerWithoutABacklog) {
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
-TEST_F(ApplyBacklogTest, LeaderWithABacklogAnswersItsCommandsAndHandsOver) {
+TEST_F(ApplyBacklogTest, LeaderWithABacklogHandsOverWithoutApplyingIt) {
   delays_ms_ = {{1, 1500}, {2, 1000}};
   get_raft().report_awaiting_results(true);
-  run_load(600 * kMillisecond);
+  run_load(450 * kMillisecond);
+  ASSERT_FALSE(get_raft().is_transferring());
+  run_load(100 * kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, StoppingLeaderAppliesItsBacklogForOnlyOneDiskStallTimeout) {
+  delays_ms_ = {{1, 5000}, {2, 1000}};
+  get_raft().report_awaiting_results(true);
+  run_load(300 * kMillisecond);
+  get_raft().stop_campaigning();
+  run_load(150 * kMillisecond);
+  ASSERT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+  run_load(100 * kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
+  delays_ms_ = {{1, 1500}, {2, 1500}, {3, 1500}};
+  get_raft().report_awaiting_results(true);
+  run_load(100 * kMillisecond);
+  ASSERT_EQ(get_raft().start_transfer(3), Reason::kNone);
   for (int count = 0; count < 140; ++count) {
     ASSERT_TRUE(get_raft().is_transferring()) << "count=" << count;
     run_load(10 * kMillisecond);
