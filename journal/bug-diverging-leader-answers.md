@@ -34,8 +34,8 @@ followers' apply time, at all times. The built-in state machines have no such in
 - Diverged and [unheard](bug-changed-leader-answers-alone.md) voters are a majority together, which is beyond the fault bound. No second execution exists.
 - The voter that agreed gets another executable before it reports the next probe.
 
-For an embedded state machine, later fixes cover [voters of 0.2.0](bug-embedded-leader-trusts-old-voters.md),
-[unheard voters](bug-embedded-leader-answers-alone.md) and [queries](bug-embedded-queries-unchecked.md).
+For an embedded state machine, later fixes cover [voters of 0.2.0](bug-embedded-leader-trusts-old-voters.md) and
+[unheard voters](bug-embedded-leader-answers-alone.md). A [change to queries alone](bug-embedded-queries-unchecked.md) is never detected.
 
 **Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord`,
 `ResultProbeScenario` and `MixedBuildScenario`. `EmbeddedUpgradeTest.LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswer`.

@@ -2,7 +2,6 @@
 // on the connection that the requester opened. Any frame may be lost, repeated or delayed.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/units.h"
@@ -27,9 +26,6 @@ enum class PeerMessageType : std::uint16_t {
   // Versions before 0.3 ignore both.
   kCommitNotice = 13,
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
-  // Only to a peer of feature level 2, and only for an embedded state machine.
-  kQueryRequest = 15,
-  kQueryResponse = 16,
 };
 
 // Even types answer a request, or go to the leader.
@@ -135,27 +131,6 @@ struct ClockNotice {
 struct CommitNotice {
   PeerHeader header;
   EntryId committed_id;
-};
-
-// Followed by the query, which the recipient executes when it has applied exactly `index`.
-struct QueryRequest {
-  PeerHeader header;
-  std::uint64_t query_id = 0;
-  Index index = 0;
-};
-
-struct QueryResult {
-  ResultProbe applied;  // Of the state that the query read.
-  std::uint64_t size_bytes = 0;
-  std::array<std::byte, kMaxResultBytes> payload{};  // Zeros after size_bytes.
-
-  bool operator==(const QueryResult&) const = default;
-};
-
-struct QueryResponse {
-  PeerHeader header;
-  std::uint64_t query_id = 0;
-  QueryResult result;
 };
 
 struct MemberReport {

@@ -26,10 +26,6 @@ std::size_t get_fixed_size(PeerMessageType type) {
       return sizeof(PeerHeader);
     case PeerMessageType::kCommitNotice:
       return sizeof(CommitNotice);
-    case PeerMessageType::kQueryRequest:
-      return sizeof(QueryRequest);
-    case PeerMessageType::kQueryResponse:
-      return sizeof(QueryResponse);
     case PeerMessageType::kSettingsReport:
       return offsetof(SettingsReport, member);
     case PeerMessageType::kClockNotice:
@@ -151,11 +147,6 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   const PeerMessageType type{header.frame.type};
   if (type == PeerMessageType::kCommitNotice) return commit_notices_.handle_notice(sender_id, frame);
   if (type == PeerMessageType::kCommitNoticeResponse) return InputStatus::kDone;
-  if (type == PeerMessageType::kQueryRequest || type == PeerMessageType::kQueryResponse) {
-    const Peer* sender = context_.peers.find_peer(sender_id);
-    if (sender != nullptr && header.term == context_.state.term) context_.host.handle_query_frame(*sender, frame);
-    return InputStatus::kDone;
-  }
   // Also while a leader is heard, because that one may be recovering from old disks.
   if (is_vote_request(header) && is_sender_authorized(context_, sender_id, frame, 0)) {
     record_announcement(context_.peers.get_or_add_peer(sender_id), load_struct<VoteRequest>(frame));

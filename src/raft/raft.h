@@ -46,9 +46,6 @@ class Raft {
   [[nodiscard]] Nanoseconds get_running_time_ns() const { return context_.now_ns; }
   [[nodiscard]] ReplicaId get_leader_id() const;
   [[nodiscard]] const RaftOptions& get_options() const { return context_.options; }
-  [[nodiscard]] PeerHeader make_header(PeerMessageType type, std::size_t size_bytes) const {
-    return context_.make_header(type, size_bytes);
-  }
   [[nodiscard]] PeerTable& get_peers() { return context_.peers; }
   [[nodiscard]] const PeerTable& get_peers() const { return context_.peers; }
   // Returns whether all other members, learners included, were running with at least `feature_level` at one recent

@@ -75,8 +75,6 @@ class RaftHost {
   [[nodiscard]] virtual Nanoseconds get_monotonic_ns() const = 0;
   // For Raft::restore_clock_anchor in the next process of the same boot.
   virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
-  // `frame` is a QueryRequest or QueryResponse of the current term.
-  virtual void handle_query_frame(const Peer& /*peer*/, Bytes /*frame*/) {}
 };
 
 enum class InputStatus : std::uint8_t {

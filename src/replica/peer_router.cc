@@ -10,12 +10,10 @@ constexpr std::size_t kQueueSizeDivisor = 16;
 
 }  // namespace
 
-PeerRouter::PeerRouter(const ReplicaView& replica, std::size_t min_queue_size_bytes, Arena& arena)
+PeerRouter::PeerRouter(const ReplicaView& replica, Arena& arena)
     : replica_(replica), listener_(replica.network.create_listener(std::array{Channel::kPeer})) {
-  const std::size_t queue_size_bytes =
-      std::max(replica.config.queue_size_bytes / kQueueSizeDivisor, min_queue_size_bytes);
   for (std::size_t index = 0; index + 1 < kPeerSlotCount; ++index) {
-    channels_.push_back(std::make_unique<PeerChannel>(arena, queue_size_bytes));
+    channels_.push_back(std::make_unique<PeerChannel>(arena, replica.config.queue_size_bytes / kQueueSizeDivisor));
   }
 }
 

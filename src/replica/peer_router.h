@@ -13,7 +13,7 @@ namespace flatlog {
 // which replicas to connect to.
 class PeerRouter {
  public:
-  PeerRouter(const ReplicaView& replica, std::size_t min_queue_size_bytes, Arena& arena);
+  PeerRouter(const ReplicaView& replica, Arena& arena);
 
   // One channel for each remote slot of the peer table.
   [[nodiscard]] const std::vector<std::unique_ptr<PeerChannel>>& get_channels() const { return channels_; }

@@ -8,13 +8,12 @@ constexpr std::size_t kMaxQueriesPerCall = 64;
 }  // namespace
 
 ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state,
-                         QueryChecker& query_checker, const Config& config, Arena& arena)
+                         const Config& config, Arena& arena)
     : channels_(queues.channels),
       datagram_replies_(queues.datagram_replies),
       max_outstanding_(channels_.front()->get_max_outstanding()),
       raft_(raft),
       state_(state),
-      query_checker_(query_checker),
       session_timeout_ns_(config.session_timeout_ns),
       deferred_(arena, (channels_.size() + 1) * max_outstanding_),
       queries_(arena, 4 * config.queue_size_bytes),
@@ -134,7 +133,6 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
 
 std::size_t ReplyRouter::complete_queries(Index commit_index) {
   const Index applied_index = state_.get_applied_id().index;
-  const bool is_embedded = raft_.get_options().is_embedded;
   std::size_t count = 0;
   for (; count < kMaxQueriesPerCall; ++count) {
     const Bytes record = queries_.peek_record();
@@ -147,12 +145,6 @@ std::size_t ReplyRouter::complete_queries(Index commit_index) {
       continue;
     }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
-    if (is_embedded) {
-      if (!query_checker_.has_room()) break;
-      query_checker_.start_check(query.requester, record.subspan(sizeof(query)), commit_index);
-      queries_.pop_record();
-      continue;
-    }
     std::array<std::byte, kMaxResultBytes> result{};
     const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
     CHECK(size_bytes <= kMaxResultBytes);
@@ -160,18 +152,6 @@ std::size_t ReplyRouter::complete_queries(Index commit_index) {
     queries_.pop_record();
   }
   queries_.release_records();
-  return is_embedded && raft_.is_leader() ? count + complete_query_checks(commit_index) : count;
-}
-
-std::size_t ReplyRouter::complete_query_checks(Index commit_index) {
-  std::size_t count = 0;
-  for (; const auto outcome = query_checker_.finish_check(commit_index); ++count) {
-    if (const std::optional<QueryResult>& result = outcome->result) {
-      send_or_hold_reply(outcome->requester, result->applied.index, Bytes(result->payload).first(result->size_bytes));
-    } else {
-      send_reply(outcome->requester, Status::kBusy, Reason::kChangeInProgress);
-    }
-  }
   return count;
 }
 
@@ -181,7 +161,6 @@ void ReplyRouter::abort_deferred() {
     send_reply(requester, requester.type == RequestType::kQuery ? Status::kNotLeader : Status::kOutcomeUnknown);
   }
   while (!deferred_.empty()) send_reply(deferred_.pop().requester, Status::kOutcomeUnknown);
-  while (const auto requester = query_checker_.abort_check()) send_reply(*requester, Status::kNotLeader);
   for (Bytes record; !(record = queries_.peek_record()).empty(); queries_.pop_record()) {
     send_reply(load_struct<DeferredQuery>(record).requester, Status::kNotLeader);
   }

@@ -10,7 +10,6 @@
 #include "raft/raft.h"
 #include "replica/channels.h"
 #include "replica/held_replies.h"
-#include "replica/query_checker.h"
 #include "replica/shared_reply_queue.h"
 #include "session/replicated_state.h"
 
@@ -19,8 +18,8 @@ namespace flatlog {
 // Sends the sequencer's replies, and holds the requests that wait for an entry or a read round.
 class ReplyRouter {
  public:
-  ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state, QueryChecker& query_checker,
-              const Config& config, Arena& arena);
+  ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state, const Config& config,
+              Arena& arena);
 
   void send_reply(const Requester& requester, Status status, Reason reason = Reason::kNone, Index index = 0,
                   Bytes payload = {});
@@ -66,7 +65,6 @@ class ReplyRouter {
 
   // Answers kOk, once enough voters agree with the results so far.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
-  std::size_t complete_query_checks(Index commit_index);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
   void complete_other_request(const Deferred& deferred, SessionId registered_id);
 
@@ -75,7 +73,6 @@ class ReplyRouter {
   const std::size_t max_outstanding_;  // Of one client agent, or of all datagram channels.
   const Raft& raft_;
   const ReplicatedState& state_;
-  QueryChecker& query_checker_;
   const Nanoseconds session_timeout_ns_;
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;

@@ -80,8 +80,7 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       writer_(parts.replica.storage.get_log_writer()),
       log_(parts.ring),
       raft_(make_raft_options(parts, random_seed), log_, *this),
-      query_checker_(raft_, *this, parts.state, arena),
-      replies_(parts.clients, raft_, parts.state, query_checker_, config_, arena),
+      replies_(parts.clients, raft_, parts.state, config_, arena),
       admission_(parts.replica, parts.published.faults, parts.clients, raft_, log_, parts.state, replies_, arena),
       auditor_(parts.replica, raft_, log_, parts.state, replies_),
       clock_keeper_(parts.replica, parts.marker) {}
@@ -179,7 +178,6 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool applies_entries = !is_installing_ && !yields_to_writer;
   if (applies_entries) {
     if (leader_term_ != 0) work_count += replies_.release_held_replies();
-    query_checker_.execute_due_queries();
     work_count += apply_entries();
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
@@ -307,7 +305,6 @@ std::size_t Sequencer::apply_entries() {
     parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
     const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
-    query_checker_.execute_due_queries();
     // A slow state machine must not keep this replica silent for an election timeout.
     if (applied_index_ % kAppliesPerClockRead == 0 && start_ns != 0 &&
         clock.get_monotonic_ns() - start_ns > config_.heartbeat_interval_ns) {

@@ -59,7 +59,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
   void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
-  void handle_query_frame(const Peer& peer, Bytes frame) override { query_checker_.handle_frame(peer, frame); }
   void set_previous_ring_size(std::size_t size_bytes) override {
     holds_uncommitted_entries_ = size_bytes <= parts_.ring.get_capacity_bytes();
   }
@@ -87,7 +86,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   LogWriter& writer_;
   ReplicatedLog log_;
   Raft raft_;
-  QueryChecker query_checker_;
   ReplyRouter replies_;
   Admission admission_;
   ResultAuditor auditor_;

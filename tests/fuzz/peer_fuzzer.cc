@@ -93,8 +93,6 @@ class FuzzedReplica final : public RaftHost {
       case PeerMessageType::kCommitNotice:
         return encode_struct(CommitNotice{header, ring_.get_entry_id(log_.get_commit_index())});
       case PeerMessageType::kCommitNoticeResponse:
-      case PeerMessageType::kQueryRequest:
-      case PeerMessageType::kQueryResponse:
       case PeerMessageType::kTimeoutNow:
         break;
     }

@@ -619,6 +619,14 @@ TEST_F(DivergenceScenario, LeaderWithAnUnchangedExecutableGivesNoWrongAnswer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(2000).total, 2000), "2000");
 }
 
+TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
+  start_cluster(kVersion1);
+  pay_2400();
+  restart_node(1, {.executable_id = 2, .query_error = 1});
+  ASSERT_TRUE(transfer_leadership(1));
+  check_known_issue(read_total() == 2400, "the leader's query result differs from the majority's");
+}
+
 class EmbeddedScenario : public PaymentScenario {
  protected:
   // Replica 1 leads with `leader_build`, and the total is 800.
@@ -639,7 +647,7 @@ class EmbeddedScenario : public PaymentScenario {
     network.set_frame_filter([&network](HostId source, HostId destination, Bytes frame) {
       auto header = load_struct<PeerHeader>(frame);
       const PeerMessageType type{header.frame.type};
-      if (source == 1 || type > PeerMessageType::kClockNotice) return type != PeerMessageType::kQueryResponse;
+      if (source == 1 || type > PeerMessageType::kClockNotice) return true;
       std::vector<std::byte> bytes(frame.begin(), frame.end());
       if (type == PeerMessageType::kAppendResponse) bytes.resize(offsetof(AppendResponse, build_id));
       header.frame.size_bytes = bytes.size();
@@ -656,58 +664,6 @@ class EmbeddedScenario : public PaymentScenario {
                         view_bytes(amount));
   }
 };
-
-TEST_F(EmbeddedScenario, LeaderWithAChangedQueryReturnsTheResultOfTheMajority) {
-  for (const std::size_t replica_count : {3, 5}) {
-    start_embedded_cluster({.query_error = 1}, replica_count);
-    if (replica_count == 5) restart_node(2, {.query_error = 1});
-    EXPECT_EQ(read_total(), 800);
-  }
-}
-
-TEST_F(EmbeddedScenario, QueryWithoutAMajorityIsRefusedWhileCommandsContinue) {
-  start_embedded_cluster({.query_error = 1});
-  restart_node(3, {.query_error = 2});
-  RawClient client(get_cluster(), 1, 301);
-  client.send_request(RequestType::kQuery, {});
-  EXPECT_EQ(client.receive_reply().header.reason, Reason::kChangeInProgress);
-  get_node(3).crash_process();
-  client.send_request(RequestType::kQuery, {});
-  EXPECT_EQ(client.receive_reply().header.reason, Reason::kChangeInProgress);
-  EXPECT_EQ(pay_amount(1).total, 801);
-}
-
-TEST_F(EmbeddedScenario, QueryCheckIsRepeatedAfterALoss) {
-  start_embedded_cluster({.query_error = 1});
-  get_cluster().get_network().set_frame_filter([](HostId, HostId, Bytes frame) {
-    return PeerMessageType{load_struct<FrameHeader>(frame).type} != PeerMessageType::kQueryResponse;
-  });
-  RawClient client(get_cluster(), 1);
-  client.send_request(RequestType::kQuery, {});
-  ASSERT_FALSE(client.try_receive_reply(kSecond));
-  get_cluster().get_network().set_frame_filter(nullptr);
-  EXPECT_EQ(load_struct<PaymentResult>(client.receive_reply().payload).total, 800);
-}
-
-TEST_F(EmbeddedScenario, QueriesOfAnySizeAreCheckedWithoutATimeoutWhileCommandsCommit) {
-  start_embedded_cluster({.query_error = 1});
-  for (const ReplicaId id : {2, 3}) get_cluster().get_network().set_host_delay(id, 2 * kMillisecond);
-  RawClient writer(get_cluster(), 1, 301);
-  RawClient reader(get_cluster(), 1);
-  const SessionId session_id = writer.register_session();
-  constexpr Sequence kRequestCount = 40;
-  for (Sequence sequence = 1; sequence <= kRequestCount; ++sequence) {
-    writer.send_request(RequestType::kCommand, {.session_id = session_id, .sequence = sequence, .mark = 1},
-                        view_bytes(std::uint64_t{2}));
-    reader.send_request(RequestType::kQuery, {}, std::vector<std::byte>(kMaxCommandBytes / sequence));
-    get_cluster().advance_time(kMillisecond / 2);
-  }
-  for (Sequence count = 0; count < kRequestCount; ++count) {
-    const auto reply = reader.try_receive_reply(get_cluster().get_config().election_timeout_ns / 4);
-    ASSERT_TRUE(reply && reply->header.status == Status::kOk) << "count=" << count;
-    EXPECT_EQ(load_struct<PaymentResult>(reply->payload).total % 2, 0);
-  }
-}
 
 TEST_F(EmbeddedScenario, ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard) {
   start_embedded_cluster(kVersion1);
@@ -752,12 +708,6 @@ TEST_F(EmbeddedScenario, Version02VotersConfirmResultsAlsoForAStoppingLeader) {
   get_cluster().advance_time(kMillisecond / 2);
   get_node(1).request_shutdown();
   EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
-}
-
-TEST_F(EmbeddedScenario, KnownIssueVersion02VotersCheckNoQuery) {
-  start_embedded_cluster({.query_error = 1});
-  emulate_version_02_voters();
-  check_known_issue(read_total() == 800, "the leader's query result differs from the majority's");
 }
 
 TEST_F(VersionScenario, PartitionedObserverHoldsTheVersionBack) {
