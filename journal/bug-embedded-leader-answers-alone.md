@@ -9,11 +9,16 @@ Left open by the [fix](bug-changed-leader-answers-alone.md) of what an independe
 **Fix.** The build ids of an embedded state machine are random, so every voter is known to have another one. Its leader always waits for a
 majority of the voters that have not diverged.
 
-**Cost.** Such a cluster answers nothing until the stopped voter returns or the diverged one is repaired. That was already so if the voter
+**Cost.** Such a cluster returns no result until the stopped voter returns or the diverged one is repaired. That was already so if the voter
 stopped during the leader's term.
+
+An independent model tester of embedded state machines found that this wait was silent: requests timed out, and `status` did not report the
+outage. After one election timeout without the voter, the leader now refuses new commands and queries with `busy` (`log_full`), a reason that
+older clients know, and `status` names the voter and the remedy. Requests that it admitted before then still wait, as does closing a session.
 
 **What remains.** If all other voters have diverged, the leader answers alone. Take one history in which it has the original rule, and
 one in which the same executable is a change that no logged command has shown. The log and the diverged voters are the same in both, and
 no correct instance exists to ask. Its results are then recorded, and no replica can overrule them.
 
-**Tests.** `EmbeddedScenario.ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard` and `LeaderAnswersAloneIfAllOtherVotersHaveDiverged`.
+**Tests.** `EmbeddedScenario.ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard`, `LeaderRefusesRequestsWhileItWaitsForAStoppedVoter` and
+`LeaderAnswersAloneIfAllOtherVotersHaveDiverged`; `EmbeddedUpgradeTest.StatusNamesTheVoterThatTheLeaderWaitsFor`.

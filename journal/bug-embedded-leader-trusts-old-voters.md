@@ -15,6 +15,10 @@ about to report, so the probe was never replaced. Only a voter that still report
 **Cost.** While the leader needs such a voter, replies wait for a record: a median of 23 ms and at most 64 ms at 10,000 commands/s, instead of
 about 4 ms. Upgrading the leader last avoids it. The built-in state machines do not wait, because no embedder changes them.
 
+An independent model tester of embedded state machines found that a return to 0.2.0 with the leader last incurs it. A serial client got 35
+commands/s instead of 568, and 4/s with `election_timeout_ms = 1000`. To avoid that, return one follower, transfer leadership to it, and then
+return the others. With three and five voters, the client then got 760 to 1,120 commands/s after each step.
+
 **What remains.** A leader of 0.2.0 holds no reply, and a voter of 0.1.x reports no checksum.
 
 **Tests.** `EmbeddedScenario.ChangedLeaderGivesNoWrongResultBesideVersion02Voters` and `Version02VotersConfirmResultsAlsoForAStoppingLeader`.

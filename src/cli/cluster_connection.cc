@@ -18,7 +18,9 @@ const char* find_remedy(Status status, Reason reason) {
   static const std::map<Reason, const char*> reason_remedies = {
       {Reason::kSessionsFull,
        "all sessions, window slots or connections are in use; raise max_sessions, max_window_slots or max_connections"},
-      {Reason::kLogFull, "the log is full until the next snapshot; retry, and consider a larger segment_count"},
+      {Reason::kLogFull,
+       "the log is full until the next snapshot, or the leader waits for a voter; see `flatlog status`, retry, and "
+       "consider a larger segment_count"},
       {Reason::kChangeInProgress, "another membership change or transfer has not finished; retry"},
       {Reason::kCommandTooLarge, "a command has at most 4096 bytes"},
       {Reason::kPermissionDenied, "the certificate lacks the role; pass another with --certificate"},

@@ -13,7 +13,7 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   Json result;
   for (const char* field :
        {"version", "settings", "results", "certificates", "disks", "snapshot_size_bytes", "archive", "state_machine",
-        "result_state", "confirmed_result_index", "log_time", "has_deleted_file"}) {
+        "result_state", "confirmed_result_index", "log_time", "has_deleted_file", "awaited_voter_id"}) {
     result[field] = nullptr;
   }
   if (const auto version = get_version(node)) result["version"] = *version;
@@ -42,6 +42,7 @@ Json make_details_json(const NodeStatus& node, const StateMachineType* type) {
   result["has_deleted_file"] = details.has_deleted_file != 0;
   result["result_state"] = get_name(details.result_state);
   result["confirmed_result_index"] = details.confirmed_result_index;
+  if (details.awaited_voter_id != 0) result["awaited_voter_id"] = details.awaited_voter_id;
   if (details.log_time_ns != 0) {
     result["log_time"] = {{"time_ns", details.log_time_ns},
                           {"wall_clock_offset_ns", details.wall_clock_offset_ns},

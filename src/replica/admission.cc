@@ -144,6 +144,7 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
 }
 
 void Admission::admit_query(const Requester& requester, Bytes payload) {
+  if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
   Index index = log_.get_commit_index();
   // A query sees the time of the last applied entry. So after a deadline, it waits for an entry with the present time.
   if (const Nanoseconds time_ns = raft_.get_log_time_ns();
@@ -216,6 +217,7 @@ void Admission::admit_command(const Requester& requester, Session& session, Sequ
     return;
   }
   if (is_appended) return replies_.defer_reply(requester, log_.get_last_index());
+  if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
   if (!reserve_space(requester, payload.size())) return;
   session.admitted_mark = mark;
   slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,

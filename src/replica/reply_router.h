@@ -43,6 +43,9 @@ class ReplyRouter {
   std::size_t release_held_replies();
   // Returns whether a reply waits for the result of this replica, or for those of other voters.
   [[nodiscard]] bool awaits_results() const { return held_.get_count() > 0 || !deferred_.empty(); }
+  // While the id is not 0, no result can be confirmed without that silent voter.
+  void set_awaited_voter_id(ReplicaId id) { awaited_voter_id_ = id; }
+  [[nodiscard]] ReplicaId get_awaited_voter_id() const { return awaited_voter_id_; }
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.
   void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
   std::size_t complete_queries(Index commit_index);
@@ -77,6 +80,7 @@ class ReplyRouter {
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;
   HeldReplies held_;
+  ReplicaId awaited_voter_id_ = 0;
   Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.
   LatencyCounters commit_latency_;
 };

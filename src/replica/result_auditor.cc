@@ -35,6 +35,26 @@ void ResultAuditor::change_state(ResultState state) {
   if (state != ResultState::kConsistent) replies_.abort_deferred();
 }
 
+ReplicaId ResultAuditor::find_awaited_voter() const {
+  const Nanoseconds oldest_ns = raft_.get_running_time_ns() - replica_.config.election_timeout_ns;
+  if (follower_time_ns_ >= oldest_ns) return 0;
+  const PeerTable& peers = raft_.get_peers();
+  std::size_t vote_count = 0;
+  std::size_t responding_count = 0;
+  ReplicaId awaited_id = 0;
+  for (const Peer* peer : peers.get_voters()) {
+    if (peer->header.result_state == ResultState::kDiverged) continue;
+    ++vote_count;
+    const Progress& progress = raft_.get_replicator().get_progress(*peer);
+    if (peer->id == replica_.id || progress.last_response_ns >= oldest_ns) {
+      ++responding_count;
+    } else if (progress.has_other_build || raft_.get_options().is_embedded) {
+      awaited_id = peer->id;
+    }
+  }
+  return vote_count < peers.get_voters().size() && responding_count <= vote_count / 2 ? awaited_id : 0;
+}
+
 void ResultAuditor::run_timers(bool has_log_space) {
   check_applied_entries();
   if (replica_.published.has_diverged && raft_.get_result_state() < ResultState::kOutvoted) {
@@ -43,6 +63,8 @@ void ResultAuditor::run_timers(bool has_log_space) {
                 replica_.id, kConsequence);
     change_state(ResultState::kDiverged);
   }
+  if (!raft_.is_leader()) follower_time_ns_ = raft_.get_running_time_ns();
+  replies_.set_awaited_voter_id(find_awaited_voter());
   raft_.report_result_probe(state_.get_result_checker().get_probe());
   const bool is_auditing = raft_.is_leader() && state_.get_applied_id().index >= raft_.get_term_start_index() &&
                            raft_.get_result_state() < ResultState::kOutvoted &&
@@ -148,6 +170,7 @@ void ResultAuditor::fill_details(StatusDetails& details) const {
   details.min_state_machine_version = state_.get_type().min_version;
   details.max_state_machine_version = state_.get_type().max_version;
   details.result_state = raft_.get_result_state();
+  details.awaited_voter_id = replies_.get_awaited_voter_id();
   details.confirmed_result_index = state_.get_result_checker().get_last_matching_index();
 }
 

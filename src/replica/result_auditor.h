@@ -28,6 +28,8 @@ class ResultAuditor {
 
  private:
   void handle_divergence();
+  // Returns a silent voter for which HeldReplies would hold every result, because others have diverged, or else 0.
+  [[nodiscard]] ReplicaId find_awaited_voter() const;
   void run_leader(bool has_log_space);
   // Returns whether a majority confirms `probe`. Otherwise it may change the result state.
   bool count_votes(const ResultProbe& probe);
@@ -38,11 +40,12 @@ class ResultAuditor {
   const ReplicatedLog& log_;
   const ReplicatedState& state_;
   ReplyRouter& replies_;
-  Index disputed_index_ = 0;        // Of the probe that started the last dispute.
-  EntryId record_id_;               // Of the last record appended, without its checksum.
-  Nanoseconds record_time_ns_ = 0;  // When it was appended.
-  Nanoseconds wait_start_ns_ = 0;   // Since when the leader has needed the votes on the last probe.
-  Nanoseconds lag_time_ns_ = 0;     // When a voter last had that probe's record stored, but not applied.
+  Index disputed_index_ = 0;          // Of the probe that started the last dispute.
+  EntryId record_id_;                 // Of the last record appended, without its checksum.
+  Nanoseconds record_time_ns_ = 0;    // When it was appended.
+  Nanoseconds wait_start_ns_ = 0;     // Since when the leader has needed the votes on the last probe.
+  Nanoseconds lag_time_ns_ = 0;       // When a voter last had that probe's record stored, but not applied.
+  Nanoseconds follower_time_ns_ = 0;  // When this replica last was not the leader.
 };
 
 }  // namespace flatlog

@@ -46,12 +46,12 @@ class PaymentScenario : public testing::Test {
   }
 
   // Returns the build, which a test may change while the process runs.
-  PaymentBuild& restart_node(ReplicaId id, const PaymentBuild& build) {
+  PaymentBuild& restart_node(ReplicaId id, const PaymentBuild& build, Nanoseconds wait_ns = kSecond) {
     get_node(id).crash_process();
     get_node(id).set_state_machine_type(add_type(build));
     get_node(id).set_executable_id(build.executable_id);
     get_node(id).start_process();
-    cluster_->advance_time(kSecond);
+    cluster_->advance_time(wait_ns);
     return builds_.back();
   }
 
@@ -669,13 +669,32 @@ TEST_F(EmbeddedScenario, ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard) {
   start_embedded_cluster(kVersion1);
   restart_node(3, {.version_1_limit = 0});
   get_node(2).crash_process();
-  restart_node(1, kUnversionedChange);
+  restart_node(1, kUnversionedChange, /*wait_ns=*/0);  // It admits commands for one election timeout.
   RawClient client(get_cluster(), wait_for_leader(), 301);
   send_payment(client, 800);
   ASSERT_FALSE(client.try_receive_reply(kSecond));
   restart_nodes({3, 2}, kVersion1);
   EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
   EXPECT_EQ(read_total(), 1600);
+}
+
+TEST_F(EmbeddedScenario, LeaderRefusesRequestsWhileItWaitsForAStoppedVoter) {
+  for (const ReplicaId repaired_id : {2, 3}) {
+    start_embedded_cluster(kVersion1);
+    restart_node(3, {.version_1_limit = 0});
+    EXPECT_EQ(pay_amount(800).total, 1600);
+    get_node(2).crash_process();
+    get_cluster().advance_time(2 * get_cluster().get_config().election_timeout_ns);
+    EXPECT_EQ(get_node(1).get_details().awaited_voter_id, 2);
+    RawClient client(get_cluster(), 1, 301);
+    send_payment(client, 800);
+    EXPECT_EQ(client.receive_reply().header.reason, Reason::kLogFull);
+    client.send_request(RequestType::kQuery, {});
+    EXPECT_EQ(client.receive_reply().header.reason, Reason::kLogFull);
+    restart_node(repaired_id, kVersion1);
+    EXPECT_EQ(get_node(1).get_details().awaited_voter_id, 0);
+    EXPECT_EQ(pay_amount(800).total, 2400);
+  }
 }
 
 TEST_F(EmbeddedScenario, LeaderAnswersAloneIfAllOtherVotersHaveDiverged) {
