@@ -300,6 +300,12 @@ void check_deleted_files(const Json& report, Warnings& warnings) {
 }
 
 void check_results(const Json& report, Warnings& warnings) {
+  for (const Json& node : select_nodes(report, {"replicas"}, "awaited_voter_id")) {
+    warnings.push_back(fmt::format(
+        "leader {} refuses all commands and queries: it waits for voter {} to confirm its results, because others have "
+        "diverged. Start or reconnect that voter, or restart the diverged ones with the previous executable",
+        node["id"].dump(), node["awaited_voter_id"].dump()));
+  }
   NodesByValue states;
   for (const Json& node : select_all_nodes(report, "result_state")) {
     if (node["result_state"] != get_name(ResultState::kConsistent)) states[node["result_state"]].push_back(node["id"]);

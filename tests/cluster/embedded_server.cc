@@ -34,8 +34,7 @@ int main(int argc, char** argv) try {
   const std::string id = argv[5];
   PaymentBuild build;
   std::ifstream file(config_path.parent_path() / ("node-" + id + ".build"));
-  file >> build.min_version >> build.max_version >> build.version_1_limit >> build.apply_delay_ns >>
-      wall_clock_error_s >> build.query_error;
+  file >> build.min_version >> build.max_version >> build.version_1_limit >> build.apply_delay_ns >> wall_clock_error_s;
   CHECK(!file.fail());
   const bool is_ledger = load_config(config_path).state_machine == "ledger";
   StateMachineType payments = make_payment_type(build);

@@ -33,8 +33,8 @@ class EmbeddedCluster : public TestCluster {
 
   void start_server(ReplicaId id, const PaymentBuild& build, std::int64_t wall_clock_error_s = 0) {
     std::ofstream(get_directory() / fmt::format("node-{}.build", id))
-        << fmt::format("{} {} {} {} {} {}", build.min_version, build.max_version, build.version_1_limit,
-                       build.apply_delay_ns, wall_clock_error_s, build.query_error);
+        << fmt::format("{} {} {} {} {}", build.min_version, build.max_version, build.version_1_limit,
+                       build.apply_delay_ns, wall_clock_error_s);
     servers_.start_node(id);
   }
 
@@ -225,13 +225,19 @@ TEST(EmbeddedUpgradeTest, LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswe
   EXPECT_EQ(cluster.read_total(), 1600);
 }
 
-TEST(EmbeddedUpgradeTest, LeaderWithAChangedQueryGivesNoWrongAnswer) {
+TEST(EmbeddedUpgradeTest, StatusNamesTheVoterThatTheLeaderWaitsFor) {
   EmbeddedCluster cluster;
   cluster.create_cluster(kVersion1);
-  cluster.upgrade_server(1, {.query_error = 1});
-  cluster.transfer_leadership(1);
-  cluster.pay_amount(800);
-  EXPECT_EQ(cluster.read_total(), 800);
+  cluster.pay_amount(2000);
+  cluster.restart_server(3, kUnversionedChange);
+  cluster.wait_for_value(3, "/result_state", "diverged");
+  cluster.pay_amount(1);
+  cluster.get_servers().signal_node(2, SIGKILL);
+  wait_until("the warning about voter 2",
+             [&] { return cluster.run_command({"status"}).output.find("waits for voter 2") != std::string::npos; });
+  cluster.upgrade_server(3, kVersion1);
+  cluster.wait_for_value(1, "/awaited_voter_id", nullptr);
+  EXPECT_EQ(cluster.read_total(), 2001);
 }
 
 // A hold of 100 for one hour, on an account of 1,000.
