@@ -1,17 +1,19 @@
-# Log time was behind after a reboot of all hosts
+# Log time is behind after a reboot of all hosts
 
-An independent model tester of recorded histories saw log time 0.2 to 1.2 s behind on a heavily loaded machine.
+Open. An independent model tester of recorded histories saw log time 0.2 to 1.2 s behind on a heavily loaded machine.
 
 **Symptom.** With 200 ms of delay between three rebooted replicas, log time started 0.2 s behind in 5 of 5 runs. If the first leader
 then failed, it was 0.4 s behind. Open holds expire late by as much, and slewing needs 33 minutes for each second.
 
-**Cause.** A candidate took the wall clock in a vote as read on arrival, so the vote's delay was lost. And a member without an anchor
-accepts a notice of unknown delay, from which the next leader continued as if it were exact.
+**Cause.** A candidate takes the wall clock in a vote as read on arrival, so the vote's delay is lost. And a member without an anchor
+accepts a notice of unknown delay, from which the next leader continues as if it were exact.
 
-**Fix.** The age of the ballot bounds a vote's delay, and within that bound the candidate's own wall clock decides. A clock more than
-250 ms beyond the bound is ignored. If the best anchor has an unknown delay, it is a lower bound, and a majority's wall clocks raise it.
+**A fix that was reverted.** Within the age of the ballot, the candidate's own wall clock decided. A majority's wall clocks raised an anchor
+of unknown delay by up to 5 s. An independent model tester of log time then made a 5 s hold expire after 1.1 s, with clocks 4.7 s ahead
+and only a rolling reboot. It also advanced log time by 601.5 s in one outage.
 
-**Cost.** In those two elections, wrong clocks can add the age of the ballot, or 5 s. A larger difference from an anchor of unknown
-delay is not adopted, because an early expiry cannot be undone. It raises the clock alert instead.
+**Why it stays.** A frame that is 1 s late and a wall clock that is 1 s ahead give the same readings. An early expiry cannot be undone, while
+`admin adopt-wall-clocks` removes a lag at once.
 
-**Tests.** `LogTimeScenario.DelayedVotesAfterARebootDoNotMoveLogTime` and `DelayedFirstNoticeAfterARebootDoesNotMoveLogTime`.
+**Tests.** `LogTimeScenario.KnownIssueLogTimeLosesTheDelayOfVotesAfterAReboot` and
+`KnownIssueLogTimeLosesTheDelayOfTheFirstNoticeAfterAReboot`. `SecondElectionAfterARebootIgnoresTheWallClocks` fails with the reverted fix.

@@ -13,5 +13,6 @@ from which the leader computes an upper bound. A notice whose bounds are over an
 within the bounds the previous anchor decides. A vote's delay is bounded by the age of the ballot. Limiting the loss between
 two notices to the slew rate would need no wire change, but a replica that is down for a whole slowdown would then undo it.
 The cost is 8 bytes in each of two periodic frames. A leader of 0.2.0 sends no bound.
+Ignoring notices [caused another bug](bug-election-undoes-slowdown.md), and was replaced.
 
 **Tests.** `LogTimeScenario.DelayedNoticeDoesNotMoveLogTime`, `ClockDelayTest`.

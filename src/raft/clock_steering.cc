@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "base/logging.h"
-#include "protocol/status_details.h"
 
 namespace flatlog {
 namespace {
@@ -18,37 +17,15 @@ ClockAnchor combine_anchors(const RaftContext& context, const Ballot& ballot) {
   const ClockAnchor& own_anchor = context.log_clock.get_anchor();
   const ClockAnchor* latest = &own_anchor;
   Nanoseconds max_offset_ns = own_anchor.offset_ns;
-  bool has_bound = true;
   for (const Peer* peer : context.peers.get_voters()) {
     const Vote& vote = ballot.get_vote(*peer);
     latest = &select_later_anchor(*latest, vote.clock_anchor);
-    if (latest != &vote.clock_anchor) continue;
-    max_offset_ns = latest->offset_ns + vote.max_delay_ns;
-    has_bound = peer->header.feature_level >= 2;
+    if (latest == &vote.clock_anchor) max_offset_ns = latest->offset_ns + vote.max_delay_ns;
   }
   ClockAnchor anchor = correct_delay(*latest, max_offset_ns, own_anchor);
   for (const Peer* peer : context.peers.get_voters())
     anchor = correct_delay(anchor, max_offset_ns, ballot.get_vote(*peer).clock_anchor);
-  if (has_bound) return anchor;
-  const Nanoseconds max_interval_ns = context.options.get_max_notice_interval_ns();
-  for (const Peer* peer : context.peers.get_voters()) {
-    if (peer->header.feature_level >= 2)
-      anchor = correct_unbounded_delay(anchor, ballot.get_vote(*peer).clock_anchor, max_interval_ns);
-  }
-  return correct_unbounded_delay(anchor, own_anchor, max_interval_ns);
-}
-
-// Returns the time that a majority of wall clocks have reached, minus the local monotonic clock. A vote's reading is
-// behind by its delay. Within the bound of that delay, the local wall clock decides.
-Nanoseconds find_wall_offset_ns(const RaftContext& context, const Ballot& ballot) {
-  const Nanoseconds own_offset_ns = clamp_time_ns(context.host.get_wall_ns()) - context.host.get_monotonic_ns();
-  return context.peers.get_quorum_value([&](const Peer& peer) {
-    const Vote& vote = ballot.get_vote(peer);
-    if (!vote.is_granted) return kUnknown;
-    const Nanoseconds max_offset_ns = vote.wall_offset_ns + vote.max_delay_ns;
-    if (own_offset_ns > max_offset_ns + kOwnClockToleranceNs) return vote.wall_offset_ns;
-    return std::max(vote.wall_offset_ns, std::min(own_offset_ns, max_offset_ns));
-  });
+  return anchor;
 }
 
 }  // namespace
@@ -57,14 +34,12 @@ ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports,
     : context_(context), reports_(reports) {
   LogClock& clock = context.log_clock;
   const ReplicatedLog& log = context.log;
-  ClockAnchor anchor = combine_anchors(context, ballot);
-  const Nanoseconds wall_offset_ns = find_wall_offset_ns(context, ballot);
-  // No voter has had a notice with a known delay since its host booted, so the anchor is only a lower bound.
-  if (anchor.source == ClockSource::kLeader && anchor.term == 0 &&
-      wall_offset_ns <= anchor.offset_ns + kMaxWallClockOffsetNs) {
-    anchor.offset_ns = std::max(anchor.offset_ns, wall_offset_ns);
-  }
+  const ClockAnchor anchor = combine_anchors(context, ballot);
   clock.set_anchor(anchor);
+  const Nanoseconds wall_offset_ns = context.peers.get_quorum_value([&](const Peer& peer) {
+    const Vote& vote = ballot.get_vote(peer);
+    return vote.is_granted ? vote.wall_offset_ns : kUnknown;
+  });
   clock.start_term(context.state.term, log.get_last_timestamp_ns(), context.monotonic_ns + wall_offset_ns,
                    context.monotonic_ns);
   context.host.save_clock_anchor(clock.get_anchor());
@@ -112,7 +87,7 @@ void ClockSteering::send_notices() {
     const bool is_due = report.member.clock_term != context_.state.term || context_.now_ns >= next_notice_ns;
     if (peer->header.feature_level == 0 || !is_due) continue;
     notice.max_offset_ns = report.arrival_ns == 0
-                               ? std::numeric_limits<Nanoseconds>::max()
+                               ? kUnboundedOffsetNs
                                : context_.log_clock.get_anchor().offset_ns + report.monotonic_offset_ns;
     context_.host.send_frame(*peer, view_bytes(notice));
     next_notice_ns = context_.now_ns + context_.options.election_timeout_ns;

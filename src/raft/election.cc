@@ -154,9 +154,6 @@ InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& reque
                         .wall_time_ns = context_.host.get_wall_ns(),
                         .is_granted = is_granted ? grant : 0,
                         .clock_anchor = context_.log_clock.export_anchor(context_.monotonic_ns)};
-  // A candidate of version 0.2 continues from the latest origin, also if that is its own and has waited in a socket.
-  if (ClockAnchor& anchor = response.clock_anchor; request.header.feature_level == 1 && anchor.slowdown_ns == 0)
-    anchor.origin_time_ns += context_.options.get_max_notice_interval_ns();
   if (!is_log_current(request) || context_.has_heard_later_log(request.last_id))
     response.header.frame.reserved |= kLaterLogFlag;
   context_.host.send_frame(peer, view_bytes(response));

@@ -167,18 +167,18 @@ void Follower::send_report(const Peer& leader) {
 
 void Follower::handle_clock_notice(const ClockNotice& notice) {
   ClockAnchor anchor = import_anchor(notice.anchor, context_.host.get_monotonic_ns());
-  if (notice.header.feature_level < 2 && context_.has_received_anchor) {
-    anchor =
-        correct_unbounded_delay(anchor, context_.log_clock.get_anchor(), context_.options.get_max_notice_interval_ns());
-  }
   const Nanoseconds max_offset_ns = std::max(notice.max_offset_ns, anchor.offset_ns);
-  if (max_offset_ns <= anchor.offset_ns + context_.options.election_timeout_ns) {
-    return adopt_clock_anchor(correct_delay(anchor, max_offset_ns, context_.log_clock.get_anchor()));
+  const ClockAnchor& known = context_.log_clock.get_anchor();
+  if (max_offset_ns > anchor.offset_ns + context_.options.election_timeout_ns) {
+    request_report();  // It gives the next notice a new bound.
+    // Without a bound, nothing shows whether `known` has missed a slowdown.
+    if (context_.log_clock.is_known() && max_offset_ns == kUnboundedOffsetNs) return;
+    // On a slow link, notices arrive as far apart as they were sent. After a pause, they arrive together.
+    const bool has_waited = anchor.offset_ns - known.offset_ns >= (anchor.origin_time_ns - known.origin_time_ns) / 2;
+    // Term 0 ranks below every other anchor.
+    if (!context_.log_clock.is_known() || (known.term == 0 && has_waited)) anchor.term = 0;
   }
-  // The notice may have waited for any time. The next report gives the next one a new bound.
-  request_report();
-  anchor.term = 0;  // It ranks below every anchor with a known delay.
-  if (context_.log_clock.get_anchor().source == ClockSource::kNone) adopt_clock_anchor(anchor);
+  adopt_clock_anchor(correct_delay(anchor, max_offset_ns, known));
 }
 
 void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {
@@ -186,7 +186,6 @@ void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {
   if (anchor.term == known.term && anchor.origin_time_ns <= known.origin_time_ns) return;
   if (anchor.term != known.term) request_report();
   context_.log_clock.set_anchor(anchor);
-  context_.has_received_anchor = true;
   context_.host.save_clock_anchor(anchor);
 }
 

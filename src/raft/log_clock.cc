@@ -10,8 +10,6 @@ namespace {
 constexpr Nanoseconds kMaxTimeNs = 8'000'000'000 * kSecond;
 // 500 ppm, the largest frequency error that the kernel's NTP discipline corrects.
 constexpr Nanoseconds kDriftDivisor = 2000;
-// Exceeds the leader's correction plus the frequency errors of two hosts, so that no error accumulates.
-constexpr Nanoseconds kRelativeDriftDivisor = kDriftDivisor / 4;
 constexpr Nanoseconds kSlowdownDivisor = 2;
 
 }  // namespace
@@ -28,17 +26,12 @@ ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns) {
 
 ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier) {
   if (anchor.source != ClockSource::kLeader || earlier.source != ClockSource::kLeader) return anchor;
-  const Nanoseconds drift_ns = std::abs(anchor.origin_time_ns - earlier.origin_time_ns) / kDriftDivisor;
-  anchor.offset_ns = std::max(anchor.offset_ns, std::min(earlier.offset_ns - drift_ns, max_offset_ns));
-  return anchor;
-}
-
-ClockAnchor correct_unbounded_delay(ClockAnchor anchor, const ClockAnchor& earlier, Nanoseconds max_interval_ns) {
-  const Nanoseconds interval_ns = anchor.origin_time_ns - earlier.origin_time_ns;
-  if (anchor.source == ClockSource::kLeader && earlier.source == ClockSource::kLeader && anchor.term == earlier.term &&
-      anchor.slowdown_ns == 0 && earlier.slowdown_ns == 0 && interval_ns >= 0 && interval_ns <= max_interval_ns) {
-    anchor.offset_ns = std::max(anchor.offset_ns, earlier.offset_ns - (interval_ns / kRelativeDriftDivisor));
-  }
+  const Nanoseconds interval_ns = std::abs(anchor.origin_time_ns - earlier.origin_time_ns);
+  Nanoseconds loss_ns = interval_ns / kDriftDivisor;
+  // In a slowdown, the offset loses as much as log time gains. Exceeding `max_offset_ns` shows one that has ended.
+  if (anchor.slowdown_ns != 0 || earlier.slowdown_ns != 0 || earlier.offset_ns - loss_ns > max_offset_ns)
+    loss_ns = interval_ns / (kSlowdownDivisor - 1);
+  anchor.offset_ns = std::max(anchor.offset_ns, std::min(earlier.offset_ns - loss_ns, max_offset_ns));
   return anchor;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "base/units.h"
@@ -9,17 +10,16 @@ namespace flatlog {
 
 // The longest outage that wall clocks can establish without an operator.
 inline constexpr Nanoseconds kMaxOutageStepNs = 600 * kSecond;
+// ClockNotice::max_offset_ns before the leader has a report from the recipient.
+inline constexpr Nanoseconds kUnboundedOffsetNs = std::numeric_limits<Nanoseconds>::max();
 
 // Limits a time from a frame or a wall clock, so that log time cannot overflow.
 Nanoseconds clamp_time_ns(Nanoseconds time_ns);
 // Converts an anchor that was just received to the local monotonic clock.
 ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns);
 // An imported anchor is behind by its delay. Returns `anchor` with the offset that `earlier` implies, less the possible
-// drift between them, as far as that lies between its own offset and `max_offset_ns`.
+// drift or slowdown between them, as far as that lies between its own offset and `max_offset_ns`.
 ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier);
-// As correct_delay, for an anchor from version 0.2, whose delay has no bound. It changes nothing unless both have one
-// leader and no slowdown, and `earlier` was issued at most `max_interval_ns` before `anchor`.
-ClockAnchor correct_unbounded_delay(ClockAnchor anchor, const ClockAnchor& earlier, Nanoseconds max_interval_ns);
 // Returns the anchor that reflects more of the leaders' decisions. Of two copies of one anchor, it returns the one
 // that was delayed less.
 const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second);

@@ -78,7 +78,6 @@ struct RaftContext {
   Nanoseconds first_request_ns = 0;  // Since is_sending_requests was last false.
   Nanoseconds last_request_ns = 0;
   LogClock log_clock;
-  bool has_received_anchor = false;  // In this process. A restored anchor may be from another time namespace.
   ResultState result_state = ResultState::kConsistent;
   bool is_awaiting_results = false;
   ResultProbe result_probe;

@@ -39,8 +39,6 @@ struct RaftOptions {
     constexpr Nanoseconds kMaxTimeoutReductionNs = 50 * kMillisecond;
     return std::max(election_timeout_ns / 2, election_timeout_ns - kMaxTimeoutReductionNs) + heartbeat_interval_ns;
   }
-  // Successive clock notices are closer than this. A longer interval between two anchors may contain a whole slowdown.
-  [[nodiscard]] Nanoseconds get_max_notice_interval_ns() const { return 3 * election_timeout_ns; }
 };
 
 // The persistent state besides the log (Raft paper, figure 2).

@@ -20,9 +20,12 @@ ClockAnchor ClockKeeper::recover_anchor() {
   if (!anchor) {
     // Only flatlog 0.1 leaves a marker without an anchor.
     anchor = {.source = Marker(page_).load_state() ? ClockSource::kWallClocks : ClockSource::kNone};
-  } else if (anchor->source == ClockSource::kLeader &&
-             replica_.clock.get_monotonic_ns() + anchor->offset_ns < anchor->origin_time_ns) {
-    anchor = ClockAnchor{};  // It belongs to another monotonic clock.
+  } else if (anchor->source == ClockSource::kLeader) {
+    const Nanoseconds log_time_ns = replica_.clock.get_monotonic_ns() + anchor->offset_ns;
+    // Version 0.2 stores no namespace offset, so only the wall clock tells a higher offset from elapsed time.
+    const Nanoseconds tolerance_ns = namespace_offset_ns > 0 ? 0 : kMaxWallClockOffsetNs;
+    const bool is_ahead = !previous_offset_ns && log_time_ns - tolerance_ns > replica_.clock.get_wall_ns();
+    if (is_ahead || log_time_ns < anchor->origin_time_ns) anchor = ClockAnchor{};  // Of another monotonic clock.
   }
   if (previous_offset_ns != namespace_offset_ns) {
     save_anchor({});  // So that a kill leaves no anchor beside the wrong offset.

@@ -77,6 +77,7 @@ class SimulatedNode {
   // ---- The disk ----
 
   SimulatedDisk& get_disk() { return disk_; }
+  MarkerPage& get_marker() { return marker_; }
   void stall_disk(Nanoseconds duration_ns);
   // The next write fails, and all writes until the process exits.
   void fail_disk_writes();

@@ -1,6 +1,7 @@
 // Log time under wrong wall clocks, restarts and reboots.
 #include "raft/log_clock.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -38,6 +39,29 @@ class LogTimeScenario : public Scenario {
     start_nodes(all_ids_);
     wait_for_leader();
     advance_time(kSecond);
+  }
+
+  // Replica 1 leads afterwards, and the others have had only notices that were 1 s late.
+  void reboot_with_delayed_notices() {
+    power_off_nodes(all_ids_);
+    set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
+    start_nodes(all_ids_);
+    elect_leader(1);
+    converge_cluster();
+    const std::vector<PeerFrame> notices = get_dropped_frames();
+    advance_time(kSecond);
+    deliver_frames(notices);
+    advance_time(10 * kMillisecond);
+  }
+
+  void set_host_delays(Nanoseconds delay_ns) {
+    for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, delay_ns);
+  }
+
+  void check_known_lag() {
+    const double error_ns = measure_error_ns();
+    ASSERT_LT(error_ns, kToleranceNs);
+    check_known_issue(error_ns >= -kToleranceNs, "log time is behind by the delay of a frame");
   }
 
   NodeReply adopt_wall_clocks(const WallClockRequest& request = {}) {
@@ -95,6 +119,19 @@ TEST_F(LogTimeScenario, RestartInAnotherTimeNamespaceDoesNotMoveLogTime) {
   }
 }
 
+TEST_F(LogTimeScenario, UpgradeIntoAnotherTimeNamespaceDoesNotMoveLogTime) {
+  constexpr std::size_t kNamespaceRecordOffsetBytes = 2304;
+  for (const Nanoseconds offset_ns : {3 * kSecond, 240 * kHour, 240 * kHour, Nanoseconds{0}}) {
+    crash_nodes(all_ids_);
+    for (const ReplicaId id : {1, 2, 3}) {
+      store_struct(get_node(id).get_marker().get_bytes().subspan(kNamespaceRecordOffsetBytes), std::uint64_t{0});
+      get_node(id).get_clock().set_namespace_offset(offset_ns);
+    }
+    start_nodes(all_ids_);
+    EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  }
+}
+
 TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {
   set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
   advance_time(kSecond);
@@ -107,29 +144,43 @@ TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {
   EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
 }
 
-TEST_F(LogTimeScenario, DelayedVotesAfterARebootDoNotMoveLogTime) {
+TEST_F(LogTimeScenario, KnownIssueLogTimeLosesTheDelayOfVotesAfterAReboot) {
   power_off_nodes(all_ids_);
-  for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, 150 * kMillisecond);
+  set_host_delays(150 * kMillisecond);
   start_nodes(all_ids_);
   wait_until("a replica wins", [&] {
     return std::ranges::any_of(all_ids_, [&](ReplicaId id) { return get_status(id).role == Role::kLeader; });
   });
-  for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, 0);
-  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  set_host_delays(0);
+  check_known_lag();
 }
 
-TEST_F(LogTimeScenario, DelayedFirstNoticeAfterARebootDoesNotMoveLogTime) {
-  power_off_nodes(all_ids_);
-  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
-  start_nodes(all_ids_);
-  elect_leader(1);
-  converge_cluster();
-  const std::vector<PeerFrame> notices = get_dropped_frames();
-  advance_time(kSecond);
-  deliver_frames(notices);
-  advance_time(10 * kMillisecond);
+TEST_F(LogTimeScenario, KnownIssueLogTimeLosesTheDelayOfTheFirstNoticeAfterAReboot) {
+  reboot_with_delayed_notices();
   crash_nodes({1});
-  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  check_known_lag();
+}
+
+TEST_F(LogTimeScenario, SecondElectionAfterARebootIgnoresTheWallClocks) {
+  reboot_with_delayed_notices();
+  for (const ReplicaId id : all_ids_) get_node(id).get_clock().jump_wall_clock(3 * kSecond);
+  crash_nodes({1});
+  EXPECT_LT(measure_error_ns(), kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, ElectionOnSlowLinksDoesNotUndoASlowdown) {
+  jump_wall_clocks(all_ids_, -10 * kSecond);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  // In steps, so that the leader stays.
+  for (const int percent : {15, 30, 45, 55}) {
+    set_host_delays(get_cluster().get_config().election_timeout_ns * percent / 100);
+    advance_time(kSecond);
+  }
+  advance_time(20 * kSecond);
+  ASSERT_EQ(wait_for_leader(), 1);
+  crash_nodes({1});
+  set_host_delays(0);
+  EXPECT_NEAR(measure_error_ns(), -10 * kSecond, kToleranceNs);
 }
 
 TEST_F(LogTimeScenario, OneHostThatDidNotRebootKeepsLogTime) {
