@@ -75,14 +75,17 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
     if (options_.sources.size() > source_count) continue;
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
     if (!failure_time_ns) failure_time_ns = now_ns;
-    bool is_decided = count_reason(disconnects, kTooManySubscribers) + count_reason(disconnects, kClosed) == 0;
+    const bool has_refusal = count_reason(disconnects, kTooManySubscribers) + count_reason(disconnects, kClosed) > 0;
+    const bool has_answer = count_reason(disconnects, kNoSnapshot) > 0;
+    bool is_decided = !has_refusal;
     if (count_reason(disconnects, kTimeout) > 0) {
       download_timeout_ns_ = std::min(2 * download_timeout_ns_, timing_.max_silence_timeout_ns / 2);
       is_decided &= now_ns - start_time_ns + download_timeout_ns_ > options_.retention_timeout_ns;
     }
-    if ((is_decided || options_.retention_timeout_ns == 0) && count_reason(disconnects, kNoSnapshot) > 0)
-      return std::nullopt;
-    if (now_ns - *failure_time_ns >= options_.unavailable_timeout_ns ||
+    if ((is_decided || options_.retention_timeout_ns == 0) && has_answer) return std::nullopt;
+    // Each call restarts retention_timeout_ns, so a shorter unavailable_timeout_ns must not interrupt that wait.
+    const bool awaits_only_silent_nodes = has_answer && !has_refusal;
+    if ((!awaits_only_silent_nodes && now_ns - *failure_time_ns >= options_.unavailable_timeout_ns) ||
         count_reason(disconnects, kRejected) == options_.sources.size()) {
       throw_unavailable(disconnects);
     }

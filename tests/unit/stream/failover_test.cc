@@ -59,6 +59,22 @@ TEST_F(FailoverTest, SlowNodeThatRetainsTheEntryServesIt) {
   EXPECT_FALSE(stream.read_entries(10 * kSecond).entries.empty());
 }
 
+TEST_F(FailoverTest, SnapshotSearchWaitsForASilentNodeBeyondAShortUnavailableTimeout) {
+  commit_entries(10);
+  network.get_conditions().handshake_timeout_ns = 5 * kSecond;
+  network.block_link(3, kClientHostId);
+  EntryStream stream = open_stream({2, 3}, {.unavailable_timeout_ns = 100 * kMillisecond});
+  Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  EXPECT_FALSE(download_snapshot(stream));
+  EXPECT_GT(clock.get_monotonic_ns() - start_time_ns, 2 * kSecond);
+
+  network.block_link(2, kClientHostId);
+  EntryStream unanswered_stream = open_stream({2, 3}, {.unavailable_timeout_ns = 100 * kMillisecond});
+  start_time_ns = clock.get_monotonic_ns();
+  EXPECT_THROW(download_snapshot(unanswered_stream), ClusterUnavailable);
+  EXPECT_LT(clock.get_monotonic_ns() - start_time_ns, EntryStreamOptions().retention_timeout_ns);
+}
+
 TEST_F(FailoverTest, NotRetainedNamesTheSilentNodeAfterWaitingForIt) {
   commit_entries(1000);
   recycle_entries(2, 500);
