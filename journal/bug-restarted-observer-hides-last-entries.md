@@ -5,8 +5,8 @@ from them, as `IndexNotRetained` advises. `tail` reported its last 553 to 999 co
 
 **Cause.** Recovery took the commit index from the entries' `commit_distance`, although an observer stores only committed entries.
 
-**Fix.** An observer starts with its whole log committed. The exception is a directory whose founding, current or replayed membership has the
-node's id: it was a replica's, and may have uncommitted entries.
+**Fix.** An observer starts with its whole log committed if it has [proof](bug-removed-leader-as-observer-commits-tail.md) that an
+observer wrote the last entry.
 
 **Cost.** The observer applies those entries before it starts to serve.
 

@@ -94,12 +94,7 @@ void Sequencer::recover() {
   log_start_index_ = hard_state_.log_start_index;
   disk_.is_read_only = parts_.replica.storage.is_read_only();
   log_.set_founding_membership(recovered.founding_membership);
-  // An observer stores only committed entries, unless the configuration has turned a member into an observer.
-  const ReplicaId id = parts_.replica.id;
-  if (is_observer_ && recovered.founding_membership.find_member(id) == nullptr &&
-      log_.get_membership().find_member(id) == nullptr && log_.get_former_members().find_member(id) == nullptr) {
-    log_.advance_commit(log_.get_last_index());
-  }
+  log_.advance_commit(recovered.observer_commit_index);
   parts_.published.restored_index = recovered.restored_id.index;
   raft_.restore_min_ring_size(recovered.min_ring_size_bytes);
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);

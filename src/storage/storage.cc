@@ -11,6 +11,7 @@
 #include "storage/directory_verdict.h"
 #include "storage/files.h"
 #include "storage/host_record.h"
+#include "storage/observer_record.h"
 #include "storage/ring_record.h"
 #include "storage/salvage_reader.h"
 #include "storage/segment_log_reader.h"
@@ -61,6 +62,7 @@ class DirectoryStorage final : public Storage {
     if (keeps_incarnation) state_ = marker->recovery_state;
     record_ = make_start_record(scan);
     start_last_index_ = scan.last_batch.last_index;
+    if (options_.is_observer && is_last_entry_from_observer(scan)) committed_id_ = scan.last_id;
     if (!keeps_incarnation) {
       const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record_.incarnation_id : 0;
       record_.incarnation_id = make_incarnation_id(derive_random_id(options_, record_.write_generation), previous_id);
@@ -80,7 +82,8 @@ class DirectoryStorage final : public Storage {
             metadata.get_identity().founding_membership,
             read_restored_id(devices_.log_disk, metadata.get_identity()),
             FormatMarker(devices_.marker).load_state().has_value(),
-            min_ring_size_bytes_ != 0 ? min_ring_size_bytes_ : previous_ring_size_bytes_};
+            min_ring_size_bytes_ != 0 ? min_ring_size_bytes_ : previous_ring_size_bytes_,
+            committed_id_.index};
   }
 
   [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }
@@ -114,6 +117,7 @@ class DirectoryStorage final : public Storage {
       has_all_records_ = try_save_record([&] {
         save_start_record();
         save_host_and_ring_records();
+        save_observer_record();
       });
     }
     // A deployment of the configuration's directory can also remove or revert the record.
@@ -191,6 +195,13 @@ class DirectoryStorage final : public Storage {
                     options_.transfer_size_bytes, [&](const Entry& entry) { target.replay_entry(entry); });
   }
 
+  // kObserverDamagedFlag is no proof, because the first start as an observer also sets it in a replica's directory.
+  [[nodiscard]] bool is_last_entry_from_observer(const LogScan& scan) const {
+    const auto record = read_record_file<ObserverRecord>(kObserverFileName);
+    return scan.last_id == record.committed_id || (scan.last_batch.write_generation == record.write_generation &&
+                                                   scan.last_batch.last_index == scan.last_id.index);
+  }
+
   void save_directory_record() {
     DirectoryRecordStore* store = devices_.directory_record_store;
     if (store == nullptr) return;
@@ -264,6 +275,12 @@ class DirectoryStorage final : public Storage {
                      RingRecord{.write_generation = record_.write_generation, .ring_size_bytes = ring_size_bytes_});
   }
 
+  void save_observer_record() {
+    if (!options_.is_observer) return;
+    save_record_file(kObserverFileName,
+                     ObserverRecord{.write_generation = record_.write_generation, .committed_id = committed_id_});
+  }
+
   // For the files that a version before 0.3 does not create. Without them, the next start takes the directory for one
   // of that version. Returns false if the volume is full.
   bool try_save_record(const std::function<void()>& save_record) {
@@ -287,7 +304,10 @@ class DirectoryStorage final : public Storage {
     } else {
       metadata.create_file(devices_.log_disk);
     }
-    const bool has_start_record = try_save_record([&] { save_start_record(); });
+    const bool has_start_record = try_save_record([&] {
+      save_start_record();
+      save_observer_record();
+    });
     metadata.save_record(record_);
     // In this order, a crash cannot leave the previous host's location id with this host's record.
     has_all_records_ = try_save_record([&] { save_host_and_ring_records(); }) && has_start_record;
@@ -308,6 +328,7 @@ class DirectoryStorage final : public Storage {
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   MetadataRecord record_;                          // The one that start_writing saves.
   Index start_last_index_ = 0;                     // StartRecord::last_index.
+  EntryId committed_id_;                           // ObserverRecord::committed_id.
   bool replaces_directory_ = false;
   bool has_all_records_ = true;  // False while the volume has no space for one of those of start_writing.
   bool has_logged_full_volume_ = false;

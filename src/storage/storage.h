@@ -194,6 +194,7 @@ struct RecoveredState {
   EntryId restored_id;             // InitialSnapshot::last_id if format_storage had one, else zeros.
   bool has_format_marker = false;
   std::size_t min_ring_size_bytes = 0;  // From Storage::save_min_ring_size, or 0.
+  Index observer_commit_index = 0;  // The last index if this node is proven to have stored it as an observer, else 0.
 };
 
 struct SegmentCounts {

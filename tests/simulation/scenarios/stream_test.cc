@@ -101,11 +101,44 @@ TEST_F(StreamScenario, ObserverThatRestartsAloneServesAllItsEntries) {
   converge_cluster();
   advance_time(kSecond);
   const Index last_index = get_status(4).durable_index;
-  power_off_nodes({1, 2, 3, 4});
-  start_nodes({4});
-  EntryStream stream = open_stream({4}, last_index);
-  EXPECT_FALSE(stream.read_entries(5 * kSecond).entries.empty());
+  power_off_nodes({1, 2, 3});
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    power_off_nodes({4});
+    start_nodes({4});
+    EntryStream stream = open_stream({4}, last_index);
+    EXPECT_FALSE(stream.read_entries(5 * kSecond).entries.empty());
+  }
   start_nodes({1, 2, 3});
+}
+
+TEST_F(StreamScenario, RemovedLeaderThatRestartsAsAnObserverDoesNotCommitItsTail) {
+  start_cluster({.replica_count = 3});
+  // After the rebuild and the snapshot, no membership in the directory has id 1.
+  reboot_with_disk(1, {});
+  converge_cluster();
+  ASSERT_TRUE(send_member_request(wait_for_leader(), RequestType::kTransferLeadership, 1).is_ok());
+  converge_cluster();
+  const Index previous_index = get_status(1).last_index;
+  stall_disks({2, 3}, 20 * kMillisecond);
+  send_member_request(1, RequestType::kRemoveMember, 1, 4 * kMillisecond);
+  send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{.saves_snapshot = 1}), 4 * kMillisecond);
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 1; });
+  send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{}), 4 * kMillisecond);
+  wait_until("the snapshot is saved", [&] { return get_status(1).snapshot_index > previous_index; });
+  const Index snapshot_index = get_status(1).snapshot_index;
+  ASSERT_FALSE(get_status(1).membership.has_voter(1));
+  ASSERT_GT(get_status(1).durable_index, snapshot_index);
+
+  crash_nodes({2, 3});
+  get_cluster().get_config().nodes.front().is_observer = true;
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    crash_nodes({1});
+    start_nodes({1});
+    advance_time(kSecond);
+    ASSERT_EQ(get_status(1).commit_index, snapshot_index);
+  }
+  start_nodes({2, 3});
+  converge_cluster();
 }
 
 TEST_F(StreamScenario, ReplicaWithLostEntriesStopsInsteadOfFetching) {
