@@ -47,13 +47,6 @@ std::uint64_t compute_header_checksum(const ArchiveHeader& header) {
   return compute_checksum(view_bytes(header).first(offsetof(ArchiveHeader, header_checksum)));
 }
 
-bool is_only_version_corrupt(ArchiveHeader header) {
-  for (header.version = kArchiveVersion; header.version <= kArchiveVersionAfterGap; ++header.version) {
-    if (header.header_checksum == compute_header_checksum(header)) return true;
-  }
-  return false;
-}
-
 // Changes at most one byte of `header` so that its checksum matches. Returns false if that is impossible.
 bool repair_header(ArchiveHeader& header) {
   for (std::byte& byte : view_mutable_bytes(header)) {
@@ -115,12 +108,12 @@ ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
     : path_(name.path), file_(open_file(path_, access == Access::kReadWrite ? "r+e" : "re")) {
   const bool is_complete = read_bytes(view_mutable_bytes(header_)) == sizeof(ArchiveHeader);
   position_ = 0;
-  if (is_complete && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap &&
-      (access != Access::kReadChain || !is_only_version_corrupt(header_))) {
+  const bool is_intact = is_complete && (header_.header_checksum == compute_header_checksum(header_) ||
+                                         (access == Access::kReadChain && repair_header(header_)));
+  if (is_complete && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap) {
     throw_error("{} has archive format version {}, and this build reads up to version {}; upgrade flatlog",
                 path_.string(), header_.version, kArchiveVersionAfterGap);
   }
-  const bool is_intact = is_complete && header_.header_checksum == compute_header_checksum(header_);
   if (!is_intact && access == Access::kReadChain) {
     is_header_truncated_ = !is_complete;
     reconstruct_header(name.base_index);

@@ -88,9 +88,9 @@ class ArchiveFile {
   enum class Access : std::uint8_t {
     kRead,
     kReadWrite,
-    // For a reader of an .entries file that verifies the checksum chain from a known entry. A corrupt header is
-    // replaced by one without an origin, whose base_id has only the index of the name, and for which all content is
-    // synced. So is a truncated one.
+    // For a reader of an .entries file that verifies the checksum chain from a known entry. One corrupt byte of the
+    // header is repaired. A header with more, or a truncated one, is reconstructed: it has no origin, its base_id has
+    // only the index of the name, and all content counts as synced.
     kReadChain,
   };
 

@@ -52,6 +52,32 @@ std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& d
   return std::nullopt;
 }
 
+// Whether truncation or corruption may have destroyed a trailer. An interrupted append of as few bytes instead leaves
+// intact entries and the start of a checksum, which resembles neither the trailer nor a fill pattern.
+bool may_have_damaged_trailer(const ArchiveFileName& name) {
+  ArchiveFile file(name, ArchiveFile::Access::kReadChain);
+  const std::uint64_t synced_size_bytes = file.get_header().synced_size_bytes;
+  const std::uint64_t end_offset = sizeof(ArchiveHeader) + synced_size_bytes;
+  const std::uint64_t file_size_bytes = std::filesystem::file_size(name.path);
+  if (file_size_bytes < end_offset) return true;
+  if (file_size_bytes == end_offset || file_size_bytes > end_offset + sizeof(kArchiveTrailer)) return false;
+  try {
+    for (EntryFileReader reader(file); reader.read_entry();) {
+    }
+  } catch (const Error&) {
+    return true;
+  }
+  std::vector<std::byte> suffix(file_size_bytes - end_offset);
+  file.seek_to_position(synced_size_bytes);
+  file.read_bytes(suffix);
+  std::size_t match_count = 0;
+  for (std::size_t offset = 0; offset < suffix.size(); ++offset) {
+    const std::byte previous = offset == 0 ? std::byte{0} : suffix[offset - 1];
+    if (suffix[offset] == view_bytes(kArchiveTrailer)[offset] || suffix[offset] == previous) ++match_count;
+  }
+  return 2 * match_count >= suffix.size();
+}
+
 // For files without trailers. An archive's file size is a multiple of 1 MiB, which the previous file shows.
 bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t size_bytes) {
   const auto has_reached_limit = [](std::uint64_t content_bytes, std::uint64_t limit_bytes) {
@@ -60,10 +86,7 @@ bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t siz
   if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
   const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
   if (!has_reached_limit(size_bytes, limit_bytes)) return false;
-  // Truncation or corruption may have destroyed a trailer.
-  const std::uint64_t end_offset = sizeof(ArchiveHeader) + size_bytes;
-  const std::uint64_t file_size_bytes = std::filesystem::file_size(names.back().path);
-  if (file_size_bytes != end_offset && file_size_bytes <= end_offset + sizeof(kArchiveTrailer)) return true;
+  if (may_have_damaged_trailer(names.back())) return true;
   if (names.size() < 2) return false;
   const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
   return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
@@ -132,6 +155,25 @@ std::optional<EntryId> EntryFileReader::find_last_id_after_damage(Index max_inde
     offset += get_entry_size(previous->payload.size());
   }
   return id;
+}
+
+void EntryFileReader::scan_entries(Index first_index, Index last_index, std::vector<std::byte>& entries) {
+  try {
+    while (last_id_.index < last_index) {
+      const std::optional<Entry> entry = read_entry();
+      if (!entry) return;
+      if (last_id_.index >= first_index) std::ranges::copy(get_entry_bytes(*entry), std::back_inserter(entries));
+    }
+  } catch (const Error&) {
+    const std::vector<std::byte> content = read_unverified_bytes();
+    for (std::size_t offset = 0; offset < content.size(); offset += sizeof(std::uint64_t)) {
+      Bytes remaining = Bytes(content).subspan(offset);
+      const std::optional<Entry> entry = take_entry(remaining);
+      if (!entry || entry->header.index < first_index || entry->header.index > last_index) continue;
+      if (!verify_successor(*entry, {.index = entry->header.index - 1})) continue;
+      entries.insert(entries.end(), &content[offset], remaining.data());
+    }
+  }
 }
 
 Index EntryFileReader::skip_damage(const EntryId& previous) {
@@ -278,6 +320,20 @@ std::vector<EntryId> ArchiveReader::find_last_ids(Index max_index) const {
   return ids;
 }
 
+std::vector<std::byte> ArchiveReader::scan_entries(Index first_index, Index last_index) const {
+  std::vector<std::byte> entries;
+  for (const auto& [name, max_last_index] : entry_files_) {
+    if (max_last_index < first_index || name.base_index >= last_index) continue;
+    try {
+      ArchiveFile file = open_file(name, ArchiveFile::Access::kReadChain);
+      EntryFileReader(file).scan_entries(first_index, last_index, entries);
+    } catch (const Error&) {
+      continue;  // A read that needs the unreadable file reports it.
+    }
+  }
+  return entries;
+}
+
 void ArchiveReader::check_one_history(Index last_index) const {
   for (std::size_t position = 1; position < directory_files_.size(); ++position) {
     const std::vector<ArchiveFileName>& other_names = directory_files_[position];
@@ -319,28 +375,54 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     const bool has_trailer = file.has_trailer();
     const bool is_full = has_trailer || (backup_last_index == 0 && is_last_file_full(names, header.synced_size_bytes));
     const Index gap_base_index = find_last_gap_base_index(names.back().path.parent_path());
-    if (!is_full && gap_base_index < std::max<Index>(names.back().base_index, 1)) continue;
+    // Without its header, a file may have been truncated at an entry boundary.
+    const bool may_continue = is_full || (file.is_header_reconstructed() && read_backup_last_index(names) == 0);
+    if (!may_continue && gap_base_index < std::max<Index>(names.back().base_index, 1)) continue;
     const Index end_index = find_last_id(names, kMaxIndex).index;
     const bool is_final = has_trailer || (gap_base_index > 0 && gap_base_index >= end_index);
-    if (!is_final && (!is_full || find_uncommitted_base_index(names) == end_index)) continue;
+    if (!is_final && (!may_continue || find_uncommitted_base_index(names) == end_index)) continue;
     if (backup_last_index > end_index) continue;  // check_backups_are_complete knows what is missing.
     // A running archiver may have started the next file since the directory was listed.
     const std::vector<ArchiveFileName> current_names =
         list_archive_files(names.back().path.parent_path(), ArchiveFileType::kEntries);
     if (!current_names.empty() && current_names.back().base_index > names.back().base_index) continue;
-    // The final files of an archive may be stored apart from its newest one. A directory that overlaps them may be
-    // another archive, which ends earlier.
-    const auto continues_archive = [&](const std::vector<ArchiveFileName>& other_names) {
-      return other_names.front().base_index >= std::max(end_index, names.back().base_index + 1) &&
-             !is_backup(other_names);
+    // The final files of an archive may be stored apart from its newest one.
+    const auto has_successor = [&](const std::vector<ArchiveFileName>& other_names) {
+      return other_names.front().base_index > names.back().base_index && continues_archive(other_names, end_index);
     };
-    if (std::ranges::any_of(directory_files_, continues_archive)) continue;
-    throw ArchiveGap(last_index,
-                     fmt::format("{} is full{}, so the file with the entries from index {} is {}missing; copy all "
-                                 "files, or stop at index {} with --to",
-                                 names.back().path.string(), is_final ? " or precedes a gap" : "", end_index + 1,
-                                 is_final ? "" : "probably ", last_index));
+    if (std::ranges::any_of(directory_files_, has_successor)) continue;
+    const std::filesystem::path& path = names.back().path;
+    const char* evidence =
+        is_full ? "is full, so its directory probably lacks" : "has a corrupt header, so its directory may lack";
+    const std::string message = fmt::format(
+        "{} {} the entries from index {}; copy all files, or stop at index {} with --to", path.string(),
+        is_final ? "is full or precedes a gap, so its directory lacks" : evidence, end_index + 1, last_index);
+    throw ArchiveGap(last_index, message + describe_longer_archives(path.parent_path(), end_index));
   }
+}
+
+std::string ArchiveReader::describe_longer_archives(const std::filesystem::path& directory, Index end_index) const {
+  std::string message;
+  for (const std::vector<ArchiveFileName>& other_names : directory_files_) {
+    if (is_backup(other_names) || find_last_id(other_names, kMaxIndex).index <= end_index) continue;
+    message += fmt::format(
+        "\n{} has later entries, but may be another archive that stopped earlier; if it is the same archive, omit {} "
+        "or merge the two directories",
+        other_names.front().path.parent_path().string(), directory.string());
+  }
+  return message;
+}
+
+bool ArchiveReader::continues_archive(std::span<const ArchiveFileName> names, Index end_index) const {
+  const ArchiveFileName& first = names.front();
+  // Two archivers can write identical files, so an overlap does not identify an archive.
+  if (first.base_index < end_index || is_backup(names)) return false;
+  if (first.base_index == end_index) {
+    return !is_index_only(open_file(first, ArchiveFile::Access::kReadChain).get_header().base_id);
+  }
+  // Each archive that starts on a wrapped log has a gap after index 0.
+  return end_index > 0 && std::ranges::count(list_archive_files(first.path.parent_path(), ArchiveFileType::kGap),
+                                             end_index, &ArchiveFileName::base_index) > 0;
 }
 
 bool ArchiveReader::is_backup(std::span<const ArchiveFileName> names) const {

@@ -48,6 +48,9 @@ class EntryFileReader {
   // After read_entry has failed, returns the last entry at or below `max_index` that its predecessor's header verifies.
   std::optional<EntryId> find_last_id_after_damage(Index max_index);
 
+  // Appends the entries from `first_index` to `last_index` to `entries`. Those after damage may have a corrupt header.
+  void scan_entries(Index first_index, Index last_index, std::vector<std::byte>& entries);
+
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   // Returns `entry`, the last one read, in wire format.
   [[nodiscard]] Bytes get_entry_bytes(const Entry& entry) const {
@@ -101,6 +104,9 @@ class ArchiveReader {
 
   // Returns the last intact committed entry at or below `max_index` of each directory, or zeros.
   [[nodiscard]] std::vector<EntryId> find_last_ids(Index max_index) const;
+  // Returns the entries from `first_index` to `last_index` of each .entries file, also from beyond damage, in wire
+  // format. The caller must verify each against its predecessor.
+  [[nodiscard]] std::vector<std::byte> scan_entries(Index first_index, Index last_index) const;
   [[nodiscard]] const std::vector<ArchiveFileName>& get_uncommitted_files() const { return uncommitted_files_; }
 
   // Calls `visit_entry` for the entries from `first_index` to `last_index`, or to the end if that is
@@ -124,13 +130,18 @@ class ArchiveReader {
   // Whether the directory of `names` has an .uncommitted file, or its first file records a backup's end or follows its
   // snapshot.
   [[nodiscard]] bool is_backup(std::span<const ArchiveFileName> names) const;
+  // Whether the directory of `names` starts with what an archiver wrote next after a file that ends at `end_index`: the
+  // file of a rollover, or a gap.
+  [[nodiscard]] bool continues_archive(std::span<const ArchiveFileName> names, Index end_index) const;
+  // Returns a line for each archive that has entries above `end_index`, at which the incomplete `directory` ends.
+  [[nodiscard]] std::string describe_longer_archives(const std::filesystem::path& directory, Index end_index) const;
   // Returns null if no file continues `committed_id`.
   [[nodiscard]] const ArchiveFileName* select_uncommitted_file(const EntryId& committed_id) const;
 
   // Throws if a backup has entries above `last_index`, at which the files end.
   void check_backups_are_complete(Index last_index) const;
-  // Throws ArchiveGap if the last file of a directory had a successor, and no archive continues it. The entries of all
-  // files end at `last_index`, which may be below the end of the missing file.
+  // Throws ArchiveGap if the last file of a directory had a successor or has an unknown size, and no archive continues
+  // it. The entries of all files end at `last_index`, which may be below the end of the missing file.
   void check_newest_files_are_present(Index last_index) const;
 
   ArchiveOrigin origin_;

@@ -227,9 +227,11 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
   const auto add_source_entries = [&](const ArchiveReader& sources) {
     const auto add_committed_entries = [&](Bytes entries) { add_entries(entries, /*are_committed=*/true); };
     read_archived_entries(sources, writer.get_last_id(), add_committed_entries);
-    // The tail may fill a hole in the sources.
+    // The tail may fill a hole in the sources, which may then continue any of its entries.
+    const EntryId root = writer.get_last_id();
+    const Index tail_index = get_last_id(tree.select_tail(), root).index;
+    if (tail_index > root.index) add_committed_entries(sources.scan_entries(root.index + 1, tail_index + 1));
     const EntryId last_id = get_last_id(select_tail(tree, writer.get_last_id(), archive), writer.get_last_id());
-    if (last_id != writer.get_last_id()) read_archived_entries(sources, last_id, add_committed_entries);
     for (const ArchiveFileName& name : sources.get_uncommitted_files())
       add_entries(read_uncommitted_entries(name, last_id));
   };

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <map>
 
-#include "archive/archive_file.h"
+#include "archive/archive_reader.h"
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
 #include "config/config_file.h"
@@ -504,6 +504,34 @@ struct UncommittedTailTest : testing::Test {
   Index last_index = 0;
 };
 
+TEST_F(UncommittedTailTest, ArchiveContinuesFromTheMiddleOfTheTailAfterACorruptChecksum) {
+  const Index common_index = run_backup().parse_json().at("commit_index").get<Index>() + 10;
+  const ArchiveReader reader(std::vector{backup});
+  for (const Index replacement_count : {1, 5}) {
+    // In this archive, the entries after common_index are of the next term.
+    const TemporaryDirectory archive;
+    ArchiveFile file(archive.get_path(),
+                     {.type = ArchiveFileType::kEntries,
+                      .origin = make_archive_origin(reader.get_cluster_id(), reader.get_state_machine_name())});
+    std::uint64_t checksum = 0;
+    reader.read_entries(1, common_index + replacement_count, std::nullopt, [&](const Entry& entry) {
+      EntryHeader header = entry.header;
+      if (header.index > common_index) ++header.term;
+      checksum = compute_entry_checksum(header, checksum);
+      header.checksum = header.index == common_index ? checksum ^ 1U : checksum;
+      std::vector<std::byte> bytes(get_entry_size(entry.payload.size()));
+      std::ranges::copy(entry.payload, std::ranges::copy(view_bytes(header), bytes.begin()).out);
+      file.append_bytes(bytes);
+    });
+    file.publish_file();
+    const CommandResult result = cluster.run_command(
+        {"recover", "--survivors", fmt::to_string(survivor_id), "--lost-replicas", "1,2,3", "--from",
+         archive.get_path(), "--hosts", "127.0.0.1", "--directory", archive.get_path() / "new"});
+    EXPECT_THAT(result, Succeeds());
+    EXPECT_EQ(result.parse_json().at("last_index"), common_index + replacement_count);
+  }
+}
+
 // The only survivor was a leader whose last commands were cancelled. They outnumber the entries that replaced them.
 struct CancelledTailTest : UncommittedTailTest {
   CancelledTailTest() {
@@ -592,7 +620,7 @@ TEST_F(DamagedSourceTest, SurvivorSuppliesTheRestOfATruncatedBackup) {
     const fs::path path = find_file(backup, extension);
     for (const std::uintmax_t size_bytes : {fs::file_size(path) / 2, std::uintmax_t{0}}) {
       fs::resize_file(path, size_bytes);
-      if (size_bytes > 0) flip_bit(path, 0);  // Without its header, the file may have held any index.
+      if (size_bytes > 0) std::fstream(path) << "xx";  // Without its header, the file may have held any index.
       EXPECT_EQ(recover_from_source(backup, "may lack later commands"), tail_last_index);
     }
   }

@@ -26,6 +26,11 @@ void flip_bit(const fs::path& path, std::size_t offset) {
   file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(value ^ 2));
 }
 
+// A reader repairs one corrupt byte.
+void corrupt_two_header_bytes(const fs::path& path) {
+  for (const std::size_t offset : {0, 1}) flip_bit(path, offset);
+}
+
 struct ConstantInput final : SnapshotInput {
   void read_bytes(MutableBytes bytes) override { std::ranges::fill(bytes, std::byte{9}); }
 };
@@ -61,6 +66,15 @@ struct ArchiveTest : ::testing::Test {
       previous = {previous.index + 1, 1, load_struct<EntryHeader>(entry).checksum};
     }
     open_writer(path).store_uncommitted_entries(entries);
+  }
+
+  // Continues after a gap that ends with `previous`.
+  static void write_entries_after_gap(const fs::path& path, const EntryId& previous, Index last_index) {
+    ArchiveWriter writer = open_writer(path);
+    writer.skip_to_index(previous.index + 1);
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), previous));
+    append_entries(writer, last_index);
+    writer.sync_entries();
   }
 
   static void write_snapshot(const fs::path& path, const EntryId& last_id) {
@@ -175,13 +189,7 @@ TEST_F(ArchiveTest, UnknownVersionIsRefusedByName) {
 TEST_F(ArchiveTest, EntriesAfterGapAreVerifiedAndNeedSnapshot) {
   const EntryId gap_end_id = write_archive(other_directory, 50);
   write_archive(directory, 5);
-  {
-    ArchiveWriter writer = open_writer(directory);
-    writer.skip_to_index(51);
-    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), gap_end_id));
-    append_entries(writer, 55);
-    writer.sync_entries();
-  }
+  write_entries_after_gap(directory, gap_end_id, 55);
   EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 50);
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 6 to 50 are missing"));
   EXPECT_EQ(read_archive({directory}, 51), 55);
@@ -419,13 +427,7 @@ TEST_F(ArchiveTest, DamageBelowAKnownEntryIsSkipped) {
 
 TEST_F(ArchiveTest, MissingSnapshotIsRememberedWithoutTheFirstFileAfterTheGap) {
   const EntryId gap_end_id = write_archive(other_directory, 50);
-  {
-    ArchiveWriter writer = open_writer(directory);
-    writer.skip_to_index(51);
-    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), gap_end_id));
-    append_entries(writer, 65);
-    writer.sync_entries();
-  }
+  write_entries_after_gap(directory, gap_end_id, 65);
   fs::remove(get_file_path(51));
   EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 50);
   write_snapshot(directory, write_archive(other_directory, 70));
@@ -497,7 +499,7 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNeitherAnotherHistoryNorALostEnd) {
     });
   };
   write_archive(directory, 29, /*history=*/1);
-  flip_bit(get_file_path(21), 0);
+  corrupt_two_header_bytes(get_file_path(21));
   EXPECT_THAT(read_after_snapshot, throws_error("one history"));
   fs::resize_file(get_file_path(21), 0);
   EXPECT_THAT(read_after_snapshot, throws_error("corrupt header"));
@@ -539,6 +541,68 @@ TEST_F(ArchiveTest, SecondArchiveDoesNotReplaceTheNewestFileOfAnArchive) {
   write_archive(other_directory, 22);
   EXPECT_THAT([&] { read_archive({directory, other_directory}); }, throws_error("stop at index 22"));
   EXPECT_EQ(read_archive({directory, other_directory}, 1, 22), 22);
+}
+
+TEST_F(ArchiveTest, LaterArchiveDoesNotReplaceTheNewestFileOfAnArchive) {
+  write_archive(directory, 29);
+  fs::remove(get_file_path(21));
+  for (const Index base_index : {20, 22}) {
+    fs::remove_all(other_directory);
+    write_entries_after_gap(other_directory, write_archive(root / "history", base_index), 25);
+    const auto read_after_gap = [&] { read_archive({directory, other_directory}, base_index + 1); };
+    EXPECT_THAT(read_after_gap, throws_error("stop at index 25"));
+    fs::remove(list_archive_files(other_directory, ArchiveFileType::kGap).at(0).path);
+    EXPECT_THAT(read_after_gap, throws_error("stop at index 25"));
+  }
+}
+
+TEST_F(ArchiveTest, FinalFileBeforeAGapMayBeInAnotherDirectory) {
+  write_archive(directory, 5);
+  write_entries_after_gap(directory, write_archive(root / "history", 50), 55);
+  fs::create_directory(other_directory);
+  fs::rename(get_file_path(1), other_directory / get_file_path(1).filename());
+  EXPECT_EQ(read_archive({directory, other_directory}, 51), 55);
+}
+
+TEST_F(ArchiveTest, ErrorForCopiedFinalFilesNamesTheDirectoryToOmit) {
+  write_archive(directory, 15);
+  fs::create_directory(other_directory);
+  fs::copy(get_file_path(1), other_directory);
+  const auto read_both = [&] { read_archive({directory, other_directory}); };
+  EXPECT_THAT(read_both, throws_error((directory.string() + " has later entries").c_str()));
+  EXPECT_THAT(read_both, throws_error(("omit " + other_directory.string()).c_str()));
+}
+
+TEST_F(ArchiveTest, InterruptedWriteIsNoCorruptTrailer) {
+  const Index last_index = (kMebibyte / kEntryBytes) + 1;
+  {
+    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 2 * kMebibyte);
+    append_entries(writer, last_index);
+    writer.sync_entries();
+    append_entries(writer, last_index + 1);
+  }
+  const std::size_t end_offset = sizeof(ArchiveHeader) + (last_index * kEntryBytes);
+  for (std::size_t size_bytes = sizeof(kArchiveTrailer); size_bytes > 0; --size_bytes) {
+    fs::resize_file(get_file_path(1), end_offset + size_bytes);
+    EXPECT_EQ(read_archive({directory}), last_index);
+  }
+  // Zeros are not the checksum of an entry.
+  fs::resize_file(get_file_path(1), end_offset);
+  fs::resize_file(get_file_path(1), end_offset + sizeof(kArchiveTrailer));
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+}
+
+TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncationAtAnEntryBoundary) {
+  const EntryId known_id = write_archive(directory, 2);
+  write_archive(directory, 19);
+  fs::resize_file(get_file_path(11), sizeof(ArchiveHeader) + (5 * kEntryBytes));
+  for (const std::size_t offset : {0, 1}) {
+    flip_bit(get_file_path(11), offset);
+    const ArchiveReader reader(std::vector{directory});
+    EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
+                throws_error("stop at index 15"));
+    EXPECT_EQ(reader.read_entries(3, 15, known_id, [](const Entry&) {}), 15);
+  }
 }
 
 TEST_F(ArchiveTest, DamagedTrailerHidesNoMissingFile) {
@@ -621,7 +685,7 @@ TEST_F(ArchiveTest, RolloverDuringAReadIsNoMissingFile) {
 TEST_F(ArchiveTest, TrailerIsNoDamageInAFileWithACorruptHeader) {
   const EntryId known_id = write_archive(directory, 5);
   write_archive(directory, 15);
-  flip_bit(get_file_path(1), 0);
+  corrupt_two_header_bytes(get_file_path(1));
   EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}), 15);
 }
 
@@ -685,7 +749,7 @@ TEST_F(ArchiveTest, AnotherDirectorySuppliesACorruptEntry) {
 TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncatedEntryHeader) {
   const EntryId known_id = write_archive(directory, 2);
   write_archive(directory, 9);
-  flip_bit(get_file_path(1), 0);
+  corrupt_two_header_bytes(get_file_path(1));
   fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (5 * kEntryBytes) + 1);
   write_archive(other_directory, 2);
   const ArchiveReader reader(std::vector{directory, other_directory});
@@ -696,7 +760,7 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncatedEntryHeader) {
 TEST_F(ArchiveTest, TruncatedFileWithACorruptHeaderMayHaveHeldAnyIndex) {
   const EntryId known_id = write_archive(directory, 2);
   write_archive(directory, 9);
-  flip_bit(get_file_path(1), 0);
+  corrupt_two_header_bytes(get_file_path(1));
   write_archive(other_directory, 7);
   for (const std::size_t partial_bytes : {kEntryBytes - 1, std::size_t{1}}) {
     fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes) + partial_bytes);
