@@ -7,12 +7,19 @@ of 7 days expired.
 
 **Cause.** A marker of 0.2.0 has no [namespace offset](bug-log-time-in-time-namespace.md), and was taken to be from the same namespace.
 
-**Fix.** Its anchor is discarded if it is over 5 s ahead of the wall clock, or ahead at all in a namespace with a positive offset. This
-cannot move log time ahead: a replica discards its anchor only for a wall clock that is behind it.
+**Fix.** A process in a time namespace discards such an anchor if it is ahead of the wall clock by more than its remaining slowdown, plus
+5 s if the offset is negative. A second model tester showed two faults of the first attempt:
 
-**Cost.** If all voters of an election were upgraded at once, with clocks that far behind, log time loses the outage, as after a reboot.
+- It checked every upgrade. A slowdown or a wrong wall clock then discarded a correct anchor, and other voters moved log time ahead by up
+  to 10 minutes. A process without a namespace now checks nothing.
+- After a return to 0.2.0, the outdated namespace record was applied to that version's anchors. The record now names the store count of
+  the last anchor to which it applies.
 
-**What remains.** A move into a namespace without a positive offset, from one up to 5 s lower, is taken for elapsed time. So is any
-move if the wall clock is ahead by as much. The marker has nothing else to tell them apart.
+**Cost.** In a namespace, an upgrade with a wall clock that is behind log time counts as a reboot of that host. Each anchor takes one more
+store to the marker.
 
-**Tests.** `LogTimeScenario.UpgradeIntoAnotherTimeNamespaceDoesNotMoveLogTime`.
+**What remains.** An upgrade is taken for elapsed time if it leaves a namespace with a negative offset for none, raises a negative offset
+by up to 5 s, or has a wall clock that is ahead by as much as the move. The marker is the same as after that much downtime with a wrong
+wall clock.
+
+**Tests.** `LogTimeScenario.Upgrade*` and `NamespaceRecordFromBeforeARollbackIsIgnored`.

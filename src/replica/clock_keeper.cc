@@ -14,25 +14,30 @@ constexpr int kLogDelayFactor = 3;
 
 ClockAnchor ClockKeeper::recover_anchor() {
   std::optional<ClockAnchor> anchor = record_.load_state();
-  const Nanoseconds namespace_offset_ns = replica_.clock.read_namespace_offset_ns();
-  const std::optional<Nanoseconds> previous_offset_ns = namespace_offset_record_.load_state();
-  if (anchor && previous_offset_ns) anchor->offset_ns += *previous_offset_ns - namespace_offset_ns;
+  namespace_offset_ns_ = replica_.clock.read_namespace_offset_ns();
+  const NamespaceState previous = namespace_record_.load_state().value_or(NamespaceState{});
+  const bool is_namespace_known = anchor && record_.load_store_count() <= previous.anchor_store_count;
+  if (is_namespace_known) anchor->offset_ns += previous.offset_ns - namespace_offset_ns_;
   if (!anchor) {
     // Only flatlog 0.1 leaves a marker without an anchor.
     anchor = {.source = Marker(page_).load_state() ? ClockSource::kWallClocks : ClockSource::kNone};
   } else if (anchor->source == ClockSource::kLeader) {
     const Nanoseconds log_time_ns = replica_.clock.get_monotonic_ns() + anchor->offset_ns;
     // Version 0.2 stores no namespace offset, so only the wall clock tells a higher offset from elapsed time.
-    const Nanoseconds tolerance_ns = namespace_offset_ns > 0 ? 0 : kMaxWallClockOffsetNs;
-    const bool is_ahead = !previous_offset_ns && log_time_ns - tolerance_ns > replica_.clock.get_wall_ns();
+    const Nanoseconds tolerance_ns = anchor->slowdown_ns + (namespace_offset_ns_ > 0 ? 0 : kMaxWallClockOffsetNs);
+    const bool is_ahead =
+        !is_namespace_known && namespace_offset_ns_ != 0 && log_time_ns - tolerance_ns > replica_.clock.get_wall_ns();
     if (is_ahead || log_time_ns < anchor->origin_time_ns) anchor = ClockAnchor{};  // Of another monotonic clock.
   }
-  if (previous_offset_ns != namespace_offset_ns) {
-    save_anchor({});  // So that a kill leaves no anchor beside the wrong offset.
-    namespace_offset_record_.store_state(namespace_offset_ns);
-  }
+  // So that a kill leaves no anchor beside the wrong offset.
+  if (!is_namespace_known || previous.offset_ns != namespace_offset_ns_) record_.store_state({});
   save_anchor(*anchor);
   return *anchor;
+}
+
+void ClockKeeper::save_anchor(const ClockAnchor& anchor) {
+  namespace_record_.store_state({namespace_offset_ns_, record_.load_store_count() + 1});
+  record_.store_state(anchor);
 }
 
 void ClockKeeper::fill_details(const Raft& raft, StatusDetails& details) {

@@ -43,8 +43,10 @@ class MarkerRecord {
     return load_struct<State>(get_copy(store_count));
   }
 
+  [[nodiscard]] std::uint64_t load_store_count() const { return get_store_count().load(std::memory_order_relaxed); }
+
   void store_state(const State& state) {
-    const std::uint64_t store_count = get_store_count().load(std::memory_order_relaxed) + 1;
+    const std::uint64_t store_count = load_store_count() + 1;
     // This copy was current until the previous call stored the count, so its stores must not move above that one.
     std::atomic_signal_fence(std::memory_order_seq_cst);
     store_struct(get_copy(store_count), state);

@@ -54,6 +54,23 @@ class LogTimeScenario : public Scenario {
     advance_time(10 * kMillisecond);
   }
 
+  // The bytes of the marker that version 0.2 does not write.
+  MutableBytes get_namespace_record(ReplicaId id) { return get_node(id).get_marker().get_bytes().subspan(2304, 256); }
+
+  void restart_in_namespace(Nanoseconds offset_ns) {
+    crash_nodes(all_ids_);
+    for (const ReplicaId id : all_ids_) get_node(id).get_clock().set_namespace_offset(offset_ns);
+    start_nodes(all_ids_);
+    converge_cluster();
+  }
+
+  void restart_without_namespace_records() {
+    crash_nodes(all_ids_);
+    for (const ReplicaId id : all_ids_) store_struct(get_namespace_record(id), std::uint64_t{0});
+    advance_time(kSecond);
+    start_nodes(all_ids_);
+  }
+
   void set_host_delays(Nanoseconds delay_ns) {
     for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, delay_ns);
   }
@@ -120,16 +137,42 @@ TEST_F(LogTimeScenario, RestartInAnotherTimeNamespaceDoesNotMoveLogTime) {
 }
 
 TEST_F(LogTimeScenario, UpgradeIntoAnotherTimeNamespaceDoesNotMoveLogTime) {
-  constexpr std::size_t kNamespaceRecordOffsetBytes = 2304;
   for (const Nanoseconds offset_ns : {3 * kSecond, 240 * kHour, 240 * kHour, Nanoseconds{0}}) {
     crash_nodes(all_ids_);
     for (const ReplicaId id : {1, 2, 3}) {
-      store_struct(get_node(id).get_marker().get_bytes().subspan(kNamespaceRecordOffsetBytes), std::uint64_t{0});
+      store_struct(get_namespace_record(id), std::uint64_t{0});
       get_node(id).get_clock().set_namespace_offset(offset_ns);
     }
     start_nodes(all_ids_);
     EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
   }
+}
+
+TEST_F(LogTimeScenario, NamespaceRecordFromBeforeARollbackIsIgnored) {
+  restart_in_namespace(240 * kHour);
+  std::map<ReplicaId, std::vector<std::byte>> records;
+  for (const ReplicaId id : all_ids_) std::ranges::copy(get_namespace_record(id), std::back_inserter(records[id]));
+  restart_in_namespace(0);
+  crash_nodes(all_ids_);
+  for (const ReplicaId id : all_ids_) std::ranges::copy(records[id], get_namespace_record(id).begin());
+  start_nodes(all_ids_);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, UpgradeWithoutANamespaceIgnoresTheWallClocks) {
+  jump_wall_clocks(all_ids_, -kHour);
+  restart_without_namespace_records();
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, UpgradeInANamespaceContinuesASlowdown) {
+  restart_in_namespace(-kMillisecond);
+  jump_wall_clocks(all_ids_, -10 * kSecond);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  advance_time(kSecond);
+  restart_without_namespace_records();
+  advance_time(25 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), -10 * kSecond, kToleranceNs);
 }
 
 TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {

@@ -161,6 +161,17 @@ TEST_F(ClockDelayTest, KnownIssueMissedSlowdownWithinTheBallotAgeIsUndone) {
   check_known_issue(get_error_ns() == 0, "the slowdown is taken for a delay of the vote");
 }
 
+TEST_F(ClockDelayTest, KnownIssueLateAnchorOnASlowLinkRanksAsAnExactOne) {
+  start_replica();
+  for (int count = 0; count < 2; ++count) {
+    const ClockNotice notice = make_notice();
+    pause_replica(2 * kElectionTimeoutNs);
+    deliver_frame(2, view_bytes(notice));
+  }
+  ASSERT_LE(get_error_ns(), 2 * kElectionTimeoutNs);
+  check_known_issue(get_raft().get_log_clock().get_anchor().term == 0, "an election may select the late anchor");
+}
+
 TEST_F(ClockDelayTest, SecondNoticeOnASlowLinkGivesTheAnchorItsTerm) {
   start_replica();
   const auto make_slow_notice = [&] {
