@@ -133,9 +133,14 @@ std::uint64_t EntryFileReader::count_unverified_bytes() const {
 }
 
 std::vector<std::byte> EntryFileReader::read_unverified_bytes() {
-  std::vector<std::byte> content(count_unverified_bytes());
+  // As for read_entry, intact entries beyond synced_size_bytes count too.
+  std::vector<std::byte> content;
+  content.reserve(count_unverified_bytes() + kMebibyte);
+  std::vector<std::byte> chunk(kMaxBatchSizeBytes);
   file_.seek_to_position(verified_bytes_);
-  content.resize(file_.read_bytes(content));
+  while (const std::size_t size_bytes = file_.read_bytes(chunk)) {
+    content.insert(content.end(), chunk.data(), chunk.data() + size_bytes);
+  }
   return content;
 }
 
@@ -178,7 +183,8 @@ void EntryFileReader::scan_entries(Index first_index, Index last_index, std::vec
 
 Index EntryFileReader::skip_damage(const EntryId& previous) {
   const std::uint64_t unread_bytes = count_unverified_bytes();
-  const std::vector<std::byte> content = read_unverified_bytes();
+  const std::vector<std::byte> file_content = read_unverified_bytes();
+  const Bytes content = Bytes(file_content).first(std::min(unread_bytes, file_content.size()));
   const auto skip_bytes = [&](std::uint64_t size_bytes) {
     last_id_ = previous;
     verified_bytes_ += size_bytes;
@@ -206,6 +212,13 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
     if (has_intact_header) {
       max_index = std::min(max_index, header.index + ((unread_bytes - end_offset) / sizeof(EntryHeader)));
     }
+  }
+  // `previous` may be beyond synced_size_bytes.
+  Bytes unsynced = Bytes(file_content).subspan(content.size());
+  while (const std::optional<Entry> entry = take_entry(unsynced)) {
+    if (!verify_entry(*entry, previous)) continue;
+    skip_bytes(file_content.size() - unsynced.size() - get_entry_size(entry->payload.size()));
+    return 0;
   }
   skip_bytes(unread_bytes);
   // A reconstructed header has only the present size, so a partial entry may be the remainder of any number.

@@ -222,7 +222,9 @@ SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_end
   bool has_progress = true;
   const auto add_entries = [&](Bytes entries, bool are_committed = false) {
     has_progress |= tree.add_entries(entries, are_committed);
-    writer.append_entries(tree.take_committed_entries());
+    const std::vector<std::byte> committed_entries = tree.take_committed_entries();
+    writer.append_entries(committed_entries);
+    has_progress |= !committed_entries.empty();  // The sources may continue the new root.
   };
   const auto add_source_entries = [&](const ArchiveReader& sources) {
     const auto add_committed_entries = [&](Bytes entries) { add_entries(entries, /*are_committed=*/true); };

@@ -507,29 +507,44 @@ struct UncommittedTailTest : testing::Test {
 TEST_F(UncommittedTailTest, ArchiveContinuesFromTheMiddleOfTheTailAfterACorruptChecksum) {
   const Index common_index = run_backup().parse_json().at("commit_index").get<Index>() + 10;
   const ArchiveReader reader(std::vector{backup});
-  for (const Index replacement_count : {1, 5}) {
+  const auto check_recovery = [&](Index corrupt_index, Index synced_index, Index replacement_count) {
+    SCOPED_TRACE(fmt::format("corrupt_index={} synced_index={}", corrupt_index, synced_index));
     // In this archive, the entries after common_index are of the next term.
     const TemporaryDirectory archive;
     ArchiveFile file(archive.get_path(),
                      {.type = ArchiveFileType::kEntries,
                       .origin = make_archive_origin(reader.get_cluster_id(), reader.get_state_machine_name())});
     std::uint64_t checksum = 0;
-    reader.read_entries(1, common_index + replacement_count, std::nullopt, [&](const Entry& entry) {
+    const auto append_entry = [&](const Entry& entry) {
       EntryHeader header = entry.header;
       if (header.index > common_index) ++header.term;
       checksum = compute_entry_checksum(header, checksum);
-      header.checksum = header.index == common_index ? checksum ^ 1U : checksum;
+      header.checksum = header.index == corrupt_index ? checksum ^ 1U : checksum;
       std::vector<std::byte> bytes(get_entry_size(entry.payload.size()));
       std::ranges::copy(entry.payload, std::ranges::copy(view_bytes(header), bytes.begin()).out);
       file.append_bytes(bytes);
+      if (header.index == synced_index) file.publish_file();
+    };
+    const Index archived_index = common_index + replacement_count;
+    reader.read_entries(1, common_index + 1, std::nullopt, [&](Entry entry) {
+      append_entry(entry);
+      while (entry.header.index > common_index && entry.header.index < archived_index) {
+        ++entry.header.index;
+        ++entry.header.sequence;
+        append_entry(entry);
+      }
     });
-    file.publish_file();
+    file.seek_to_position(0);  // Flushes the entries after synced_index, and leaves synced_size_bytes unchanged.
     const CommandResult result = cluster.run_command(
         {"recover", "--survivors", fmt::to_string(survivor_id), "--lost-replicas", "1,2,3", "--from",
          archive.get_path(), "--hosts", "127.0.0.1", "--directory", archive.get_path() / "new"});
     EXPECT_THAT(result, Succeeds());
     EXPECT_EQ(result.parse_json().at("last_index"), common_index + replacement_count);
-  }
+  };
+  for (const Index count : {1, 5}) check_recovery(common_index, common_index + count, count);
+  // The archiver stopped before it synced the entries that the tail lacks.
+  for (const Index distance : {0, 2, 5})
+    check_recovery(common_index - 5, common_index - distance, kCancelledCount + 10);
 }
 
 // The only survivor was a leader whose last commands were cancelled. They outnumber the entries that replaced them.

@@ -7,6 +7,7 @@
 #include "../stream/entry_encoding.h"
 #include "archive/archive_reader.h"
 #include "backup/archive_writer.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -19,6 +20,12 @@ constexpr std::size_t kEntryBytes = get_entry_size(8);
 constexpr std::size_t kEntriesPerFile = 10;
 
 auto throws_error(const char* text) { return ThrowsMessage<Error>(HasSubstr(text)); }
+
+auto throws_damage_error(const char* damage, Index last_index) {
+  return ThrowsMessage<Error>(
+      HasSubstr(fmt::format("{}, and may have held entry {}; replace it with an intact copy, or stop at index {}",
+                            damage, last_index + 1, last_index)));
+}
 
 void flip_bit(const fs::path& path, std::size_t offset) {
   std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
@@ -425,6 +432,20 @@ TEST_F(ArchiveTest, DamageBelowAKnownEntryIsSkipped) {
   EXPECT_THAT([&] { read_after(middle_id); }, throws_error("stop at index 5"));
 }
 
+TEST_F(ArchiveTest, DamageBelowAKnownEntryHidesNoUnsyncedEntries) {
+  write_archive(directory, 3);
+  {
+    ArchiveWriter writer = open_writer(directory);
+    append_entries(writer, 9);
+  }
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + kEntryBytes);
+  const ArchiveReader reader(std::vector{directory});
+  for (Index index = 3; index <= 9; ++index) {
+    EXPECT_EQ(reader.read_entries(index + 1, kMaxIndex, write_archive(other_directory, index), [](const Entry&) {}), 9);
+  }
+  EXPECT_EQ(reader.find_last_ids(kMaxIndex).at(0).index, 9);
+}
+
 TEST_F(ArchiveTest, MissingSnapshotIsRememberedWithoutTheFirstFileAfterTheGap) {
   const EntryId gap_end_id = write_archive(other_directory, 50);
   write_entries_after_gap(directory, gap_end_id, 65);
@@ -472,7 +493,7 @@ TEST_F(ArchiveTest, DamagedEndOrHeaderBelowTheSnapshotIsSkipped) {
   EXPECT_EQ(read_after_snapshot(32), 32);
 }
 
-TEST_F(ArchiveTest, ChecksumChainReplacesTheCorruptHeaderOfANewestFile) {
+TEST_F(ArchiveTest, OneCorruptHeaderByteOfANewestFileIsRepaired) {
   const EntryId snapshot_id = write_archive(root / "history", 25);
   write_snapshot(other_directory, snapshot_id);
   write_archive(other_directory, 27);
@@ -491,6 +512,64 @@ TEST_F(ArchiveTest, ChecksumChainReplacesTheCorruptHeaderOfANewestFile) {
   }
 }
 
+TEST_F(ArchiveTest, ChecksumChainReplacesTheCorruptHeaderOfANewestFile) {
+  const EntryId snapshot_id = write_archive(root / "history", 25);
+  write_snapshot(other_directory, snapshot_id);
+  write_archive(other_directory, 27);
+  const auto read_after_snapshot = [&](Index last_index) {
+    return ArchiveReader(std::vector{other_directory, directory})
+        .read_entries(26, last_index, snapshot_id, [](const Entry&) {});
+  };
+  for (const Index archived_index : {24, 25, 29}) {
+    const Index last_index = std::max<Index>(write_archive(directory, archived_index).index, 27);
+    for (const fs::path& path : {directory, other_directory}) {
+      const ArchiveFileName name = list_archive_files(path, ArchiveFileType::kEntries).back();
+      flip_bit(name.path, 0);
+      for (std::size_t offset = 1; offset < sizeof(ArchiveHeader); ++offset) {
+        flip_bit(name.path, offset);
+        ASSERT_EQ(read_after_snapshot(last_index), last_index);
+        // Only a reconstructed header gives this error.
+        ASSERT_THAT([&] { read_after_snapshot(kMaxIndex); }, throws_error("has a corrupt header"));
+        flip_bit(name.path, offset);
+      }
+      flip_bit(name.path, 0);
+    }
+  }
+}
+
+TEST_F(ArchiveTest, KnownIssueCorruptVersionIsTakenForANewerFormat) {
+  const EntryId known_id = write_archive(directory, 5);
+  write_archive(directory, 25);
+  const auto read_to_end = [&] {
+    return ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {});
+  };
+  for (const std::size_t offset : {offsetof(ArchiveHeader, version), offsetof(ArchiveHeader, origin)}) {
+    flip_bit(get_file_path(11), offset);
+  }
+  const bool is_refused = testing::Value(read_to_end, throws_error("upgrade flatlog"));
+  // The workaround in docs/backup.md.
+  std::fstream(get_file_path(11)) << std::string(sizeof(kArchiveMagic), '\0');
+  EXPECT_EQ(read_to_end(), 25);
+  check_known_issue(!is_refused, "a header with a corrupt version and a second corrupt byte is refused");
+}
+
+TEST_F(ArchiveTest, KnownIssueArchiveSplitAtAGapNeedsItsGapFile) {
+  write_archive(directory, 5);
+  write_entries_after_gap(directory, write_archive(root / "history", 50), 55);
+  fs::remove(list_archive_files(directory, ArchiveFileType::kGap).at(0).path);
+  const fs::path moved_path = other_directory / get_file_path(1).filename();
+  fs::create_directory(other_directory);
+  fs::rename(get_file_path(1), moved_path);
+  const bool is_refused =
+      testing::Value([&] { read_archive({other_directory, directory}, 51); }, throws_error("precedes a gap"));
+  // The workarounds in docs/backup.md.
+  EXPECT_EQ(read_archive({other_directory, directory}, 51, 55), 55);
+  EXPECT_EQ(read_archive({directory}, 51), 55);
+  fs::rename(moved_path, get_file_path(1));
+  EXPECT_EQ(read_archive({directory}, 51), 55);
+  check_known_issue(!is_refused, "an intact archive that is split at a gap is refused without its .gap file");
+}
+
 TEST_F(ArchiveTest, CorruptHeaderHidesNeitherAnotherHistoryNorALostEnd) {
   const EntryId snapshot_id = write_archive(root / "history", 25);
   write_snapshot(other_directory, snapshot_id);
@@ -502,7 +581,7 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNeitherAnotherHistoryNorALostEnd) {
   corrupt_two_header_bytes(get_file_path(21));
   EXPECT_THAT(read_after_snapshot, throws_error("one history"));
   fs::resize_file(get_file_path(21), 0);
-  EXPECT_THAT(read_after_snapshot, throws_error("corrupt header"));
+  EXPECT_THAT(read_after_snapshot, throws_error("has a corrupt header and no content, and may have held entry 26"));
 }
 
 TEST_F(ArchiveTest, BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull) {
@@ -600,7 +679,9 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncationAtAnEntryBoundary) {
     flip_bit(get_file_path(11), offset);
     const ArchiveReader reader(std::vector{directory});
     EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
-                throws_error("stop at index 15"));
+                offset == 0 ? throws_damage_error("is corrupt or truncated", 15)
+                            : throws_error("has a corrupt header, so its directory may lack the entries from index 16; "
+                                           "copy all files, or stop at index 15"));
     EXPECT_EQ(reader.read_entries(3, 15, known_id, [](const Entry&) {}), 15);
   }
 }
@@ -720,7 +801,7 @@ TEST_F(ArchiveTest, FileShorterThanItsHeaderMattersOnlyBeyondTheOtherFiles) {
     const ArchiveReader reader(std::vector{directory, other_directory});
     EXPECT_EQ(reader.read_entries(26, 27, snapshot_id, [](const Entry&) {}), 27);
     EXPECT_THAT([&] { reader.read_entries(26, kMaxIndex, snapshot_id, [](const Entry&) {}); },
-                throws_error("stop at index 27"));
+                throws_damage_error("has a corrupt header and no content", 27));
   }
 }
 
@@ -754,7 +835,7 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncatedEntryHeader) {
   write_archive(other_directory, 2);
   const ArchiveReader reader(std::vector{directory, other_directory});
   EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
-              throws_error("stop at index 5"));
+              throws_damage_error("is corrupt or truncated", 5));
 }
 
 TEST_F(ArchiveTest, TruncatedFileWithACorruptHeaderMayHaveHeldAnyIndex) {
@@ -766,7 +847,7 @@ TEST_F(ArchiveTest, TruncatedFileWithACorruptHeaderMayHaveHeldAnyIndex) {
     fs::resize_file(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes) + partial_bytes);
     const ArchiveReader reader(std::vector{directory, other_directory});
     EXPECT_THAT([&] { reader.read_entries(3, kMaxIndex, known_id, [](const Entry&) {}); },
-                throws_error("stop at index 7"));
+                throws_damage_error("is corrupt or truncated", 7));
   }
 }
 
