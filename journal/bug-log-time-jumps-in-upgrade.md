@@ -22,4 +22,8 @@ store to the marker.
 by up to 5 s, or has a wall clock that is ahead by as much as the move. The marker is the same as after that much downtime with a wrong
 wall clock.
 
+A third model tester showed that the cost can also move log time ahead, which is open. With an unchanged positive offset, a wall clock that
+is 20 ms behind discards a correct anchor. Two voters were upgraded together, the third had missed a slowdown of 6 s, and its anchor undid
+that. A tolerance would instead accept a move of its size (`KnownIssueUpgradeInTheSameNamespaceDiscardsACorrectAnchor`).
+
 **Tests.** `LogTimeScenario.Upgrade*` and `NamespaceRecordFromBeforeARollbackIsIgnored`.

@@ -175,6 +175,13 @@ TEST_F(LogTimeScenario, UpgradeInANamespaceContinuesASlowdown) {
   EXPECT_NEAR(measure_error_ns(), -10 * kSecond, kToleranceNs);
 }
 
+TEST_F(LogTimeScenario, KnownIssueUpgradeInTheSameNamespaceDiscardsACorrectAnchor) {
+  restart_in_namespace(kHour);
+  jump_wall_clocks(all_ids_, -2 * kSecond);
+  restart_without_namespace_records();
+  check_known_issue(std::abs(measure_error_ns()) <= kToleranceNs, "the upgrade counts as a reboot of all hosts");
+}
+
 TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {
   set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
   advance_time(kSecond);
