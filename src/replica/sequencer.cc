@@ -136,7 +136,8 @@ void Sequencer::replay_entry(const Entry& entry) {
   }
   // No leader limits the commit distance of fetched entries to this ring. An observer stores only committed entries,
   // and a member's ring has always held all its uncommitted ones.
-  while ((is_observer_ || holds_uncommitted_entries_) && parts_.ring.get_free_bytes() < size_bytes) {
+  const bool is_observer_log = is_observer_ && !is_replica_directory_;
+  while ((is_observer_log || holds_uncommitted_entries_) && parts_.ring.get_free_bytes() < size_bytes) {
     log_.advance_commit(applied_index_ + 1);
     apply_entries();
     parts_.ring.release_entries(applied_index_);

@@ -62,6 +62,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void set_previous_ring_size(std::size_t size_bytes) override {
     holds_uncommitted_entries_ = size_bytes <= parts_.ring.get_capacity_bytes();
   }
+  void record_replica_directory() override { is_replica_directory_ = true; }
   void load_snapshot(SnapshotReader& reader) override;
   void replay_entry(const Entry& entry) override;
 
@@ -97,6 +98,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   HardState hard_state_;  // Saved, or being saved.
   Index log_start_index_ = 1;
   bool holds_uncommitted_entries_ = false;  // The ring is at least as large as when the recovered log was written.
+  bool is_replica_directory_ = false;       // The recovered log may have uncommitted entries even if is_observer_.
   bool is_saving_hard_state_ = false;
   bool is_installing_ = false;  // The fetcher owns the serving state.
   Index applied_index_ = 0;

@@ -189,10 +189,17 @@ class DirectoryStorage final : public Storage {
       previous_ring_size_bytes_ = ring.ring_size_bytes;
       target.set_previous_ring_size(ring.ring_size_bytes);
     }
+    if (was_last_process_replica()) target.record_replica_directory();
     snapshots_.select_intact_snapshot();
     if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
     return scan_log(segments, directory_->metadata.get_record(), snapshots_.get_newest_info().last_id,
                     options_.transfer_size_bytes, [&](const Entry& entry) { target.replay_entry(entry); });
+  }
+
+  // The earliest observers do not set kObserverDamagedFlag, but they neither write a RingRecord nor vote.
+  [[nodiscard]] bool was_last_process_replica() const {
+    const MetadataRecord& record = directory_->metadata.get_record();
+    return record.is_damaged != kObserverDamagedFlag && (previous_ring_size_bytes_ != 0 || record.voted_for != 0);
   }
 
   // kObserverDamagedFlag is no proof, because the first start as an observer also sets it in a replica's directory.

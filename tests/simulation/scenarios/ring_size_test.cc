@@ -42,6 +42,15 @@ class RingSizeScenario : public Scenario {
     crash_nodes({3});
     get_node(3).set_ring_size_factor(1);
   }
+
+  // Stops all nodes. Replica 1 then has more uncommitted entries than the small ring holds.
+  void convert_leader_to_observer() {
+    shrink_ring_of_stopped_replica_3();
+    submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+    ASSERT_GT(get_status(1).durable_index, get_status(1).commit_index + 30);
+    crash_nodes({1, 2});
+    get_cluster().get_config().nodes.front().is_observer = true;
+  }
 };
 
 TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
@@ -64,6 +73,18 @@ TEST_F(RingSizeScenario, ShrunkRingDoesNotCommitEntries) {
   start_nodes({1});
   advance_time(kSecond);
   EXPECT_FALSE(get_node(1).is_running());
+}
+
+TEST_F(RingSizeScenario, ObserverWithAShrunkRingRefusesTheUncommittedEntriesOfAReplica) {
+  convert_leader_to_observer();
+  get_node(1).set_ring_size_factor(1);
+  for (const bool has_ring_record : {true, false}) {
+    get_node(1).allow_error_exit("restore the previous ring size");
+    if (!has_ring_record) get_node(1).get_disk().delete_file(kRingFileName);
+    start_nodes({1});
+    advance_time(kSecond);
+    ASSERT_FALSE(get_node(1).is_running());
+  }
 }
 
 TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {

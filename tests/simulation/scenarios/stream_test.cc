@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "storage/observer_record.h"
 #include "stream/entry_stream.h"
 #include "support/known_issue.h"
 
@@ -109,6 +110,21 @@ TEST_F(StreamScenario, ObserverThatRestartsAloneServesAllItsEntries) {
     EXPECT_FALSE(stream.read_entries(5 * kSecond).entries.empty());
   }
   start_nodes({1, 2, 3});
+}
+
+// Versions before 0.3 write no observer record. See journal/bug-upgraded-observer-hides-last-entries.md.
+TEST_F(StreamScenario, KnownIssueUpgradedObserverWithoutASourceWithholdsItsLastEntries) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  commit_commands(20);
+  converge_cluster();
+  advance_time(kSecond);
+  crash_nodes({1, 2, 3, 4});
+  get_node(4).get_disk().delete_file(kObserverFileName);
+  start_nodes({4});
+  advance_time(kSecond);
+  const bool is_log_committed = get_status(4).commit_index == get_status(4).last_index;
+  start_nodes({1, 2, 3});
+  check_known_issue(is_log_committed, "the observer's commit_index is below its last_index");
 }
 
 TEST_F(StreamScenario, RemovedLeaderThatRestartsAsAnObserverDoesNotCommitItsTail) {

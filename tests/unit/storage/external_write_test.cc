@@ -5,6 +5,7 @@
 
 #include "protocol/incarnation_table.h"
 #include "storage/files.h"
+#include "storage/marker.h"
 #include "support/known_issue.h"
 #include "support/storage_harness.h"
 
@@ -366,6 +367,19 @@ TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteRightAfterASnapshotIsTakenF
   disk.flip_bit("snapshot-0", 10'000);
   disk.add_file_event({kUnattributedWrite, "snapshot-0"});
   check_known_issue(!write_batch(), "with inotify, the write is noticed only when its file is closed");
+}
+
+// See journal/bug-killed-start-marks-observer-damaged.md.
+TEST_F(ExternalWriteTest, KnownIssueObserverThatIsKilledBeforeStoringItsMarkerIsDamaged) {
+  options.is_observer = true;
+  start_process();
+  const MarkerState previous_state = Marker(marker).load_state().value_or(MarkerState{});
+  start_process();
+  kill_process();
+  marker.clear_page();
+  Marker(marker).store_state(previous_state);
+  start_without_leader();
+  check_known_issue(!storage->is_read_only(), "the marker lacks the incarnation id of the killed start");
 }
 
 // See journal/bug-corrupt-host-record.md.
