@@ -9,7 +9,7 @@
 **Fix.** A transfer does not wait for replies once the leader is `disk_stall_timeout_ms` behind and the target is less than half as far
 behind. That is the condition that starts an automatic transfer, so such a transfer does not wait at all. A stop or a requested
 transfer follows the same rule. If the target has a backlog too, it could not serve sooner, so the leader still answers first.
-The gap is now at most 0.5 s in the same case.
+The gap is now at most 0.5 s in the same case. A [later fix](bug-transfer-blocks-replies.md) also requires a majority without a backlog.
 
 **Cost.** The pending commands of such a leader get `outcome_unknown`, also at a planned stop. The client libraries retry them.
 

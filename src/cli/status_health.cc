@@ -301,10 +301,17 @@ void check_deleted_files(const Json& report, Warnings& warnings) {
 
 void check_results(const Json& report, Warnings& warnings) {
   for (const Json& node : select_nodes(report, {"replicas"}, "awaited_voter_id")) {
+    // A restart loses deleted files. check_deleted_files() says when that is safe.
+    const bool has_deleted_file =
+        std::ranges::any_of(select_nodes(report, {"replicas"}, "result_state"), [](const Json& replica) {
+          return replica["result_state"] != get_name(ResultState::kConsistent) &&
+                 replica.value("has_deleted_file", Json()) == true;
+        });
     warnings.push_back(fmt::format(
         "leader {} refuses all commands and queries: it waits for voter {} to confirm its results, because others have "
-        "diverged. Start or reconnect that voter, or restart the diverged ones with the previous executable",
-        node["id"].dump(), node["awaited_voter_id"].dump()));
+        "diverged. Start or reconnect that voter{}",
+        node["id"].dump(), node["awaited_voter_id"].dump(),
+        has_deleted_file ? "" : ", or restart the diverged ones with the previous executable"));
   }
   NodesByValue states;
   for (const Json& node : select_all_nodes(report, "result_state")) {

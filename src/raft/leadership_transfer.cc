@@ -51,6 +51,17 @@ void LeadershipTransfer::extend_deadline(const Peer& target) {
   if (replicator_.is_keeping_up(target)) deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
 }
 
+// A new leader may hold its replies until a majority has applied its first entry. The backlog of a voter that reports
+// no results, as before version 0.3, is unknown.
+bool LeadershipTransfer::can_reply_without_leader(const Peer& target) const {
+  const auto has_no_backlog = [&](const Peer& peer) {
+    return !context_.is_local(peer) && !peer.has_diverged() && replicator_.is_keeping_up(peer) &&
+           replicator_.get_progress(peer).reports_results &&
+           replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2);
+  };
+  return has_no_backlog(target) && context_.peers.count_voters(has_no_backlog) >= context_.peers.get_quorum_size();
+}
+
 void LeadershipTransfer::run_cycle() {
   if (context_.now_ns >= deadline_ns_) {
     log_message(LogLevel::kWarning, "replica {} abandons the transfer to replica {}", context_.options.id, target_id_);
@@ -62,8 +73,7 @@ void LeadershipTransfer::run_cycle() {
   const Progress& progress = replicator_.get_progress(target);
   const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
   // The target answers the clients' retries sooner than this replica could apply its backlog.
-  skips_replies_ |= replicator_.has_local_apply_backlog() &&
-                    replicator_.is_applying_within(target, context_.options.disk_stall_timeout_ns / 2);
+  skips_replies_ |= replicator_.has_local_apply_backlog() && can_reply_without_leader(target);
   if (ready_index < context_.log.get_last_index() || (context_.is_awaiting_results && !skips_replies_))
     return extend_deadline(target);
   if (context_.now_ns < next_request_ns_) return;

@@ -24,6 +24,7 @@ class LeadershipTransfer {
 
  private:
   [[nodiscard]] const Peer* find_target(ReplicaId target_id) const;
+  [[nodiscard]] bool can_reply_without_leader(const Peer& target) const;
   void extend_deadline(const Peer& target);
 
   RaftContext& context_;

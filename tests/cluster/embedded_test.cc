@@ -66,6 +66,16 @@ class EmbeddedCluster : public TestCluster {
                [&] { return get_node_status(id).flatten()[pointer] == expected; });
   }
 
+  // Returns the first output of `status` that contains `text`.
+  std::string wait_for_warning(const std::string& text) const {
+    std::string output;
+    wait_until(text, [&] {
+      output = run_command({"status"}).output;
+      return output.find(text) != std::string::npos;
+    });
+    return output;
+  }
+
   void transfer_leadership(ReplicaId id) const {
     const Arguments arguments{"admin", "transfer-leadership", "--replica", fmt::to_string(id)};
     wait_until("the transfer", [&] { return run_command(arguments).exit_status == 0; });
@@ -225,19 +235,32 @@ TEST(EmbeddedUpgradeTest, LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswe
   EXPECT_EQ(cluster.read_total(), 1600);
 }
 
-TEST(EmbeddedUpgradeTest, StatusNamesTheVoterThatTheLeaderWaitsFor) {
-  EmbeddedCluster cluster;
+// Replica 3 diverges, and replica 2 is killed.
+void make_leader_wait_for_voter_2(EmbeddedCluster& cluster) {
   cluster.create_cluster(kVersion1);
   cluster.pay_amount(2000);
   cluster.restart_server(3, kUnversionedChange);
   cluster.wait_for_value(3, "/result_state", "diverged");
   cluster.pay_amount(1);
   cluster.get_servers().signal_node(2, SIGKILL);
-  wait_until("the warning about voter 2",
-             [&] { return cluster.run_command({"status"}).output.find("waits for voter 2") != std::string::npos; });
+  cluster.wait_for_warning("waits for voter 2");
+}
+
+TEST(EmbeddedUpgradeTest, StatusNamesTheVoterThatTheLeaderWaitsFor) {
+  EmbeddedCluster cluster;
+  make_leader_wait_for_voter_2(cluster);
   cluster.upgrade_server(3, kVersion1);
   cluster.wait_for_value(1, "/awaited_voter_id", nullptr);
   EXPECT_EQ(cluster.read_total(), 2001);
+}
+
+TEST(EmbeddedUpgradeTest, StatusAdvisesNoRestartOfADivergedVoterWithDeletedFiles) {
+  EmbeddedCluster cluster;
+  make_leader_wait_for_voter_2(cluster);
+  cluster.wait_for_warning("restart the diverged ones");
+  ASSERT_TRUE(std::filesystem::remove(cluster.get_node(3).data_directory / "metadata"));
+  cluster.wait_for_warning("restart no such voter");
+  EXPECT_THAT(cluster.wait_for_warning("waits for voter 2"), testing::Not(HasSubstr("restart the diverged ones")));
 }
 
 // A hold of 100 for one hour, on an account of 1,000.

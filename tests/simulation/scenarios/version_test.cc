@@ -627,6 +627,25 @@ TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
   check_known_issue(read_total() == 2400, "the leader's query result differs from the majority's");
 }
 
+// See journal/bug-stale-divergence-outvotes-leader.md.
+TEST_F(DivergenceScenario, KnownIssueStaleDivergenceLetsOneVoterOutvoteTheLeader) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  PaymentBuild& build = restart_node(2, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  pay_2400();
+  restart_node(3, kUnversionedChange);
+  ASSERT_EQ(get_result_state(3), ResultState::kDiverged);
+  ASSERT_TRUE(transfer_leadership(2));
+  restart_node(3, kVersion1);
+  ASSERT_EQ(get_result_state(3), ResultState::kConsistent);
+  get_node(3).crash_process();
+  ASSERT_TRUE(transfer_leadership(1));
+  build = kUnversionedChange;
+  ASSERT_EQ(pay_amount(100).total, 2500);
+  check_known_issue(get_result_state(1) != ResultState::kOutvoted, "one voter of three outvotes the leader");
+}
+
 class EmbeddedScenario : public PaymentScenario {
  protected:
   // Replica 1 leads with `leader_build`, and the total is 800.
@@ -672,7 +691,7 @@ TEST_F(EmbeddedScenario, ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard) {
   restart_node(1, kUnversionedChange, /*wait_ns=*/0);  // It admits commands for one election timeout.
   RawClient client(get_cluster(), wait_for_leader(), 301);
   send_payment(client, 800);
-  ASSERT_FALSE(client.try_receive_reply(kSecond));
+  ASSERT_FALSE(client.try_receive_reply(2 * kSecond));
   restart_nodes({3, 2}, kVersion1);
   EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
   EXPECT_EQ(read_total(), 1600);

@@ -212,12 +212,13 @@ class ApplyBacklogTest : public RaftTest {
   void run_load(Nanoseconds duration_ns) {
     advance_time(duration_ns, [&] {
       if (get_raft().can_serve()) get_raft().append_entry(EntryType::kNoOp);
-      sync_log();
+      if (!max_match_indexes_.contains(1)) sync_log();
       commit_indexes_.push_back(get_log().get_commit_index());
       get_raft().report_applied_results({get_applied_index(1)});
-      for (const ReplicaId id : {3, 2}) {
+      for (const ReplicaId id : follower_ids_) {
         AppendResponse response = make_acknowledgement(id);
-        response.build_id = 1;
+        if (max_match_indexes_.contains(id)) response.match_index = max_match_indexes_[id];
+        response.build_id = id == version_02_id_ ? 0 : 1;
         response.applied.index = get_applied_index(id);
         deliver_frame(id, view_bytes(response));
       }
@@ -229,6 +230,28 @@ class ApplyBacklogTest : public RaftTest {
     return delay_ms < commit_indexes_.size() ? commit_indexes_[commit_indexes_.size() - 1 - delay_ms] : 0;
   }
 
+  void start_five_voters() {
+    start_serving_leader({.voter_count = 5});
+    follower_ids_ = {5, 4, 3, 2};
+  }
+
+  // Starts a transfer to replica 3 with pending replies, and runs until the leader's backlog exceeds the timeout.
+  void run_slow_leader_transfer(Nanoseconds load_ns = 100 * kMillisecond,
+                                Nanoseconds transfer_ns = 450 * kMillisecond) {
+    delays_ms_[1] = 5000;
+    get_raft().report_awaiting_results(true);
+    run_load(load_ns);
+    for (const ReplicaId id : unsynced_ids_) max_match_indexes_[id] = get_log().get_last_index();
+    run_load(5 * kMillisecond);
+    ASSERT_EQ(get_raft().start_transfer(3), Reason::kNone);
+    run_load(transfer_ns);
+    ASSERT_TRUE(get_raft().is_transferring());
+  }
+
+  std::vector<ReplicaId> follower_ids_{3, 2};  // Those that respond.
+  std::vector<ReplicaId> unsynced_ids_;        // They do not sync the last entries before the transfer.
+  ReplicaId version_02_id_ = 0;
+  std::map<ReplicaId, Index> max_match_indexes_;
   std::map<ReplicaId, std::size_t> delays_ms_;
   std::vector<Index> commit_indexes_;
 };
@@ -255,6 +278,7 @@ TEST_F(ApplyBacklogTest, StoppingLeaderPrefersAFollowerWithoutABacklog) {
 }
 
 TEST_F(ApplyBacklogTest, LeaderWithABacklogHandsOverWithoutApplyingIt) {
+  start_five_voters();
   delays_ms_ = {{1, 1500}, {2, 1000}};
   get_raft().report_awaiting_results(true);
   run_load(450 * kMillisecond);
@@ -264,6 +288,7 @@ TEST_F(ApplyBacklogTest, LeaderWithABacklogHandsOverWithoutApplyingIt) {
 }
 
 TEST_F(ApplyBacklogTest, StoppingLeaderAppliesItsBacklogForOnlyOneDiskStallTimeout) {
+  start_five_voters();
   delays_ms_ = {{1, 5000}, {2, 1000}};
   get_raft().report_awaiting_results(true);
   run_load(300 * kMillisecond);
@@ -287,6 +312,76 @@ TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
   get_raft().report_awaiting_results(false);
   run_load(10 * kMillisecond);
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsStopped) {
+  follower_ids_ = {3};
+  run_slow_leader_transfer();
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsHalfATimeoutBehind) {
+  delays_ms_[2] = 300;
+  run_slow_leader_transfer(470 * kMillisecond, 200 * kMillisecond);
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterRunsVersion02) {
+  version_02_id_ = 2;
+  run_slow_leader_transfer();
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterHasDiverged) {
+  get_peer(2).result_state = ResultState::kDiverged;
+  run_slow_leader_transfer();
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfOnlyTheTargetIsHalfATimeoutBehind) {
+  start_five_voters();
+  delays_ms_[3] = 300;
+  run_slow_leader_transfer(470 * kMillisecond, 200 * kMillisecond);
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderWaitsUntilItsLogIsDurableOnTheTarget) {
+  unsynced_ids_ = {3};
+  run_slow_leader_transfer();
+  ASSERT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+  max_match_indexes_.clear();
+  run_load(10 * kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, SlowLeaderWaitsUntilItsLogIsCommitted) {
+  unsynced_ids_ = {1, 2};
+  run_slow_leader_transfer();
+  ASSERT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+  max_match_indexes_.clear();
+  run_load(10 * kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, TimeoutNowIsRepeatedAfterTheLeadersBacklogEnds) {
+  run_slow_leader_transfer();
+  delays_ms_.clear();
+  run_load(10 * kMillisecond);
+  forget_sent_frames();
+  advance_time(2 * kHeartbeatIntervalNs);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+TEST_F(ApplyBacklogTest, NextTransferWaitsForRepliesAgain) {
+  run_slow_leader_transfer();
+  ASSERT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+  delays_ms_.clear();
+  run_load(2 * kSecond);
+  forget_sent_frames();
+  advance_time(kHeartbeatIntervalNs);  // An acknowledgement needs a request.
+  ASSERT_EQ(get_raft().start_transfer(3), Reason::kNone);
+  run_load(50 * kMillisecond);
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
 TEST_F(ApplyBacklogTest, SimilarBacklogsCauseNoTransfer) {
