@@ -1,13 +1,15 @@
-# An interrupted append was read as a corrupt trailer
+# An interrupted append and a corrupt trailer are indistinguishable
 
-Found by an independent model tester of `restore`. An archiver stopped 8 bytes into an entry, in a file just above a multiple of
-1 MiB. `restore` refused the complete archive.
+Found by independent model testers of `restore`, in both directions. In a file just above a multiple of 1 MiB:
 
-**Cause.** At such a size, any 1 to 8 bytes after the synced content counted as a damaged trailer.
+- An archiver stopped 8 bytes into an entry, and `restore` refused the complete archive.
+- Once such bytes were accepted, a trailer that was overwritten with random bytes hid a missing next file, and `restore` succeeded
+  without acknowledged commands.
 
-**Fix.** They count only if an entry of the file is damaged too, or if at least half of them match the trailer or a fill pattern.
-An entry starts with its checksum, which does so with a probability below 10^-6 for 8 bytes, and up to 2% for 1 or 2.
+**Cause.** An entry starts with its checksum, which can have any value. The two directories can be equal byte for byte.
 
-**Cost.** Random bytes that replace only the trailer are not detected, like the loss of exactly the trailer.
+**Fix.** Any 1 to 8 bytes after the synced content, at such a size, count as a damaged trailer. The loss is worse than the refusal.
 
-**Test.** `ArchiveTest.InterruptedWriteIsNoCorruptTrailer`.
+**Cost.** The first archive needs the `--to` that the error names, or another run of the archiver.
+
+**Tests.** `ArchiveTest.DamagedTrailerHidesNoMissingFile`, `.InterruptedWriteThatMayBeACorruptTrailerNeedsALastIndex`.

@@ -52,30 +52,12 @@ std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& d
   return std::nullopt;
 }
 
-// Whether truncation or corruption may have destroyed a trailer. An interrupted append of as few bytes instead leaves
-// intact entries and the start of a checksum, which resembles neither the trailer nor a fill pattern.
-bool may_have_damaged_trailer(const ArchiveFileName& name) {
-  ArchiveFile file(name, ArchiveFile::Access::kReadChain);
-  const std::uint64_t synced_size_bytes = file.get_header().synced_size_bytes;
+// Whether truncation or corruption may have destroyed a trailer. An interrupted append of as few bytes also counts,
+// because an entry starts with a checksum, which can have any value.
+bool may_have_damaged_trailer(const std::filesystem::path& path, std::uint64_t synced_size_bytes) {
   const std::uint64_t end_offset = sizeof(ArchiveHeader) + synced_size_bytes;
-  const std::uint64_t file_size_bytes = std::filesystem::file_size(name.path);
-  if (file_size_bytes < end_offset) return true;
-  if (file_size_bytes == end_offset || file_size_bytes > end_offset + sizeof(kArchiveTrailer)) return false;
-  try {
-    for (EntryFileReader reader(file); reader.read_entry();) {
-    }
-  } catch (const Error&) {
-    return true;
-  }
-  std::vector<std::byte> suffix(file_size_bytes - end_offset);
-  file.seek_to_position(synced_size_bytes);
-  file.read_bytes(suffix);
-  std::size_t match_count = 0;
-  for (std::size_t offset = 0; offset < suffix.size(); ++offset) {
-    const std::byte previous = offset == 0 ? std::byte{0} : suffix[offset - 1];
-    if (suffix[offset] == view_bytes(kArchiveTrailer)[offset] || suffix[offset] == previous) ++match_count;
-  }
-  return 2 * match_count >= suffix.size();
+  const std::uint64_t file_size_bytes = std::filesystem::file_size(path);
+  return file_size_bytes != end_offset && file_size_bytes <= end_offset + sizeof(kArchiveTrailer);
 }
 
 // For files without trailers. An archive's file size is a multiple of 1 MiB, which the previous file shows.
@@ -86,7 +68,7 @@ bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t siz
   if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
   const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
   if (!has_reached_limit(size_bytes, limit_bytes)) return false;
-  if (may_have_damaged_trailer(names.back())) return true;
+  if (may_have_damaged_trailer(names.back().path, size_bytes)) return true;
   if (names.size() < 2) return false;
   const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
   return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);

@@ -652,7 +652,7 @@ TEST_F(ArchiveTest, ErrorForCopiedFinalFilesNamesTheDirectoryToOmit) {
   EXPECT_THAT(read_both, throws_error(("omit " + other_directory.string()).c_str()));
 }
 
-TEST_F(ArchiveTest, InterruptedWriteIsNoCorruptTrailer) {
+TEST_F(ArchiveTest, InterruptedWriteThatMayBeACorruptTrailerNeedsALastIndex) {
   const Index last_index = (kMebibyte / kEntryBytes) + 1;
   {
     ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 2 * kMebibyte);
@@ -663,10 +663,11 @@ TEST_F(ArchiveTest, InterruptedWriteIsNoCorruptTrailer) {
   const std::size_t end_offset = sizeof(ArchiveHeader) + (last_index * kEntryBytes);
   for (std::size_t size_bytes = sizeof(kArchiveTrailer); size_bytes > 0; --size_bytes) {
     fs::resize_file(get_file_path(1), end_offset + size_bytes);
-    EXPECT_EQ(read_archive({directory}), last_index);
+    EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+    EXPECT_EQ(read_archive({directory}, 1, last_index), last_index);
   }
-  // Zeros are not the checksum of an entry.
-  fs::resize_file(get_file_path(1), end_offset);
+  open_writer(directory);  // Truncates the partial entry.
+  EXPECT_EQ(read_archive({directory}), last_index);
   fs::resize_file(get_file_path(1), end_offset + sizeof(kArchiveTrailer));
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
 }
@@ -700,11 +701,16 @@ TEST_F(ArchiveTest, DamagedTrailerHidesNoMissingFile) {
   }
   ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
   const std::size_t size_bytes = fs::file_size(get_file_path(1));
-  flip_bit(get_file_path(1), size_bytes - 1);
-  for (const std::size_t removed_bytes : {0, 1, 9}) {
+  const auto read_to_end = [&] {
+    ArchiveReader(std::vector{directory, other_directory}).read_entries(2, kMaxIndex, known_id, [](const Entry&) {});
+  };
+  for (std::size_t corrupt_bytes = 1; corrupt_bytes <= sizeof(kArchiveTrailer); ++corrupt_bytes) {
+    flip_bit(get_file_path(1), size_bytes - corrupt_bytes);
+    EXPECT_THAT(read_to_end, throws_error("is full"));
+  }
+  for (const std::size_t removed_bytes : {1, 9}) {
     fs::resize_file(get_file_path(1), size_bytes - removed_bytes);
-    const ArchiveReader reader(std::vector{directory, other_directory});
-    EXPECT_THAT([&] { reader.read_entries(2, kMaxIndex, known_id, [](const Entry&) {}); }, throws_error("is full"));
+    EXPECT_THAT(read_to_end, throws_error("is full"));
   }
 }
 
