@@ -34,6 +34,11 @@ its monotonic clock. 12 of 500 seeds reported jumps of up to 94 s.
   history the cluster was idle for a day and its wall clocks are right. In the other its last entry is a minute old, and all wall
   clocks then stepped a day ahead. 0.1.x records no monotonic time and appends nothing while idle, so the upgraded voters have the
   same logs and clocks in both. 0.2.0 behaves the same way.
+- **`admin adopt-wall-clocks`** cannot have a bound either. After a reboot of all hosts, an outage of a day and wall clocks that are a day ahead
+  leave the same logs and clocks, and the command is how an operator tells them apart.
+
+Neither weakens a promise of 0.2.0. Its docs/consensus.md and its code have both steps, and its runbook promises the second. Only the summary in its
+docs/guarantees.md omitted them.
 
 ## Coming back
 

@@ -71,6 +71,24 @@ class LogTimeScenario : public Scenario {
     start_nodes(all_ids_);
   }
 
+  void upgrade_into_namespace(Nanoseconds offset_ns) {
+    crash_nodes(all_ids_);
+    for (const ReplicaId id : all_ids_) {
+      store_struct(get_namespace_record(id), std::uint64_t{0});
+      get_node(id).get_clock().set_namespace_offset(offset_ns);
+    }
+    start_nodes(all_ids_);
+  }
+
+  // Replica 5 stays stopped. Returns the error of log time after the slowdown.
+  double run_slowdown_without_replica_5(Nanoseconds slowdown_ns) {
+    crash_nodes({5});
+    jump_wall_clocks(all_ids_, -slowdown_ns);
+    EXPECT_TRUE(adopt_wall_clocks().is_ok());
+    advance_time((2 * slowdown_ns) + kSecond);
+    return measure_error_ns();
+  }
+
   void set_host_delays(Nanoseconds delay_ns) {
     for (const ReplicaId id : all_ids_) get_network().set_host_delay(id, delay_ns);
   }
@@ -180,6 +198,118 @@ TEST_F(LogTimeScenario, KnownIssueUpgradeInTheSameNamespaceDiscardsACorrectAncho
   jump_wall_clocks(all_ids_, -2 * kSecond);
   restart_without_namespace_records();
   check_known_issue(std::abs(measure_error_ns()) <= kToleranceNs, "the upgrade counts as a reboot of all hosts");
+}
+
+TEST_F(LogTimeScenario, UpgradeOutOfANamespaceWithANegativeOffsetDoesNotMoveLogTime) {
+  advance_time(20 * kSecond);
+  restart_in_namespace(-20 * kSecond);
+  upgrade_into_namespace(0);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, UpgradeInTheSameNamespaceDoesNotUndoASlowdown) {
+  restart_in_namespace(kHour);
+  const double error_ns = run_slowdown_without_replica_5(6 * kSecond);
+  jump_wall_clocks({1, 2, 3, 4}, -20 * kMillisecond);
+  crash_nodes({1, 2, 3, 4});
+  for (const ReplicaId id : {1, 2, 3, 4}) store_struct(get_namespace_record(id), std::uint64_t{0});
+  start_nodes({3, 4, 5});
+  EXPECT_NEAR(measure_error_ns(), error_ns, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, UpgradeInANamespaceContinuesASlowdownThatAnotherVoterMissed) {
+  restart_in_namespace(kHour);
+  crash_nodes({5});
+  jump_wall_clocks(all_ids_, -6 * kSecond);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  advance_time(kSecond);
+  crash_nodes({1, 2, 3, 4});
+  for (const ReplicaId id : {3, 4}) store_struct(get_namespace_record(id), std::uint64_t{0});
+  start_nodes({3, 4, 5});
+  advance_time(15 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), -6 * kSecond, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, UpgradeInTheSameNamespaceDoesNotAdoptWallClocksThatAreAhead) {
+  restart_in_namespace(kHour);
+  power_off_nodes({1, 2, 3, 4});
+  crash_nodes({5});
+  store_struct(get_namespace_record(5), std::uint64_t{0});
+  jump_wall_clocks({1, 2, 3, 4}, kHour);
+  jump_wall_clocks({5}, -20 * kMillisecond);
+  start_nodes(all_ids_);
+  elect_leader(1);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, KnownIssueUpgradeTakesASmallRiseOfANegativeOffsetForDowntime) {
+  advance_time(3 * kSecond);
+  restart_in_namespace(-3 * kSecond);
+  upgrade_into_namespace(0);
+  const double error_ns = measure_error_ns();
+  ASSERT_LT(error_ns, kMaxWallClockOffsetNs);
+  check_known_issue(error_ns <= kToleranceNs, "log time steps ahead by the change of the offset");
+}
+
+TEST_F(LogTimeScenario, KnownIssueUpgradeTakesAMoveThatTheWallClocksConfirmForDowntime) {
+  jump_wall_clocks(all_ids_, 2 * kHour);
+  upgrade_into_namespace(kHour);
+  const double error_ns = measure_error_ns();
+  ASSERT_LT(error_ns, kMaxOutageStepNs + kToleranceNs);
+  check_known_issue(error_ns <= kToleranceNs, "log time steps ahead as after a reboot of all hosts");
+}
+
+TEST_F(LogTimeScenario, KnownIssueUpgradeOutOfANamespaceThatTheWallClocksConfirmIsTakenForDowntime) {
+  advance_time(20 * kSecond);
+  restart_in_namespace(-20 * kSecond);
+  jump_wall_clocks(all_ids_, 20 * kSecond);
+  upgrade_into_namespace(0);
+  check_known_issue(measure_error_ns() <= kToleranceNs, "log time steps ahead by the change of the offset");
+}
+
+TEST_F(LogTimeScenario, OneVoterThatKeepsItsNamespaceInAnUpgradeKeepsLogTime) {
+  restart_in_namespace(kHour);
+  jump_wall_clocks(all_ids_, kYear);
+  crash_nodes(all_ids_);
+  for (const ReplicaId id : all_ids_) store_struct(get_namespace_record(id), std::uint64_t{0});
+  for (const ReplicaId id : {1, 2}) get_node(id).get_clock().set_namespace_offset(2 * kHour);
+  start_nodes({1, 2, 3});
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, OnlyAnchorAfterARebootDoesNotUndoTheSlowdownThatItMissed) {
+  const double error_ns = run_slowdown_without_replica_5(6 * kSecond);
+  power_off_nodes({1, 2, 3, 4});
+  start_nodes(all_ids_);
+  EXPECT_NEAR(measure_error_ns(), error_ns, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, KnownIssueOnlyAnchorUndoesASlowdownIfTheWallClocksHaveSteppedAheadSince) {
+  const double error_ns = run_slowdown_without_replica_5(6 * kSecond);
+  power_off_nodes({1, 2, 3, 4});
+  jump_wall_clocks(all_ids_, kHour);
+  start_nodes(all_ids_);
+  const double step_ns = measure_error_ns() - error_ns;
+  ASSERT_LT(step_ns, (6 * kSecond) + kToleranceNs);
+  check_known_issue(step_ns <= kToleranceNs, "the slowdown is taken for a part of the outage");
+}
+
+TEST_F(LogTimeScenario, OutdatedAnchorKeepsLogTimeThroughAShortOutage) {
+  crash_nodes({5});
+  advance_time(10 * kSecond);
+  commit_commands(1);
+  power_off_nodes({1, 2, 3, 4});
+  advance_time(kMaxOutageStepNs / 2);
+  start_nodes(all_ids_);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, FollowerOnASlowLinkLearnsOfASlowdownBelowItsDelay) {
+  run_slowdown_without_replica_5(30 * kMillisecond);
+  get_network().set_host_delay(5, 40 * kMillisecond);
+  start_nodes({5});
+  advance_time(3 * kSecond);
+  EXPECT_GE(get_node(5).get_details().wall_clock_offset_ns, get_node(1).get_details().wall_clock_offset_ns);
 }
 
 TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {

@@ -11,13 +11,13 @@ constexpr Nanoseconds kPauseNs = 8 * kSecond;
 class ClockDelayTest : public RaftTest {
  protected:
   // Returns the anchor that a replica with the true log time would send now.
-  ClockAnchor export_true_anchor() {
+  ClockAnchor export_true_anchor(Term term = 1) {
     const Nanoseconds log_time_ns = get_monotonic_ns() + kOffsetNs;
-    return {ClockSource::kLeader, 1, log_time_ns, log_time_ns};
+    return {ClockSource::kLeader, term, log_time_ns, log_time_ns};
   }
 
-  ClockNotice make_notice() {
-    return {make_header(2, PeerMessageType::kClockNotice, 1), export_true_anchor(), kOffsetNs};
+  ClockNotice make_notice(Term term = 1) {
+    return {make_header(2, PeerMessageType::kClockNotice, term), export_true_anchor(term), kOffsetNs, steady_ns_};
   }
 
   Nanoseconds get_error_ns() { return std::abs(get_raft().get_log_clock().get_anchor().offset_ns - kOffsetNs); }
@@ -39,6 +39,7 @@ class ClockDelayTest : public RaftTest {
   void deliver_vote(const ClockAnchor& anchor) {
     VoteResponse vote = make_vote_response(2);
     vote.clock_anchor = anchor;
+    vote.anchor_bounds.steady_ns = steady_ns_;
     deliver_frame(2, view_bytes(vote));
   }
 
@@ -58,11 +59,12 @@ class ClockDelayTest : public RaftTest {
 
   void deliver_vote_after_pause() {
     start_candidacy();
-    VoteResponse vote = make_vote_response(2);
-    vote.clock_anchor = export_true_anchor();
+    const ClockAnchor anchor = export_true_anchor();
     pause_replica(kPauseNs);
-    deliver_frame(2, view_bytes(vote));
+    deliver_vote(anchor);
   }
+
+  Nanoseconds steady_ns_ = kOffsetNs;  // Of each notice and vote.
 };
 
 TEST_F(ClockDelayTest, NoticeThatArrivesDuringAStalledCycleIsNotAhead) {
@@ -93,7 +95,8 @@ TEST_F(ClockDelayTest, KnownIssueDelayedNoticeOfVersion02IsNotCorrected) {
   const ClockNotice notice = make_notice();
   pause_replica(kPauseNs);
   deliver_without_bound(notice);
-  check_known_issue(get_error_ns() < kMillisecond, "the anchor is behind by the delay of the notice");
+  ASSERT_LE(get_error_ns(), kElectionTimeoutNs + kMillisecond);
+  check_known_issue(get_error_ns() < kMillisecond, "the anchor is behind by the interval between the notices");
 }
 
 TEST_F(ClockDelayTest, NoticeOfVersion02LowersTheOffsetIfASlowdownIsPossible) {
@@ -127,7 +130,29 @@ TEST_F(ClockDelayTest, KnownIssueLateAnchorOfAVersion02VoterIsNotCorrected) {
   start_candidacy();
   deliver_vote(late_anchor);
   ASSERT_EQ(get_role(), Role::kLeader);
-  check_known_issue(get_error_ns() < kMillisecond, "the leader continues from the voter's late anchor");
+  ASSERT_LE(get_error_ns(), kElectionTimeoutNs + kMillisecond);
+  check_known_issue(get_error_ns() < kMillisecond, "log time is behind by the interval between the anchors");
+}
+
+TEST_F(ClockDelayTest, AnchorOfAnEarlierProcessDoesNotRaiseALaterVote) {
+  start_replica({.peer_feature_level = 1});
+  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kPauseNs));
+  start_candidacy();
+  deliver_vote(export_true_anchor());
+  ASSERT_EQ(get_role(), Role::kLeader);
+  EXPECT_EQ(get_error_ns(), 0);
+}
+
+TEST_F(ClockDelayTest, EarlierAnchorOfAVersion02VoterDoesNotRaiseLogTime) {
+  start_replica({.peer_feature_level = 1});
+  ClockAnchor moved_anchor = export_true_anchor();
+  moved_anchor.offset_ns += kPauseNs;  // As after a restart in another time namespace.
+  pause_replica(kElectionTimeoutNs);
+  deliver_without_bound(make_notice());
+  start_candidacy();
+  deliver_vote(moved_anchor);
+  ASSERT_EQ(get_role(), Role::kLeader);
+  EXPECT_EQ(get_error_ns(), 0);
 }
 
 TEST_F(ClockDelayTest, KnownIssueVersion02CandidateSelectsItsLateAnchor) {
@@ -156,20 +181,88 @@ TEST_F(ClockDelayTest, PausedCandidateThatMissedASlowdownDoesNotUndoIt) {
   EXPECT_EQ(get_error_ns(), 0);
 }
 
-TEST_F(ClockDelayTest, KnownIssueMissedSlowdownWithinTheBallotAgeIsUndone) {
+TEST_F(ClockDelayTest, MissedSlowdownWithinTheBallotAgeIsNotUndone) {
+  steady_ns_ = kPauseNs;
   elect_after_missed_slowdown(kPauseNs / 2);
-  check_known_issue(get_error_ns() == 0, "the slowdown is taken for a delay of the vote");
+  EXPECT_EQ(get_error_ns(), 0);
 }
 
-TEST_F(ClockDelayTest, KnownIssueLateAnchorOnASlowLinkRanksAsAnExactOne) {
+TEST_F(ClockDelayTest, VoteWithoutBoundsAllowsForASlowdown) {
+  steady_ns_ = 0;
+  elect_after_missed_slowdown(kPauseNs / 2);
+  EXPECT_EQ(get_error_ns(), 0);
+}
+
+TEST_F(ClockDelayTest, ExactAnchorOfAVoterCorrectsALateOneFromASlowLink) {
   start_replica();
+  const Nanoseconds first_origin_ns = export_true_anchor().origin_time_ns;
   for (int count = 0; count < 2; ++count) {
     const ClockNotice notice = make_notice();
     pause_replica(2 * kElectionTimeoutNs);
     deliver_frame(2, view_bytes(notice));
   }
   ASSERT_LE(get_error_ns(), 2 * kElectionTimeoutNs);
-  check_known_issue(get_raft().get_log_clock().get_anchor().term == 0, "an election may select the late anchor");
+  start_candidacy();
+  ClockAnchor exact_anchor = export_true_anchor();
+  exact_anchor.origin_time_ns = first_origin_ns;
+  deliver_vote(exact_anchor);
+  ASSERT_EQ(get_role(), Role::kLeader);
+  EXPECT_LT(get_error_ns(), kMillisecond);
+}
+
+TEST_F(ClockDelayTest, AnchorOfAnEarlierTermDoesNotRaiseANotice) {
+  start_replica();
+  ClockNotice notice = make_notice();
+  notice.anchor.offset_ns += kSecond;  // The next election loses this.
+  deliver_frame(2, view_bytes(notice));
+  pause_replica(kPauseNs);
+  notice = make_notice(2);
+  notice.max_offset_ns += 2 * kSecond;
+  deliver_frame(2, view_bytes(notice));
+  EXPECT_EQ(get_error_ns(), 0);
+}
+
+TEST_F(ClockDelayTest, KnownIssueAnchorOfAnEarlierTermStaysUntilANoticeHasABound) {
+  start_replica();
+  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kSecond));
+  ClockNotice notice = make_notice(2);
+  notice.max_offset_ns = kUnboundedOffsetNs;
+  deliver_frame(2, view_bytes(notice));
+  check_known_issue(get_error_ns() == 0, "an election now regains the second that the previous one lost");
+}
+
+TEST_F(ClockDelayTest, AnchorAboveTheUpperBoundDoesNotRaiseANotice) {
+  start_replica();
+  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kPauseNs));
+  pause_replica(kElectionTimeoutNs);
+  ClockNotice notice = make_notice();
+  notice.max_offset_ns += kSecond;
+  deliver_frame(2, view_bytes(notice));
+  EXPECT_EQ(get_error_ns(), 0);
+}
+
+TEST_F(ClockDelayTest, NoticeWithoutABoundCorrectsTheNextOneOfItsTerm) {
+  start_replica();
+  deliver_frame(2, view_bytes(make_notice()));
+  ClockNotice notice = make_notice(2);
+  notice.max_offset_ns = kUnboundedOffsetNs;
+  deliver_frame(2, view_bytes(notice));
+  pause_replica(kMillisecond);
+  notice = make_notice(2);
+  pause_replica(kPauseNs);
+  deliver_frame(2, view_bytes(notice));
+  EXPECT_EQ(get_raft().get_log_clock().get_anchor().term, 2);
+  EXPECT_LT(get_error_ns(), kMillisecond);
+}
+
+TEST_F(ClockDelayTest, PausedCandidateIgnoresAVoteWithAnAnchorOfALaterTerm) {
+  start_replica();
+  deliver_frame(2, view_bytes(make_notice()));
+  start_candidacy();
+  const ClockAnchor anchor = export_true_anchor(2);
+  pause_replica(kPauseNs);
+  deliver_vote(anchor);
+  EXPECT_EQ(get_role(), Role::kCandidate);
 }
 
 TEST_F(ClockDelayTest, SecondNoticeOnASlowLinkGivesTheAnchorItsTerm) {
