@@ -10,7 +10,8 @@ due at once.
 **Fix.** Recovery applies all committed entries, and compares its results with the records in the rest of the log, before
 the snapshotter starts. A record need not be committed for that: it states what a majority computed for entries that are.
 Publishing only confirmed snapshots would cover a replica that lacks the record too, but a full log needs a snapshot before
-it can store one. Such replicas are a minority, and are rebuilt.
+it can store one. Such replicas are a minority, and are rebuilt. An embedded state machine now
+[waits for the record](bug-unconfirmed-snapshot.md) while its log has space.
 
 **Cost.** None.
 

@@ -35,7 +35,8 @@ followers' apply time, at all times. The built-in state machines have no such in
 - The voter that agreed gets another executable before it reports the next probe.
 
 For an embedded state machine, later fixes cover [voters of 0.2.0](bug-embedded-leader-trusts-old-voters.md) and
-[unheard voters](bug-embedded-leader-answers-alone.md). A [change to queries alone](bug-embedded-queries-unchecked.md) is never detected.
+[unheard](bug-embedded-leader-answers-alone.md) or [diverged](bug-leader-answers-beside-diverged-voters.md) voters.
+A [change to queries alone](bug-embedded-queries-unchecked.md) is never detected.
 
 **Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord`,
 `ResultProbeScenario` and `MixedBuildScenario`. `EmbeddedUpgradeTest.LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswer`.

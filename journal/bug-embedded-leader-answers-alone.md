@@ -16,9 +16,7 @@ An independent model tester of embedded state machines found that this wait was 
 outage. After one election timeout without the voter, the leader now refuses new commands and queries with `busy` (`log_full`), a reason that
 older clients know, and `status` names the voter and the remedy. Requests that it admitted before then still wait, as does closing a session.
 
-**What remains.** If all other voters have diverged, the leader answers alone. Take one history in which it has the original rule, and
-one in which the same executable is a change that no logged command has shown. The log and the diverged voters are the same in both, and
-no correct instance exists to ask. Its results are then recorded, and no replica can overrule them.
+A [later fix](bug-leader-answers-beside-diverged-voters.md) requires a majority of all voters.
 
-**Tests.** `EmbeddedScenario.ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard`, `LeaderRefusesRequestsWhileItWaitsForAStoppedVoter` and
-`LeaderAnswersAloneIfAllOtherVotersHaveDiverged`; `EmbeddedUpgradeTest.StatusNamesTheVoterThatTheLeaderWaitsFor`.
+**Tests.** `EmbeddedScenario.ChangedLeaderWaitsForAStoppedVoterThatItNeverHeard` and `LeaderRefusesRequestsWhileItWaitsForAStoppedVoter`;
+`EmbeddedUpgradeTest.StatusNamesTheVoterThatTheLeaderWaitsFor`.

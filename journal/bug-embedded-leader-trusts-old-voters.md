@@ -19,6 +19,19 @@ An independent model tester of embedded state machines found that a return to 0.
 commands/s instead of 568, and 4/s with `election_timeout_ms = 1000`. To avoid that, return one follower, transfer leadership to it, and then
 return the others. With three and five voters, the client then got 760 to 1,120 commands/s after each step.
 
-**What remains.** A leader of 0.2.0 holds no reply, and a voter of 0.1.x reports no checksum.
+**What remains: a leader of 0.2.0.** It replies at the commit. Its followers execute after the commit and never see its results, so until the
+reply they receive the same messages for a right and a wrong one. They could only refuse to follow every such leader. That would end rolling
+upgrades, and 0.2.0 voters that are a majority would commit without them.
+
+**What remains: voters of 0.1.x.** Their peer messages have no checksum, so they count as confirming whatever they have received.
+
+| Alternative, not built | Why not |
+|---|---|
+| Never count them | A correct program gets no reply whenever the majority needs one, which every rolling upgrade of three voters passes through. |
+| Ignore them while a majority of later versions responds | Each stop of such a voter would halt replies for an election timeout. Those voters also run the new executable, so the change would be compared with itself. |
+| Poll the checksum in their status | It is the only complete remedy, but needs a client connection from the leader to each voter, and delays each reply of a correct program until a status refresh. |
+
+If the leader is upgraded last, the new executable answers beside voters of 0.1.x only after an unplanned election.
+`EmbeddedScenario.KnownIssueChangedLeaderAnswersBesideVersion01Voters` is the expected failure.
 
 **Tests.** `EmbeddedScenario.ChangedLeaderGivesNoWrongResultBesideVersion02Voters` and `Version02VotersConfirmResultsAlsoForAStoppingLeader`.

@@ -307,6 +307,18 @@ void check_results(const Json& report, Warnings& warnings) {
           return replica["result_state"] != get_name(ResultState::kConsistent) &&
                  replica.value("has_deleted_file", Json()) == true;
         });
+    const bool has_diverged =
+        std::ranges::any_of(select_nodes(report, {"replicas"}, "result_state"), [&](const Json& replica) {
+          return replica["id"] == node["awaited_voter_id"] &&
+                 replica["result_state"] == get_name(ResultState::kDiverged);
+        });
+    if (has_diverged) {
+      warnings.push_back(fmt::format(
+          "leader {} refuses all commands and queries: too many voters have diverged for a majority to confirm its "
+          "results{}",
+          node["id"].dump(), has_deleted_file ? "" : ". Restart them with the previous executable, one at a time"));
+      continue;
+    }
     warnings.push_back(fmt::format(
         "leader {} refuses all commands and queries: it waits for voter {} to confirm its results, because others have "
         "diverged. Start or reconnect that voter{}",

@@ -36,6 +36,13 @@ bool HeldReplies::confirm_term_start() {
 
 Index HeldReplies::compute_agreed_index() {
   const PeerTable& peers = raft_.get_peers();
+  // Any minority may have a change that no logged command has shown, whatever the other voters do.
+  if (raft_.get_options().is_embedded) {
+    return peers.get_quorum_value([&](const Peer& peer) -> Index {
+      if (peer.header.result_state == ResultState::kDiverged) return 0;
+      return &peer == &peers.get_local() ? kMaxIndex : find_confirmed_index(peer);
+    });
+  }
   const Nanoseconds oldest_ns = raft_.get_running_time_ns() - election_timeout_ns_;
   std::array<Index, kMaxMembers> indexes{};
   std::size_t vote_count = 0;
@@ -45,8 +52,7 @@ Index HeldReplies::compute_agreed_index() {
     const Progress& progress = raft_.get_replicator().get_progress(*peer);
     indexes[vote_count++] = peer == &peers.get_local() ? kMaxIndex : find_confirmed_index(*peer);
     // A voter with another build could contradict the results when it returns.
-    const bool has_other_build = progress.has_other_build || raft_.get_options().is_embedded;
-    if (has_other_build || (progress.last_response_ns >= oldest_ns && !progress.is_fetching)) ++current_count;
+    if (progress.has_other_build || (progress.last_response_ns >= oldest_ns && !progress.is_fetching)) ++current_count;
   }
   // Diverged voters count for commits but have no vote, so fewer than a majority of the others may be running.
   const std::size_t diverged_count = peers.get_voters().size() - vote_count;

@@ -86,7 +86,7 @@ struct Replica::Parts final : StatusSource {
                          environment.arena),
         peer_router(view, select_category(environment.arena, "connections and queues")),
         fetch_channel(environment.arena, config.queue_size_bytes),
-        snapshotter(view, background_state),
+        snapshotter(view, background_state, environment.is_embedded),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
         fetcher(view, fetch_receiver, environment.load_changed_config),
         stream_server(view, fetcher.get_offers()),

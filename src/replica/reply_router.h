@@ -43,7 +43,7 @@ class ReplyRouter {
   std::size_t release_held_replies();
   // Returns whether a reply waits for the result of this replica, or for those of other voters.
   [[nodiscard]] bool awaits_results() const { return held_.get_count() > 0 || !deferred_.empty(); }
-  // While the id is not 0, no result can be confirmed without that silent voter.
+  // While the id is not 0, no result can be confirmed without that silent or diverged voter.
   void set_awaited_voter_id(ReplicaId id) { awaited_voter_id_ = id; }
   [[nodiscard]] ReplicaId get_awaited_voter_id() const { return awaited_voter_id_; }
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.

@@ -35,6 +35,11 @@ void ResultAuditor::change_state(ResultState state) {
   if (state != ResultState::kConsistent) replies_.abort_deferred();
 }
 
+bool ResultAuditor::is_responding(const Peer& peer) const {
+  const Nanoseconds oldest_ns = raft_.get_running_time_ns() - replica_.config.election_timeout_ns;
+  return peer.id == replica_.id || raft_.get_replicator().get_progress(peer).last_response_ns >= oldest_ns;
+}
+
 ReplicaId ResultAuditor::find_awaited_voter() const {
   const Nanoseconds oldest_ns = raft_.get_running_time_ns() - replica_.config.election_timeout_ns;
   if (follower_time_ns_ >= oldest_ns) return 0;
@@ -42,17 +47,25 @@ ReplicaId ResultAuditor::find_awaited_voter() const {
   std::size_t vote_count = 0;
   std::size_t responding_count = 0;
   ReplicaId awaited_id = 0;
+  ReplicaId diverged_id = 0;
   for (const Peer* peer : peers.get_voters()) {
-    if (peer->header.result_state == ResultState::kDiverged) continue;
+    if (peer->header.result_state == ResultState::kDiverged) {
+      // A silent one may have been repaired, and then only needs to be started.
+      if (diverged_id == 0 || !is_responding(*peer)) diverged_id = peer->id;
+      continue;
+    }
     ++vote_count;
     const Progress& progress = raft_.get_replicator().get_progress(*peer);
-    if (peer->id == replica_.id || progress.last_response_ns >= oldest_ns) {
+    if (is_responding(*peer)) {
       ++responding_count;
     } else if (progress.has_other_build || raft_.get_options().is_embedded) {
       awaited_id = peer->id;
     }
   }
-  return vote_count < peers.get_voters().size() && responding_count <= vote_count / 2 ? awaited_id : 0;
+  if (diverged_id == 0) return 0;
+  if (!raft_.get_options().is_embedded) return responding_count <= vote_count / 2 ? awaited_id : 0;
+  if (vote_count < peers.get_quorum_size()) return diverged_id;
+  return responding_count < peers.get_quorum_size() ? awaited_id : 0;
 }
 
 void ResultAuditor::run_timers(bool has_log_space) {
@@ -98,9 +111,13 @@ void ResultAuditor::run_leader(bool has_log_space) {
   };
   if (peers.count_voters(is_approaching_probe) > 0) lag_time_ns_ = now_ns;
   const bool has_timed_out = now_ns - std::max(wait_start_ns_, lag_time_ns_) >= kProbeTimeoutFactor * timeout_ns;
+  // The same voters would repeat their reports, and the records would fill a log that no snapshot can free.
+  const bool have_voters_changed = peers.count_voters([&](const Peer& peer) {
+    return peer.id != replica_.id && is_responding(peer) != (raft_.get_report(peer).probe.index == probe.index);
+  }) > 0;
   // A full log admits no command, so the records that new results need are few, and fit in its reserve.
-  const bool can_replace_probe =
-      (has_log_space && raft_.has_quorum_log_space()) || probe.checksum != state_.get_result_checksum();
+  const bool can_replace_probe = (have_voters_changed && has_log_space && raft_.has_quorum_log_space()) ||
+                                 probe.checksum != state_.get_result_checksum();
   const bool is_due = is_confirmed ? now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor
                                    : probe.index == 0 || (has_timed_out && can_replace_probe);
   // A transfer waits for the held replies, which a voter of version 0.2 confirms only at a record.
@@ -130,11 +147,15 @@ bool ResultAuditor::count_votes(const ResultProbe& probe) {
       return has_vote(peer) && reported.index == probe.index && (reported.checksum == probe.checksum) == is_equal;
     });
   };
-  const std::size_t voter_count = raft_.get_peers().count_voters(has_vote);
-  const std::size_t quorum_size = voter_count / 2 + 1;
+  const PeerTable& peers = raft_.get_peers();
+  const bool is_embedded = raft_.get_options().is_embedded;
+  const std::size_t quorum_size = is_embedded ? peers.get_quorum_size() : peers.count_voters(has_vote) / 2 + 1;
+  // The voters that may yet vote. A silent one may have been repaired since its last message.
+  const std::size_t voter_count =
+      peers.count_voters([&](const Peer& peer) { return is_embedded || has_vote(peer) || !is_responding(peer); });
   const std::size_t dissent_count = count_reports(/*is_equal=*/false);
   const bool is_confirmed = count_reports(/*is_equal=*/true) >= quorum_size;
-  if (voter_count - dissent_count < quorum_size && dissent_count > 0) {
+  if (2 * dissent_count >= voter_count && dissent_count > 0) {
     log_message(LogLevel::kError, "replica {} has diverged: {} of {} voters have other results before index {}; {}",
                 replica_.id, dissent_count, voter_count, probe.index, kConsequence);
     change_state(ResultState::kOutvoted);

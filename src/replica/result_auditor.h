@@ -28,8 +28,11 @@ class ResultAuditor {
 
  private:
   void handle_divergence();
-  // Returns a silent voter for which HeldReplies would hold every result, because others have diverged, or else 0.
+  // Returns a voter for which HeldReplies would hold every result, or else 0. It has diverged, or is silent while
+  // others have.
   [[nodiscard]] ReplicaId find_awaited_voter() const;
+  // Returns whether `peer` is this leader, or has responded to it within the election timeout.
+  [[nodiscard]] bool is_responding(const Peer& peer) const;
   void run_leader(bool has_log_space);
   // Returns whether a majority confirms `probe`. Otherwise it may change the result state.
   bool count_votes(const ResultProbe& probe);

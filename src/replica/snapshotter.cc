@@ -22,9 +22,10 @@ Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(sna
   snapshotter.is_writer_requested_ = false;
 }
 
-Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state)
+Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state, bool is_embedded)
     : replica_(replica),
       is_observer_(replica.config.get_node(replica.id).is_observer),
+      is_embedded_(is_embedded),
       state_(state),
       reader_(replica),
       schedule_(replica.id),
@@ -44,9 +45,7 @@ void Snapshotter::run_step() {
   schedule_.record_log_progress(replica_.clock.get_monotonic_ns(),
                                 replica_.storage.get_statistics().written_bytes.get(),
                                 replica_.published.is_fetching && !is_observer_);
-  // Stopping at the durable index keeps the log contiguous with every snapshot.
-  const Index commit_index = replica_.published.commit_index;
-  const Index last_index = std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
+  const Index last_index = get_last_applicable_index();
   const bool has_applied = !is_snapshot_requested_ && last_index > applied_index && apply_entries(last_index);
   const bool is_caught_up = state_.get_applied_id().index >= last_index;
   if (is_snapshot_requested_ || is_snapshot_due(is_caught_up)) {
@@ -54,6 +53,12 @@ void Snapshotter::run_step() {
   } else if (is_caught_up || !has_applied) {
     replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   }
+}
+
+// Stopping at the durable index keeps the log contiguous with every snapshot.
+Index Snapshotter::get_last_applicable_index() const {
+  const Index commit_index = replica_.published.commit_index;
+  return std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
 }
 
 void Snapshotter::begin_repair_if_allowed() {
@@ -128,6 +133,7 @@ void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
 void Snapshotter::load_snapshot() {
   const std::unique_ptr<SnapshotReader> reader = replica_.storage.get_snapshot_store().open_newest();
   state_.load_snapshot(*reader, reader->read_term_starts());
+  snapshot_result_checksum_ = state_.get_result_checksum();
   applied_bytes_ = 0;
   is_snapshot_requested_ = false;
   snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
@@ -152,8 +158,9 @@ bool Snapshotter::apply_entries(Index last_index) {
     }
     if (entry->header.type != EntryType::kCheckpoint) continue;
     state_checksum_.store({entry->header.index, state_.compute_state_checksum()});
-    is_snapshot_requested_ = load_struct<CheckpointRequest>(entry->payload).saves_snapshot != 0;
-    if (is_snapshot_requested_) break;
+    if (load_struct<CheckpointRequest>(entry->payload).saves_snapshot == 0) continue;
+    is_snapshot_requested_ = true;
+    break;
   }
   return true;
 }
@@ -210,14 +217,44 @@ void Snapshotter::write_snapshot() {
   writer->write_term_starts(state_.get_term_starts());
   state_.save_snapshot(*writer);
   const SnapshotInfo info = writer->finish_content(state_.get_applied_id());
+  const std::uint64_t result_checksum = state_.get_result_checksum();
+  const std::uint64_t covered_bytes = applied_bytes_;
+  // Without incarnation records, a majority may run version 0.1, and then no result record follows.
+  if (is_embedded_ && result_checksum != snapshot_result_checksum_ && !state_.get_incarnations().is_empty()) {
+    wait_for_result_record();
+  }
   if (replica_.published.has_diverged) return;
   writer->publish_snapshot();
-  applied_bytes_ = 0;
+  snapshot_result_checksum_ = result_checksum;
+  applied_bytes_ -= covered_bytes;
   snapshot_count_.add();
   snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
   schedule_.record_save(info.size_bytes, snapshot_time_ns_ - start_time_ns - pacer.get_paused_ns());
   log_message(LogLevel::kInfo, "replica {} saved a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,
               info.last_id.index);
+}
+
+void Snapshotter::wait_for_result_record() {
+  const ResultProbe saved = state_.get_applied_results();
+  const ResultChecker& checker = state_.get_result_checker();
+  const StorageStatistics& statistics = replica_.storage.get_statistics();
+  while (checker.get_last_matching_index() < saved.index && checker.get_recorded_checksum() != saved.checksum &&
+         !replica_.published.has_diverged) {
+    if (is_writer_requested_) throw SaveAborted();
+    if (const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
+        now_ns >= file_check_time_ns_ || has_unreported_deletion()) {
+      report_deleted_file(replica_.storage.find_deleted_file());
+      file_check_time_ns_ = now_ns + kFileCheckIntervalNs;
+    }
+    // A full log could not store the record, and a damaged one may have lost entries that only this snapshot covers.
+    if (is_log_space_low(statistics) || statistics.corrupt_read_count != repaired_read_count_ || has_deleted_file())
+      return;
+    save_min_ring_size();
+    const Index last_index = get_last_applicable_index();
+    if (last_index <= state_.get_applied_id().index || !apply_entries(last_index)) {
+      replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+    }
+  }
 }
 
 void Snapshotter::fill_status(ReplicaStatus& status, Nanoseconds now_ns) const {

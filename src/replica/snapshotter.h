@@ -30,7 +30,8 @@ class Snapshotter final : public Task {
     Snapshotter& snapshotter_;
   };
 
-  Snapshotter(const ReplicaView& replica, ReplicatedState& state);
+  // If the state machine `is_embedded`, a snapshot is published only after a result record has confirmed it.
+  Snapshotter(const ReplicaView& replica, ReplicatedState& state, bool is_embedded);
 
   void run_step() override;
 
@@ -64,13 +65,19 @@ class Snapshotter final : public Task {
   [[nodiscard]] bool is_snapshot_due(bool is_caught_up) const;
   void save_snapshot();
   void write_snapshot();
+  // Applies further entries until a result record confirms or contradicts the present results, or until the storage
+  // needs the snapshot at once.
+  void wait_for_result_record();
+  [[nodiscard]] Index get_last_applicable_index() const;
 
   ReplicaView replica_;
   bool is_observer_;
+  bool is_embedded_;
   ReplicatedState& state_;
   CommittedEntryReader reader_;
   SnapshotSchedule schedule_;
-  std::uint64_t applied_bytes_ = 0;  // Since the last snapshot.
+  std::uint64_t applied_bytes_ = 0;             // Since the last snapshot.
+  std::uint64_t snapshot_result_checksum_ = 0;  // Of the last snapshot.
   bool is_snapshot_requested_ = false;
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
   Nanoseconds retry_time_ns_ = 0;          // No snapshot is due earlier, because one found the disk full.

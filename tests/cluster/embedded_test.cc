@@ -205,7 +205,12 @@ TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {
   EXPECT_THAT([&] { restore_backup(backup, EmbeddedCluster(), kUnversionedChange); }, throws_divergence);
 
   for (const ReplicaId id : kIds) {
-    EXPECT_EQ(cluster.read_total(), 2400);
+    if (id == 3) {
+      cluster.wait_for_value(3, "/awaited_voter_id", 1);
+      EXPECT_EQ(BlockingClient(cluster.get_config_path()).execute_query({}, kTimeoutNs).status, Status::kBusy);
+    } else {
+      EXPECT_EQ(cluster.read_total(), 2400);
+    }
     cluster.restart_server(id, kUnversionedChange);
     cluster.wait_for_value(id, "/result_state", "diverged");
   }
@@ -216,7 +221,10 @@ TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {
   EXPECT_THAT(cluster.fetch_metrics(1), HasSubstr("\nflatlog_ready 0\n"));
   EXPECT_THAT(read_file(cluster.get_servers().get_log_path(1)), HasSubstr("replica 1 has diverged"));
 
-  cluster.restart_server(2, kVersion1);
+  for (const ReplicaId id : {2, 3}) cluster.upgrade_server(id, kVersion1);
+  wait_until("a query result", [&] {
+    return BlockingClient(cluster.get_config_path()).execute_query({}, kSecond).status == Status::kOk;
+  });
   EXPECT_EQ(cluster.read_total(), 2400);
 }
 
@@ -252,6 +260,20 @@ TEST(EmbeddedUpgradeTest, StatusNamesTheVoterThatTheLeaderWaitsFor) {
   cluster.upgrade_server(3, kVersion1);
   cluster.wait_for_value(1, "/awaited_voter_id", nullptr);
   EXPECT_EQ(cluster.read_total(), 2001);
+}
+
+TEST(EmbeddedUpgradeTest, StatusReportsThatTheLeaderNeedsADivergedVoter) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  cluster.pay_amount(2000);
+  for (const ReplicaId id : {2, 3}) {
+    cluster.restart_server(id, kUnversionedChange);
+    cluster.wait_for_value(id, "/result_state", "diverged");
+  }
+  cluster.wait_for_warning("leader 1 refuses all commands and queries: too many voters have diverged");
+  cluster.upgrade_server(2, kVersion1);
+  cluster.wait_for_value(1, "/awaited_voter_id", nullptr);
+  EXPECT_EQ(cluster.read_total(), 2000);
 }
 
 TEST(EmbeddedUpgradeTest, StatusAdvisesNoRestartOfADivergedVoterWithDeletedFiles) {

@@ -627,8 +627,7 @@ TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
   check_known_issue(read_total() == 2400, "the leader's query result differs from the majority's");
 }
 
-// See journal/bug-stale-divergence-outvotes-leader.md.
-TEST_F(DivergenceScenario, KnownIssueStaleDivergenceLetsOneVoterOutvoteTheLeader) {
+TEST_F(DivergenceScenario, StaleDivergenceDoesNotLetOneVoterOutvoteTheLeader) {
   start_cluster(kVersion1);
   allow_divergence();
   PaymentBuild& build = restart_node(2, kVersion1);
@@ -643,16 +642,20 @@ TEST_F(DivergenceScenario, KnownIssueStaleDivergenceLetsOneVoterOutvoteTheLeader
   ASSERT_TRUE(transfer_leadership(1));
   build = kUnversionedChange;
   ASSERT_EQ(pay_amount(100).total, 2500);
-  check_known_issue(get_result_state(1) != ResultState::kOutvoted, "one voter of three outvotes the leader");
+  EXPECT_EQ(get_result_state(1), ResultState::kDisputed);
+  restart_node(3, kVersion1);
+  EXPECT_EQ(get_result_state(1), ResultState::kConsistent);
+  EXPECT_EQ(read_total(), 2500);
 }
 
 class EmbeddedScenario : public PaymentScenario {
  protected:
   // Replica 1 leads with `leader_build`, and the total is 800.
-  void start_embedded_cluster(const PaymentBuild& leader_build, std::size_t replica_count = 3) {
+  void start_embedded_cluster(const PaymentBuild& leader_build, std::size_t replica_count = 3,
+                              std::size_t segment_size_factor = 64) {
     ClusterOptions options{.replica_count = replica_count};
     options.node.is_embedded = true;
-    options.config.segment_size_bytes *= 64;
+    options.config.segment_size_bytes *= segment_size_factor;
     start_cluster(kVersion1, options);
     allow_divergence();
     pay_amount(800);
@@ -660,17 +663,21 @@ class EmbeddedScenario : public PaymentScenario {
     ASSERT_TRUE(transfer_leadership(1));
   }
 
-  // Reduces the frames of replicas 2 and 3 to what version 0.2 sends to a leader.
-  void emulate_version_02_voters() {
+  void emulate_version_02_voters() { emulate_earlier_voters(1); }
+
+  // Reduces the frames of replicas 2 and 3 to what a version with `feature_level` sends to a leader.
+  void emulate_earlier_voters(std::uint8_t feature_level) {
     SimulatedNetwork& network = get_cluster().get_network();
-    network.set_frame_filter([&network](HostId source, HostId destination, Bytes frame) {
+    network.set_frame_filter([&network, feature_level](HostId source, HostId destination, Bytes frame) {
       auto header = load_struct<PeerHeader>(frame);
       const PeerMessageType type{header.frame.type};
       if (source == 1 || type > PeerMessageType::kClockNotice) return true;
       std::vector<std::byte> bytes(frame.begin(), frame.end());
       if (type == PeerMessageType::kAppendResponse) bytes.resize(offsetof(AppendResponse, build_id));
+      if (type == PeerMessageType::kSettingsReport && feature_level == 0)
+        bytes.resize(offsetof(SettingsReport, member));
       header.frame.size_bytes = bytes.size();
-      header.feature_level = 1;
+      header.feature_level = feature_level;
       store_struct(bytes, header);
       network.inject_frame(source, destination, bytes);
       return false;
@@ -681,6 +688,14 @@ class EmbeddedScenario : public PaymentScenario {
   static void send_payment(RawClient& client, std::uint64_t amount) {
     client.send_request(RequestType::kCommand, {.session_id = client.register_session(), .sequence = 1, .mark = 1},
                         view_bytes(amount));
+  }
+
+  // The checkpoint precedes every result record for the payment. Replica 1 must lead.
+  void pay_800_and_request_snapshots() {
+    RawClient client(get_cluster(), 1);
+    send_payment(client, 800);
+    get_cluster().advance_time(kMillisecond);
+    save_snapshots();
   }
 };
 
@@ -716,11 +731,140 @@ TEST_F(EmbeddedScenario, LeaderRefusesRequestsWhileItWaitsForAStoppedVoter) {
   }
 }
 
-TEST_F(EmbeddedScenario, LeaderAnswersAloneIfAllOtherVotersHaveDiverged) {
+TEST_F(EmbeddedScenario, ChangedMinorityNeitherAnswersNorRecordsIfAllOtherVotersHaveDiverged) {
+  for (const ReplicaId replica_count : {3, 5}) {
+    start_embedded_cluster(kUnversionedChange, replica_count);
+    if (replica_count == 5) restart_node(2, kUnversionedChange);
+    const ReplicaIds majority_ids = replica_count == 5 ? ReplicaIds{3, 4, 5} : ReplicaIds{2, 3};
+    restart_nodes(majority_ids, {.version_1_limit = 0});
+    restart_node(1, kUnversionedChange, /*wait_ns=*/0);  // The next leader admits commands for one election timeout.
+    RawClient client(get_cluster(), wait_for_leader(), 301);
+    send_payment(client, 800);
+    ASSERT_FALSE(client.try_receive_reply(2 * kSecond));
+    restart_nodes(majority_ids, kVersion1);
+    EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
+    EXPECT_EQ(read_total(), 1600);
+  }
+}
+
+TEST_F(EmbeddedScenario, LeaderRefusesRequestsUntilOneOfTwoDivergedVotersIsRepaired) {
+  for (const bool is_rebuilt : {false, true}) {
+    start_embedded_cluster(kVersion1);
+    restart_nodes({2, 3}, {.version_1_limit = 0});
+    EXPECT_NE(get_node(1).get_details().awaited_voter_id, 0);
+    RawClient client(get_cluster(), 1, 301);
+    send_payment(client, 800);
+    EXPECT_EQ(client.receive_reply().header.reason, Reason::kLogFull);
+    client.send_request(RequestType::kQuery, {});
+    EXPECT_EQ(client.receive_reply().header.reason, Reason::kLogFull);
+    if (is_rebuilt) get_node(2).replace_disk({});
+    restart_node(2, kVersion1, 3 * kSecond);
+    EXPECT_EQ(pay_amount(800).total, 1600);
+  }
+}
+
+TEST_F(EmbeddedScenario, RemovalOfTheDivergedVotersLetsTheLeaderAnswerAlone) {
   start_embedded_cluster(kVersion1);
   restart_nodes({2, 3}, {.version_1_limit = 0});
+  for (const ReplicaId id : {2, 3}) ASSERT_TRUE(send_request(RequestType::kRemoveMember, MemberRequest{id}).is_ok());
+  get_cluster().advance_time(kSecond);
   EXPECT_EQ(pay_amount(800).total, 1600);
+}
+
+TEST_F(EmbeddedScenario, RepairOfADivergedVoterDecidesADispute) {
+  start_embedded_cluster(kVersion1);
+  restart_node(3, {.version_1_limit = 0});
+  restart_node(2, kUnversionedChange);
+  RawClient client(get_cluster(), 1, 301);
+  send_payment(client, 800);
+  get_cluster().advance_time(kSecond);
+  EXPECT_EQ(get_result_state(1), ResultState::kDisputed);
+  restart_node(3, kVersion1);
   EXPECT_EQ(read_total(), 1600);
+}
+
+TEST_F(EmbeddedScenario, ChangedReplicaPublishesNoSnapshotBeforeItsDivergenceIsDetected) {
+  for (const ReplicaId changed_id : {2, 1}) {
+    start_embedded_cluster(kVersion1);
+    restart_node(changed_id, kUnversionedChange);
+    ASSERT_TRUE(transfer_leadership(1));
+    pay_800_and_request_snapshots();
+    EXPECT_EQ(get_node(changed_id).get_status().snapshot_index, 0);
+    EXPECT_GT(get_node(3).get_status().snapshot_index, 0);
+    restart_node(changed_id, kVersion1);
+    ASSERT_TRUE(transfer_leadership(changed_id));
+    EXPECT_EQ(read_total(), 1600);
+  }
+}
+
+TEST_F(EmbeddedScenario, LongDisputeNeitherFillsTheLogNorPublishesASnapshot) {
+  start_embedded_cluster(kVersion1);
+  restart_node(2, kUnversionedChange);
+  get_node(3).crash_process();
+  pay_800_and_request_snapshots();
+  ASSERT_EQ(get_result_state(1), ResultState::kDisputed);
+  const Index last_index = get_node(1).get_status().last_index;
+  get_cluster().advance_time(10 * kSecond);
+  EXPECT_EQ(get_node(1).get_status().last_index, last_index);
+  for (const ReplicaId id : {1, 2}) EXPECT_EQ(get_node(id).get_status().snapshot_index, 0);
+  restart_node(2, kVersion1);
+  EXPECT_EQ(read_total(), 1600);
+  EXPECT_GT(get_node(1).get_status().snapshot_index, 0);
+}
+
+TEST_F(EmbeddedScenario, SnapshotWithoutNewResultsNeedsNoRecord) {
+  start_embedded_cluster(kVersion1);
+  save_snapshots();
+  restart_node(2, kVersion1);
+  const Index snapshot_index = get_node(2).get_status().snapshot_index;
+  save_snapshots();
+  EXPECT_GT(get_node(2).get_status().snapshot_index, snapshot_index);
+}
+
+TEST_F(EmbeddedScenario, SnapshotRequestIsKeptWhileAnEarlierSnapshotAwaitsItsRecord) {
+  start_embedded_cluster(kVersion1);
+  RawClient client(get_cluster(), 1);
+  send_payment(client, 800);
+  ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+  ASSERT_TRUE(send_request(RequestType::kCheckpoint, CheckpointRequest{1}).is_ok());
+  ASSERT_TRUE(send_request(RequestType::kCheckpoint, CheckpointRequest{1}).is_ok());
+  ASSERT_TRUE(send_request(RequestType::kCheckpoint, CheckpointRequest{0}).is_ok());
+  get_cluster().advance_time(kSecond);
+  for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_node(id).get_status().snapshot_count, 2);
+}
+
+// See journal/bug-unconfirmed-snapshot.md.
+TEST_F(EmbeddedScenario, KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot) {
+  start_embedded_cluster(kVersion1, 3, /*segment_size_factor=*/4);
+  restart_node(2, kUnversionedChange);
+  // Without reports, no record confirms a result.
+  get_cluster().get_network().set_frame_filter([](HostId source, HostId destination, Bytes frame) {
+    return source > 3 || destination != 1 ||
+           PeerMessageType{load_struct<FrameHeader>(frame).type} != PeerMessageType::kSettingsReport;
+  });
+  const Index snapshot_index = get_node(2).get_status().snapshot_index;
+  pay_amount(800);
+  while (get_node(1).get_status().snapshot_count < 2) pay_amount(0);
+  check_known_issue(get_node(2).get_status().snapshot_index == snapshot_index, "a diverged state is published");
+}
+
+// See journal/bug-unconfirmed-snapshot.md.
+TEST_F(EmbeddedScenario, KnownIssueSnapshotKeepsAChangeThatNoCommandResultShows) {
+  start_embedded_cluster({.snapshot_error = 1});
+  save_snapshots();
+  restart_node(1, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
+  check_known_issue(read_total() == 800, "the original executable answers a query from the changed state");
+}
+
+// See journal/bug-embedded-leader-trusts-old-voters.md.
+TEST_F(EmbeddedScenario, KnownIssueChangedLeaderAnswersBesideVersion01Voters) {
+  start_embedded_cluster(kUnversionedChange);
+  emulate_earlier_voters(0);
+  RawClient client(get_cluster(), 1);
+  send_payment(client, 800);
+  const std::optional<RawClient::Reply> reply = client.try_receive_reply(kSecond);
+  check_known_issue(!reply || reply->header.status != Status::kOk, "the leader returns an unconfirmed result");
 }
 
 TEST_F(EmbeddedScenario, ChangedLeaderGivesNoWrongResultBesideVersion02Voters) {

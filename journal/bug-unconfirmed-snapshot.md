@@ -1,0 +1,27 @@
+# A changed replica published a snapshot before its divergence was detected
+
+**Found by.** A lead from a review of the result checks, reproduced on real processes and in the simulator.
+
+**Symptom.** A follower's embedded state machine changed its results, and it saved a snapshot 0.4 s before the record that contradicted them. It
+diverged again after a restart with the right rule, and needed a rebuild. It could not answer from that state, because the snapshot holds the
+chained checksum. But nothing kept a backup or a rebuild from copying it before the record, and during a dispute no record comes.
+
+**Cause.** A snapshot was published unless a divergence was already known.
+
+**Fix.** With an embedded state machine, the snapshotter writes the content, continues to apply entries, and publishes once a record has confirmed
+its own instance up to the snapshot. The serving instance's confirmation would not do: a change at run time reaches the two at different indexes.
+A leader also no longer replaces a probe that exactly the responding voters have reported, because those records filled the log during a dispute.
+
+**Cost.** A snapshot is published up to about half an election timeout later, and not while no majority runs. With 40,000 commands/s, a log of 24 or
+48 MiB and election timeouts from 0.1 to 4 s, no command was refused.
+
+**What remains.**
+
+- The snapshotter does not wait if its log is nearly full, corrupt or deleted, or if a member may run 0.1.x. A correct program would otherwise
+  deadlock or lose entries. `EmbeddedScenario.KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot` is the expected failure.
+- A change of the state that no command's result has shown is saved, and the right executable then answers queries from it. Detection needs a checksum
+  of the whole state from a majority at each snapshot's index, whereas replicas stagger their snapshots. That was not tried; `flatlog admin checksum`
+  does it on request. `KnownIssueSnapshotKeepsAChangeThatNoCommandResultShows` is the expected failure.
+
+**Tests.** `EmbeddedScenario.ChangedReplicaPublishesNoSnapshotBeforeItsDivergenceIsDetected`, `LongDisputeNeitherFillsTheLogNorPublishesASnapshot`,
+`SnapshotWithoutNewResultsNeedsNoRecord` and `SnapshotRequestIsKeptWhileAnEarlierSnapshotAwaitsItsRecord`.
