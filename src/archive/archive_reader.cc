@@ -38,12 +38,12 @@ void verify_snapshot(ArchiveFile file) {
   }
 }
 
+// A repaired header counts as intact.
 std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& directory) {
   for (const auto type : {ArchiveFileType::kEntries, ArchiveFileType::kSnapshot, ArchiveFileType::kUncommitted}) {
     for (const ArchiveFileName& name : list_archive_files(directory, type)) {
       try {
-        const ArchiveFile file(name, ArchiveFile::Access::kRead);
-        return name;
+        if (!ArchiveFile(name, ArchiveFile::Access::kReadChain).is_header_reconstructed()) return name;
       } catch (const Error&) {
         continue;  // A read that needs this header reports it.
       }
@@ -105,13 +105,26 @@ std::optional<Entry> EntryFileReader::read_entry() {
     verified_bytes_ += size_bytes;
     return entry;
   }
-  if (verified_bytes_ >= file_.get_header().synced_size_bytes) return std::nullopt;
+  if (!std::exchange(is_size_final_, true)) include_unsynced_entries();
+  if (count_unverified_bytes() == 0) return std::nullopt;
   throw_corruption();
 }
 
+void EntryFileReader::include_unsynced_entries() {
+  const std::vector<std::byte> content = read_unverified_bytes();
+  Bytes first_bytes = content;
+  // A running archiver may have completed the entry since it was read.
+  if (const std::optional<Entry> entry = take_entry(first_bytes); entry && verify_successor(*entry, last_id_)) return;
+  for (std::size_t offset = sizeof(std::uint64_t); offset < content.size(); offset += sizeof(std::uint64_t)) {
+    Bytes remaining = Bytes(content).subspan(offset);
+    const std::optional<Entry> entry = take_entry(remaining);
+    if (!entry || entry->header.payload_checksum != compute_payload_checksum(entry->payload)) continue;
+    size_bytes_ = std::max(size_bytes_, verified_bytes_ + content.size() - remaining.size());
+  }
+}
+
 std::uint64_t EntryFileReader::count_unverified_bytes() const {
-  const std::uint64_t synced_size_bytes = file_.get_header().synced_size_bytes;
-  return synced_size_bytes - std::min(verified_bytes_, synced_size_bytes);
+  return size_bytes_ - std::min(verified_bytes_, size_bytes_);
 }
 
 std::vector<std::byte> EntryFileReader::read_unverified_bytes() {
@@ -195,13 +208,6 @@ Index EntryFileReader::skip_damage(const EntryId& previous) {
       max_index = std::min(max_index, header.index + ((unread_bytes - end_offset) / sizeof(EntryHeader)));
     }
   }
-  // `previous` may be beyond synced_size_bytes.
-  Bytes unsynced = Bytes(file_content).subspan(content.size());
-  while (const std::optional<Entry> entry = take_entry(unsynced)) {
-    if (!verify_entry(*entry, previous)) continue;
-    skip_bytes(file_content.size() - unsynced.size() - get_entry_size(entry->payload.size()));
-    return 0;
-  }
   skip_bytes(unread_bytes);
   // A reconstructed header has only the present size, so a partial entry may be the remainder of any number.
   return file_.is_header_reconstructed() && !ends_with_entry ? kMaxIndex : max_index;
@@ -230,8 +236,8 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories,
     const Index backup_last_index = read_backup_last_index(names);
     if (const std::optional<ArchiveFileName> name = find_intact_header(directory)) {
       if (!std::exchange(has_origin, true))
-        origin_ = ArchiveFile(*name, ArchiveFile::Access::kRead).get_header().origin;
-      std::ignore = open_file(*name);  // Refuses a directory of another cluster.
+        origin_ = ArchiveFile(*name, ArchiveFile::Access::kReadChain).get_header().origin;
+      std::ignore = open_file(*name, ArchiveFile::Access::kReadChain);  // Refuses a directory of another cluster.
     }
     directory_files_.push_back(names);
     for (std::size_t index = 0; index < names.size(); ++index) {

@@ -33,8 +33,11 @@ class EntryFileReader {
  public:
   explicit EntryFileReader(ArchiveFile& file) : file_(file), last_id_(file.get_header().base_id) {}
 
-  // Returns the next entry, valid until the next call, or nullopt at the end or at an interrupted write.
+  // Returns the next entry, valid until the next call, or nullopt at the end or at an interrupted write. Throws if
+  // the next entry is damaged, and was synced or precedes an intact one.
   std::optional<Entry> read_entry();
+  // Makes read_entry take all damage beyond synced_size_bytes for an interrupted write.
+  void ignore_unsynced_damage() { is_size_final_ = true; }
 
   // Returns whether the last entry read, or the one before the file, may be `id`, which has the same index. After a
   // gap that entry is unknown, so read_entry then verifies that the first one follows `id`.
@@ -60,13 +63,17 @@ class EntryFileReader {
 
  private:
   [[noreturn]] void throw_corruption() const;
-  // Returns the size of the synced content after the last verified entry, which a truncated file lacks in part.
+  // Extends size_bytes_ to the last intact entry after the damaged one.
+  void include_unsynced_entries();
+  // Returns the part of size_bytes_ after the last verified entry, which a truncated file lacks in part.
   [[nodiscard]] std::uint64_t count_unverified_bytes() const;
   std::vector<std::byte> read_unverified_bytes();
 
   ArchiveFile& file_;
   EntryId last_id_;
   std::uint64_t verified_bytes_ = 0;
+  std::uint64_t size_bytes_ = file_.get_header().synced_size_bytes;  // Of the content in which damage is corruption.
+  bool is_size_final_ = false;
   std::array<std::byte, kMaxEntryBytes> buffer_{};
 };
 

@@ -53,6 +53,7 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
                 file.get_header().origin.cluster_id, origin.cluster_id);
   }
   EntryFileReader reader(file);
+  reader.ignore_unsynced_damage();  // A power loss can leave a hole before intact entries.
   const std::uint64_t synced_size_bytes = file.get_header().synced_size_bytes;
   std::vector<std::byte> unsynced_entries;
   while (const std::optional<Entry> entry = reader.read_entry()) {

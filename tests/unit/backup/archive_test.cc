@@ -446,6 +446,43 @@ TEST_F(ArchiveTest, DamageBelowAKnownEntryHidesNoUnsyncedEntries) {
   EXPECT_EQ(reader.find_last_ids(kMaxIndex).at(0).index, 9);
 }
 
+TEST_F(ArchiveTest, ZeroedRangeHidesNoUnsyncedEntries) {
+  const EntryId known_id = write_archive(other_directory, 8);
+  for (Index intact_index = 1; intact_index <= 6; ++intact_index) {
+    SCOPED_TRACE(intact_index);
+    fs::remove_all(directory);
+    write_archive(directory, 3);
+    {
+      ArchiveWriter writer = open_writer(directory);
+      append_entries(writer, 9);
+    }
+    const auto offset = static_cast<std::streamoff>(sizeof(ArchiveHeader) + (intact_index * kEntryBytes));
+    std::fstream(get_file_path(1)).seekp(offset) << std::string(kEntryBytes + 24, '\0');
+    EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(9, kMaxIndex, known_id, [](const Entry&) {}), 9);
+    EXPECT_THAT([&] { read_archive({directory}); },
+                ThrowsMessage<Error>(HasSubstr(fmt::format("stop at index {}", intact_index))));
+    if (intact_index < 3) continue;
+    // A power loss can leave such a hole, so the archiver writes the unsynced entries again.
+    EXPECT_EQ(open_writer(directory).get_last_id().index, intact_index);
+    write_archive(directory, 9);
+    EXPECT_EQ(read_archive({directory}), 9);
+  }
+}
+
+TEST_F(ArchiveTest, RepairedHeaderIdentifiesTheClusterOfASingleFile) {
+  write_archive(directory, 5);
+  for (std::size_t offset = 0; offset < sizeof(ArchiveHeader); ++offset) {
+    flip_bit(get_file_path(1), offset);
+    const ArchiveReader reader(std::vector{directory});
+    ASSERT_EQ(reader.get_cluster_id(), 1);
+    ASSERT_EQ(reader.get_state_machine_name(), "ledger");
+    ASSERT_EQ(reader.read_entries(1, kMaxIndex, EntryId{}, [](const Entry&) {}), 5);
+    flip_bit(get_file_path(1), offset);
+  }
+  corrupt_two_header_bytes(get_file_path(1));
+  EXPECT_THAT([&] { ArchiveReader(std::vector{directory}); }, throws_error("has a corrupt header"));
+}
+
 TEST_F(ArchiveTest, MissingSnapshotIsRememberedWithoutTheFirstFileAfterTheGap) {
   const EntryId gap_end_id = write_archive(other_directory, 50);
   write_entries_after_gap(directory, gap_end_id, 65);
