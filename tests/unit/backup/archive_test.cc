@@ -480,7 +480,7 @@ TEST_F(ArchiveTest, RepairedHeaderIdentifiesTheClusterOfASingleFile) {
     flip_bit(get_file_path(1), offset);
   }
   corrupt_two_header_bytes(get_file_path(1));
-  EXPECT_THAT([&] { ArchiveReader(std::vector{directory}); }, throws_error("has a corrupt header"));
+  EXPECT_THAT([&] { return ArchiveReader(std::vector{directory}); }, throws_error("has a corrupt header"));
 }
 
 TEST_F(ArchiveTest, MissingSnapshotIsRememberedWithoutTheFirstFileAfterTheGap) {
@@ -811,6 +811,20 @@ TEST_F(ArchiveTest, TrailerIsNoDamageInAFileWithACorruptHeader) {
   write_archive(directory, 15);
   corrupt_two_header_bytes(get_file_path(1));
   EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}), 15);
+  fs::remove(get_file_path(11));
+  EXPECT_THAT([&] { ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}); },
+              throws_error("is full or precedes a gap"));
+}
+
+TEST_F(ArchiveTest, DirectoryOfAnotherClusterIsRefusedAlsoWithARepairedHeader) {
+  write_archive(other_directory, 5);
+  ArchiveWriter writer = open_writer(directory, /*cluster_id=*/2);
+  append_entries(writer, 5);
+  writer.sync_entries();
+  const auto open_reader = [&] { return ArchiveReader(std::vector{other_directory, directory}); };
+  EXPECT_THAT(open_reader, throws_error("use the files of one cluster"));
+  flip_bit(get_file_path(1), 0);
+  EXPECT_THAT(open_reader, throws_error("use the files of one cluster"));
 }
 
 // Releases before 0.3 wrote no trailer, and a backup of a log that had no snapshot looks like an archive.
