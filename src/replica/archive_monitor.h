@@ -22,11 +22,11 @@ class ArchiveMonitor {
 
   // An index above `commit_index` is not taken, since it would hide every later report.
   void record_report(const StreamRequest& request, Index commit_index, Nanoseconds now_ns) {
-    if (request.last_index != kMaxIndex) {
-      report_.gap_index = request.last_index;
+    // A gap stays until it expires, which limits the rate of save_report's syncs.
+    const Index gap_index = request.last_index == kMaxIndex ? 0 : request.last_index;
+    if (report_.gap_index == 0 || report_.gap_index == gap_index || now_ns >= gap_expiry_ns_) {
+      report_.gap_index = gap_index;
       gap_expiry_ns_ = now_ns + kGapRetentionNs;
-    } else if (now_ns >= gap_expiry_ns_) {
-      report_.gap_index = 0;
     }
     // An archive whose files were lost continues from a lower index.
     const Index next_index = std::min(request.first_index, commit_index + 1);

@@ -51,5 +51,18 @@ TEST_F(ArchiveMonitorTest, IndexFallsOnceNoArchiverReportsIt) {
   EXPECT_EQ(get_details(3).archive.next_index, 5);
 }
 
+TEST_F(ArchiveMonitorTest, ArchiversWithDifferentGapsCauseOneSave) {
+  commit_entries(10);
+  for (int round = 0; round < 10; ++round) {
+    send_report(3, 9, /*gap_index=*/2);
+    send_report(3, 9, /*gap_index=*/5);
+  }
+  EXPECT_EQ(nodes[3]->storage.archive_save_count, 1);
+  scheduler.sleep_for(kSecond);
+  send_report(3, 9, /*gap_index=*/5);
+  EXPECT_EQ(get_details(3).archive_gap_index, 5);
+  EXPECT_EQ(nodes[3]->storage.archive_save_count, 2);
+}
+
 }  // namespace
 }  // namespace flatlog

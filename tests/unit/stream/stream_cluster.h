@@ -60,7 +60,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   void begin_repair() override {}
   std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
-  void save_archive_report(const ArchiveReport& /*report*/) override {}
+  void save_archive_report(const ArchiveReport& /*report*/) override { ++archive_save_count; }
   [[nodiscard]] std::string find_deleted_file() override { return {}; }
   [[nodiscard]] bool has_deleted_file() const override { return false; }
   void restore_deleted_files() override {}
@@ -107,6 +107,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   bool is_unreadable = false;
   bool is_damaged = false;
   std::size_t uncached_read_count = 0;
+  std::size_t archive_save_count = 0;
   std::shared_ptr<int> cache_token = std::make_shared<int>();  // Shared with each reader that holds a cache.
 };
 
