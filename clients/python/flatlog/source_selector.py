@@ -280,5 +280,7 @@ class SourceSelector:
             return
         times_s = [self._failure_times_s.setdefault(node, self._first_timeouts_s.get(node, now_s)) for node in nodes]
         if now_s - max(times_s, default=-math.inf) >= _RETENTION_TIMEOUT_S:
-            _reported_gaps[self._cluster_id] = _ReportedGap(next_index, now_s, dict(zip(nodes, times_s, strict=True)))
+            # A silent former member is not in `nodes`, but was awaited too.
+            failure_times_s = self._first_timeouts_s | dict(zip(nodes, times_s, strict=True))
+            _reported_gaps[self._cluster_id] = _ReportedGap(next_index, now_s, failure_times_s)
             raise NotRetainedError(next_index, first_available_index, sorted(node.id for node in nodes))

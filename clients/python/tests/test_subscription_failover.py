@@ -212,6 +212,24 @@ def test_removed_replica_serves_what_the_members_lack():
         assert [command.log_index for command in subscription] == [2, 3]
 
 
+def test_subscription_after_an_accepted_gap_does_not_wait_again_for_a_removed_replica(monkeypatch):
+    monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 3.0)
+    requested_indexes = []
+
+    def ignore_request(request):
+        requested_indexes.append(struct.unpack_from("<Q", request, 8)[0])
+        return b""
+
+    error = build_error(ErrorReason.NOT_RETAINED, 9)
+    with (serve_node(ignore_request, 1) as removed, serve_node(lambda request: error, 3) as member,
+          serve_node(lambda request: build_notice(member) + error, 2) as observer):
+        config = make_config(removed, observers=(observer,), election_timeout_s=0.3)
+        for first_index in (1, 2):
+            with Subscription(config, first_index) as subscription, pytest.raises(NotRetainedError):
+                next(subscription)
+    assert requested_indexes.count(2) <= 1
+
+
 def test_first_entries_come_from_a_current_node_if_there_is_one():
     other_history = bytes(8) + ENTRIES[2][8:]  # Without a previous checksum, this one is not verified.
     with (serve_node(lambda request: build_frame(16, other_history, staleness_ns=10**12), 2) as observer,
