@@ -176,8 +176,9 @@ class EntryStream {
   // entry_stream_snapshot.cc
   // Throws LogConflict or StreamFailure if the snapshot is of another history than the stream or the cluster.
   void check_snapshot_history(const StreamConnection& connection, const EntryId& last_id) const;
+  // Sets `was_interrupted` if a source went silent or closed the connection during its transfer.
   std::optional<SnapshotInfo> run_download_pass(const SnapshotHandler& handle_snapshot,
-                                                std::map<ReplicaId, Disconnect>& disconnects);
+                                                std::map<ReplicaId, Disconnect>& disconnects, bool& was_interrupted);
 
   Network& network_;
   Clock& clock_;

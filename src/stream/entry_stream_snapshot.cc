@@ -58,6 +58,12 @@ class MonitoredDownload final : public SnapshotReader {
 
 // If this many sources are slow, the consumer's own link is the likely limit.
 constexpr std::size_t kMaxAbandonedDownloadCount = 3;
+// An interrupted transfer restarts unavailable_timeout_ns. The limit ends a download that can never finish.
+constexpr std::size_t kMaxInterruptedPassCount = 8;
+
+bool is_interrupted_transfer(const std::optional<SnapshotDownload>& download, DisconnectReason reason) {
+  return download && (reason == DisconnectReason::kTimeout || reason == DisconnectReason::kClosed);
+}
 
 }  // namespace
 
@@ -68,13 +74,17 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
   silent_nodes_.close_connections();
   const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
   std::optional<Nanoseconds> failure_time_ns;  // A download that fails may have taken any time.
+  std::size_t interrupted_pass_count = 0;
   for (std::size_t pass_count = 0;; ++pass_count) {
     std::map<ReplicaId, Disconnect> disconnects;
     const std::size_t source_count = options_.sources.size();
-    if (const std::optional<SnapshotInfo> info = run_download_pass(handle_snapshot, disconnects)) return info;
+    bool was_interrupted = false;
+    if (const auto info = run_download_pass(handle_snapshot, disconnects, was_interrupted)) return info;
     if (options_.sources.size() > source_count) continue;
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    if (!failure_time_ns) failure_time_ns = now_ns;
+    if ((was_interrupted && ++interrupted_pass_count <= kMaxInterruptedPassCount) || !failure_time_ns) {
+      failure_time_ns = now_ns;
+    }
     const bool has_refusal = count_reason(disconnects, kTooManySubscribers) + count_reason(disconnects, kClosed) > 0;
     const bool has_answer = count_reason(disconnects, kNoSnapshot) > 0;
     bool is_decided = !has_refusal;
@@ -103,7 +113,8 @@ void EntryStream::check_snapshot_history(const StreamConnection& connection, con
 }
 
 std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler& handle_snapshot,
-                                                           std::map<ReplicaId, Disconnect>& disconnects) {
+                                                           std::map<ReplicaId, Disconnect>& disconnects,
+                                                           bool& was_interrupted) {
   SourceList sources = options_.sources;
   std::ranges::stable_partition(sources, [&](const auto& source) { return !silent_nodes_.contains_node(source.id); });
   SourcePass pass(sources);
@@ -152,6 +163,7 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
         ++abandoned_count;
       }
       disconnects[source.id] = failure.get_disconnect();
+      was_interrupted |= is_interrupted_transfer(download, failure.get_reason());
       if (failure.get_reason() == DisconnectReason::kNodeIsLeader) {
         pass.defer_leader(source);
       } else if (options_.on_disconnect) {

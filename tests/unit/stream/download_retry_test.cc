@@ -32,5 +32,35 @@ TEST(DownloadRetryTest, DownloadSurvivesARestartOfItsOnlySource) {
   EXPECT_TRUE(content == snapshot);
 }
 
+// Downloads from one node that becomes silent 12 s into each of the first `interruption_count` attempts.
+bool download_with_interruptions(std::size_t interruption_count) {
+  StreamCluster cluster;
+  cluster.commit_entries(10);
+  ByteVector content(4 * kMebibyte);
+  cluster.nodes[2]->storage.compact_log(cluster.ids.back(), content);
+  std::size_t attempt_count = 0;
+  const auto read_snapshot = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& input) {
+    MutableBytes output = content;
+    if (++attempt_count <= interruption_count) {
+      for (int second = 0; second < 12; ++second, output = output.subspan(256 * kKibibyte)) {
+        input.read_bytes(output.first(256 * kKibibyte));
+        cluster.scheduler.sleep_for(kSecond);
+      }
+      cluster.network.block_link(2, StreamCluster::kClientHostId);
+    }
+    input.read_bytes(output);
+  };
+  EntryStream stream(cluster.config, cluster.client, cluster.clock,
+                     {.sources = cluster.get_sources({2}),
+                      .on_disconnect = [&](const Disconnect& /*disconnect*/) { cluster.network.unblock_all_links(); }});
+  return stream.download_snapshot(read_snapshot).has_value();
+}
+
+TEST(DownloadRetryTest, TransferTimeDoesNotCountAsUnavailable) { EXPECT_TRUE(download_with_interruptions(2)); }
+
+TEST(DownloadRetryTest, DownloadThatIsAlwaysInterruptedFails) {
+  EXPECT_THROW(download_with_interruptions(100), ClusterUnavailable);
+}
+
 }  // namespace
 }  // namespace flatlog
