@@ -127,7 +127,9 @@ foreach(name exempt_small_membership formatted_replica_votes share_permission co
 endforeach()
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation RoundDoesNotCountALaterIncarnation "get_commit_index")
-# The wait of a recovery set also prevents this loss, although the scenario passes without only that wait.
+flatlog_add_scenario_mutation_test(count_unrecorded_incarnation
+                                   DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveRollbacks ${lost_commit})
+# With room in the ring, a new round starts during the wait of the recovery set, so either rule prevents this loss.
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation,skip_wait_for_later_logs
                                    DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks ${lost_commit})
 flatlog_add_scenario_mutation_test(skip_wait_for_later_logs DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks

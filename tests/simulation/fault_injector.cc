@@ -30,7 +30,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
       max_duration_ns_(mean_gap_ns_ << draw_uniform(get_random(), 1, 4)),
       leader_probability_(0.2 * draw_uniform(get_random(), 0, 3)),
       targets_new_leaders_(draw_chance(0.5)),
-      may_lose_majority_(fault_set == FaultSet::kWithRecoveryFaults && draw_chance(0.3)) {
+      may_lose_majority_(fault_set == FaultSet::kWithRecoveryFaults && draw_chance(0.3)),
+      keeps_unreadable_blocks_(fault_set == FaultSet::kWithStorageFaults && draw_chance(0.5)) {
   for (ReplicaId id = 1; id <= target_voter_count_; ++id) certain_voter_ids_.insert(id);
   const std::vector<Fault> all_faults = {
       {"crash", &FaultInjector::crash_node},
@@ -150,7 +151,11 @@ void FaultInjector::end_current_faults() {
 
 bool FaultInjector::is_recovery_promised() {
   forget_repaired_disks();
-  return 2 * data_losses_.size() < get_min_voter_count();
+  // See journal/bug-corrupt-header-outlasts-verification.md.
+  const std::size_t loss_count = std::ranges::count_if(cluster_.get_nodes(), [this](SimulatedNode& node) {
+    return data_losses_.contains(node.get_id()) || has_corrupt_segment_header(node);
+  });
+  return 2 * loss_count < get_min_voter_count();
 }
 
 // The safety of a single voter depends on its disk.
@@ -211,10 +216,10 @@ void FaultInjector::forget_repaired_disks() {
         status.durable_index < loss.min_durable_index) {
       continue;
     }
-    // An unreadable block or a corrupt segment header can make a later start damaged, so the replica stays part of the
-    // minority until it is overwritten.
+    // An unreadable block can make a later start damaged, so the replica stays part of the minority while it has one.
     loss = {};
-    if (!node.get_disk().has_unreadable_blocks() && !has_corrupt_segment_header(node)) data_losses_.erase(position);
+    if (!keeps_unreadable_blocks_) node.get_disk().clear_read_failures();
+    if (!node.get_disk().has_unreadable_blocks()) data_losses_.erase(position);
   }
   record_verified_moves();
 }
@@ -379,7 +384,10 @@ void FaultInjector::move_between_hosts(SimulatedNode& node) {
 bool FaultInjector::return_to_host(SimulatedNode& node, const HostImage& host) {
   if (!try_record_data_loss(node, true)) return false;
   log_message(LogLevel::kInfo, "node {} returns to a previous host", node.get_id());
-  if (data_losses_.contains(node.get_id())) data_losses_[node.get_id()].min_durable_index = get_max_last_index() + 1;
+  if (const auto position = data_losses_.find(node.get_id()); position != data_losses_.end()) {
+    position->second.min_durable_index = get_max_last_index() + 1;
+    position->second.last_host = node.leave_host();
+  }
   node.return_to_host(host);
   node.start_process();
   return true;
@@ -413,7 +421,7 @@ void FaultInjector::flip_disk_bits(SimulatedNode& node) {
 
 bool FaultInjector::has_corrupt_segment_header(SimulatedNode& node) {
   auto& headers = corrupt_headers_[node.get_id()];
-  if (headers.empty()) return false;
+  if (headers.empty() || cluster_.get_config().get_node(node.get_id()).is_observer) return false;
   const DiskImage image = node.get_disk().copy_image();
   std::erase_if(headers, [&](const auto& item) { return read_segment_header(image, item.first) != item.second; });
   return !headers.empty();

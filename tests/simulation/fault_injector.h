@@ -3,6 +3,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -26,21 +27,24 @@ class FaultInjector {
   void inject_faults(Nanoseconds duration_ns);
   // Ends all faults, and restarts every node that is down.
   void stop_faults();
-  // Acts as the operator of a cluster that may need the bare-majority command: sends it if a replica
-  // asks for it while another is damaged or while it has at most two voters, and no undamaged replica may have an old
-  // disk. If too many replicas have moved, it erases their previous hosts and all old disks first.
-  void allow_bare_majority_if_needed();
+  // Blocks until `condition` holds, and throws Violation after kProgressTimeoutNs. The operator acts only if
+  // `has_operator`, and cannot reach `absent_ids`.
+  void require_progress(std::string_view goal, const std::function<bool()>& condition, bool has_operator = true,
+                        const ReplicaIds& absent_ids = {});
   // Returns whether `id` may be on a previous host, where it reports that it is verified although it is superseded.
   bool may_be_superseded(ReplicaId id);
   // Returns whether `status` reports moves, and the incomplete moves outside `absent_ids` justify that.
   bool is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids);
-  // Returns false if more than a minority may have lost data, so that only safety is promised.
+  // Returns false if more than a minority may have lost data.
   bool is_recovery_promised();
+  // Returns whether too many voters are absent, are damaged or may have an old disk for any permission to be of use.
+  bool lacks_intact_majority(const Membership& membership, const ReplicaIds& absent_ids);
   // Call before the first election. Blocks.
   void omit_founder();
 
  private:
   static constexpr Nanoseconds kAdminTimeoutNs = 300 * kMillisecond;
+  static constexpr Nanoseconds kProgressTimeoutNs = 30 * kSecond;
 
   struct Fault {
     const char* name;
@@ -52,6 +56,7 @@ class FaultInjector {
     std::uint64_t start_count = 0;
     bool may_be_undetected = false;
     Index min_durable_index = 0;  // A replica on its previous host reports that it is verified before it reaches this.
+    std::optional<HostImage> last_host;  // The host that it left for a previous one.
   };
 
   // The moves up to `move_count` are complete once `end_index` is committed: every later leader then knows that the
@@ -139,11 +144,16 @@ class FaultInjector {
   void format_again(SimulatedNode& node);
   void isolate_old_disk(SimulatedNode& node);
   void roll_back_several_disks(SimulatedNode& node);
+  // Takes the step that a wait reason advises, if the injected faults justify that reason.
+  void follow_status_advice(const ReplicaIds& absent_ids);
+  // Returns false if no replica is on a previous host, or its last host is unknown.
+  bool restart_on_last_host();
+  [[nodiscard]] ReplicaIds get_undamaged_voter_ids(const Membership& membership, const ReplicaIds& absent_ids) const;
   [[nodiscard]] bool may_have_old_disk(ReplicaId id) const;
   void wipe_old_disk(ReplicaId id);
-  void wipe_old_disks();
-  // Does nothing if a replica may have an old disk. Blocks.
-  void send_permission(RequestType type);
+  // Omits `absent_ids` and the replicas that may have an old disk. Does nothing for kAllowMovedReplicas while a replica
+  // is on a previous host. Blocks.
+  void send_permission(RequestType type, const ReplicaIds& absent_ids = {});
   bool wait_until_verified(const SimulatedNode& node);
   void move_with_disk(SimulatedNode& node);
   void record_verified_moves();
@@ -169,6 +179,7 @@ class FaultInjector {
   double leader_probability_;
   bool targets_new_leaders_;
   bool may_lose_majority_;
+  bool keeps_unreadable_blocks_;  // After a repair.
   bool has_several_old_disks_ = false;
   bool has_requested_change_ = false;
   bool has_sent_permission_ = false;
@@ -180,7 +191,7 @@ class FaultInjector {
   std::multimap<ReplicaId, HostImage> previous_hosts_;
   std::set<ReplicaId> certain_voter_ids_;  // Founders and acknowledged promotions, without removal_targets_.
   std::set<ReplicaId> removal_targets_;
-  std::set<ReplicaId> relocated_ids_;  // A fault justifies a change of their location ids.
+  std::set<ReplicaId> relocated_ids_;  // A fault since their last verification justifies a new location id.
   std::map<ReplicaId, VerifiedMove> verified_moves_;
   std::set<ReplicaId> fast_clock_ids_;
   std::map<std::uint64_t, std::function<void()>> pending_undos_;

@@ -10,7 +10,6 @@
 namespace flatlog {
 namespace {
 
-constexpr Nanoseconds kRecoveryTimeoutNs = 30 * kSecond;
 // Lower seeds give all of their time to the other faults.
 constexpr std::uint64_t kFirstStorageFaultSeed = 1'000'000;
 constexpr std::uint32_t kLargestWindowSize = 128;
@@ -61,6 +60,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.node.disk.max_latency_ns = 70 * kMicrosecond;
   }
   options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
+  if (options.node.disk.block_size_bytes > 512 && options.seed % 8 >= 4) options.config.segment_size_bytes *= 2;
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
@@ -149,11 +149,7 @@ class RandomRun {
     injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond * (has_recovery_faults ? 2 : 1));
     datagram_injector_.reset();
     injector_->stop_faults();
-    if (!injector_->is_recovery_promised()) {
-      // Any leader that the remaining replicas elect must still hold every commit.
-      cluster_.advance_time(8 * cluster_.get_config().recovery_timeout_ns);
-      if (!injector_->is_recovery_promised()) return {.event_count = scheduler.get_event_count()};
-    }
+    if (!injector_->is_recovery_promised() && !try_recovery()) return {.event_count = scheduler.get_event_count()};
     if (scheduler.draw_chance(0.4)) check_recovery_without_minority();
     check_recovery();
     const History& history = cluster_.get_history();
@@ -163,7 +159,32 @@ class RandomRun {
   }
 
  private:
-  enum class Operator : std::uint8_t { kAbsent, kPresent };
+  // Returns false if the cluster refuses to serve. It may do so only without an intact majority, and must report that.
+  bool try_recovery() {
+    // Any leader that the remaining replicas elect must still hold every commit.
+    cluster_.advance_time(8 * cluster_.get_config().recovery_timeout_ns);
+    injector_->require_progress("every member is verified, or every replica reports that no majority is intact",
+                                [this] { return cluster_.is_converged(0) || has_justified_refusal({}); });
+    if (cluster_.is_converged(0)) return true;
+    log_message(LogLevel::kInfo, "the cluster cannot recover{}", cluster_.describe_nodes());
+    return false;
+  }
+
+  // A replica with another membership may count enough voters, and report an election that its log cannot win.
+  bool has_justified_refusal(const ReplicaIds& absent_ids) {
+    const auto is_refused = [&](const Membership& membership) {
+      const auto reports_refusal = [&](const SimulatedNode& node) {
+        const ReplicaStatus status = node.get_status();
+        return !may_have_all_commits(status) || status.membership != membership ||
+               (status.wait_reason != WaitReason::kNone && status.wait_reason != WaitReason::kElection);
+      };
+      const bool lacks_founder = !absent_ids.empty() && cluster_.get_history().get_log_time_ns() == 0;
+      return std::ranges::all_of(cluster_.get_nodes(), reports_refusal) &&
+             (lacks_founder || injector_->lacks_intact_majority(membership, absent_ids));
+    };
+    const std::vector<Membership> memberships = get_possible_memberships();
+    return cluster_.find_leader() == 0 && (memberships.empty() || std::ranges::any_of(memberships, is_refused));
+  }
 
   // A cluster needs no operator if a majority is verified, or more than a majority is undamaged.
   void check_recovery_without_minority() {
@@ -177,15 +198,21 @@ class RandomRun {
     log_message(LogLevel::kInfo, "nodes {} are unreachable", absent_ids);
     for (const ReplicaId id : absent_ids) cluster_.partition_nodes({id});
     const Index commit_index = cluster_.get_history().get_commit_index();
-    require_progress(
-        "a majority serves",
-        [&] {
-          const ReplicaId leader_id = cluster_.find_leader();
-          return (leader_id != 0 && std::ranges::count(absent_ids, leader_id) == 0 &&
-                  cluster_.get_node(leader_id).get_status().commit_index >= commit_index) ||
-                 needs_operator(absent_ids);
-        },
-        Operator::kAbsent);
+    const auto is_serving = [&] {
+      const ReplicaId leader_id = cluster_.find_leader();
+      return leader_id != 0 && std::ranges::count(absent_ids, leader_id) == 0 &&
+             cluster_.get_node(leader_id).get_status().commit_index >= commit_index;
+    };
+    injector_->require_progress(
+        "a majority serves", [&] { return is_serving() || needs_operator(absent_ids); },
+        /*has_operator=*/false);
+    if (!is_serving()) log_message(LogLevel::kInfo, "the majority needs an operator");
+    // `status` advises either a permission or the return of the other voters.
+    if (!is_serving() && cluster_.get_scheduler().draw_chance(0.5)) {
+      injector_->require_progress(
+          "a majority serves after the advised step", [&] { return is_serving() || has_justified_refusal(absent_ids); },
+          /*has_operator=*/true, absent_ids);
+    }
     cluster_.get_network().unblock_all_links();
   }
 
@@ -202,13 +229,25 @@ class RandomRun {
     return ids;
   }
 
+  bool may_have_all_commits(const ReplicaStatus& status) {
+    return status.membership.member_count != 0 && status.role != Role::kObserver &&
+           status.recovery_state != RecoveryState::kDamaged &&
+           status.last_index >= cluster_.get_history().get_commit_index();
+  }
+
   // A change may be uncommitted, so each log that may have all commits may define the voters.
-  bool needs_operator(const ReplicaIds& absent_ids) {
-    return std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+  std::vector<Membership> get_possible_memberships() {
+    std::vector<Membership> memberships;
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
       const ReplicaStatus status = node.get_status();
-      return status.membership.member_count != 0 && status.last_index >= cluster_.get_history().get_commit_index() &&
-             needs_operator(status.membership, absent_ids);
-    });
+      if (may_have_all_commits(status)) memberships.push_back(status.membership);
+    }
+    return memberships;
+  }
+
+  bool needs_operator(const ReplicaIds& absent_ids) {
+    return std::ranges::any_of(get_possible_memberships(),
+                               [&](const Membership& membership) { return needs_operator(membership, absent_ids); });
   }
 
   bool needs_operator(const Membership& membership, const ReplicaIds& absent_ids) {
@@ -228,15 +267,15 @@ class RandomRun {
   }
 
   void check_recovery() {
-    require_progress("every member is verified", [this] { return cluster_.is_converged(0); });
+    injector_->require_progress("every member is verified", [this] { return cluster_.is_converged(0); });
     workload_.stop_traffic();
-    require_progress("every request has an outcome", [this] {
+    injector_->require_progress("every request has an outcome", [this] {
       return std::ranges::none_of(workload_.get_clients(), &SimulatedClient::get_unfinished_count);
     });
     commit_new_command();
     const Index index = commit_checkpoint();
-    require_progress("every node has applied the last entry", [&] { return cluster_.is_converged(index); });
-    require_progress("every subscriber has read the last entry", [&] {
+    injector_->require_progress("every node has applied the last entry", [&] { return cluster_.is_converged(index); });
+    injector_->require_progress("every subscriber has read the last entry", [&] {
       return std::ranges::all_of(subscribers_,
                                  [&](const auto* subscriber) { return subscriber->get_next_index() > index; });
     });
@@ -257,30 +296,17 @@ class RandomRun {
       }
       return false;
     };
-    require_progress("a new command commits", submit_until_committed);
+    injector_->require_progress("a new command commits", submit_until_committed);
   }
 
   Index commit_checkpoint() {
     LeaderReply reply;
-    require_progress("a checkpoint commits", [&] {
+    injector_->require_progress("a checkpoint commits", [&] {
       reply = cluster_.create_admin_client().send_to_leader(RequestType::kCheckpoint, view_bytes(CheckpointRequest{}),
                                                             kSecond);
       return reply.status == Status::kOk;
     });
     return reply.index;
-  }
-
-  void require_progress(std::string_view goal, const std::function<bool()>& condition,
-                        Operator presence = Operator::kPresent) {
-    const Scheduler& scheduler = cluster_.get_scheduler();
-    const Nanoseconds interval_ns = 3 * cluster_.get_config().recovery_timeout_ns;
-    const Nanoseconds deadline_ns = scheduler.get_now_ns() + kRecoveryTimeoutNs;
-    while (!cluster_.wait_until(condition, interval_ns)) {
-      if (scheduler.get_now_ns() >= deadline_ns) {
-        throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));
-      }
-      if (presence == Operator::kPresent) injector_->allow_bare_majority_if_needed();
-    }
   }
 
   FaultSet fault_set_;

@@ -13,52 +13,98 @@ constexpr Nanoseconds kMinReachabilityTimeoutNs = 400 * kMillisecond;
 
 }  // namespace
 
-void FaultInjector::allow_bare_majority_if_needed() {
+void FaultInjector::require_progress(std::string_view goal, const std::function<bool()>& condition, bool has_operator,
+                                     const ReplicaIds& absent_ids) {
+  const Scheduler& scheduler = cluster_.get_scheduler();
+  const Nanoseconds deadline_ns = scheduler.get_now_ns() + kProgressTimeoutNs;
+  while (!cluster_.wait_until(condition, 3 * cluster_.get_config().recovery_timeout_ns)) {
+    if (scheduler.get_now_ns() >= deadline_ns) {
+      throw Violation(fmt::format("no recovery: expected that {}{}", goal, cluster_.describe_nodes()));
+    }
+    if (has_operator) follow_status_advice(absent_ids);
+  }
+}
+
+void FaultInjector::follow_status_advice(const ReplicaIds& absent_ids) {
   forget_repaired_disks();
-  bool is_requested = false;
-  bool is_expected = false;
+  bool needs_permission = false;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
     const ReplicaStatus status = node.get_status();
-    if (status.id == 0 || status.role == Role::kObserver) continue;
-    if (is_blocked_by_moves(status, {})) {
-      wipe_old_disks();
-      return send_permission(RequestType::kAllowMovedReplicas);
+    if (status.id == 0 || status.role == Role::kObserver || std::ranges::count(absent_ids, status.id) > 0) continue;
+    if (is_blocked_by_moves(status, absent_ids)) {
+      if (status.wait_reason == WaitReason::kReturnedReplica && restart_on_last_host()) return;
+      for (const SimulatedNode& other : cluster_.get_nodes()) {
+        if (may_be_superseded(other.get_id())) wipe_old_disk(other.get_id());
+      }
+      return send_permission(RequestType::kAllowMovedReplicas, absent_ids);
     }
-    is_requested |= status.wait_reason == WaitReason::kBareMajority ||
-                    (status.wait_reason == WaitReason::kFirstElection && has_sent_permission_);
-    is_expected |= status.recovery_state == RecoveryState::kDamaged || status.membership.count_voters() <= 2;
+    const std::size_t undamaged_count = get_undamaged_voter_ids(status.membership, absent_ids).size();
+    if (status.wait_reason == WaitReason::kBareMajority) {
+      needs_permission |= undamaged_count == status.membership.get_quorum_size();
+    } else if (status.wait_reason == WaitReason::kFirstElection) {
+      needs_permission |= has_sent_permission_ && undamaged_count < status.membership.count_voters();
+    }
   }
-  if (!is_requested || !is_expected) return;
-  // No leader repairs a removed replica.
-  for (const ReplicaId id : removal_targets_) wipe_old_disk(id);
-  send_permission(RequestType::kAllowBareMajority);
+  if (needs_permission) send_permission(RequestType::kAllowBareMajority, absent_ids);
+}
+
+bool FaultInjector::restart_on_last_host() {
+  for (auto& [id, loss] : data_losses_) {
+    if (!loss.last_host) continue;
+    log_message(LogLevel::kInfo, "the operator starts node {} where it last ran", id);
+    loss.min_durable_index = get_max_last_index() + 1;
+    SimulatedNode& node = cluster_.get_node(id);
+    node.return_to_host(*loss.last_host);
+    loss.last_host.reset();
+    node.start_process();
+    return true;
+  }
+  return false;
+}
+
+ReplicaIds FaultInjector::get_undamaged_voter_ids(const Membership& membership, const ReplicaIds& absent_ids) const {
+  ReplicaIds ids;
+  for (const Member& member : membership.get_members()) {
+    if (member.is_voter != 0 && std::ranges::count(absent_ids, member.id) == 0 &&
+        cluster_.get_node(member.id).get_status().recovery_state != RecoveryState::kDamaged)
+      ids.push_back(member.id);
+  }
+  return ids;
+}
+
+bool FaultInjector::lacks_intact_majority(const Membership& membership, const ReplicaIds& absent_ids) {
+  forget_repaired_disks();
+  ReplicaIds ids = get_undamaged_voter_ids(membership, absent_ids);
+  if (!membership.is_fixed()) std::erase_if(ids, [this](ReplicaId id) { return may_have_old_disk(id); });
+  return ids.size() < membership.get_quorum_size();
 }
 
 void FaultInjector::record_verified_moves() {
-  for (const ReplicaId id : relocated_ids_) {
-    const SimulatedNode& node = cluster_.get_node(id);
+  std::erase_if(relocated_ids_, [this](ReplicaId id) {
+    SimulatedNode& node = cluster_.get_node(id);
+    if (data_losses_.contains(id) || node.get_status().recovery_state != RecoveryState::kVerified) return false;
     VerifiedMove& move = verified_moves_[id];
-    if (move.move_count == node.get_move_count() || data_losses_.contains(id)) continue;
-    if (node.get_status().recovery_state == RecoveryState::kVerified)
-      move = {node.get_move_count(), get_max_last_index() + 2};
-  }
+    if (move.move_count != node.get_move_count()) move = {node.get_move_count(), get_max_last_index() + 2};
+    return !has_corrupt_segment_header(node);
+  });
 }
 
 bool FaultInjector::has_incomplete_move(ReplicaId id) const {
-  const auto move = verified_moves_.find(id);
-  return move != verified_moves_.end() && (move->second.move_count != cluster_.get_node(id).get_move_count() ||
-                                           cluster_.get_history().get_commit_index() < move->second.end_index);
+  const VerifiedMove move = verified_moves_.contains(id) ? verified_moves_.at(id) : VerifiedMove();
+  return (relocated_ids_.contains(id) && move.move_count != cluster_.get_node(id).get_move_count()) ||
+         cluster_.get_history().get_commit_index() < move.end_index;
 }
 
 bool FaultInjector::is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) {
   if (status.wait_reason != WaitReason::kMovedReplica && status.wait_reason != WaitReason::kReturnedReplica)
     return false;
   record_verified_moves();
-  const std::size_t unmoved_count = std::ranges::count_if(status.membership.get_members(), [&](const Member& member) {
-    return member.is_voter != 0 && !has_incomplete_move(member.id) && std::ranges::count(absent_ids, member.id) == 0 &&
-           cluster_.get_node(member.id).get_status().recovery_state != RecoveryState::kDamaged;
-  });
-  return unmoved_count < status.membership.get_quorum_size();
+  const std::size_t quorum_size = status.membership.get_quorum_size();
+  ReplicaIds ids = get_undamaged_voter_ids(status.membership, absent_ids);
+  // A set of all voters needs no unmoved majority.
+  if (ids.size() > quorum_size && ids.size() == status.membership.count_voters()) return false;
+  std::erase_if(ids, [this](ReplicaId id) { return has_incomplete_move(id); });
+  return !status.membership.is_fixed() && ids.size() < quorum_size;
 }
 
 bool FaultInjector::may_have_old_disk(ReplicaId id) const {
@@ -76,17 +122,17 @@ void FaultInjector::wipe_old_disk(ReplicaId id) {
   node.start_process();
 }
 
-void FaultInjector::wipe_old_disks() {
-  forget_repaired_disks();
-  for (const SimulatedNode& node : cluster_.get_nodes()) wipe_old_disk(node.get_id());
-}
-
-void FaultInjector::send_permission(RequestType type) {
+void FaultInjector::send_permission(RequestType type, const ReplicaIds& absent_ids) {
   forget_repaired_disks();
   ReplicaIds ids;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
-    if (may_have_old_disk(node.get_id())) return;
-    if (node.is_running() && !cluster_.get_config().get_node(node.get_id()).is_observer) ids.push_back(node.get_id());
+    const ReplicaId id = node.get_id();
+    if (may_have_old_disk(id)) {
+      if (type == RequestType::kAllowMovedReplicas && may_be_superseded(id)) return;
+    } else if (node.is_running() && !cluster_.get_config().get_node(id).is_observer &&
+               std::ranges::count(absent_ids, id) == 0) {
+      ids.push_back(id);
+    }
   }
   if (type == RequestType::kAllowMovedReplicas) previous_hosts_.clear();
   log_message(LogLevel::kInfo, "the operator sends request {} to nodes {}", static_cast<int>(type), ids);
@@ -230,8 +276,13 @@ void FaultInjector::roll_back_several_disks(SimulatedNode& /*node*/) {
   }
   if (data_losses_.size() < max_loss_count) cluster_.partition_nodes({draw_node().get_id()});
   for (const ReplicaId id : ids) wait_until_verified(cluster_.get_node(id));
-  wipe_old_disks();
   cluster_.get_network().unblock_all_links();
+  require_progress("every voter with an old disk is repaired", [this] {
+    return !is_recovery_promised() ||
+           std::ranges::none_of(certain_voter_ids_, [this](ReplicaId id) { return may_have_old_disk(id); });
+  });
+  // No leader repairs a removed replica.
+  for (const ReplicaId id : ids) wipe_old_disk(id);
   has_several_old_disks_ = false;
 }
 

@@ -258,10 +258,14 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
   record_disk_content();
 }
 
-HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
+HostImage SimulatedNode::leave_host() {
   crash_process();
-  HostImage host{disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_,
-                 host_identity_};
+  return {disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_,
+          host_identity_};
+}
+
+HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
+  HostImage host = leave_host();
   host_identity_.directory_hash = scheduler_.get_random()();
   lose_power();
   replace_disk(disk);

@@ -85,6 +85,8 @@ class SimulatedNode {
   void format_disk();
   // Crashes the process, and replaces all files.
   void replace_disk(const DiskImage& image);
+  // Crashes the process, and returns what its host keeps.
+  HostImage leave_host();
   // Crashes the process, and moves the replica to a new host with `disk`. Returns the host that it leaves.
   HostImage move_to_new_host(const DiskImage& disk);
   // Crashes the process, and moves the replica back.

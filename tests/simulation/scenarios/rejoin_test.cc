@@ -172,6 +172,60 @@ TEST_F(RejoinScenario, DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks) {
   expect_full_recovery();
 }
 
+// A full ring postpones the next round, so the round outlasts the wait of its recovery set.
+TEST_F(RejoinScenario, DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveRollbacks) {
+  ClusterOptions options;
+  options.config.ring_size_bytes = 32 * kKibibyte;
+  options.config.segment_size_bytes = 128 * kKibibyte;
+  start_cluster(options);
+  std::map<ReplicaId, PeerFrame> last_responses;
+  ReplicaIds connected_ids = {1, 2, 3, 4};
+  const auto is_connected = [&](ReplicaId id) { return std::ranges::count(connected_ids, id) > 0; };
+  set_drop_rule([&](const PeerFrame& frame) {
+    if (is_connected(frame.source) != is_connected(frame.destination)) return true;
+    if (frame.destination == 1 && frame.type == PeerMessageType::kAppendResponse) last_responses[frame.source] = frame;
+    return false;
+  });
+  const Nanoseconds wait_ns = 2 * get_cluster().get_config().recovery_timeout_ns;
+  advance_time(wait_ns);
+  const Index commit_index = get_status(1).commit_index;
+  std::map<ReplicaId, DiskImage> images;
+  for (const ReplicaId id : {2, 3}) images[id] = get_node(id).get_disk().copy_image();
+  // The network repeats the last response of each disconnected replica, so that replica 1 does not step down.
+  const Fiber repeater(get_cluster().get_scheduler(), [&] {
+    for (;; advance_time(10 * kMillisecond)) {
+      for (const auto& [id, frame] : last_responses) {
+        if (!is_connected(id)) deliver_frames({frame});
+      }
+    }
+  });
+
+  // Each reboot starts a round. The recovery set of the last one is 1, 2, 3 and 4.
+  connected_ids = {1, 4};
+  for (Index last_index = 0; last_index < get_status(1).last_index; advance_time(100 * kMillisecond)) {
+    last_index = get_status(1).last_index;
+    power_off_nodes({4});
+    start_nodes({4});
+  }
+  advance_time(wait_ns);
+  for (const ReplicaId id : {2, 3}) {
+    const ReplicaId previous_id = connected_ids.back();
+    connected_ids = {1};
+    get_network().unblock_all_links();
+    wait_for_state(previous_id, RecoveryState::kVerified);
+    connected_ids = {1, id};
+    // The drop rule does not apply to a fetch.
+    for (const ReplicaId other_id : {2, 3, 4, 5}) get_network().block_link(id, other_id);
+    reboot_with_disk(id, images[id]);
+    wait_until("the round is stored", [&] { return get_status(id).durable_index == get_status(1).last_index; });
+    advance_time(wait_ns);
+  }
+  EXPECT_TRUE(get_node(1).is_leader());
+  EXPECT_EQ(get_status(1).commit_index, commit_index);
+  last_responses.clear();
+  expect_full_recovery();
+}
+
 TEST_F(RejoinScenario, EmptyReplicaStaysDamagedAcrossARestartWithPartOfTheLog) {
   // The log takes several slow writes, and the last one holds the rejoin index.
   commit_commands(30, 1000);
