@@ -811,8 +811,11 @@ TEST_F(ArchiveTest, TrailerIsNoDamageInAFileWithACorruptHeader) {
   write_archive(directory, 15);
   corrupt_two_header_bytes(get_file_path(1));
   EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}), 15);
-  fs::remove(get_file_path(11));
-  EXPECT_THAT([&] { ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}); },
+  write_archive(directory, 35);
+  corrupt_two_header_bytes(get_file_path(21));
+  fs::remove(get_file_path(31));
+  const ArchiveReader reader(std::vector{directory});
+  EXPECT_THAT([&] { reader.read_entries(6, kMaxIndex, known_id, [](const Entry&) {}); },
               throws_error("is full or precedes a gap"));
 }
 
