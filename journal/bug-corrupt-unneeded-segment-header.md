@@ -1,7 +1,5 @@
 # A corrupt header of an unneeded segment passes the check, and can damage a start
 
-**Status.** Open.
-
 **Found by.** A model's comparison of the check after external writes with the rules of recovery. It is shown only on the
 simulated disk.
 
@@ -10,10 +8,13 @@ host reboots while the log ends exactly with a full segment, and before that fil
 must be rebuilt. No entry is lost.
 
 **Cause.** Without a marker, recovery cannot tell that file from one that continued the log (`find_erased_segment`). The
-check accepts it, because at every other end of the log the start does too.
+check accepted it, because at every other end of the log the start does too.
 
-**Why it is not fixed.** Counting the file as deleted would stop a sole voter until a restart, in exchange for a window of one batch
-per segment. Rewriting the header would fix it, but only the disk thread may write a segment that it can allocate, and it
-has no such operation.
+**Fix.** The node keeps each segment's first header in memory. The check rewrites a corrupt one in a segment that it accepts, and logs a
+warning. A try-lock keeps the log writer from allocating a segment meanwhile. Counting the file as deleted instead would stop a sole
+voter until a restart.
 
-**Test.** `ExternalWriteTest.KnownIssueCorruptHeaderOfAFreeSegmentIsDamageAfterARebootAtARollover`.
+**Cost.** An atomic exchange, a store and a copy of 104 bytes per rollover. A rollover waits for a repair's one synced write. The header
+of a retained segment that was already corrupt at the start is unknown, and stays corrupt until the segment is reused.
+
+**Test.** `CorruptFirstHeaderTest.RebootAtARolloverIsNoDamage`.

@@ -14,7 +14,7 @@ survives a run that writes no batch. Without proof, the commit index comes from 
 refuse the observers of earlier versions.
 
 **Cost.** One more file, written and synced at each start of an observer. If an earlier version wrote the last batch, the observer
-still needs a source before it serves its last entries.
+[may still need](bug-upgraded-observer-hides-last-entries.md) a source before it serves its last entries.
 
 **Tests.** `StreamScenario.RemovedLeaderThatRestartsAsAnObserverDoesNotCommitItsTail`, with a rebuilt founding member, and
 `StreamScenario.ObserverThatRestartsAloneServesAllItsEntries`. Each starts the observer three times.

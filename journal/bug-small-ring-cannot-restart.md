@@ -10,7 +10,7 @@ it. Each start stores that size in `metadata.ring`. Unless the ring has shrunk, 
 record has the write generation, so that it is void after a start of 0.2.0.
 
 **Cost.** One small synced write per start. Without a valid record, as at the first start after 0.2.0, such a member still
-needs a larger ring until its next snapshot. Nothing else is safe: a log of 0.2.0 with a fetched, committed burst has the same
+needs a larger ring if no later entry shows that the burst is committed. Nothing else is safe: a log of 0.2.0 with a fetched, committed burst has the same
 bytes as one with an uncommitted burst that a larger ring held, and committing the second would lose the cluster's entries.
 
 **Tests.** `RingSizeScenario.MemberRestartsAfterFetchingABurst`, and `ShrunkRingDoesNotCommitEntries`.

@@ -134,10 +134,8 @@ void Sequencer::replay_entry(const Entry& entry) {
   if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
     while (apply_entries() > 0) parts_.ring.release_entries(applied_index_);
   }
-  // No leader limits the commit distance of fetched entries to this ring. An observer stores only committed entries,
-  // and a member's ring has always held all its uncommitted ones.
-  const bool is_observer_log = is_observer_ && !is_replica_directory_;
-  while ((is_observer_log || holds_uncommitted_entries_) && parts_.ring.get_free_bytes() < size_bytes) {
+  // No leader limits the commit distance of fetched entries to this ring.
+  while (applied_index_ < overflow_commit_limit_ && parts_.ring.get_free_bytes() < size_bytes) {
     log_.advance_commit(applied_index_ + 1);
     apply_entries();
     parts_.ring.release_entries(applied_index_);

@@ -59,10 +59,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
   void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
-  void set_previous_ring_size(std::size_t size_bytes) override {
-    holds_uncommitted_entries_ = size_bytes <= parts_.ring.get_capacity_bytes();
-  }
-  void record_replica_directory() override { is_replica_directory_ = true; }
+  void set_overflow_commit_limit(Index index) override { overflow_commit_limit_ = index; }
   void load_snapshot(SnapshotReader& reader) override;
   void replay_entry(const Entry& entry) override;
 
@@ -97,8 +94,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   DiskState disk_;
   HardState hard_state_;  // Saved, or being saved.
   Index log_start_index_ = 1;
-  bool holds_uncommitted_entries_ = false;  // The ring is at least as large as when the recovered log was written.
-  bool is_replica_directory_ = false;       // The recovered log may have uncommitted entries even if is_observer_.
+  Index overflow_commit_limit_ = 0;
   bool is_saving_hard_state_ = false;
   bool is_installing_ = false;  // The fetcher owns the serving state.
   Index applied_index_ = 0;

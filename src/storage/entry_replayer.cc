@@ -44,11 +44,6 @@ bool EntryReplayer::add_batch(const Batch& batch) {
   return true;
 }
 
-EntryId EntryReplayer::finish_replay() {
-  deliver_entries(get_last_index());
-  return delivered_id_;
-}
-
 EntryId EntryReplayer::get_entry_id(Index index) const {
   CHECK_GE(index, delivered_id_.index);
   CHECK_LE(index, get_last_index());

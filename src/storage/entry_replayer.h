@@ -19,9 +19,12 @@ class EntryReplayer {
 
   // Returns false, and changes nothing, if `batch` is malformed or continues a log that is not on this disk.
   [[nodiscard]] bool add_batch(const Batch& batch);
-  // Delivers the remaining entries and returns the last one, or the snapshot's.
-  EntryId finish_replay();
+  // Delivers the remaining entries.
+  void finish_replay() { deliver_entries(get_last_index()); }
 
+  [[nodiscard]] Index get_delivered_index() const { return delivered_id_.index; }
+  // Includes the entries that are held back.
+  [[nodiscard]] EntryId get_last_id() const { return get_entry_id(get_last_index()); }
   // Whether the entries on disk up to the snapshot's index are not those that the snapshot covers.
   [[nodiscard]] bool is_history_obsolete() const { return is_history_obsolete_; }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/batch_reader.h"
+#include "storage/host_record.h"
 #include "storage/log_scan.h"
 
 namespace flatlog {
@@ -52,6 +53,7 @@ void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const 
 void ExternalWriteMonitor::record_startup_event(const FileEvent& event) {
   const bool is_unattributed = event.type == kUnattributedWrite;
   record_snapshot_event(event, true);
+  if (is_event_of_file(event, kHostFileName)) has_host_file_event_ = true;
   for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
     FileState& state = segment_states_[number++];
     if (is_unattributed && segment.sequence == kNoSequence) continue;
@@ -66,6 +68,7 @@ void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition
   for (ExternalWriteDetector* detector : detectors_) {
     while (std::optional<FileEvent> event = detector->poll_file_event()) {
       record_snapshot_event(*event, is_newest_complete);
+      if (is_event_of_file(*event, kHostFileName)) has_host_file_event_ = true;
       if (event->type == kUnattributedWrite && !has_own_events_.value_or(true)) event->type = kExternalWrite;
       record_segment_event(*event, submitted_position);
       if (event->type != kUnattributedWrite && is_event_of_file(*event, kMetadataFileName)) {
@@ -145,10 +148,18 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     return fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName);
   }
   for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
-    if (is_corrupt(segment_states_[number++], [&] { return is_segment_usable(segment, get_extent); })) {
+    FileState& state = segment_states_[number++];
+    const auto check_segment = [&] {
+      state.is_header_unchecked = true;
+      return is_segment_usable(segment, get_extent);
+    };
+    if (is_corrupt(state, check_segment)) {
       // Another snapshot of the same index would cover no more.
       if (get_snapshot_index() < get_extent().last_index) ++statistics_.corrupt_read_count;
       return fmt::format("{}/{}", log_disk_.get_path(), segment.name);
+    }
+    if (state.is_header_unchecked && segments_->try_restore_first_header(segment, get_extent().end_position)) {
+      state.is_header_unchecked = false;
     }
   }
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {

@@ -40,13 +40,17 @@ class ExternalWriteMonitor {
 
   // One Task. Reads the files that were written, and returns the path of one from which the next start could not read
   // what it needs, or an empty string. It then requests a snapshot, and reads that file again at the next call.
-  // `get_extent` must return the current state. Blocks.
+  // It restores the first header of a segment that is otherwise usable. `get_extent` must return the current state.
+  // Blocks.
   std::string find_corrupt_file(const std::function<DurableExtent()>& get_extent);
+  // Returns whether the host record's file has had an event since the previous call.
+  bool take_host_file_event() { return has_host_file_event_.exchange(false); }
 
  private:
   struct FileState {
     std::atomic<bool> is_written = false;
     std::atomic<bool> is_closed = false;
+    bool is_header_unchecked = false;  // Of a segment; for the Task.
   };
 
   void record_event(FileState& file, FileEvent::Type type);
@@ -70,6 +74,7 @@ class ExternalWriteMonitor {
   std::vector<FileState> segment_states_;  // By file number.
   FileState metadata_state_;
   std::array<FileState, kSnapshotSlotCount> snapshot_states_;
+  std::atomic<bool> has_host_file_event_ = false;
   std::atomic<std::uint64_t> write_count_ = 0;
   std::size_t close_check_countdown_ = 0;  // Calls of find_corrupt_file until it reads closed files again.
 

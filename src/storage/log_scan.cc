@@ -160,7 +160,7 @@ std::string describe_lost_range(LogPosition end_position, LogPosition durable_po
 }
 
 LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
-                 std::size_t transfer_size_bytes, const EntryCallback& on_entry) {
+                 std::size_t transfer_size_bytes, const EntryCallback& on_entry, const TailCallback& on_tail) {
   LogScan scan{.last_id = snapshot_id, .log_start_index = snapshot_id.index + 1};
   if (record.log_start_index > snapshot_id.index + 1) {
     scan.damage = fmt::format("the log starts at index {}, but the newest intact snapshot ends at index {}",
@@ -170,7 +170,9 @@ LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const
   BatchReader reader(segments, transfer_size_bytes);
   EntryReplayer replayer(snapshot_id, on_entry);
   replay_batches(segments, record, snapshot_id.index, reader, replayer, scan);
-  scan.last_id = replayer.finish_replay();
+  scan.last_id = replayer.get_last_id();
+  if (on_tail) on_tail(scan, replayer.get_delivered_index());
+  replayer.finish_replay();
   if (replayer.is_history_obsolete()) scan.log_start_index = snapshot_id.index + 1;
 
   if (scan.damage.empty()) scan.damage = find_missing_file(segments, record);

@@ -29,10 +29,13 @@ inline bool can_skip_corruption(const BatchHeader& previous, Index snapshot_inde
 
 std::string describe_lost_range(LogPosition end_position, LogPosition durable_position);
 
+using TailCallback = std::function<void(const LogScan& scan, Index commit_index)>;
+
 // Passes the entries that follow `snapshot_id` to `on_entry`. Reads from the segment that holds the
-// snapshot's index to the first invalid batch.
+// snapshot's index to the first invalid batch. `on_tail` follows the entries up to `commit_index`, which some entry's
+// commit_distance covers, and precedes the others.
 LogScan scan_log(const SegmentSet& segments, const MetadataRecord& record, const EntryId& snapshot_id,
-                 std::size_t transfer_size_bytes, const EntryCallback& on_entry);
+                 std::size_t transfer_size_bytes, const EntryCallback& on_entry, const TailCallback& on_tail = {});
 
 // Returns why durable data is known to be missing, or an empty string. It tells corruption from a torn
 // tail by searching for a batch header past the end of `scan` that shows that more of the log was durable.

@@ -1,5 +1,7 @@
 #include "storage/metadata_file.h"
 
+#include <utility>
+
 #include "storage/files.h"
 
 namespace flatlog {
@@ -31,6 +33,12 @@ void check_geometry(const Disk& disk, const DirectoryIdentity& identity) {
         "cannot use; move it back, or start with an empty directory to rejoin from the other replicas",
         disk.get_path(), block_size_bytes, identity.segment_size_bytes, disk.get_block_size_bytes());
   }
+}
+
+// A repair starts with a copy of the previous process's record, in which it changes only is_damaged.
+bool may_be_repair_record(const MetadataRecord& record, const MetadataRecord& previous) {
+  return record.write_generation == previous.write_generation && record.term == previous.term &&
+         record.log_start_index == previous.log_start_index;
 }
 
 }  // namespace
@@ -93,15 +101,18 @@ bool MetadataFile::load_identity(const Disk& disk) {
 
 void MetadataFile::load_record() {
   const AlignedBuffer buffer(slot_size_bytes_);
+  MetadataRecord previous;
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     const auto record =
         decode_record<MetadataRecord>(buffer.read_file(*file_, get_record_offset(copy)), identity_.salt);
     if (!record) {
       has_corrupt_record_ = true;
-    } else if (record->sequence >= record_.sequence) {
-      record_ = *record;
+    } else {
+      previous = record->sequence >= record_.sequence ? std::exchange(record_, *record) : *record;
     }
   }
+  is_observer_generation_ =
+      record_.is_damaged == kObserverDamagedFlag && !has_corrupt_record_ && !may_be_repair_record(record_, previous);
 }
 
 }  // namespace flatlog

@@ -27,6 +27,8 @@ class MetadataFile {
   // The newest intact record, or a damaged one if neither is intact.
   [[nodiscard]] const MetadataRecord& get_record() const { return record_; }
   [[nodiscard]] bool has_corrupt_record() const { return has_corrupt_record_; }
+  // Whether the records that open_file found prove that an observer started their newest write generation.
+  [[nodiscard]] bool is_observer_generation() const { return is_observer_generation_; }
 
   // Durably writes `record` with the next sequence number.
   void save_record(const MetadataRecord& record);
@@ -53,6 +55,7 @@ class MetadataFile {
   std::array<bool, kCopyCount> is_identity_intact_{};
   MetadataRecord record_{.is_damaged = 1};
   bool has_corrupt_record_ = false;
+  bool is_observer_generation_ = false;
 };
 
 }  // namespace flatlog

@@ -45,6 +45,7 @@ class OpenFileMonitor {
   // clears has_deleted_file, as when a directory is renamed back, or another process has written nothing that the next
   // start needs. Blocks.
   std::string check_all_files(Index snapshot_index);
+  bool take_host_file_event() { return external_writes_.take_host_file_event(); }
 
   // Any thread.
   [[nodiscard]] bool has_deleted_file() const { return failure_count_ != cleared_failure_count_; }

@@ -26,6 +26,7 @@ File& SegmentAllocator::allocate_segment(const BatchHeader& first_batch, Nanosec
   CHECK_EQ(first_batch.position % segments_.get_segment_size_bytes(), 0);
   Segment& segment = find_free_segment();
   CHECK(segment.file != nullptr);
+  segment.first_batch = first_batch;
   // The order keeps a reader from taking the recycled segment for a corrupt one.
   segment.first_index = first_batch.first_index;
   raise_atomic(statistics_.first_retained_index, segments_.find_first_index_above(0));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <mutex>
 #include <numeric>
 
 #include "storage/batch_encoder.h"
@@ -202,7 +203,8 @@ std::size_t SegmentLogWriter::submit_next_batch(Nanoseconds now_ns) {
   // A term becomes durable before the entries that were published after it was saved.
   if (hard_state_.is_pending()) return 0;
   const std::uint64_t offset = last_batch_.get_end_position() % segments_->get_segment_size_bytes();
-  if (offset == 0 && !allocator_->has_free_segment()) {
+  std::unique_lock header_lock(segments_->get_first_header_lock(), std::defer_lock);
+  if (offset == 0 && (!allocator_->has_free_segment() || !header_lock.try_lock())) {
     if (segment_wait_time_ns_ == 0) segment_wait_time_ns_ = now_ns;
     return 0;
   }

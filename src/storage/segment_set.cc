@@ -1,7 +1,9 @@
 #include "storage/segment_set.h"
 
 #include <algorithm>
+#include <mutex>
 
+#include "base/logging.h"
 #include "storage/files.h"
 
 namespace flatlog {
@@ -68,6 +70,29 @@ std::optional<std::uint64_t> SegmentSet::read_sequence(const Segment& segment, s
   const auto header = is_header_intact ? decode_batch_header(block, 0) : find_intact_header(segment, end_offset);
   if (header) return header->position / segment_size_bytes_;
   return is_header_intact ? std::optional(kNoSequence) : std::nullopt;
+}
+
+bool SegmentSet::try_restore_first_header(const Segment& segment, LogPosition durable_position) const {
+  const std::uint64_t sequence = segment.sequence;
+  if (sequence != kNoSequence && sequence * segment_size_bytes_ >= durable_position) return false;
+  const AlignedBuffer buffer(block_size_bytes_);
+  const Bytes block = buffer.read_file(*segment.file, 0);
+  if (block.size() < block_size_bytes_ || decode_record<BatchHeader>(block, salt_)) return true;
+
+  const std::unique_lock lock(first_header_lock_, std::try_to_lock);
+  if (!lock || segment.sequence != sequence) return false;
+  if (sequence == kNoSequence) {
+    write_record(*segment.file, 0, block_size_bytes_, BatchHeader{}, salt_);
+  } else if (segment.first_batch.position == sequence * segment_size_bytes_) {
+    store_struct(buffer.get_bytes(), segment.first_batch);
+    segment.file->write_at(0, block);
+    segment.file->sync_data();
+  } else {
+    return true;  // The header was already corrupt at startup, so its content is unknown.
+  }
+  log_message(LogLevel::kWarning, "rewrote the first header of {}/{}, which another process had changed",
+              disk_.get_path(), segment.name);
+  return true;
 }
 
 void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end_sequence) {

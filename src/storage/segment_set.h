@@ -20,7 +20,7 @@ struct Segment {
   std::string name;
   std::unique_ptr<File> file;  // Null if the file is missing or too short.
   bool is_header_intact = false;
-  BatchHeader first_batch;  // The first intact header, as found at startup.
+  BatchHeader first_batch;  // The first intact header at startup, or that of the last allocation; see FirstHeaderLock.
 
   // After startup only the log writer changes these.
   std::atomic<std::uint64_t> sequence = kNoSequence;  // kNoSequence if the segment is free.
@@ -34,7 +34,17 @@ struct Segment {
 
 std::string get_segment_name(std::size_t file_number);
 
-// Any thread may call the const methods. Except for read_sequence, they neither block nor allocate.
+// Excludes the allocation of a segment from the repair of a first header. For std::unique_lock; no thread waits for it.
+class FirstHeaderLock {
+ public:
+  bool try_lock() { return !is_locked_.exchange(true); }
+  void unlock() { is_locked_ = false; }
+
+ private:
+  std::atomic<bool> is_locked_ = false;
+};
+
+// Any thread may call the const methods. Only read_sequence and try_restore_first_header block or allocate.
 class SegmentSet {
  public:
   SegmentSet(Disk& disk, const DirectoryIdentity& identity, std::size_t segment_count);
@@ -70,6 +80,11 @@ class SegmentSet {
   // Returns the sequence that load_headers would take from the file, which is kNoSequence for a free one. Returns
   // nullopt if the file has no intact header before `end_offset`.
   [[nodiscard]] std::optional<std::uint64_t> read_sequence(const Segment& segment, std::uint64_t end_offset) const;
+  // Durably rewrites the first header of `segment` if it is corrupt, because a start without a marker could take that
+  // file for the continuation of the log. Returns false if the caller must retry, since the log writer is allocating a
+  // segment or writing that header.
+  [[nodiscard]] bool try_restore_first_header(const Segment& segment, LogPosition durable_position) const;
+  [[nodiscard]] FirstHeaderLock& get_first_header_lock() const { return first_header_lock_; }
 
  private:
   [[nodiscard]] std::optional<BatchHeader> find_intact_header(const Segment& segment, std::uint64_t end_offset) const;
@@ -81,6 +96,7 @@ class SegmentSet {
   std::size_t segment_size_bytes_;
   std::uint64_t salt_;
   std::deque<Segment> segments_;
+  mutable FirstHeaderLock first_header_lock_;
 };
 
 }  // namespace flatlog

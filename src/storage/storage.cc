@@ -37,6 +37,7 @@ class DirectoryStorage final : public Storage {
       : options_(options),
         devices_(devices),
         ring_size_bytes_(ring.get_capacity_bytes()),
+        host_file_(devices.log_disk, devices.host),
         snapshots_(options, devices.snapshot_disk, &log_state_.statistics),
         writer_(options, devices, ring, snapshots_, log_state_, arena) {}
 
@@ -56,14 +57,12 @@ class DirectoryStorage final : public Storage {
                          devices_.directory_record_store);
     const std::string& damage = verdict.damage;
     replaces_directory_ = verdict.replaces_directory;
+    state_ = verdict.is_marker_current ? marker->recovery_state : RecoveryState::kUnverified;
     // An observer never rejoins, so it is damaged for consensus even if its directory is intact.
-    const bool keeps_incarnation = verdict.is_marker_current && !options_.is_observer;
-    state_ = damage.empty() && !options_.is_observer ? RecoveryState::kUnverified : RecoveryState::kDamaged;
-    if (keeps_incarnation) state_ = marker->recovery_state;
+    if (!damage.empty() || options_.is_observer) state_ = RecoveryState::kDamaged;
     record_ = make_start_record(scan);
     start_last_index_ = scan.last_batch.last_index;
-    if (options_.is_observer && is_last_entry_from_observer(scan)) committed_id_ = scan.last_id;
-    if (!keeps_incarnation) {
+    if (!verdict.is_marker_current) {
       const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record_.incarnation_id : 0;
       record_.incarnation_id = make_incarnation_id(derive_random_id(options_, record_.write_generation), previous_id);
     }
@@ -120,6 +119,7 @@ class DirectoryStorage final : public Storage {
         save_observer_record();
       });
     }
+    if (has_all_records_ && path.empty()) repair_host_record();
     // A deployment of the configuration's directory can also remove or revert the record.
     refresh_directory_record();
     return path.empty() ? snapshots_.find_deleted_file() : path;
@@ -187,26 +187,41 @@ class DirectoryStorage final : public Storage {
     if (const auto ring = read_record_file<RingRecord>(kRingFileName);
         ring.ring_size_bytes != 0 && ring.write_generation == directory_->metadata.get_record().write_generation) {
       previous_ring_size_bytes_ = ring.ring_size_bytes;
-      target.set_previous_ring_size(ring.ring_size_bytes);
     }
-    if (was_last_process_replica()) target.record_replica_directory();
     snapshots_.select_intact_snapshot();
     if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
-    return scan_log(segments, directory_->metadata.get_record(), snapshots_.get_newest_info().last_id,
-                    options_.transfer_size_bytes, [&](const Entry& entry) { target.replay_entry(entry); });
+    // Before the tail, scan_log delivers only committed entries.
+    target.set_overflow_commit_limit(kNoIndex);
+    const auto begin_tail = [&](const LogScan& scan, Index commit_index) {
+      if (options_.is_observer && is_last_entry_from_observer(scan)) {
+        committed_id_ = scan.last_id;
+      } else if (!is_tail_bounded_by_ring(scan)) {
+        target.set_overflow_commit_limit(commit_index);
+      }
+    };
+    return scan_log(
+        segments, directory_->metadata.get_record(), snapshots_.get_newest_info().last_id, options_.transfer_size_bytes,
+        [&](const Entry& entry) { target.replay_entry(entry); }, begin_tail);
   }
 
-  // The earliest observers do not set kObserverDamagedFlag, but they neither write a RingRecord nor vote.
-  [[nodiscard]] bool was_last_process_replica() const {
-    const MetadataRecord& record = directory_->metadata.get_record();
-    return record.is_damaged != kObserverDamagedFlag && (previous_ring_size_bytes_ != 0 || record.voted_for != 0);
+  // The last process's ring held all uncommitted entries of its log. A log that ends before that process's start may
+  // have cancelled entries that it never read.
+  [[nodiscard]] bool is_tail_bounded_by_ring(const LogScan& scan) const {
+    return previous_ring_size_bytes_ != 0 && previous_ring_size_bytes_ <= ring_size_bytes_ &&
+           scan.last_batch.get_end_position() >= directory_->metadata.get_record().generation_position;
   }
 
-  // kObserverDamagedFlag is no proof, because the first start as an observer also sets it in a replica's directory.
+  // kObserverDamagedFlag proves nothing about earlier generations, which may be a replica's.
   [[nodiscard]] bool is_last_entry_from_observer(const LogScan& scan) const {
     const auto record = read_record_file<ObserverRecord>(kObserverFileName);
-    return scan.last_id == record.committed_id || (scan.last_batch.write_generation == record.write_generation &&
-                                                   scan.last_batch.last_index == scan.last_id.index);
+    if (scan.last_id.term == record.committed_id.term && scan.last_id.index < record.committed_id.index) return true;
+    const MetadataFile& metadata = directory_->metadata;
+    const std::uint64_t generation = scan.last_batch.write_generation;
+    const bool is_observer_batch =
+        generation == record.write_generation ||
+        (generation == metadata.get_record().write_generation && metadata.is_observer_generation());
+    return scan.last_id == record.committed_id ||
+           (is_observer_batch && scan.last_batch.last_index == scan.last_id.index);
   }
 
   void save_directory_record() {
@@ -268,12 +283,14 @@ class DirectoryStorage final : public Storage {
   }
 
   [[nodiscard]] bool is_on_last_host() const {
-    const auto last_host = read_host_record(devices_.log_disk, directory_->metadata.get_identity().salt);
+    const auto last_host = host_file_.read_host(directory_->metadata);
     return last_host && last_host->is_same_host(devices_.host);
   }
 
-  void save_host_identity() {
-    save_host_record(devices_.log_disk, directory_->metadata.get_identity().salt, devices_.host);
+  void save_host_identity() { host_file_.save_host(directory_->metadata); }
+
+  void repair_host_record() {
+    host_file_.repair_file(directory_->metadata, writer_.get_file_monitor().take_host_file_event());
   }
 
   void save_host_and_ring_records() {
@@ -319,7 +336,7 @@ class DirectoryStorage final : public Storage {
     // In this order, a crash cannot leave the previous host's location id with this host's record.
     has_all_records_ = try_save_record([&] { save_host_and_ring_records(); }) && has_start_record;
     // Another host's record would hide a move back to that host.
-    if (!has_all_records_ && read_host_record(devices_.log_disk, metadata.get_identity().salt)) save_host_identity();
+    if (!has_all_records_ && host_file_.read_host(metadata)) save_host_identity();
     refresh_directory_record();
     writer_.start_writing(metadata, state_);
   }
@@ -341,6 +358,7 @@ class DirectoryStorage final : public Storage {
   bool has_logged_full_volume_ = false;
   bool has_refresh_failed_ = false;
   LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.
+  HostRecordFile host_file_;
   LogState log_state_;
   SnapshotSlots snapshots_;
   SegmentLogWriter writer_;

@@ -179,10 +179,9 @@ class SnapshotStore {
 class RecoveryTarget {
  public:
   virtual ~RecoveryTarget() = default;
-  // Called before the others, if the ring size of the last process that wrote the log is known.
-  virtual void set_previous_ring_size(std::size_t /*size_bytes*/) {}
-  // Called before load_snapshot and replay_entry, if the last process on the directory is known to have been a replica.
-  virtual void record_replica_directory() {}
+  // Until the next call, a replayed entry up to `index` is proven to be committed if it does not fit in the ring
+  // together with the later ones.
+  virtual void set_overflow_commit_limit(Index /*index*/) {}
   // Called at most once, with a snapshot whose content was already verified.
   virtual void load_snapshot(SnapshotReader& reader) = 0;
   // Called with the verified entries above the snapshot, in order. Truncated entries are left out.

@@ -1,5 +1,7 @@
 // Replica 3 has a much smaller ring than the others.
 #include "simulation/scenarios/scenario.h"
+#include "storage/metadata_file.h"
+#include "storage/observer_record.h"
 #include "storage/ring_record.h"
 #include "support/known_issue.h"
 
@@ -51,6 +53,22 @@ class RingSizeScenario : public Scenario {
     crash_nodes({1, 2});
     get_cluster().get_config().nodes.front().is_observer = true;
   }
+
+  void expect_refusal_with_small_ring() {
+    get_node(1).set_ring_size_factor(1);
+    get_node(1).allow_error_exit("restore the previous ring size");
+    start_nodes({1});
+    advance_time(kSecond);
+    EXPECT_FALSE(get_node(1).is_running());
+  }
+
+  void save_metadata_record(const std::function<void(MetadataRecord&)>& modify_record) {
+    std::optional<MetadataFile> metadata = MetadataFile::open_file(get_node(1).get_disk());
+    if (!metadata) FAIL() << "node 1 has no metadata file";
+    MetadataRecord record = metadata->get_record();
+    modify_record(record);
+    metadata->save_record(record);
+  }
 };
 
 TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
@@ -85,6 +103,54 @@ TEST_F(RingSizeScenario, ObserverWithAShrunkRingRefusesTheUncommittedEntriesOfAR
     advance_time(kSecond);
     ASSERT_FALSE(get_node(1).is_running());
   }
+}
+
+TEST_F(RingSizeScenario, StartAsAnObserverDoesNotProveTheEntriesOfAReplica) {
+  convert_leader_to_observer();
+  start_nodes({1});
+  advance_time(kSecond);
+  crash_nodes({1});
+  expect_refusal_with_small_ring();
+  // Versions before 0.3 write neither file.
+  for (const char* name : {kRingFileName, kObserverFileName}) get_node(1).get_disk().delete_file(name);
+  expect_refusal_with_small_ring();
+}
+
+TEST_F(RingSizeScenario, ObserverRefusesTheUncommittedEntriesOfAnEarlierVersionThatDidNotVote) {
+  convert_leader_to_observer();
+  get_node(1).get_disk().delete_file(kRingFileName);
+  save_metadata_record([](MetadataRecord& record) { record.voted_for = 0; });
+  expect_refusal_with_small_ring();
+}
+
+TEST_F(RingSizeScenario, InterruptedRepairByAnObserverDoesNotProveTheEntriesOfAReplica) {
+  convert_leader_to_observer();
+  for (int repair_count = 0; repair_count < 2; ++repair_count) {
+    save_metadata_record([](MetadataRecord& record) { record.is_damaged = kObserverDamagedFlag; });
+    expect_refusal_with_small_ring();
+  }
+}
+
+TEST_F(RingSizeScenario, LossOfACancellingBatchDoesNotCommitTheCancelledEntries) {
+  shrink_ring_of_stopped_replica_3();
+  submit_burst([&] { stall_disks({2}, 2 * kSecond); });
+  ASSERT_GT(get_status(1).durable_index, get_status(1).commit_index + 30);
+  crash_nodes({1, 2});
+  advance_time(kSecond);
+  const auto image = get_node(1).get_disk().copy_image();
+  start_nodes({2, 3});
+  wait_for_leader();
+  start_nodes({1});
+  converge_cluster();
+  crash_nodes({1});
+  get_node(1).set_ring_size_factor(1);
+  start_nodes({1});
+  converge_cluster();
+  crash_nodes({1});
+  for (const auto& [name, content] : image) {
+    if (!name.starts_with("metadata")) get_node(1).get_disk().overwrite_file(name, content);
+  }
+  expect_refusal_with_small_ring();
 }
 
 TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {
@@ -164,6 +230,18 @@ TEST_F(RingSizeScenario, DirectoryWithoutRingRecordsAssumesEqualRings) {
   elect_leader(1);
   submit_burst([&] { stall_disks({2}, 10 * kSecond); });
   EXPECT_GT(get_status(1).last_index, get_status(1).commit_index + 30);
+}
+
+TEST_F(RingSizeScenario, LaterEntryProvesABurstWithoutARingRecord) {
+  shrink_ring_of_stopped_replica_3();
+  submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
+  commit_commands(1);
+  start_nodes({3});
+  converge_cluster();
+  crash_nodes({3});
+  get_node(3).get_disk().delete_file(kRingFileName);
+  start_nodes({3});
+  converge_cluster();
 }
 
 // Versions before 0.3 write no ring record.

@@ -112,13 +112,31 @@ TEST_F(StreamScenario, ObserverThatRestartsAloneServesAllItsEntries) {
   start_nodes({1, 2, 3});
 }
 
-// Versions before 0.3 write no observer record. See journal/bug-upgraded-observer-hides-last-entries.md.
+// Versions before 0.3 write no observer record.
+TEST_F(StreamScenario, UpgradedObserverWithoutASourceServesTheEntriesOfItsLastRun) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  commit_commands(20);
+  converge_cluster();
+  advance_time(kSecond);
+  const Index last_index = get_status(4).last_index;
+  crash_nodes({1, 2, 3, 4});
+  get_node(4).get_disk().delete_file(kObserverFileName);
+  start_nodes({4});
+  advance_time(kSecond);
+  EXPECT_EQ(get_status(4).commit_index, last_index);
+  start_nodes({1, 2, 3});
+}
+
+// The last run of the earlier version wrote no batch. See journal/bug-upgraded-observer-hides-last-entries.md.
 TEST_F(StreamScenario, KnownIssueUpgradedObserverWithoutASourceWithholdsItsLastEntries) {
   start_cluster({.replica_count = 3, .observer_count = 1});
   commit_commands(20);
   converge_cluster();
   advance_time(kSecond);
   crash_nodes({1, 2, 3, 4});
+  start_nodes({4});
+  advance_time(kSecond);
+  crash_nodes({4});
   get_node(4).get_disk().delete_file(kObserverFileName);
   start_nodes({4});
   advance_time(kSecond);

@@ -315,18 +315,29 @@ TEST_F(ExternalWriteTest, ForeignSnapshotInTheNewestSlotIsReportedUntilItIsOverw
   EXPECT_EQ(start_process(), RecoveryState::kVerified);
 }
 
-// See journal/bug-corrupt-unneeded-segment-header.md.
-TEST_F(ExternalWriteTest, KnownIssueCorruptHeaderOfAFreeSegmentIsDamageAfterARebootAtARollover) {
-  disk.flip_bit("segment-0003", 0);
-  disk.add_file_event({kExternalWrite, "segment-0003"});
+class CorruptFirstHeaderTest : public ExternalWriteTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(CorruptFirstHeaderTest, RebootAtARolloverIsNoDamage) {
+  save_snapshot(ring->get_last_id());
+  const std::vector<std::byte> expected_content = disk.copy_image().at(GetParam());
+  disk.flip_bit(GetParam(), 0);
+  disk.add_file_event({kExternalWrite, GetParam()});
+  clock.sleep_for(kSecond);
+  poll_writer();
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_TRUE(disk.copy_image().at(GetParam()) == expected_content);
   do {
     commit_batches(1);
   } while (find_batch(get_last_index()).header.get_end_position() % options.segment_size_bytes != 0);
-  const bool is_reported = !storage->find_deleted_file().empty();
-  reboot_host(1);
-  check_known_issue(is_reported || start_process() != RecoveryState::kDamaged,
-                    "the check accepts a corrupt header that a start without a marker takes for the next segment's");
+  const Index last_index = get_last_index();
+  reboot_host(0);
+  EXPECT_EQ(start_process(), RecoveryState::kUnverified);
+  EXPECT_EQ(get_last_index(), last_index);
 }
+
+// A covered segment, the current one and a free one.
+INSTANTIATE_TEST_SUITE_P(Segments, CorruptFirstHeaderTest,
+                         testing::Values("segment-0000", "segment-0001", "segment-0003"));
 
 TEST_F(ExternalWriteTest, WritesToOtherNamesAreIgnored) {
   corrupt_batch(10);
@@ -369,8 +380,7 @@ TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteRightAfterASnapshotIsTakenF
   check_known_issue(!write_batch(), "with inotify, the write is noticed only when its file is closed");
 }
 
-// See journal/bug-killed-start-marks-observer-damaged.md.
-TEST_F(ExternalWriteTest, KnownIssueObserverThatIsKilledBeforeStoringItsMarkerIsDamaged) {
+TEST_F(ExternalWriteTest, ObserverThatIsKilledBeforeStoringItsMarkerIsIntact) {
   options.is_observer = true;
   start_process();
   const MarkerState previous_state = Marker(marker).load_state().value_or(MarkerState{});
@@ -379,23 +389,51 @@ TEST_F(ExternalWriteTest, KnownIssueObserverThatIsKilledBeforeStoringItsMarkerIs
   marker.clear_page();
   Marker(marker).store_state(previous_state);
   start_without_leader();
-  check_known_issue(!storage->is_read_only(), "the marker lacks the incarnation id of the killed start");
+  EXPECT_FALSE(storage->is_read_only());
 }
 
-// See journal/bug-corrupt-host-record.md.
-TEST_F(ExternalWriteTest, KnownIssueCorruptHostRecordIsAMoveAfterAReboot) {
+TEST_F(ExternalWriteTest, ObserverWithACopyFromItsPreviousRunIsDamaged) {
+  options.is_observer = true;
+  start_process();
+  const auto image = disk.copy_image();
+  start_process();
+  kill_process();
+  for (const auto& [name, content] : image) disk.overwrite_file(name, content);
+  start_without_leader();
+  EXPECT_TRUE(storage->is_read_only());
+}
+
+TEST_F(ExternalWriteTest, CorruptOrDeletedHostRecordIsNoMoveAfterAReboot) {
   const std::uint64_t location_id = recovered.incarnation_id & kLocationIdMask;
-  reboot_host(1);
+  for (const bool is_deleted : {false, true}) {
+    if (is_deleted) {
+      disk.delete_file("metadata.host");
+    } else {
+      disk.flip_bit("metadata.host", 0);
+      disk.add_file_event({kExternalWrite, "metadata.host"});
+    }
+    EXPECT_TRUE(write_batch());
+    EXPECT_EQ(storage->find_deleted_file(), "");
+    for (int reboot_count = 0; reboot_count < 2; ++reboot_count) {
+      reboot_host(0);
+      start_process();
+      EXPECT_EQ(recovered.incarnation_id & kLocationIdMask, location_id);
+    }
+  }
+}
+
+TEST_F(ExternalWriteTest, RepairedHostRecordDoesNotApplyToACopyFromAnotherRun) {
+  const auto image = disk.copy_image();
   start_process();
-  ASSERT_EQ(recovered.incarnation_id & kLocationIdMask, location_id);
-  disk.flip_bit("metadata.host", 0);
-  disk.add_file_event({kExternalWrite, "metadata.host"});
-  commit_batches(1);
-  const bool is_reported = !storage->find_deleted_file().empty();
+  const std::uint64_t location_id = recovered.incarnation_id & kLocationIdMask;
+  disk.delete_file("metadata.host");
+  EXPECT_EQ(storage->find_deleted_file(), "");
   reboot_host(1);
-  start_process();
-  check_known_issue(is_reported || (recovered.incarnation_id & kLocationIdMask) == location_id,
-                    "the running node neither reports nor rewrites a corrupt host record");
+  for (const auto& [name, content] : image) {
+    if (name != "metadata.host") disk.overwrite_file(name, content);
+  }
+  ASSERT_EQ(start_process(), RecoveryState::kUnverified);
+  EXPECT_NE(recovered.incarnation_id & kLocationIdMask, location_id);
 }
 
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
