@@ -170,6 +170,20 @@ TEST_F(DeletedFileScenario, KnownIssueTenthRebootIsNotVerifiedWhileAMemberIsStop
                     "replica 3 stays unverified");
 }
 
+// See journal/bug-tenth-record-stops-old-observer.md.
+TEST_F(DeletedFileScenario, KnownIssueTenthRecordIgnoresTheVersionOfAnObserver) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  crash_nodes({4});
+  expect_no_acknowledgement(submit_after_deletion({1, 2}));
+  for (std::size_t count = 0; count <= kMaxMembers; ++count) {
+    power_off_nodes({3});
+    start_nodes({3});
+    advance_time(2 * kSecond);
+  }
+  const bool has_tenth_record = get_status(3).recovery_state == RecoveryState::kVerified;
+  check_known_issue(!has_tenth_record, "the leader appends a record at which an observer of 0.2.0 cannot restart");
+}
+
 TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRejoinOfTheOnlyIntactVoter) {
   const CommandId id = submit_after_deletion({1, 2});
   expect_no_acknowledgement(id);
