@@ -112,7 +112,8 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
   const Nanoseconds connect_timeout_ns =
       is_rare_read ? std::min(idle_ns / kRareReadDivisor, timing_.silence_timeout_ns) : 0;
   const auto get_remaining_ns = [&] {
-    read_end_time_ns_ = clock_.get_monotonic_ns();
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    record_pause(now_ns - std::exchange(read_end_time_ns_, now_ns));
     const Nanoseconds limit_ns = std::max(timeout_ns, is_source_healthy_ ? 0 : connect_timeout_ns);
     return std::max<Nanoseconds>(limit_ns - (read_end_time_ns_ - start_time_ns), 0);
   };

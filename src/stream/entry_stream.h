@@ -132,6 +132,9 @@ class EntryStream {
     // ---- Of this pass ----
     std::optional<Index> first_available_index;
     std::map<ReplicaId, Disconnect> disconnects;
+    // Its failures may precede the caller's pauses, so those count only from the next pass.
+    Nanoseconds retention_pause_ns = 0;    // Counted towards retention_timeout_ns.
+    Nanoseconds unavailable_pause_ns = 0;  // Counted towards unavailable_timeout_ns.
   };
 
   // entry_stream.cc
@@ -154,6 +157,8 @@ class EntryStream {
   void mark_source_healthy();
 
   // entry_stream_failover.cc
+  // The stream has not run for `pause_ns`, so a node that failed before may have recovered.
+  void record_pause(Nanoseconds pause_ns);
   // Returns false if no attempt is due.
   bool start_next_attempt();
   void handle_failure(const StreamFailure& failure);
@@ -161,8 +166,8 @@ class EntryStream {
   [[nodiscard]] bool has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const;
   [[nodiscard]] bool may_retain_next_entry(ReplicaId id) const;
   // Throws IndexNotRetained, unless one of the nodes of `disconnects` is to be awaited. Returns whether that wait has
-  // a limit.
-  bool report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects);
+  // a limit. `pause_ns` of the wait does not count.
+  bool report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects, Nanoseconds pause_ns);
   void finish_pass();
   void restart_pass(ReplicaId first_id, ReplicaId last_id);
   void switch_source(ReplicaId id, std::string_view cause);

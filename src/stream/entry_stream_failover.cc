@@ -48,6 +48,20 @@ void EntryStream::restart_pass(ReplicaId first_id, ReplicaId last_id) {
   limited_bytes_per_s_ = 0;
 }
 
+// A part of each pause counts towards the wait for a node, so that a caller that reads rarely learns of a gap.
+void EntryStream::record_pause(Nanoseconds pause_ns) {
+  const Nanoseconds counted_ns = std::max(kSecond, 2 * timing_.heartbeat_interval_ns);
+  if (!options_.is_subscriber || is_source_healthy_ || pause_ns < counted_ns) return;
+  silent_nodes_.reduce_silence(pause_ns - counted_ns, read_end_time_ns_);
+  for (auto& [id, time_ns] : failure_times_ns_) time_ns = std::min(time_ns + pause_ns - counted_ns, read_end_time_ns_);
+  outage_.retention_pause_ns += counted_ns;
+  if (!outage_.start_time_ns) return;
+  // ClusterUnavailable must not preempt the report of a gap.
+  const Nanoseconds excluded_ns = outage_.not_retained_ids.empty() ? 0 : pause_ns - counted_ns;
+  outage_.start_time_ns = std::min(*outage_.start_time_ns + excluded_ns, read_end_time_ns_);
+  outage_.unavailable_pause_ns += pause_ns - excluded_ns;
+}
+
 bool EntryStream::start_next_attempt() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   progress_time_ns_ = now_ns;
@@ -143,7 +157,7 @@ bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& di
     if (disconnect.reason == DisconnectReason::kClosed) return outage_.pass_count < kMinConflictPassCount;
     return (disconnect.reason == DisconnectReason::kTooManySubscribers && !options_.skips_full_nodes) ||
            (disconnect.reason == DisconnectReason::kTimeout &&
-            silent_nodes_.get_silence_ns(id, now_ns) < options_.retention_timeout_ns);
+            silent_nodes_.get_silence_ns(id, now_ns) - outage_.retention_pause_ns < options_.retention_timeout_ns);
   });
 }
 
@@ -154,7 +168,8 @@ bool EntryStream::may_retain_next_entry(ReplicaId id) const {
 }
 
 // Only a subscriber may skip entries. Any other caller continues from a snapshot, and so waits for no stopped node.
-bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects) {
+bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects,
+                             Nanoseconds pause_ns) {
   std::erase_if(disconnects, [&](const auto& pair) { return !may_retain_next_entry(pair.first); });
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   std::vector<ReplicaId> ids;
@@ -170,7 +185,7 @@ bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Di
     wait_start_ns = std::max(wait_start_ns, failure_times_ns_.try_emplace(id, time_ns).first->second);
   }
   if (options_.is_subscriber && !ids.empty() &&
-      now_ns - wait_start_ns < std::min(options_.retention_timeout_ns, options_.unavailable_timeout_ns)) {
+      now_ns - pause_ns - wait_start_ns < std::min(options_.retention_timeout_ns, options_.unavailable_timeout_ns)) {
     return true;
   }
   throw IndexNotRetained(get_next_index(), first_available_index, std::move(ids), describe_disconnects(disconnects));
@@ -183,6 +198,8 @@ void EntryStream::finish_pass() {
   restart_pass(0, 0);
   retry_time_ns_ = now_ns + get_retry_delay_ns(outage_.pass_count++);
   const bool is_decided = !has_undecided_source(disconnects);
+  const Nanoseconds retention_pause_ns = std::exchange(outage_.retention_pause_ns, 0);
+  const Nanoseconds unavailable_pause_ns = std::exchange(outage_.unavailable_pause_ns, 0);
   // A log that wraps after a conflict does not turn the conflict into a gap.
   const bool has_conflict =
       verifies_position() && (outage_.conflict_count >= (first_available_index ? 1 : kMinConflictPassCount) ||
@@ -194,10 +211,10 @@ void EntryStream::finish_pass() {
         *first_available_index == compute_restored_first_index(get_next_index(), cluster_id_)) {
       return seek_after_entry({*first_available_index - 1, previous_.term, previous_.checksum});
     }
-    if (report_gap(*first_available_index, disconnects)) return;
+    if (report_gap(*first_available_index, disconnects, retention_pause_ns)) return;
   }
-  const bool has_timed_out =
-      outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
+  const bool has_timed_out = outage_.start_time_ns &&
+                             now_ns - unavailable_pause_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
   if (has_timed_out || count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size()) {
     outage_.start_time_ns.reset();
     throw_unavailable(disconnects);

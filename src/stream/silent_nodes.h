@@ -20,6 +20,8 @@ class SilentNodes {
   std::unique_ptr<StreamConnection> take_ready_connection(Nanoseconds now_ns);
   // For a stream whose next index has changed.
   void close_connections();
+  // Excludes up to `duration_ns` from each node's silence.
+  void reduce_silence(Nanoseconds duration_ns, Nanoseconds now_ns);
   void remove_node(ReplicaId id) { nodes_.erase(id); }
   void remove_all_nodes() { nodes_.clear(); }
 

@@ -109,6 +109,9 @@ class SourceSelector:
         # Since when _report_gap has awaited a node.
         self._failure_times_s = _get_inherited_failure_times(config.cluster_id, first_index)
         self._first_timeouts_s = dict(self._failure_times_s)  # Of the nodes that have been silent since.
+        self._attempt_time_s = 0.0
+        # When each node was last known to fail. The caller may read a failure much later, and the node may be back.
+        self._last_failure_times_s: dict[Node, float] = {}
         self._candidates = deque(self._list_attempts())
         self._decay_time_s = 0.0
         self._has_delivered = False
@@ -138,6 +141,7 @@ class SourceSelector:
             self._restore_former_members()
         if not self._candidates:
             self._finish_pass(next_index)
+        self._attempt_time_s = time.monotonic()
         self.attempt = self._candidates.popleft()
         return self.attempt
 
@@ -162,9 +166,11 @@ class SourceSelector:
         node = self.attempt.node
         reason = error.reason if isinstance(error, StreamEndedError) else None
         if isinstance(error, TransportTimeoutError):
+            self._last_failure_times_s[node] = min(time.monotonic(), self._attempt_time_s + self.silence_timeout_s)
             self._timeout_counts[node] = min(self._timeout_counts[node] + 1, _MAX_TIMEOUT_DOUBLING_COUNT)
             self._first_timeouts_s.setdefault(node, time.monotonic())
         else:
+            self._last_failure_times_s[node] = self._attempt_time_s
             self._first_timeouts_s.pop(node, None)
         if self._has_delivered:
             self._has_delivered = False
@@ -248,11 +254,14 @@ class SourceSelector:
             self._check_next_entry(next_index, errors)
         time.sleep(min(math.ldexp(_MIN_PAUSE_S, min(outage.pass_count - 1, 5)), _MAX_PAUSE_S))
 
+    def _has_failed_after_wait(self, node: Node, wait_start_s: float) -> bool:
+        return self._last_failure_times_s.get(node, -math.inf) - wait_start_s >= _RETENTION_TIMEOUT_S
+
     def _may_have_next_entry(self, node: Node, error: Exception) -> bool:
         if node in self._outage.lacking_nodes:
             return False
         if node in self._first_timeouts_s:
-            return time.monotonic() - self._first_timeouts_s[node] < _RETENTION_TIMEOUT_S
+            return not self._has_failed_after_wait(node, self._first_timeouts_s[node])
         return isinstance(error, StreamEndedError) and error.reason is ErrorReason.TOO_MANY_SUBSCRIBERS
 
     def _check_next_entry(self, next_index: int, errors: list[Exception]) -> None:
@@ -279,7 +288,7 @@ class SourceSelector:
             self._failure_times_s.clear()  # Without a leader no entry is recycled, so waiting loses nothing.
             return
         times_s = [self._failure_times_s.setdefault(node, self._first_timeouts_s.get(node, now_s)) for node in nodes]
-        if now_s - max(times_s, default=-math.inf) >= _RETENTION_TIMEOUT_S:
+        if all(map(self._has_failed_after_wait, nodes, times_s)):
             # A silent former member is not in `nodes`, but was awaited too.
             failure_times_s = self._first_timeouts_s | dict(zip(nodes, times_s, strict=True))
             _reported_gaps[self._cluster_id] = _ReportedGap(next_index, now_s, failure_times_s)

@@ -507,6 +507,70 @@ TEST_F(FailoverTest, SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries) {
   }
 }
 
+// Only replica 3 retains the first entry.
+class PeriodicReaderTest : public FailoverTest {
+ protected:
+  static constexpr int kMaxReadCount = 8;
+
+  PeriodicReaderTest() {
+    commit_entries(1000);
+    recycle_entries(2, 500);
+  }
+
+  // Each dial of replica `id` fails after `dial_duration_ns`.
+  void block_replica(ReplicaId id, Nanoseconds dial_duration_ns) {
+    network.get_conditions().handshake_timeout_ns = dial_duration_ns;
+    network.block_link(id, kClientHostId);
+  }
+
+  // Returns whether one of kMaxReadCount reads with timeout 0 has returned entries.
+  bool read_periodically(EntryStream& stream, Nanoseconds interval_ns) {
+    for (int count = 0; count < kMaxReadCount; ++count) {
+      scheduler.sleep_for(interval_ns);
+      if (!stream.read_entries(0).entries.empty()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(PeriodicReaderTest, ShortOutageOfTheRetainingNodeIsNoGap) {
+  for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
+    for (const Nanoseconds outage_ms : {30, 65, 100, 125, 400, 700, 4500}) {
+      SCOPED_TRACE(fmt::format("dial_duration_ns={} outage_ms={}", dial_duration_ns, outage_ms));
+      block_replica(3, dial_duration_ns);
+      EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+      EXPECT_THAT(stream.read_entries(outage_ms * kMillisecond).entries, IsEmpty());
+      network.unblock_all_links();
+      EXPECT_TRUE(read_periodically(stream, 12 * kSecond));
+    }
+  }
+}
+
+TEST_F(PeriodicReaderTest, GapIsReportedWhileTheRetainingNodeStaysDown) {
+  for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
+    for (const Nanoseconds interval_ns : {kSecond, 3 * kSecond, 12 * kSecond}) {
+      SCOPED_TRACE(fmt::format("dial_duration_ns={} interval_ns={}", dial_duration_ns, interval_ns));
+      block_replica(3, dial_duration_ns);
+      EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+      EXPECT_THROW(read_periodically(stream, interval_ns), IndexNotRetained);
+    }
+  }
+}
+
+TEST_F(PeriodicReaderTest, OnlyANewPassShowsThatTheClusterIsUnavailable) {
+  for (const ReplicaId id : {2, 3}) block_replica(id, 10 * kMillisecond);
+  EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+  stream.read_entries(15 * kMillisecond);
+  scheduler.sleep_for(12 * kSecond);
+  EXPECT_THROW(stream.read_entries(0), ClusterUnavailable);
+
+  EntryStream later_stream = open_stream({3, 2}, {.is_subscriber = true});
+  later_stream.read_entries(15 * kMillisecond);
+  scheduler.sleep_for(kSecond);
+  network.unblock_all_links();
+  EXPECT_TRUE(read_periodically(later_stream, 12 * kSecond));
+}
+
 TEST_F(FailoverTest, RemovedReplicaServesWhatTheMembersLack) {
   commit_entries(1000);
   nodes[1]->storage.compact_log(ids[10], ByteVector(100));
