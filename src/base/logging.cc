@@ -1,6 +1,8 @@
 #include "base/logging.h"
 
 #include <fmt/chrono.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <chrono>
@@ -10,7 +12,7 @@
 namespace flatlog {
 namespace {
 
-std::atomic<LogSink> current_sink = print_log_message;
+std::atomic<LogSink> current_sink = try_print_log_message;
 
 }  // namespace
 
@@ -28,6 +30,11 @@ void print_log_message(LogLevel level, std::string_view message) {
       fmt::format("{:%FT%T}.{:06}Z {} {}\n", fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
                   microseconds % 1'000'000, kLevelNames[static_cast<std::size_t>(level)], text);
   static_cast<void>(std::fputs(line.c_str(), stderr));
+}
+
+void try_print_log_message(LogLevel level, std::string_view message) {
+  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&request, 1, 0) == 1 && request.revents == POLLOUT) print_log_message(level, message);
 }
 
 }  // namespace flatlog

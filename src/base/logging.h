@@ -17,12 +17,14 @@ inline constexpr std::size_t kMaxLogMessageBytes = 1000;
 
 using LogSink = void (*)(LogLevel level, std::string_view message);
 
-// Replaces the process-wide sink. The default is print_log_message; a server installs a queue.
+// Replaces the process-wide sink. The default is try_print_log_message; a server installs a queue.
 void set_log_sink(LogSink sink);
 LogSink get_log_sink();
 
 // Writes one line with the time to standard error. Control characters become spaces.
 void print_log_message(LogLevel level, std::string_view message);
+// The same, but drops the message if standard error is full or closed, so that it does not stop a library's thread.
+void try_print_log_message(LogLevel level, std::string_view message);
 
 template <typename... Args>
 void log_message(LogLevel level, fmt::format_string<Args...> format, Args&&... args) {

@@ -81,9 +81,7 @@ void run_archive_command(ArchiveArguments arguments) {
   // An archive is valid after any interruption, and continues where its files end.
   exit_on_stop_signal(arguments.options.last_index == kMaxIndex ? StopOutcome::kSuccess : StopOutcome::kIncomplete);
   ignore_write_signals();
-  set_log_sink([](LogLevel level, std::string_view message) {
-    if (!is_output_blocked(STDERR_FILENO)) print_log_message(level, message);
-  });
+  set_log_sink(try_print_log_message);
   std::optional<Index> printed_index;
   const auto print_index = [&](Index index) {
     if (std::exchange(printed_index, index) == index) return;

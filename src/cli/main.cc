@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
 
@@ -63,6 +64,7 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argc, char** argv) {
   try {
     flatlog::reserve_standard_descriptors();
+    flatlog::set_log_sink(flatlog::print_log_message);  // A command's warnings are part of its output.
     const int exit_status = flatlog::run_command_line(argc, argv);
     if (exit_status == 0) flatlog::check_standard_output();
     return exit_status;

@@ -71,12 +71,13 @@ void run_printer(const std::future<void>& stop_request) {
 }  // namespace
 
 LogQueue::LogQueue() : printer_(std::async(std::launch::async, run_printer, stop_request_.get_future())) {
-  output_sink = get_log_sink();
+  // The printer may block, and the queue counts what it drops.
+  output_sink = previous_sink_ == try_print_log_message ? print_log_message : previous_sink_;
   set_log_sink(queue_message);
 }
 
 LogQueue::~LogQueue() {
-  set_log_sink(output_sink);
+  set_log_sink(previous_sink_);
   stop_request_.set_value();
   for (std::uint64_t count = printed_count; printer_.wait_for(kStallTimeout) == std::future_status::timeout;) {
     if (count == printed_count) _exit(std::uncaught_exceptions() > 0 ? 1 : 0);

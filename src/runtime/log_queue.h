@@ -3,6 +3,8 @@
 #include <future>
 #include <string_view>
 
+#include "base/logging.h"
+
 namespace flatlog {
 
 // While it exists, log messages go to a fixed queue, and a thread passes them to the previous sink. So no other thread
@@ -20,6 +22,7 @@ class LogQueue {
   [[noreturn]] static void exit_with_error(std::string_view cause);
 
  private:
+  LogSink previous_sink_ = get_log_sink();
   std::promise<void> stop_request_;
   std::future<void> printer_;
 };
