@@ -53,8 +53,10 @@ void LogReplay::set_range(Index start_index, Index last_index) {
   last_index_ = last_index;
   if (archive_) archive_->check_one_history(last_index);
   if (!log_) return;
-  stream_.emplace(
-      open_stream({.last_index = last_index, .is_subscriber = true, .on_disconnect = source_.on_disconnect}));
+  stream_.emplace(open_stream({.last_index = last_index,
+                               .merges_frames = true,
+                               .is_subscriber = true,
+                               .on_disconnect = source_.on_disconnect}));
 }
 
 void LogReplay::set_latest_range(Index commit_index) {

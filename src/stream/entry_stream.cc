@@ -12,6 +12,7 @@ namespace {
 
 // A rare read may exceed its timeout by this fraction of the time since the previous one.
 constexpr Nanoseconds kRareReadDivisor = 10;
+constexpr std::size_t kMergeLimitBytes = kMebibyte;
 
 constexpr const char* kRestoreHint =
     ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
@@ -69,6 +70,7 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
     if (node.is_observer) observer_ids_.insert(node.id);
     if (is_pinned() && !node.is_observer) witnesses_.push_back({node.id, node.address});
   }
+  if (options_.merges_frames) merged_entries_.reserve(kMergeLimitBytes + options_.max_batch_bytes);
   seek_to_index(options_.first_index);
 }
 
@@ -122,7 +124,7 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
     try {
       // The probes and the rate are checked even while one frame takes long.
       const std::optional<EntryBatch> batch = read_batch(std::min(remaining_ns, timing_.heartbeat_interval_ns));
-      if (batch && !batch->entries.empty()) return *batch;
+      if (batch && !batch->entries.empty()) return options_.merges_frames ? merge_frames(*batch) : *batch;
       if (!batch && remaining_ns <= 0) break;
     } catch (const StreamFailure& failure) {
       handle_failure(failure);
@@ -133,6 +135,7 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
 }
 
 std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
+  if (deferred_error_) std::rethrow_exception(std::exchange(deferred_error_, nullptr));
   if (std::exchange(needs_new_connection_, false) && is_source_healthy_) restart_pass(get_source_id(), 0);
   if (is_source_healthy_) leave_slow_source();
   if (is_source_healthy_) poll_probes();
@@ -142,6 +145,27 @@ std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
     if (delay_ns > 0) clock_.sleep_for(delay_ns);
     return std::nullopt;
   }
+  return receive_batch(timeout_ns);
+}
+
+EntryBatch EntryStream::merge_frames(EntryBatch batch) {
+  merged_entries_.assign(batch.entries.begin(), batch.entries.end());
+  try {
+    while (merged_entries_.size() < kMergeLimitBytes && !is_finished()) {
+      const std::optional<EntryBatch> next_batch = receive_batch(0);
+      if (!next_batch) break;
+      if (next_batch->entries.empty()) continue;
+      batch = *next_batch;
+      merged_entries_.insert(merged_entries_.end(), batch.entries.begin(), batch.entries.end());
+    }
+  } catch (const std::exception&) {
+    deferred_error_ = std::current_exception();
+  }
+  batch.entries = merged_entries_;
+  return batch;
+}
+
+std::optional<EntryBatch> EntryStream::receive_batch(Nanoseconds timeout_ns) {
   const std::optional<StreamFrame> frame = connection_->read_frame(timeout_ns);
   adopt_notice(*connection_);
   if (!frame) return std::nullopt;

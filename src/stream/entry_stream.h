@@ -2,6 +2,7 @@
 // archive and the benchmark's verifier all read through this.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <list>
 #include <map>
@@ -9,6 +10,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "storage/storage.h"
 #include "stream/silent_nodes.h"
@@ -31,6 +33,9 @@ struct EntryStreamOptions {
   Index first_index = 1;
   Index last_index = kMaxIndex;
   std::size_t max_batch_bytes = 128 * kKibibyte;  // At least kMaxEntryBytes.
+  // A read also returns the later frames that have arrived, until it has 1 MiB. For a caller with a fixed cost per
+  // read.
+  bool merges_frames = false;
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
   // How long a node must have been silent before the stream concludes without it that an entry or a snapshot is absent.
   // With 0, it does not wait for a node that is full either. A subscriber waits as long for a stopped node.
@@ -143,6 +148,10 @@ class EntryStream {
   [[nodiscard]] StreamConnectionOptions get_connection_options(StreamFrameType type) const;
   // Returns nullopt if there is nothing to do within `timeout_ns`.
   std::optional<EntryBatch> read_batch(Nanoseconds timeout_ns);
+  // The same for one frame of connection_.
+  std::optional<EntryBatch> receive_batch(Nanoseconds timeout_ns);
+  // Appends the frames that have arrived. The position is already past `batch`, so an error waits for the next read.
+  EntryBatch merge_frames(EntryBatch batch);
   void update_up_to_date_time();
   EntryBatch verify_batch(const StreamFrame& frame);
   [[noreturn]] void throw_conflict(const StreamHeader& header);
@@ -206,7 +215,9 @@ class EntryStream {
   Nanoseconds up_to_date_time_ns_ = 0;
 
   std::unique_ptr<StreamConnection> connection_;
-  Nanoseconds progress_time_ns_ = 0;  // When the source last served the stream, or of the dial.
+  std::vector<std::byte> merged_entries_;
+  std::exception_ptr deferred_error_;  // Of connection_, after the last batch.
+  Nanoseconds progress_time_ns_ = 0;   // When the source last served the stream, or of the dial.
   bool is_source_healthy_ = false;
   bool needs_new_connection_ = false;  // connection_ has the last batch, so only the next read can replace it.
   bool is_source_stale_ = false;       // It still sends entries, but has no more, and is far behind the leader.

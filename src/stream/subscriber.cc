@@ -12,6 +12,7 @@ struct Subscriber::Implementation {
       : log(load_config(config_path)),
         reader(log.open_stream({.first_index = options.first_index,
                                 .last_index = options.last_index,
+                                .merges_frames = true,
                                 .unavailable_timeout_ns = options.unavailable_timeout_ns,
                                 .is_subscriber = true,
                                 .on_disconnect = std::move(options.on_disconnect)},

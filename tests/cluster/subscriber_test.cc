@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "flatlog/audit.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -35,6 +36,32 @@ class ChecksumSubscriber {
   std::atomic<std::uint64_t> command_count_ = 0;
   std::jthread thread_;
 };
+
+// Commits each deposit in a frame of its own while the consumer does not read.
+void check_frames_are_merged(const TestCluster& cluster, const std::function<std::size_t()>& read_command_count) {
+  constexpr std::size_t kDepositCount = 20;
+  cluster.deposit_amount(1, 1);
+  ASSERT_EQ(read_command_count(), 1);
+  for (std::size_t count = 0; count < kDepositCount; ++count) cluster.deposit_amount(1, 1);
+  std::size_t read_count = 0;
+  for (std::size_t command_count = 0; command_count < kDepositCount; command_count += read_command_count()) {
+    ASSERT_LT(++read_count, kDepositCount / 2);
+  }
+}
+
+TEST(SubscriberTest, ReadReturnsTheCommandsOfSeveralFrames) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  Subscriber subscriber(cluster.get_config_path(), {.unavailable_timeout_ns = kTimeoutNs});
+  check_frames_are_merged(cluster, [&] { return subscriber.read_commands(kTimeoutNs).size(); });
+}
+
+TEST(SubscriberTest, AuditReadReturnsTheEventsOfSeveralFrames) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  AuditReader reader({.config_path = cluster.get_config_path(), .unavailable_timeout_ns = kTimeoutNs});
+  check_frames_are_merged(cluster, [&] { return reader.read_events(kTimeoutNs).size(); });
+}
 
 TEST(SubscriberTest, AllEndWithOneChecksumWhileObserversAndTheLeaderAreKilled) {
   TestCluster cluster({.overrides = {"segment_size_mib=16", "election_timeout_ms=300"},

@@ -25,6 +25,8 @@ from .stream_protocol import (
 )
 from .term_starts import TermStart, decode_term_starts, has_conflict
 
+_MERGE_LIMIT_BYTES = 1 << 20
+
 
 class Subscription:
     """An iterator over committed commands, in log order. Not thread-safe.
@@ -58,6 +60,7 @@ class Subscription:
         self._source_term_starts: list[TermStart] = []
         self._cluster_term_starts: list[TermStart] = []  # As a current node last reported them.
         self._commands: deque[Command] = deque()
+        self._received_entry_bytes = 0
         self._is_reading = False
         self._was_interrupted = False
 
@@ -119,6 +122,7 @@ class Subscription:
                 self._selector.restart_pass()
             self._was_interrupted = True
             self._wait_for_commands(deadline_s)
+            self._read_arrived_frames()
             self._was_interrupted = False
         finally:
             self._is_reading = False
@@ -137,6 +141,16 @@ class Subscription:
                     self._handle_failure(error)
             if time.monotonic() >= deadline_s:
                 return
+
+    def _read_arrived_frames(self) -> None:
+        """With one frame per read, a caller with a fixed cost per read would fall behind."""
+        limit_bytes = self._received_entry_bytes + _MERGE_LIMIT_BYTES
+        try:
+            while self._commands and self._connection is not None and self._received_entry_bytes < limit_bytes:
+                if not self._read_frame(self._connection, -math.inf):
+                    return
+        except NODE_ERRORS as error:
+            self._handle_failure(error)
 
     def _connect(self) -> None:
         try:
@@ -200,8 +214,10 @@ class Subscription:
         commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
         if not is_current:
             self._check_source_history(commands, next_index)
-        # One assignment, which a signal handler cannot interrupt. The queue is empty.
-        self._commands, self._next_index, self._previous_checksum = deque(commands), next_index, checksum
+        # A signal handler runs only at a call or a loop, so none can raise between these two statements.
+        self._commands += commands
+        self._next_index, self._previous_checksum = next_index, checksum
+        self._received_entry_bytes += len(frame.payload)
         self._commit_index = max(self._commit_index, frame.commit_index)
         self._progress_time_s = time.monotonic()
         selector.report_success()

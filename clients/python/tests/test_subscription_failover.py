@@ -125,6 +125,33 @@ def test_stopped_node_is_awaited_instead_of_reporting_not_retained():
                         lambda request: next(answers)(request)) == [2, 3]
 
 
+@pytest.mark.parametrize("answer_during_outage", [close_connection, lambda request: b""], ids=["stopped", "silent"])
+def test_time_between_reads_does_not_end_the_wait_for_a_node(monkeypatch, answer_during_outage):
+    monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 2.0)
+    monkeypatch.setattr(source_selector, "_reported_gaps", {})
+    answers = [answer_during_outage] * 2
+
+    def answer_observer(request):
+        return (answers.pop() if answers else serve_entries)(request)
+
+    with (serve_node(answer_observer, 2) as observer,
+          serve_node(lambda request: build_error(ErrorReason.NOT_RETAINED, 5)) as replica,
+          Subscription(make_config(replica, observers=(observer,), election_timeout_s=0.1), 1, 3) as subscription):
+        while answers or not subscription.last_error.startswith(str(observer)):
+            assert subscription.read_commands(timeout_s=0) == []
+        time.sleep(2.1)
+        assert [command.log_index for command in subscription] == [2, 3]
+
+
+@pytest.mark.parametrize("last_frame", [b"", build_error(ErrorReason.NOT_RETAINED, 9), build_frame(16, ENTRIES[0])],
+                         ids=["none", "error", "corrupt"])
+def test_read_returns_the_commands_of_all_frames_that_have_arrived(last_frame):
+    output = b"".join(build_frame(16, entry) + build_frame(17) for entry in ENTRIES) + last_frame
+    with serve_node(lambda request: output) as node, Subscription(make_config(node)) as subscription:
+        assert [command.log_index for command in subscription.read_commands()] == [2, 3]
+        assert subscription.next_index == 4
+
+
 def test_error_names_the_node_that_stays_stopped(monkeypatch):
     monkeypatch.setattr(source_selector, "_RETENTION_TIMEOUT_S", 0.3)
     with pytest.raises(NotRetainedError, match="may be retained.*start them cut off from the other nodes") as raised:

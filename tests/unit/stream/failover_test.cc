@@ -507,6 +507,23 @@ TEST_F(FailoverTest, SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries) {
   }
 }
 
+TEST_F(FailoverTest, FailureAfterMergedFramesIsReportedByTheNextRead) {
+  network.get_conditions().short_transfer_probability = 0;
+  commit_entries(1000);
+  nodes[2]->storage.log.at(50).front() ^= std::byte{1};
+  EntryStream stream = open_stream({2, 3}, {.max_batch_bytes = kMaxEntryBytes, .merges_frames = true});
+  Index next_index = 1;
+  while (next_index < ids.size()) {
+    Bytes entries = stream.read_entries(kSecond).entries;
+    ASSERT_THAT(entries, testing::Not(IsEmpty()));
+    EXPECT_EQ(stream.get_source_id(), reasons.empty() ? 2 : 3);
+    while (const std::optional<Entry> entry = take_entry(entries)) ASSERT_EQ(entry->header.index, next_index++);
+    ASSERT_EQ(stream.get_next_index(), next_index);
+    scheduler.sleep_for(10 * kMillisecond);
+  }
+  EXPECT_THAT(reasons, testing::ElementsAre(DisconnectReason::kCorrupt));
+}
+
 // Only replica 3 retains the first entry.
 class PeriodicReaderTest : public FailoverTest {
  protected:
