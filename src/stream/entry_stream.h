@@ -126,6 +126,7 @@ class EntryStream {
   // What went wrong since a source last served the stream.
   struct Outage {
     std::optional<Nanoseconds> start_time_ns;
+    Nanoseconds excluded_pause_ns = 0;  // Since start_time_ns, and not counted towards retention_timeout_ns.
     std::size_t pass_count = 0;
     std::set<ReplicaId> not_retained_ids;  // That answer is final.
     std::set<ReplicaId> lacking_ids;  // Stale, unreadable or corrupt at their last attempt, after all of those answers.

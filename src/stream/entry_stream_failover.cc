@@ -56,7 +56,9 @@ void EntryStream::record_pause(Nanoseconds pause_ns) {
   silent_nodes_.reduce_silence(pause_ns - counted_ns, read_end_time_ns_);
   for (auto& [id, time_ns] : failure_times_ns_) time_ns = std::min(time_ns + pause_ns - counted_ns, read_end_time_ns_);
   outage_.retention_pause_ns += counted_ns;
-  if (outage_.start_time_ns) outage_.unavailable_pause_ns += pause_ns;
+  if (!outage_.start_time_ns) return;
+  outage_.unavailable_pause_ns += pause_ns;
+  outage_.excluded_pause_ns += pause_ns - counted_ns;
 }
 
 bool EntryStream::start_next_attempt() {
@@ -197,12 +199,6 @@ void EntryStream::finish_pass() {
   const bool is_decided = !has_undecided_source(disconnects);
   const Nanoseconds retention_pause_ns = std::exchange(outage_.retention_pause_ns, 0);
   const Nanoseconds unavailable_pause_ns = std::exchange(outage_.unavailable_pause_ns, 0);
-  const bool has_timed_out = outage_.start_time_ns &&
-                             now_ns - unavailable_pause_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
-  // While a gap is pending, pauses count equally for both timeouts, so that ClusterUnavailable does not preempt it.
-  if (outage_.start_time_ns && first_available_index) {
-    *outage_.start_time_ns += std::max<Nanoseconds>(unavailable_pause_ns - retention_pause_ns, 0);
-  }
   // A log that wraps after a conflict does not turn the conflict into a gap.
   const bool has_conflict =
       verifies_position() && (outage_.conflict_count >= (first_available_index ? 1 : kMinConflictPassCount) ||
@@ -216,8 +212,14 @@ void EntryStream::finish_pass() {
     }
     if (report_gap(*first_available_index, disconnects, retention_pause_ns)) return;
   }
+  // While a gap is pending, pauses count equally for both timeouts, so that ClusterUnavailable does not preempt it.
+  const Nanoseconds pause_ns =
+      first_available_index ? outage_.excluded_pause_ns + retention_pause_ns : unavailable_pause_ns;
+  const bool has_timed_out =
+      outage_.start_time_ns && now_ns - pause_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
   if (has_timed_out || count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size()) {
     outage_.start_time_ns.reset();
+    outage_.excluded_pause_ns = 0;
     throw_unavailable(disconnects);
   }
 }
