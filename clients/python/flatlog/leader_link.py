@@ -23,6 +23,7 @@ from .protocol import (
 RETRY_PAUSE_S = 0.005
 
 _MAX_SILENCE_TIMEOUT_S = 10.0
+_MIN_TIMEOUT_ROUND_TRIP_COUNT = 4  # A handshake with TLS takes 3.
 _RELOAD_INTERVAL_S = 1.0
 _WATCH_REQUEST = encode_request(RequestType.WATCH_LEADER, 0, 0, 0, b"")
 
@@ -51,6 +52,8 @@ class LeaderLink:
         self._connect_errors: dict[Node, Exception] = {}
         self._move_count = 0
         self._timeout_count = 0
+        self._round_trip_s = 0.0  # Of the last connection.
+        self._dial_time_s = self._watch_time_s = 0.0  # The start and the end of its handshake.
         self._next_reload_s = time.monotonic() + _RELOAD_INTERVAL_S
         # `leader_id` and `is_serving` of the connection's latest notice.
         self._leadership: tuple[int, bool] | None = None
@@ -65,7 +68,9 @@ class LeaderLink:
     def get_silence_timeout_s(self) -> float:
         """Returns how long to wait for a replica. It doubles after each round of timeouts, for slow clusters."""
         doubling_count = min(self._timeout_count // self._count_replicas(), 16)
-        return min(3 * self._connector.config.election_timeout_s * (1 << doubling_count), _MAX_SILENCE_TIMEOUT_S)
+        timeout_s = max(3 * self._connector.config.election_timeout_s,
+                        _MIN_TIMEOUT_ROUND_TRIP_COUNT * self._round_trip_s)
+        return min(timeout_s * (1 << doubling_count), _MAX_SILENCE_TIMEOUT_S)
 
     def connect(self, deadline_s: float) -> Connection | None:
         """Returns a connection to a replica that says it is serving, or None after a move or at the deadline.
@@ -79,6 +84,7 @@ class LeaderLink:
                 self._late_grant = None
                 self.connection = self._dial_node(deadline_s)
                 self._connect_errors.clear()
+                self._watch_time_s = time.monotonic()
                 self.connection.send(_WATCH_REQUEST)
             leader_id, is_serving = self._read_leadership(self.connection, deadline_s)
             if not is_serving:
@@ -158,7 +164,8 @@ class LeaderLink:
         """An attempt continues after the deadline, or calls that are shorter than a handshake would never connect."""
         if self._pending_dial is None:
             self._pause_after_round()
-            handshake_deadline_s = time.monotonic() + self.get_silence_timeout_s()
+            self._dial_time_s = time.monotonic()
+            handshake_deadline_s = self._dial_time_s + self.get_silence_timeout_s()
             dial_node = functools.partial(self._connector.connect, self._node, handshake_deadline_s)
             if handshake_deadline_s <= deadline_s:
                 return dial_node()
@@ -237,6 +244,10 @@ class LeaderLink:
         return replies
 
     def _handle_notice(self, notice: bytes) -> None:
+        if self._leadership is None:
+            # A handshake takes at least two round trips, and at most its timeout. A pause can inflate either sample.
+            handshake_s = min(self._watch_time_s - self._dial_time_s, self.get_silence_timeout_s())
+            self._round_trip_s = min(handshake_s / 2, time.monotonic() - self._watch_time_s)
         members = [self.replicas.setdefault(member.id, member) for member in decode_members(notice)]
         self._connector.resolver.prefetch_addresses(members)
         leadership = decode_leadership(notice)

@@ -5,6 +5,7 @@ import json
 import socketserver
 import struct
 import threading
+import time
 from typing import NamedTuple
 
 from local_cluster import REPOSITORY_ROOT
@@ -47,17 +48,19 @@ class _Handler(socketserver.StreamRequestHandler):
     def handle(self):
         with contextlib.suppress(ConnectionError):
             hello = self.rfile.read(24)
+            time.sleep(self.server.handshake_delay_s)
             self.wfile.write(hello[:16] + hello[20:] + bytes(4))
             while size := self.rfile.read(4):
                 self.wfile.write(self.server.answer_frame(size + self.rfile.read(int.from_bytes(size, "little") - 4)))
 
 
 @contextlib.contextmanager
-def serve_node(answer_frame, node_id=1):
+def serve_node(answer_frame, node_id=1, handshake_delay_s=0):
     """Yields a Node that sends `answer_frame(frame)` for each frame, and disconnects on ConnectionError."""
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), _Handler) as server:
         server.daemon_threads = True  # The traceback of an exception can keep a client's socket open.
         server.answer_frame = answer_frame
+        server.handshake_delay_s = handshake_delay_s
         threading.Thread(target=server.serve_forever, args=(0.005,)).start()
         try:
             yield Node(node_id, *server.server_address)

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 import socket
 import struct
+import time
 
 import pytest
 from scripted_node import build_notice, build_reply, make_config, parse_request, serve_node
@@ -68,6 +69,20 @@ def test_timeout_after_a_possible_append_is_an_unknown_outcome(events):
         client.execute_command(b"a")
         with pytest.raises(OutcomeUnknownError, match="timeout_s=0.3"):
             client.execute_command(b"b", timeout_s=0.3)
+
+
+def test_round_trip_above_three_election_timeouts_causes_no_retry():
+    round_trip_s, leader = 0.4, ScriptedLeader(OK)
+
+    def answer_after_round_trip(frame):
+        time.sleep(round_trip_s)
+        return leader(frame)
+
+    with (serve_node(answer_after_round_trip, handshake_delay_s=2 * round_trip_s) as node,
+          Client(make_config(node, election_timeout_s=0.05)) as client):
+        for payload in (b"a", b"b"):
+            client.execute_command(payload, timeout_s=60)
+    assert [request.payload for request in leader.attempts] == [b"a", b"b"]
 
 
 def test_timeout_of_a_query_is_a_refusal():
