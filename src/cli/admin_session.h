@@ -3,6 +3,9 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
+#include <thread>
+
 #include "base/check.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
@@ -23,10 +26,15 @@ class AdminSession {
 
   // Throws Error unless the reply is kOk.
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
-    const LeaderReply reply =
-        connection_.get_client().send_to_leader(type, view_bytes(payload), arguments_.get_timeout_ns());
-    if (reply.status != Status::kOk) fail_request(reply.status, reply.reason);
-    return reply;
+    // After an election or a member's restart, the leader must first measure that member's apply delay.
+    const Nanoseconds retry_end_ns = read_monotonic_ns() + std::min(config_.disk_stall_timeout_ns, get_timeout_ns());
+    for (;;) {
+      const LeaderReply reply = connection_.get_client().send_to_leader(type, view_bytes(payload), get_timeout_ns());
+      if (reply.status == Status::kOk) return reply;
+      if (reply.reason != Reason::kReplicaNotCaughtUp || read_monotonic_ns() >= retry_end_ns)
+        fail_request(reply.status, reply.reason);
+      std::this_thread::sleep_for(std::chrono::nanoseconds(config_.heartbeat_interval_ns));
+    }
   }
 
   // Returns the nodes that accepted the request. Throws Error if none answers, or if one refuses it with another reason

@@ -79,7 +79,7 @@ struct PeerStatus {
   static constexpr std::uint8_t kMovedFlag = 1;    // It is undamaged, and not at the location that the log records.
   static constexpr std::uint8_t kRecordsFlag = 2;  // Leader only: it has an incarnation record, and stores all of them.
   static constexpr std::uint8_t kDiskStalledFlag = 64;
-  static constexpr std::uint8_t kImpairedFlag = 128;  // Leader only: it does not store entries as fast as they commit.
+  static constexpr std::uint8_t kImpairedFlag = 128;  // Leader only: it stores or applies entries too slowly.
 
   ReplicaId id = 0;
   RecoveryState recovery_state = RecoveryState::kUnverified;

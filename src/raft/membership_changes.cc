@@ -65,7 +65,7 @@ Reason Leader::promote_learner(ReplicaId id) {
   if (membership.count_voters() >= kMaxVoters) return Reason::kMemberCountOutOfRange;
   // The larger majority may need it at once.
   const Peer& learner = context_.peers.get_or_add_peer(id);
-  if (!replicator_.is_keeping_up(learner) || has_deleted_file(context_, learner)) return Reason::kReplicaNotCaughtUp;
+  if (!replicator_.is_working(learner) || has_deleted_file(context_, learner)) return Reason::kReplicaNotCaughtUp;
   std::ranges::find(membership.members, id, &Member::id)->is_voter = 1;
   return append_membership(membership);
 }
@@ -78,7 +78,7 @@ Reason Leader::remove_member(ReplicaId id) {
   membership.remove_member(id);
   if (membership.count_voters() == 0 || membership.is_fixed()) return Reason::kMemberCountOutOfRange;
   // Removing a working voter while others are down would stop the cluster.
-  const auto is_working = [&](const Peer& peer) { return context_.is_local(peer) || replicator_.is_keeping_up(peer); };
+  const auto is_working = [&](const Peer& peer) { return context_.is_local(peer) || replicator_.is_working(peer); };
   if (!has_working_majority(context_, membership, is_working)) return Reason::kReplicaNotCaughtUp;
   return append_membership(membership);
 }

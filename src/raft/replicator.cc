@@ -22,7 +22,8 @@ Replicator::Replicator(RaftContext& context, const RecoveryQuorum& recovery) : c
 void Replicator::reset_progress(const Peer& peer) {
   get_mutable_progress(peer) = {.next_index = context_.log.get_last_index() + 1,
                                 .stream_id = ++last_stream_id_,
-                                .apply_delay = {context_.log.get_commit_index(), context_.now_ns, context_.now_ns}};
+                                .apply_delay = {context_.log.get_commit_index(), context_.now_ns},
+                                .relative_apply_delay = {context_.applied_results.index, context_.now_ns}};
 }
 
 // The leader writes in parallel with its followers, so it counts only its durable index (dissertation, section 10.2.1).
@@ -72,6 +73,8 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
 void Replicator::record_results(Progress& progress, const AppendResponse& response) {
   if (response.applied.index >= progress.applied.index) progress.applied = response.applied;
   progress.apply_delay.record_applied_index(progress.applied.index, context_.log.get_commit_index(), context_.now_ns);
+  progress.relative_apply_delay.record_applied_index(progress.applied.index, context_.applied_results.index,
+                                                     context_.now_ns);
   progress.reports_results = response.build_id != 0;
   progress.has_other_build = progress.reports_results && response.build_id != context_.options.build_id;
   if (progress.has_other_build) {
@@ -174,6 +177,15 @@ bool Replicator::is_keeping_up(const Peer& peer) const {
 bool Replicator::is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const {
   const Progress& progress = get_progress(peer);
   return !progress.reports_results || context_.now_ns - progress.apply_delay.reached_target_ns < max_delay_ns;
+}
+
+// A sample includes a round trip, which only the election timeout bounds.
+bool Replicator::is_working(const Peer& peer) const {
+  const Progress& progress = get_progress(peer);
+  const ApplyDelay& delay = progress.relative_apply_delay;
+  const Nanoseconds sample_ns = std::max(context_.now_ns - delay.target_ns, delay.target_ns - delay.reached_target_ns);
+  const Nanoseconds timeout_ns = std::max(context_.options.disk_stall_timeout_ns, context_.options.election_timeout_ns);
+  return is_keeping_up(peer) && (!progress.reports_results || (delay.reached_target_ns != 0 && sample_ns < timeout_ns));
 }
 
 bool Replicator::has_local_apply_backlog() const {

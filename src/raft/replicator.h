@@ -9,7 +9,7 @@ namespace flatlog {
 struct ApplyDelay {
   Index target_index = 0;
   Nanoseconds target_ns = 0;          // When target_index was the commit index.
-  Nanoseconds reached_target_ns = 0;  // The target_ns of the last target that the member has applied.
+  Nanoseconds reached_target_ns = 0;  // The target_ns of the last target that the member has applied, or 0.
 
   void record_applied_index(Index applied_index, Index commit_index, Nanoseconds now_ns) {
     if (applied_index < target_index) return;
@@ -49,6 +49,7 @@ struct Progress {
   Index same_build_index = 0;  // What it has received while it ran this replica's build.
   ResultProbe applied;
   ApplyDelay apply_delay;
+  ApplyDelay relative_apply_delay;  // Samples the leader's applied index instead of the commit index.
 };
 
 // What every append request of a cycle announces.
@@ -83,6 +84,8 @@ class Replicator {
   // Returns whether `peer` has applied what was committed `max_delay_ns` ago. A version before 0.3 does not report
   // that, and acknowledges no entries while it has a long backlog.
   [[nodiscard]] bool is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const;
+  // Returns whether `peer` keeps up and applies entries soon after this replica, so that replies can depend on it.
+  [[nodiscard]] bool is_working(const Peer& peer) const;
   // Returns whether this replica has not applied what was committed one disk stall timeout ago.
   [[nodiscard]] bool has_local_apply_backlog() const;
 

@@ -107,7 +107,7 @@ void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
   writer.add_gauge(
       "working_voters",
       std::ranges::count_if(status.peers, [&](const PeerStatus& peer) { return is_working_voter(status, peer); }),
-      "Verified voters that store entries as fast as they commit, the leader included.");
+      "Verified voters that store entries as fast as they commit and apply them in time, the leader included.");
 }
 
 void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {

@@ -230,6 +230,11 @@ class ApplyBacklogTest : public RaftTest {
     return delay_ms < commit_indexes_.size() ? commit_indexes_[commit_indexes_.size() - 1 - delay_ms] : 0;
   }
 
+  bool is_reported_working(ReplicaId id) {
+    const ReplicaStatus status = get_status();
+    return is_working_voter(status, status.peers.at(id - 1));
+  }
+
   void start_five_voters() {
     start_serving_leader({.voter_count = 5});
     follower_ids_ = {5, 4, 3, 2};
@@ -268,6 +273,51 @@ TEST_F(ApplyBacklogTest, TransferToAFollowerWithABacklogIsRefused) {
   EXPECT_EQ(get_raft().start_transfer(2), Reason::kNone);
 }
 
+TEST_F(ApplyBacklogTest, VoterWithAnUnknownApplyDelayIsNeitherATargetNorWorking) {
+  delays_ms_ = {{2, 1000}};
+  run_load(2 * kSecond);
+  ++get_peer(2).incarnation_id;  // Resets its Progress, as a new term does.
+  ++get_peer(3).incarnation_id;
+  run_load(10 * kMillisecond);
+  EXPECT_FALSE(is_reported_working(2));
+  EXPECT_TRUE(is_reported_working(3));
+  ASSERT_EQ(get_raft().start_transfer(2), Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(get_raft().start_transfer(3), Reason::kNone);
+}
+
+TEST_F(ApplyBacklogTest, VoterWithABacklogDoesNotCountAsWorking) {
+  delays_ms_ = {{2, 1000}};
+  run_load(kSecond);
+  for (int count = 0; count < 300; ++count) {
+    run_load(10 * kMillisecond);
+    EXPECT_FALSE(is_reported_working(2)) << "count=" << count;
+    ASSERT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp) << "count=" << count;
+  }
+  EXPECT_EQ(get_raft().remove_member(2), Reason::kNone);
+}
+
+TEST_F(ApplyBacklogTest, LearnerIsPromotedOnlyAfterItsBacklogEnds) {
+  start_serving_leader({.learner_count = 1});
+  follower_ids_ = {4, 3, 2};
+  delays_ms_ = {{4, 1000}};
+  run_load(2 * kSecond);
+  ASSERT_EQ(get_raft().promote_learner(4), Reason::kReplicaNotCaughtUp);
+  delays_ms_.clear();
+  run_load(10 * kMillisecond);
+  EXPECT_EQ(get_raft().promote_learner(4), Reason::kNone);
+}
+
+TEST_F(ApplyBacklogTest, VoterCloseToASlowLeaderOrOfVersion02CountsAsWorking) {
+  delays_ms_ = {{1, 400}, {2, 850}, {3, 5000}};
+  version_02_id_ = 3;
+  run_load(kSecond);
+  for (int count = 0; count < 300; ++count) {
+    run_load(10 * kMillisecond);
+    ASSERT_TRUE(is_reported_working(2) && is_reported_working(3)) << "count=" << count;
+  }
+  EXPECT_EQ(get_raft().remove_member(1), Reason::kNone);
+}
+
 TEST_F(ApplyBacklogTest, StoppingLeaderPrefersAFollowerWithoutABacklog) {
   delays_ms_ = {{2, 1000}};
   run_load(2 * kSecond);
@@ -300,6 +350,7 @@ TEST_F(ApplyBacklogTest, StoppingLeaderAppliesItsBacklogForOnlyOneDiskStallTimeo
 }
 
 TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
+  run_load(10 * kMillisecond);  // The leader measures the target's apply delay.
   delays_ms_ = {{1, 1500}, {2, 1500}, {3, 1500}};
   get_raft().report_awaiting_results(true);
   run_load(100 * kMillisecond);
