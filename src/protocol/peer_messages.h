@@ -48,6 +48,7 @@ inline constexpr std::uint16_t kFoundingLogFlag = 32;   // It has no entry after
 inline constexpr std::uint16_t kRecentStartFlag = 64;   // It has run for less than the recovery timeout.
 inline constexpr std::uint16_t kUnheardFlag = 128;      // In a request: the recipient's responses do not arrive.
 inline constexpr std::uint16_t kSilentVoterFlag = 256;  // A voter does not answer it.
+inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
 
 // A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.
 inline constexpr std::uint8_t kLogHasDeletedFile = 2;
@@ -129,7 +130,7 @@ struct ClockNotice {
   Nanoseconds steady_ns = 0;  // As in AnchorBounds. Absent before 0.3.
 };
 
-// From a follower to the other voters, while its leader has kSilentVoterFlag.
+// From a follower to the other voters, while its leader has kSilentVoterFlag or kBacklogFlag.
 struct CommitNotice {
   PeerHeader header;
   EntryId committed_id;

@@ -12,16 +12,21 @@ class CommitNotices {
 
   // Call in every cycle of a follower. `leader_id` may be 0.
   void send_due_notices(ReplicaId leader_id) {
-    if (context_.now_ns >= next_notice_ns_) send_notices(leader_id);
+    if (context_.now_ns >= next_notice_ns_) run_timer(leader_id);
   }
   // Precondition: `frame` is a CommitNotice.
   InputStatus handle_notice(ReplicaId sender_id, Bytes frame);
+  void record_response(ReplicaId sender_id);
+  // Sends notices. Returns whether this replica and the voters that have recently answered one are a majority.
+  bool probe_majority_without(const Peer& leader);
 
  private:
-  void send_notices(ReplicaId leader_id);
+  void run_timer(ReplicaId leader_id);
+  void send_notices(const Peer& leader);
 
   RaftContext& context_;
   Nanoseconds next_notice_ns_ = 0;
+  PerPeer<Nanoseconds> response_times_ns_{};
 };
 
 }  // namespace flatlog

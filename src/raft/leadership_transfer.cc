@@ -46,9 +46,10 @@ void LeadershipTransfer::extend_deadline(const Peer& target) {
   // This replica's own backlog only shrinks meanwhile, and would grow again between two attempts.
   const bool is_applying =
       context_.is_awaiting_results && context_.applied_results.index < context_.log.get_commit_index();
-  if (next_request_ns_ != 0 || (!is_applying && context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns))
+  if (!is_applying && (next_request_ns_ != 0 || context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns))
     return;
-  if (replicator_.is_keeping_up(target)) deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
+  if (replicator_.is_keeping_up(target))
+    deadline_ns_ = std::max(deadline_ns_, context_.now_ns + context_.options.election_timeout_ns);
 }
 
 // A new leader may hold its replies until a majority has applied its first entry. The backlog of a voter that reports
@@ -76,13 +77,15 @@ void LeadershipTransfer::run_cycle() {
   skips_replies_ |= replicator_.has_local_apply_backlog() && can_reply_without_leader(target);
   if (ready_index < context_.log.get_last_index() || (context_.is_awaiting_results && !skips_replies_))
     return extend_deadline(target);
+  // A target that reaches no majority without this replica campaigns only after the replies.
+  if (context_.is_awaiting_results) extend_deadline(target);
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
   // candidacy would depose it but could not win.
   const Nanoseconds max_write_ns = context_.options.disk_stall_timeout_ns + context_.options.election_timeout_ns;
   const Nanoseconds write_ns = std::min(context_.now_ns - start_ns_, max_write_ns);
   if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * write_ns);
-  send_timeout_now(target);
+  send_timeout_now(target, context_.is_awaiting_results ? kBacklogFlag : 0);
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
 }
 
@@ -97,8 +100,10 @@ bool LeadershipTransfer::check_reply_progress() {
   return context_.is_awaiting_results && context_.now_ns - last_apply_ns_ < context_.options.disk_stall_timeout_ns;
 }
 
-void LeadershipTransfer::send_timeout_now(const Peer& target) {
-  context_.host.send_frame(target, view_bytes(context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader))));
+void LeadershipTransfer::send_timeout_now(const Peer& target, std::uint16_t flags) {
+  PeerHeader header = context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader));
+  header.frame.reserved |= flags;
+  context_.host.send_frame(target, view_bytes(header));
 }
 
 }  // namespace flatlog

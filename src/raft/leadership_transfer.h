@@ -18,7 +18,7 @@ class LeadershipTransfer {
   Reason start_transfer(ReplicaId target_id, Nanoseconds max_apply_delay_ns = kNoDeadline);
   // Precondition: is_active().
   void run_cycle();
-  void send_timeout_now(const Peer& target);
+  void send_timeout_now(const Peer& target, std::uint16_t flags = 0);
   // Call once per heartbeat interval. Returns whether replies are pending, and voters still apply entries for them.
   bool check_reply_progress();
 

@@ -146,7 +146,10 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   synchronize_with_log();
   const PeerMessageType type{header.frame.type};
   if (type == PeerMessageType::kCommitNotice) return commit_notices_.handle_notice(sender_id, frame);
-  if (type == PeerMessageType::kCommitNoticeResponse) return InputStatus::kDone;
+  if (type == PeerMessageType::kCommitNoticeResponse) {
+    commit_notices_.record_response(sender_id);
+    return InputStatus::kDone;
+  }
   // Also while a leader is heard, because that one may be recovering from old disks.
   if (is_vote_request(header) && is_sender_authorized(context_, sender_id, frame, 0)) {
     record_announcement(context_.peers.get_or_add_peer(sender_id), load_struct<VoteRequest>(frame));
@@ -258,7 +261,9 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
       if (follower != nullptr) follower->handle_clock_notice(load_extended_struct<ClockNotice>(frame));
       break;
     case PeerMessageType::kTimeoutNow:
-      if (follower != nullptr && follower->get_leader_id() == peer.id && can_campaign()) {
+      // A new leader whose majority includes a leader with a backlog would hold all replies until that is applied.
+      if (follower != nullptr && follower->get_leader_id() == peer.id && can_campaign() &&
+          (!header.has_flag(kBacklogFlag) || commit_notices_.probe_majority_without(peer))) {
         become_candidate(CandidacyCause::kTransfer);
       }
       break;

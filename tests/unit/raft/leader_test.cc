@@ -423,6 +423,31 @@ TEST_F(ApplyBacklogTest, TimeoutNowIsRepeatedAfterTheLeadersBacklogEnds) {
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
+TEST_F(ApplyBacklogTest, SlowLeaderAppliesItsBacklogWhileTheTargetDoesNotCampaign) {
+  run_slow_leader_transfer(100 * kMillisecond, 2 * kSecond);
+  EXPECT_TRUE(get_sent_header(3, PeerMessageType::kTimeoutNow).has_flag(kBacklogFlag));
+  get_raft().report_awaiting_results(false);
+  run_load(10 * kMillisecond);
+  EXPECT_FALSE(get_sent_header(3, PeerMessageType::kTimeoutNow).has_flag(kBacklogFlag));
+}
+
+TEST_F(ApplyBacklogTest, TargetOfASlowLeaderCampaignsOnlyIfItReachesAnotherMajority) {
+  start_replica();
+  const auto deliver_header = [&](ReplicaId id, PeerMessageType type, std::uint16_t flags) {
+    PeerHeader header = make_header(id, type, 1);
+    header.frame.reserved |= flags;
+    deliver_frame(id, view_bytes(header));
+  };
+  deliver_header(3, PeerMessageType::kCommitNoticeResponse, 0);  // Expires before the transfer.
+  advance_time(2 * kElectionTimeoutNs, [&] { send_entries(2, 1, {.previous_id = get_log().get_last_id()}); });
+  deliver_header(2, PeerMessageType::kTimeoutNow, kBacklogFlag);
+  ASSERT_EQ(get_role(), Role::kFollower);
+  ASSERT_TRUE(has_sent(3, PeerMessageType::kCommitNotice));
+  deliver_header(3, PeerMessageType::kCommitNoticeResponse, 0);
+  deliver_header(2, PeerMessageType::kTimeoutNow, kBacklogFlag);
+  EXPECT_EQ(get_role(), Role::kCandidate);
+}
+
 TEST_F(ApplyBacklogTest, NextTransferWaitsForRepliesAgain) {
   run_slow_leader_transfer();
   ASSERT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));

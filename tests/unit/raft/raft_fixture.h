@@ -91,6 +91,9 @@ class RaftTest : public testing::Test, private RaftHost {
 
   // The latest frame of each type that was sent to each replica is kept.
   bool has_sent(ReplicaId id, PeerMessageType type) { return sent_frames_.contains({id, type}); }
+  PeerHeader get_sent_header(ReplicaId id, PeerMessageType type) {
+    return load_struct<PeerHeader>(sent_frames_.at({id, type}));
+  }
   AppendRequest get_append_request(ReplicaId id) {
     return load_struct<AppendRequest>(sent_frames_.at({id, PeerMessageType::kAppendRequest}));
   }
