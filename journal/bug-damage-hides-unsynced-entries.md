@@ -11,4 +11,13 @@ damage before it.
 
 **Cost.** If a power loss leaves a hole before intact entries, readers need `--to` until the archiver has run again.
 
-**Test.** `ArchiveTest.ZeroedRangeHidesNoUnsyncedEntries`.
+An independent model tester of this fix found three faults, which are fixed:
+
+| Fault | Fix |
+|---|---|
+| The check whether a running archiver had completed the entry accepted a corrupt first header after a gap, and hid the later entries again. | It shares its verification with `read_entry`. |
+| An encoded entry in the payload of an interrupted write counted as intact. | The search starts after an entry whose header is intact. |
+| A starting archiver truncated the intact entries although no node answered. | It truncates only when a node has supplied the damaged entry. The later ones then count as the archiver's lag. |
+
+**Tests.** `ArchiveTest.ZeroedRangeHidesNoUnsyncedEntries`, `.CorruptFirstHeaderAfterAGapHidesNoUnsyncedEntries`,
+`.EntryInThePayloadOfAnInterruptedWriteIsNoDamage`.

@@ -96,11 +96,7 @@ std::optional<Entry> EntryFileReader::read_entry() {
     const std::size_t entry_size_bytes = get_entry_size(load_struct<EntryHeader>(buffer).payload_size_bytes);
     size_bytes += file_.read_bytes(buffer.first(std::min(entry_size_bytes, buffer.size())).subspan(size_bytes));
   }
-  Bytes bytes = buffer.first(size_bytes);
-  const std::optional<Entry> entry = take_entry(bytes);
-  const bool has_intact_header = !is_index_only(last_id_) || compute_checksum(buffer.first(sizeof(EntryHeader))) ==
-                                                                 file_.get_header().content_checksum;
-  if (entry && has_intact_header && verify_successor(*entry, last_id_)) {
+  if (const std::optional<Entry> entry = decode_next_entry(buffer.first(size_bytes))) {
     last_id_ = entry->get_id();
     verified_bytes_ += size_bytes;
     return entry;
@@ -110,12 +106,26 @@ std::optional<Entry> EntryFileReader::read_entry() {
   throw_corruption();
 }
 
+bool EntryFileReader::starts_with_next_header(Bytes bytes) const {
+  if (bytes.size() < sizeof(EntryHeader)) return false;
+  const auto header = load_struct<EntryHeader>(bytes);
+  return is_index_only(last_id_) ? compute_checksum(view_bytes(header)) == file_.get_header().content_checksum
+                                 : header.checksum == compute_entry_checksum(header, last_id_.checksum);
+}
+
+std::optional<Entry> EntryFileReader::decode_next_entry(Bytes bytes) const {
+  const std::optional<Entry> entry = starts_with_next_header(bytes) ? take_entry(bytes) : std::nullopt;
+  return entry && verify_successor(*entry, last_id_) ? entry : std::nullopt;
+}
+
 void EntryFileReader::include_unsynced_entries() {
   const std::vector<std::byte> content = read_unverified_bytes();
-  Bytes first_bytes = content;
   // A running archiver may have completed the entry since it was read.
-  if (const std::optional<Entry> entry = take_entry(first_bytes); entry && verify_successor(*entry, last_id_)) return;
-  for (std::size_t offset = sizeof(std::uint64_t); offset < content.size(); offset += sizeof(std::uint64_t)) {
+  if (decode_next_entry(content)) return;
+  // Its payload may contain an encoded entry.
+  const std::size_t first_offset =
+      starts_with_next_header(content) ? get_entry_size(load_payload_size(content)) : sizeof(EntryHeader);
+  for (std::size_t offset = first_offset; offset < content.size(); offset += sizeof(std::uint64_t)) {
     Bytes remaining = Bytes(content).subspan(offset);
     const std::optional<Entry> entry = take_entry(remaining);
     if (!entry || entry->header.payload_checksum != compute_payload_checksum(entry->payload)) continue;

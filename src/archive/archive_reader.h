@@ -36,8 +36,6 @@ class EntryFileReader {
   // Returns the next entry, valid until the next call, or nullopt at the end or at an interrupted write. Throws if
   // the next entry is damaged, and was synced or precedes an intact one.
   std::optional<Entry> read_entry();
-  // Makes read_entry take all damage beyond synced_size_bytes for an interrupted write.
-  void ignore_unsynced_damage() { is_size_final_ = true; }
 
   // Returns whether the last entry read, or the one before the file, may be `id`, which has the same index. After a
   // gap that entry is unknown, so read_entry then verifies that the first one follows `id`.
@@ -63,6 +61,9 @@ class EntryFileReader {
 
  private:
   [[noreturn]] void throw_corruption() const;
+  [[nodiscard]] bool starts_with_next_header(Bytes bytes) const;
+  // Returns the entry at the start of `bytes` if it is intact and follows last_id_.
+  [[nodiscard]] std::optional<Entry> decode_next_entry(Bytes bytes) const;
   // Extends size_bytes_ to the last intact entry after the damaged one.
   void include_unsynced_entries();
   // Returns the part of size_bytes_ after the last verified entry, which a truncated file lacks in part.

@@ -53,18 +53,22 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
                 file.get_header().origin.cluster_id, origin.cluster_id);
   }
   EntryFileReader reader(file);
-  reader.ignore_unsynced_damage();  // A power loss can leave a hole before intact entries.
   const std::uint64_t synced_size_bytes = file.get_header().synced_size_bytes;
   std::vector<std::byte> unsynced_entries;
-  while (const std::optional<Entry> entry = reader.read_entry()) {
-    if (reader.get_verified_bytes() <= synced_size_bytes) continue;
-    std::ranges::copy(reader.get_entry_bytes(*entry), std::back_inserter(unsynced_entries));
+  try {
+    while (const std::optional<Entry> entry = reader.read_entry()) {
+      if (reader.get_verified_bytes() <= synced_size_bytes) continue;
+      std::ranges::copy(reader.get_entry_bytes(*entry), std::back_inserter(unsynced_entries));
+    }
+  } catch (const Error&) {
+    if (reader.get_verified_bytes() < synced_size_bytes) throw;
+    has_unsynced_damage_ = true;  // A power loss can leave a hole before intact entries.
   }
   last_id_ = reader.get_last_id();
   if (file.has_trailer()) {
     file_.reset();  // The trailer shows that its successor is missing, until that is written again.
   } else {
-    file.truncate_content(reader.get_verified_bytes());
+    if (!has_unsynced_damage_) file.truncate_content(reader.get_verified_bytes());
     // After a failed sync, Linux keeps the pages readable and marks them as clean, so a later sync would skip them.
     file.seek_to_position(synced_size_bytes);
     if (!unsynced_entries.empty()) file.append_bytes(unsynced_entries);
@@ -101,6 +105,7 @@ Index ArchiveWriter::find_gap_index() {
 
 void ArchiveWriter::append_entries(Bytes entries) {
   if (entries.empty()) return;
+  if (std::exchange(has_unsynced_damage_, false) && file_) file_->truncate_content(file_->get_position());
   if (!file_ || file_->get_position() >= file_size_bytes_) start_file(entries);
   // A write would extend a truncated file with zeros.
   if (file_->get_position() == file_->get_header().synced_size_bytes) file_->check_path();

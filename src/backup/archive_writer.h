@@ -62,6 +62,8 @@ class ArchiveWriter {
   Index backup_last_index_ = 0;  // For the header of a new .entries file.
   std::vector<ArchiveFileName> gap_names_;
   std::optional<ArchiveFile> file_;
+  // file_ has intact entries after damage. They may be the only copies until a node supplies the damaged entry.
+  bool has_unsynced_damage_ = false;
 };
 
 }  // namespace flatlog

@@ -464,9 +464,31 @@ TEST_F(ArchiveTest, ZeroedRangeHidesNoUnsyncedEntries) {
     if (intact_index < 3) continue;
     // A power loss can leave such a hole, so the archiver writes the unsynced entries again.
     EXPECT_EQ(open_writer(directory).get_last_id().index, intact_index);
+    EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(9, kMaxIndex, known_id, [](const Entry&) {}), 9);
     write_archive(directory, 9);
     EXPECT_EQ(read_archive({directory}), 9);
   }
+}
+
+TEST_F(ArchiveTest, CorruptFirstHeaderAfterAGapHidesNoUnsyncedEntries) {
+  write_entries_after_gap(directory, write_archive(other_directory, 50), 52);
+  {
+    ArchiveWriter writer = open_writer(directory);
+    append_entries(writer, 59);
+  }
+  flip_bit(get_file_path(51), sizeof(ArchiveHeader) + offsetof(EntryHeader, timestamp_ns));
+  const ArchiveReader reader(std::vector{directory});
+  EXPECT_EQ(reader.read_entries(56, kMaxIndex, write_archive(other_directory, 55), [](const Entry&) {}), 59);
+}
+
+TEST_F(ArchiveTest, EntryInThePayloadOfAnInterruptedWriteIsNoDamage) {
+  const EntryId last_id = write_archive(directory, 3);
+  const EntryHeader header{.sequence = 1, .type = EntryType::kCommand};
+  ByteVector payload = encode_entry(header, ByteVector(8), last_id);
+  payload.resize(2 * kEntryBytes);
+  open_writer(directory).append_entries(encode_entry(header, payload, last_id));
+  fs::resize_file(get_file_path(1), fs::file_size(get_file_path(1)) - 8);
+  EXPECT_EQ(read_archive({directory}), 3);
 }
 
 TEST_F(ArchiveTest, RepairedHeaderIdentifiesTheClusterOfASingleFile) {

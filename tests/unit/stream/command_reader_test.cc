@@ -75,7 +75,9 @@ TEST_F(CommandReaderTest, StateMachineContinuesFromSnapshot) {
 
   CommandReader reader(open_stream({1, 2, 3}, {.last_index = ids.back().index}), config, &type);
   EXPECT_THROW(reader.read_commands(kSecond), IndexNotRetained);
+  const auto* state_machine = &reader.get_state_machine();
   EXPECT_EQ(reader.load_snapshot(), 1002);
+  EXPECT_EQ(&reader.get_state_machine(), state_machine);
   std::size_t command_count = 0;
   while (const std::size_t count = reader.read_commands(kSecond).size()) command_count += count;
   EXPECT_EQ(command_count, 500);
