@@ -11,7 +11,10 @@ that node had just served it for 12 s.
 
 **Cost.** A download that can never finish fails up to 8 transfers and timeouts later.
 
-**Tests.** `DownloadRetryTest.TransferTimeDoesNotCountAsUnavailable` and `DownloadThatIsAlwaysInterruptedFails`.
+An independent model tester of this fix found that it stopped an archiver's appends for 37 s instead of 8 s, so that the log wrapped.
+The archiver's timeout therefore does not restart. It retries after it has appended the new entries.
+
+**Tests.** `DownloadRetryTest.TransferTimeDoesNotCountAsUnavailable`, `InterruptionLimitOfZeroKeepsTheTimeout` and `DownloadThatIsAlwaysInterruptedFails`.
 
 ## The other failures during pauses are correct
 

@@ -166,7 +166,11 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
   }
   if (!unapplied_entries_.empty()) return std::exchange(unapplied_entries_, {});
   if (cursor_) {
-    if (const Bytes entries = read_archive_entries(); !entries.empty()) return entries;
+    try {
+      if (const Bytes entries = read_archive_entries(); !entries.empty()) return entries;
+    } catch (const Error&) {
+      return read_stream_entries(timeout_ns);  // If no node has the entry, find_other_source repeats the error.
+    }
     cursor_.reset();
   }
   return read_stream_entries(timeout_ns);

@@ -115,6 +115,7 @@ bool store_missing_snapshot(ArchiveSource& source, ArchiveWriter& writer, const 
         .open_stream({.first_index = writer.get_missing_snapshot_index(),
                       .last_index = max_index,
                       .unavailable_timeout_ns = kRetentionTimeoutNs,
+                      .max_interruption_count = 0,  // No entry is appended during the attempts.
                       .retention_timeout_ns = kRetentionTimeoutNs})
         .download_snapshot(store_snapshot)
         .has_value();

@@ -37,6 +37,8 @@ struct EntryStreamOptions {
   // read.
   bool merges_frames = false;
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
+  // This many interrupted snapshot transfers restart that timeout. The limit ends a download that can never finish.
+  std::size_t max_interruption_count = 8;
   // How long a node must have been silent before the stream concludes without it that an entry or a snapshot is absent.
   // With 0, it does not wait for a node that is full either. A subscriber waits as long for a stopped node.
   Nanoseconds retention_timeout_ns = 5 * kSecond;

@@ -58,8 +58,6 @@ class MonitoredDownload final : public SnapshotReader {
 
 // If this many sources are slow, the consumer's own link is the likely limit.
 constexpr std::size_t kMaxAbandonedDownloadCount = 3;
-// An interrupted transfer restarts unavailable_timeout_ns. The limit ends a download that can never finish.
-constexpr std::size_t kMaxInterruptedPassCount = 8;
 
 bool is_interrupted_transfer(const std::optional<SnapshotDownload>& download, DisconnectReason reason) {
   return download && (reason == DisconnectReason::kTimeout || reason == DisconnectReason::kClosed);
@@ -82,7 +80,7 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
     if (const auto info = run_download_pass(handle_snapshot, disconnects, was_interrupted)) return info;
     if (options_.sources.size() > source_count) continue;
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    if ((was_interrupted && ++interrupted_pass_count <= kMaxInterruptedPassCount) || !failure_time_ns) {
+    if ((was_interrupted && ++interrupted_pass_count <= options_.max_interruption_count) || !failure_time_ns) {
       failure_time_ns = now_ns;
     }
     const bool has_refusal = count_reason(disconnects, kTooManySubscribers) + count_reason(disconnects, kClosed) > 0;

@@ -1,7 +1,9 @@
+#include <fstream>
 #include <map>
 #include <random>
 #include <ranges>
 
+#include "archive/archive_file.h"
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
 
@@ -147,6 +149,18 @@ TEST(AuditTest, WrappedLogIsReadFromEitherSnapshotOfANode) {
   EXPECT_EQ(cluster.run_command({"tail", "--results", "--from", std::to_string(available_index - 1)}).exit_status, 3);
 }
 
+// An audit reads an archive in batches of at least 128 KiB.
+void truncate_last_batch(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  const std::string content(std::istreambuf_iterator<char>(file), {});
+  std::size_t batch_offset = sizeof(ArchiveHeader);
+  for (Bytes bytes = std::as_bytes(std::span(content)).subspan(batch_offset); take_entry(bytes) && !bytes.empty();) {
+    const std::size_t offset = content.size() - bytes.size();
+    if (offset - batch_offset >= 128 * kKibibyte) batch_offset = offset;
+  }
+  std::filesystem::resize_file(path, batch_offset);
+}
+
 TEST(AuditTest, ArchiveSuppliesWhatTheClusterNoLongerRetains) {
   const TemporaryDirectory directory;
   const std::string archive = directory.get_path() / "archive";
@@ -175,6 +189,10 @@ TEST(AuditTest, ArchiveSuppliesWhatTheClusterNoLongerRetains) {
 
   const TestCluster other;
   EXPECT_THAT(other.run_command({"ledger", "list", "--archive", archive}), FailsWith("belongs to cluster"));
+
+  // The cluster retains the truncated entries.
+  truncate_last_batch(std::filesystem::path(archive) / "00000000000000000001.entries");
+  expect_consecutive_balances(tail_results(cluster, 1, last_index, {"--archive", archive}), deposit_count);
 }
 
 TEST(AuditTest, CopyGrowsWithTheClustersCapacities) {

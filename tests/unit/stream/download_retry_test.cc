@@ -33,7 +33,8 @@ TEST(DownloadRetryTest, DownloadSurvivesARestartOfItsOnlySource) {
 }
 
 // Downloads from one node that becomes silent 12 s into each of the first `interruption_count` attempts.
-bool download_with_interruptions(std::size_t interruption_count) {
+bool download_with_interruptions(std::size_t interruption_count,
+                                 std::size_t max_interruption_count = EntryStreamOptions().max_interruption_count) {
   StreamCluster cluster;
   cluster.commit_entries(10);
   ByteVector content(4 * kMebibyte);
@@ -52,11 +53,16 @@ bool download_with_interruptions(std::size_t interruption_count) {
   };
   EntryStream stream(cluster.config, cluster.client, cluster.clock,
                      {.sources = cluster.get_sources({2}),
+                      .max_interruption_count = max_interruption_count,
                       .on_disconnect = [&](const Disconnect& /*disconnect*/) { cluster.network.unblock_all_links(); }});
   return stream.download_snapshot(read_snapshot).has_value();
 }
 
 TEST(DownloadRetryTest, TransferTimeDoesNotCountAsUnavailable) { EXPECT_TRUE(download_with_interruptions(2)); }
+
+TEST(DownloadRetryTest, InterruptionLimitOfZeroKeepsTheTimeout) {
+  EXPECT_THROW(download_with_interruptions(2, /*max_interruption_count=*/0), ClusterUnavailable);
+}
 
 TEST(DownloadRetryTest, DownloadThatIsAlwaysInterruptedFails) {
   EXPECT_THROW(download_with_interruptions(100), ClusterUnavailable);
