@@ -26,8 +26,9 @@ constexpr std::array<ReplicaId, 3> kIds{1, 2, 3};
 // Three replicas that run embedded_server.
 class EmbeddedCluster : public TestCluster {
  public:
-  explicit EmbeddedCluster(const std::string& state_machine = "payments")
-      : TestCluster({.state_machine = state_machine}), servers_({get_config_path(), FLATLOG_EMBEDDED_SERVER}) {}
+  explicit EmbeddedCluster(const std::string& state_machine = "payments", const Arguments& overrides = {})
+      : TestCluster({.overrides = overrides, .state_machine = state_machine}),
+        servers_({get_config_path(), FLATLOG_EMBEDDED_SERVER}) {}
 
   LocalCluster& get_servers() { return servers_; }
 
@@ -106,6 +107,31 @@ class EmbeddedCluster : public TestCluster {
   LocalCluster servers_;
 };
 
+// Submits `command_count` commands at once, and expects each to succeed. Returns their highest index.
+Index execute_burst(const EmbeddedCluster& cluster, std::uint32_t command_count) {
+  Client client(cluster.get_config_path());
+  const auto loop = client.create_event_loop({.max_requests = command_count, .payload_pool_bytes = kMebibyte});
+  const SessionHandle session = loop->open_session({.window_size = command_count});
+  const std::uint64_t amount = 1;
+  Index last_index = 0;
+  for (std::uint32_t submitted_count = 0, completed_count = 0; completed_count < command_count;) {
+    while (submitted_count < command_count &&
+           loop->submit_command(session, view_bytes(amount), {.timeout_ns = kTimeoutNs}).is_accepted()) {
+      ++submitted_count;
+    }
+    for (const Completion& completion : loop->poll(10 * kMillisecond)) {
+      if (completion.status == Status::kBusy) {
+        --submitted_count;
+        continue;
+      }
+      EXPECT_EQ(completion.status, Status::kOk);
+      ++completed_count;
+      last_index = std::max(last_index, completion.index);
+    }
+  }
+  return last_index;
+}
+
 TEST(SlowStateMachineTest, BacklogOnTheFollowersCausesNoElection) {
   constexpr std::uint32_t kCommandCount = 1500;
   EmbeddedCluster cluster;
@@ -116,28 +142,20 @@ TEST(SlowStateMachineTest, BacklogOnTheFollowersCausesNoElection) {
   cluster.pay_amount(1);
   const Json term = cluster.get_node_status(1).at("term");
 
-  Client client(cluster.get_config_path());
-  const auto loop = client.create_event_loop({.max_requests = kCommandCount, .payload_pool_bytes = kMebibyte});
-  const SessionHandle session = loop->open_session({.window_size = kCommandCount});
-  const std::uint64_t amount = 1;
-  Index last_index = 0;
-  for (std::uint32_t submitted_count = 0, completed_count = 0; completed_count < kCommandCount;) {
-    while (submitted_count < kCommandCount &&
-           loop->submit_command(session, view_bytes(amount), {.timeout_ns = kTimeoutNs}).is_accepted()) {
-      ++submitted_count;
-    }
-    for (const Completion& completion : loop->poll(10 * kMillisecond)) {
-      if (completion.status == Status::kBusy) {
-        --submitted_count;
-        continue;
-      }
-      ASSERT_EQ(completion.status, Status::kOk);
-      ++completed_count;
-      last_index = std::max(last_index, completion.index);
-    }
-  }
+  const Index last_index = execute_burst(cluster, kCommandCount);
   wait_until("the follower's results", [&] { return cluster.get_node_status(2).at("applied_index") >= last_index; });
   EXPECT_EQ(cluster.get_node_status(cluster.wait_for_leader()).at("term"), term);
+}
+
+// If each poll applied 32 commands, the burst would advance the leader's timers by less than disk_stall_timeout_ms.
+TEST(SlowStateMachineTest, ApplyTimeAdvancesTheLeadersTimers) {
+  EmbeddedCluster cluster("payments", {"disk_stall_timeout_ms=2000", "heartbeat_interval_ms=10"});
+  cluster.get_nodes().format_replicas();
+  for (const ReplicaId id : kIds) cluster.start_server(id, {.apply_delay_ns = id == 1 ? 12 * kMillisecond : 0});
+  for (const ReplicaId id : kIds) cluster.wait_for_value(id, "/verified", true);
+  cluster.transfer_leadership(1);
+  execute_burst(cluster, 600);
+  EXPECT_NE(cluster.wait_for_leader(), 1);
 }
 
 // Returns the total of a subscriber's own instance of `build`, after all committed entries.

@@ -1,0 +1,15 @@
+# A slow state machine slowed the leader's timers
+
+**Found by.** An independent model tester of slow state machines.
+
+**Symptom.** A leader that took 2 ms per command transferred leadership after 6 to 9 s, with `disk_stall_timeout_ms` at 500.
+
+**Cause.** A gap between polls counts as at most two heartbeat intervals, because the rest may be a pause. A poll read the clock only
+every 32 entries, so it took 64 ms and counted as 10 ms.
+
+**Fix.** After a poll has reached its time limit, the next one reads the clock after each entry. The same transfer took 0.7 to 0.9 s in
+three runs. Measuring only the leader's backlog in real time would have made equally slow followers look faster.
+
+**Cost.** One flag test per entry. Timers still run slowly if a single command takes over two heartbeat intervals.
+
+**Test.** `SlowStateMachineTest.ApplyTimeAdvancesTheLeadersTimers`.
