@@ -15,6 +15,6 @@ warning. A try-lock keeps the log writer from allocating a segment meanwhile. Co
 voter until a restart.
 
 **Cost.** An atomic exchange, a store and a copy of 104 bytes per rollover. A rollover waits for a repair's one synced write. The header
-of a retained segment that was already corrupt at the start is unknown, and stays corrupt until the segment is reused.
+of a retained segment that was already corrupt at the start is unknown, and is [marked instead](bug-corrupt-header-outlasts-verification.md).
 
 **Test.** `CorruptFirstHeaderTest.RebootAtARolloverIsNoDamage`.

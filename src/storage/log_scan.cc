@@ -114,7 +114,7 @@ std::string find_erased_segment(const SegmentSet& segments, const MetadataRecord
   if (end_position % segments.get_segment_size_bytes() != 0) return {};
   if (next_segment != nullptr && next_segment->is_header_intact) return {};
   for (const Segment& segment : segments.get_segments() | std::views::take(record.segment_count)) {
-    if (segment.is_header_intact) continue;
+    if (segment.is_header_intact || segment.is_header_discarded) continue;
     return fmt::format("{} has no intact header, and may have held the log from position {}", segment.name,
                        end_position);
   }

@@ -12,6 +12,13 @@ namespace {
 // Not zero, because thin-provisioned devices may leave zero blocks unallocated.
 constexpr std::byte kUnusedFill{0xa5};
 
+// Everything else, including earlier versions, takes it for a corrupt BatchHeader.
+struct DiscardedHeader {
+  static constexpr std::uint32_t kMagic = 0x48444c46;  // "FLDH"
+
+  RecordPrefix prefix;
+};
+
 }  // namespace
 
 std::string get_segment_name(std::size_t file_number) { return fmt::format("segment-{:04}", file_number); }
@@ -33,6 +40,7 @@ void SegmentSet::load_headers() {
     segment.file = std::move(file);
     const Bytes block = buffer.read_file(*segment.file, 0);
     segment.is_header_intact = decode_record<BatchHeader>(block, salt_).has_value();
+    segment.is_header_discarded = decode_record<DiscardedHeader>(block, salt_).has_value();
     if (const auto header = decode_batch_header(block, 0)) {
       segment.first_batch = *header;
       segment.set_contents(header->position / segment_size_bytes_, header->first_index);
@@ -112,6 +120,24 @@ void SegmentSet::prepare_free_segments(const StorageOptions& options) {
     write_record(*segment.file, 0, block_size_bytes_, BatchHeader{}, salt_);
   }
   disk_.sync_directory();
+}
+
+void SegmentSet::discard_corrupt_headers() {
+  const AlignedBuffer buffer(block_size_bytes_);
+  for (const Segment& segment : segments_) {
+    if (segment.sequence == kNoSequence || segment.is_header_intact || segment.is_header_discarded) continue;
+    try {
+      segment.file->read_at(0, buffer.get_bytes());
+    } catch (const UnreadableBlock&) {
+      continue;
+    }
+    // A read error may have been transient.
+    if (decode_record<BatchHeader>(buffer.get_bytes(), salt_)) continue;
+    DiscardedHeader header;
+    encode_record(header, salt_, buffer.get_bytes());
+    segment.file->write_at(0, buffer.get_bytes());
+    segment.file->sync_data();
+  }
 }
 
 void SegmentSet::sync_files() {

@@ -20,6 +20,7 @@ struct Segment {
   std::string name;
   std::unique_ptr<File> file;  // Null if the file is missing or too short.
   bool is_header_intact = false;
+  bool is_header_discarded = false;  // An earlier start found it corrupt, and did not need its batch.
   BatchHeader first_batch;  // The first intact header at startup, or that of the last allocation; see FirstHeaderLock.
 
   // After startup only the log writer changes these.
@@ -58,6 +59,9 @@ class SegmentSet {
   // Durably marks the free segments as such. Creates and fully writes every file that has no intact header. Readers
   // may run meanwhile, since they use no free segment.
   void prepare_free_segments(const StorageOptions& options);
+  // Marks each corrupt first header of a retained segment, so that no later start takes it for the erased header of the
+  // log's next segment. The reuse of the segment overwrites the mark.
+  void discard_corrupt_headers();
   void sync_files();
 
   [[nodiscard]] std::size_t get_block_size_bytes() const { return block_size_bytes_; }

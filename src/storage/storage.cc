@@ -31,6 +31,9 @@ struct Directory {
   SegmentSet segments;
 };
 
+constexpr std::array kRecordFileNames = {kHostFileName,    kStartFileName,    kRingFileName,
+                                         kMinRingFileName, kObserverFileName, kArchiveFileName};
+
 class DirectoryStorage final : public Storage {
  public:
   DirectoryStorage(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring, Arena& arena)
@@ -183,6 +186,9 @@ class DirectoryStorage final : public Storage {
     snapshots_.sync_files();
     segments.sync_files();
     directory_->metadata.get_file().sync_data();
+    for (const std::string& name : devices_.log_disk.list_files()) {
+      if (std::ranges::count(kRecordFileNames, name) > 0) devices_.log_disk.open_file(name)->sync_data();
+    }
 
     if (const auto ring = read_record_file<RingRecord>(kRingFileName);
         ring.ring_size_bytes != 0 && ring.write_generation == directory_->metadata.get_record().write_generation) {
@@ -323,6 +329,7 @@ class DirectoryStorage final : public Storage {
     MetadataFile& metadata = directory_->metadata;
     snapshots_.create_files();
     directory_->segments.prepare_free_segments(options_);
+    directory_->segments.discard_corrupt_headers();
     if (metadata.has_file()) {
       metadata.repair_identity();
     } else {

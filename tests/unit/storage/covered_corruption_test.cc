@@ -23,6 +23,12 @@ class CoveredCorruptionTest : public testing::Test, public StorageHarness {
     disk.flip_bit(location.file_name, location.offset + offset);
   }
 
+  void fill_segment() {
+    do {
+      commit_batches(1);
+    } while (find_batch(get_last_index()).header.get_end_position() % options.segment_size_bytes != 0);
+  }
+
   void expect_intact_log_after(Index snapshot_index) {
     ASSERT_EQ(start_process(), kVerified);
     commit_batches(2);
@@ -63,6 +69,30 @@ TEST_F(CoveredCorruptionTest, SnapshotThatWasUnreadableAtOneStartDoesNotSupersed
 TEST_F(CoveredCorruptionTest, CorruptSegmentHeaderIsSkipped) {
   corrupt_batch(1, 0);
   expect_intact_log_after(20);
+}
+
+TEST_F(CoveredCorruptionTest, SkippedSegmentHeaderIsNoDamageAfterARebootAtARollover) {
+  corrupt_batch(1, 0);
+  ASSERT_EQ(start_process(), kVerified);
+  fill_segment();
+  const Index last_index = get_last_index();
+  reboot_host(0);
+  ASSERT_EQ(start_process(), kUnverified);
+  EXPECT_EQ(read_ids(21, last_index), get_appended_ids(21, last_index));
+}
+
+TEST_F(CoveredCorruptionTest, SegmentWithASkippedHeaderIsDamageIfItIsErasedAfterItsReuse) {
+  corrupt_batch(1, 0);
+  ASSERT_EQ(start_process(), kVerified);
+  for (std::size_t count = 0; count < options.segment_count; ++count) {
+    fill_segment();
+    save_snapshot(ring->get_last_id());
+  }
+  commit_batches(1);
+  ASSERT_EQ(find_batch(get_last_index()).file_name, "segment-0000");
+  corrupt_batch(get_last_index(), 0);
+  reboot_host(1);
+  EXPECT_EQ(start_process(), kDamaged);
 }
 
 TEST_F(CoveredCorruptionTest, CorruptBodyOfTheLastBatchIsSkipped) {

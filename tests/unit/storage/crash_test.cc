@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/incarnation_table.h"
 #include "storage/inspect.h"
 #include "support/storage_harness.h"
 
@@ -90,6 +91,17 @@ TEST(CrashTest, InterruptedRepairStaysDamaged) {
     EXPECT_EQ(harness.start_process(), kDamaged);
     EXPECT_EQ(harness.replayed_ids, harness.get_appended_ids(1, 55));
   });
+}
+
+TEST(CrashTest, RebootAfterAnInterruptedFirstStartIsNoMove) {
+  crash_at_every_operation(&StorageHarness::format_directory, &StorageHarness::start_process,
+                           [](StorageHarness& harness) {
+                             harness.start_process();
+                             const std::uint64_t incarnation_id = harness.recovered.incarnation_id;
+                             harness.reboot_host(0);
+                             EXPECT_EQ(harness.start_process(), kUnverified);
+                             EXPECT_TRUE(is_same_location(harness.recovered.incarnation_id, incarnation_id));
+                           });
 }
 
 TEST(CrashTest, InterruptedGrowthLosesNothing) {

@@ -1,0 +1,20 @@
+# A corrupt segment header damaged a replica after its verification
+
+**Found by.** The simulator, in 2 of about 50,000 seeds, once it [no longer counted](simulator-recovery-checks.md) such a header
+against the fault bound.
+
+**Symptom.** A bit flips in the first header of a retained segment, whose batch the snapshot covers. The replica restarts and is
+verified. A later reboot, while the log ends with a full segment, made it damaged. If another of three replicas had lost its disk
+meanwhile, there was no leader, although only one had been faulty at a time.
+
+**Cause.** The first start skipped the header and left it corrupt. The later one could not tell that from the erased header of a
+segment that had continued the log.
+
+**Fix.** The first start overwrites the header's prefix with a record that says that it was discarded. The reuse of the segment
+overwrites that record, so an erased segment is still damage. Earlier versions see a corrupt header, as before. Judging by the
+segment's later headers instead would not work for the oldest segment, whose reuse leaves those in place.
+
+**Cost.** One synced write for each such header at a start. An unreadable first block is not written, because the error may be
+transient, so it can still make a later start damaged.
+
+**Test.** `CoveredCorruptionTest.SkippedSegmentHeaderIsNoDamageAfterARebootAtARollover`.

@@ -1,0 +1,16 @@
+# A power loss after a killed start counted as a move
+
+**Found by.** The simulator's [stricter runs](simulator-recovery-checks.md), in 1 of about 36,000 seeds with recovery faults. It is
+shown only on the simulated disk.
+
+**Symptom.** A new replica was killed during its first start, started again, and was verified. After a power loss, `status` reported
+`moved_replica` and advised `--previous-hosts-erased`, although it had never moved.
+
+**Cause.** The kill came between the write and the sync of `metadata.host`. The next start read the expected record, and so neither
+wrote nor synced it. `metadata.min_ring` is also written only if it differs.
+
+**Fix.** A start syncs all record files before it reads them, as it does the log and the snapshots.
+
+**Cost.** Up to six more syncs at a start.
+
+**Test.** `CrashTest.RebootAfterAnInterruptedFirstStartIsNoMove`.
