@@ -5,18 +5,8 @@
 #include <algorithm>
 
 #include "protocol/peer_messages.h"
-#include "storage/disk_format.h"
 
 namespace flatlog {
-namespace {
-
-std::vector<std::byte> read_segment_header(const DiskImage& image, const std::string& name) {
-  const auto file = image.find(name);
-  if (file == image.end() || file->second.size() < sizeof(BatchHeader)) return {};
-  return {file->second.begin(), file->second.begin() + sizeof(BatchHeader)};
-}
-
-}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedClient*> clients,
                              std::vector<SimulatedSubscriber*> subscribers, FaultSet fault_set)
@@ -151,11 +141,7 @@ void FaultInjector::end_current_faults() {
 
 bool FaultInjector::is_recovery_promised() {
   forget_repaired_disks();
-  // See journal/bug-corrupt-header-outlasts-verification.md.
-  const std::size_t loss_count = std::ranges::count_if(cluster_.get_nodes(), [this](SimulatedNode& node) {
-    return data_losses_.contains(node.get_id()) || has_corrupt_segment_header(node);
-  });
-  return 2 * loss_count < get_min_voter_count();
+  return !may_lose_majority_ || 2 * data_losses_.size() < get_min_voter_count();
 }
 
 // The safety of a single voter depends on its disk.
@@ -226,8 +212,7 @@ void FaultInjector::forget_repaired_disks() {
 
 Index FaultInjector::get_max_last_index() const {
   Index last_index = cluster_.get_history().get_commit_index();
-  for (const SimulatedNode& node : cluster_.get_nodes())
-    last_index = std::max(last_index, node.get_status().last_index);
+  for (const SimulatedNode& node : cluster_.get_nodes()) last_index = std::max(last_index, node.get_last_index());
   return last_index;
 }
 
@@ -414,17 +399,7 @@ void FaultInjector::flip_disk_bits(SimulatedNode& node) {
   corrupt_disk(node, [&](const std::string& name, std::size_t offset) {
     log_message(LogLevel::kInfo, "a bit flips in {} at offset {}", name, offset);
     node.get_disk().flip_bit(name, offset, draw_uniform(get_random(), 0U, 7U));
-    if (name.starts_with("segment-") && offset < sizeof(BatchHeader))
-      corrupt_headers_[node.get_id()][name] = read_segment_header(node.get_disk().copy_image(), name);
   });
-}
-
-bool FaultInjector::has_corrupt_segment_header(SimulatedNode& node) {
-  auto& headers = corrupt_headers_[node.get_id()];
-  if (headers.empty() || cluster_.get_config().get_node(node.get_id()).is_observer) return false;
-  const DiskImage image = node.get_disk().copy_image();
-  std::erase_if(headers, [&](const auto& item) { return read_segment_header(image, item.first) != item.second; });
-  return !headers.empty();
 }
 
 void FaultInjector::corrupt_disk(SimulatedNode& node,

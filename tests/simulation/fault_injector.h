@@ -35,7 +35,7 @@ class FaultInjector {
   bool may_be_superseded(ReplicaId id);
   // Returns whether `status` reports moves, and the incomplete moves outside `absent_ids` justify that.
   bool is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids);
-  // Returns false if more than a minority may have lost data.
+  // Returns false if more than a minority may have lost data. Only FaultSet::kWithRecoveryFaults allows that.
   bool is_recovery_promised();
   // Returns whether too many voters are absent, are damaged or may have an old disk for any permission to be of use.
   bool lacks_intact_majority(const Membership& membership, const ReplicaIds& absent_ids);
@@ -79,7 +79,6 @@ class FaultInjector {
   [[nodiscard]] std::size_t get_min_voter_count() const { return certain_voter_ids_.size(); }
   [[nodiscard]] bool tolerates_losses(std::size_t loss_count, std::size_t voter_count) const;
   void forget_repaired_disks();
-  bool has_corrupt_segment_header(SimulatedNode& node);
   [[nodiscard]] Index get_max_last_index() const;
   bool try_record_data_loss(SimulatedNode& node, bool may_be_undetected);
   void block_links(const std::vector<std::pair<HostId, HostId>>& links);
@@ -186,7 +185,6 @@ class FaultInjector {
   bool is_stopped_ = false;
 
   std::map<ReplicaId, DataLoss> data_losses_;
-  std::map<ReplicaId, DiskImage> corrupt_headers_;  // The first bytes of segments, after a bit flip in them.
   std::map<ReplicaId, DiskImage> old_images_;
   std::multimap<ReplicaId, HostImage> previous_hosts_;
   std::set<ReplicaId> certain_voter_ids_;  // Founders and acknowledged promotions, without removal_targets_.

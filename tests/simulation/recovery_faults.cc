@@ -81,11 +81,11 @@ bool FaultInjector::lacks_intact_majority(const Membership& membership, const Re
 
 void FaultInjector::record_verified_moves() {
   std::erase_if(relocated_ids_, [this](ReplicaId id) {
-    SimulatedNode& node = cluster_.get_node(id);
+    const SimulatedNode& node = cluster_.get_node(id);
     if (data_losses_.contains(id) || node.get_status().recovery_state != RecoveryState::kVerified) return false;
     VerifiedMove& move = verified_moves_[id];
     if (move.move_count != node.get_move_count()) move = {node.get_move_count(), get_max_last_index() + 2};
-    return !has_corrupt_segment_header(node);
+    return true;
   });
 }
 
@@ -278,8 +278,8 @@ void FaultInjector::roll_back_several_disks(SimulatedNode& /*node*/) {
   for (const ReplicaId id : ids) wait_until_verified(cluster_.get_node(id));
   cluster_.get_network().unblock_all_links();
   require_progress("every voter with an old disk is repaired", [this] {
-    return !is_recovery_promised() ||
-           std::ranges::none_of(certain_voter_ids_, [this](ReplicaId id) { return may_have_old_disk(id); });
+    forget_repaired_disks();
+    return std::ranges::none_of(certain_voter_ids_, [this](ReplicaId id) { return may_have_old_disk(id); });
   });
   // No leader repairs a removed replica.
   for (const ReplicaId id : ids) wipe_old_disk(id);

@@ -166,6 +166,7 @@ void SimulatedNode::run_task(Task& task) {
 
 void SimulatedNode::crash_process() {
   if (!process_) return;
+  last_index_at_exit_ = get_last_index();
   process_.reset();
   poll_timer_.cancel();
   exit_timer_.cancel();
@@ -290,6 +291,11 @@ ReplicaStatus SimulatedNode::get_status() const {
 
 StatusDetails SimulatedNode::get_details() const {
   return process_ && !process_->agents.empty() ? process_->replica.get_details() : StatusDetails{};
+}
+
+Index SimulatedNode::get_last_index() const {
+  const ReplicaStatus status = get_status();
+  return status.id != 0 ? status.last_index : last_index_at_exit_;
 }
 
 bool SimulatedNode::is_executing() const {

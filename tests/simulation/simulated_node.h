@@ -109,6 +109,8 @@ class SimulatedNode {
   // Default-initialized while the process is down or recovers.
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] StatusDetails get_details() const;
+  // While the process is down or recovers, returns that of the last process that had recovered.
+  [[nodiscard]] Index get_last_index() const;
   // True during a call into this node's agents or tasks.
   [[nodiscard]] bool is_executing() const;
 
@@ -149,6 +151,7 @@ class SimulatedNode {
   std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;
   Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
+  Index last_index_at_exit_ = 0;
   bool is_polling_ = false;
   std::vector<std::string> allowed_error_texts_;
   std::string last_error_;

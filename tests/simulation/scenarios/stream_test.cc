@@ -359,6 +359,7 @@ class RetentionScenario : public StreamScenario {
     start_cluster({.replica_count = 3});
     commit_commands(3);
     converge_cluster();
+    EXPECT_EQ(get_status(3).first_retained_index, 1);
     crash_nodes({3});
     while (std::min(get_status(1).first_retained_index, get_status(2).first_retained_index) < 100) {
       commit_commands(10, 512);
@@ -377,6 +378,12 @@ TEST_F(RetentionScenario, ReplicaThatRestartsIsAwaited) {
   EntryStream stream = open_stream({1, 2, 3}, 1);
   EXPECT_NO_THROW(stream.read_entries(4 * kSecond));
   expect_entries_from_replica_3(stream);
+}
+
+// See journal/bug-false-not-retained.md.
+TEST_F(RetentionScenario, KnownIssueEntryOfAStoppedReplicaIsReportedAsNotRetained) {
+  EntryStream stream = open_stream({1, 2, 3}, 1);
+  check_known_issue(!does_read_throw<IndexNotRetained>(stream), "IndexNotRetained, although replica 3 has index 1");
 }
 
 TEST_F(RetentionScenario, NoGapIsReportedWhileAMajorityIsDown) {

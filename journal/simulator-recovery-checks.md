@@ -1,0 +1,37 @@
+# The simulator's recovery checks were looser than in 0.2.0
+
+**Found by.** A model's review of the tests that the [recovery rules](recovery-rules.md) had changed.
+
+| Loosened | Now | Why not as in 0.2.0 |
+|---|---|---|
+| A run ended unchecked if more than a minority might have lost data. | It must recover, unless no majority is intact and the replicas with that membership report why they wait. | 0.2.0 had no such runs. |
+| A wait for the operator ended the check with an unreachable minority, and any node's membership could justify it. | Only undamaged replicas' memberships count. Half of these runs take the advised step, and must then serve without the minority. The others reconnect it. | Q + 1 undamaged voters need an operator if a voter is absent and fewer than Q have not moved. |
+| One fault excused all later changes of a replica's location id. | It excuses them until the replica is verified. All voters, if more than Q or fixed, must recover alone. | 0.2.0 had no location ids. |
+| The operator emptied all old disks before a permission. | Old disks stay, and get no permission. A returned replica is first started where it last ran, and is emptied only before `--previous-hosts-erased`. A bare majority is allowed only with exactly Q undamaged voters. | These are the runbook's steps. |
+| Several old disks were emptied after a timeout. | Each voter must be repaired. | 0.2.0 had no such runs. |
+| An unreadable block or a corrupt segment header counted against the bound after the repair. | A header no longer prevents other losses. Half of the runs make blocks readable after the repair, as 0.2.0 did. | The other half tests blocks that stay unreadable. |
+| 4 KiB blocks no longer doubled the segments. | Half of those runs double them. | The others fill the log sooner. |
+
+A move with the disk counted as a data loss in 0.2.0. It no longer does, so any number of replicas move, and the runs
+below 3,000,000 can need `--previous-hosts-erased`. They may only if more than a minority has moved, is damaged or is absent.
+
+| Of the first 1,000 seeds of each range | Before | After |
+|---|---|---|
+| No recovery check, below 3,000,000 | 0 of 3,000 | 0 |
+| No recovery check, from 3,000,000 on | 96 | 0; 87 end in a checked refusal |
+| The operator empties a disk | 40 of 4,000 | 23 |
+
+**`count_unrecorded_incarnation`.** A new incarnation starts a new round within a quarter of the election timeout, and a recovery set
+now waits for the longer recovery timeout. So that mutation alone no longer fails
+`DeposedLeaderCompletesNoRoundWithSuccessiveRollbacks`. A full ring postpones the new round, and with it the mutation alone loses
+a commit: `DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveRollbacks`.
+
+That scenario needs a log with a block for each no-op that fits in the ring. With a smaller one, 328 uncommitted rounds filled a
+follower's log, and it could not truncate them for the next leader, because its writer waited for space. That is not fixed.
+
+**Retention.** `RetentionScenario` requires no `IndexNotRetained` for 4 s, and the expected failure that it replaced required 8 s.
+The limit of 5 s [remains](bug-false-not-retained.md), so that expected failure is restored.
+
+The stricter runs found [a corrupt header that outlasted a verification](bug-corrupt-header-outlasts-verification.md) and
+[an unsynced host record](bug-unsynced-host-record.md). One failure was the injector's: it ignored the log of a stopped node, and so
+took a returned replica for repaired.
