@@ -1,12 +1,12 @@
 # A power loss after a killed start counted as a move
 
-**Found by.** The simulator's [stricter runs](simulator-recovery-checks.md), in 1 of about 36,000 seeds with recovery faults. It is
+**Found by.** The simulator's [stricter runs](simulator-recovery-checks.md), in 2 of about 110,000 seeds. It is
 shown only on the simulated disk.
 
 **Symptom.** A new replica was killed during its first start, started again, and was verified. After a power loss, `status` reported
 `moved_replica` and advised `--previous-hosts-erased`, although it had never moved.
 
-**Cause.** The kill came between the write and the sync of `metadata.host`. The next start read the expected record, and so neither
+**Cause.** The kill, or a disk error, prevented the sync of `metadata.host` after its write. The next start read the expected record, and so neither
 wrote nor synced it. `metadata.min_ring` is also written only if it differs.
 
 **Fix.** A start syncs all record files before it reads them, as it does the log and the snapshots.

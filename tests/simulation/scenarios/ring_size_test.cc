@@ -18,15 +18,17 @@ class RingSizeScenario : public Scenario {
   }
 
   // Submits more than the small ring holds, after `stop_commits`.
-  void submit_burst(const std::function<void()>& stop_commits) {
+  std::vector<CommandId> submit_burst(const std::function<void()>& stop_commits) {
     std::vector<SimulatedClient*> clients;
     while (clients.size() < 8) clients.push_back(&get_cluster().add_client());
     advance_time(kSecond);
     stop_commits();
+    std::vector<CommandId> ids;
     for (std::size_t count = 0; count < 60; ++count, advance_time(kMillisecond / 2)) {
-      clients[count % clients.size()]->submit_command(kMaxCommandBytes);
+      ids.push_back(clients[count % clients.size()]->submit_command(kMaxCommandBytes));
     }
     advance_time(kSecond);
+    return ids;
   }
 
   void restart_without_replica_3() {
@@ -133,7 +135,7 @@ TEST_F(RingSizeScenario, InterruptedRepairByAnObserverDoesNotProveTheEntriesOfAR
 
 TEST_F(RingSizeScenario, LossOfACancellingBatchDoesNotCommitTheCancelledEntries) {
   shrink_ring_of_stopped_replica_3();
-  submit_burst([&] { stall_disks({2}, 2 * kSecond); });
+  const std::vector<CommandId> burst_ids = submit_burst([&] { stall_disks({2}, 2 * kSecond); });
   ASSERT_GT(get_status(1).durable_index, get_status(1).commit_index + 30);
   crash_nodes({1, 2});
   advance_time(kSecond);
@@ -141,6 +143,8 @@ TEST_F(RingSizeScenario, LossOfACancellingBatchDoesNotCommitTheCancelledEntries)
   start_nodes({2, 3});
   wait_for_leader();
   start_nodes({1});
+  // The clients repeat the burst, during which the new leader refuses other commands with ring_full.
+  for (const CommandId id : burst_ids) wait_for_outcome(id);
   converge_cluster();
   crash_nodes({1});
   get_node(1).set_ring_size_factor(1);
