@@ -17,8 +17,8 @@ A leader also no longer replaces a probe that exactly the responding voters have
 
 **What remains.**
 
-- The snapshotter does not wait if its log is nearly full, corrupt or deleted, or if a member may run 0.1.x. A correct program would otherwise
-  deadlock or lose entries. `EmbeddedScenario.KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot` is the expected failure.
+- The snapshotter does not wait if its log is nearly full, if a file is corrupt or cannot be restored, or if a member may run 0.1.x. A correct
+  program would otherwise deadlock or lose entries. `EmbeddedScenario.KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot` is the expected failure.
 - A change of the state that no command's result has shown is saved, and the right executable then answers queries from it. Detection needs a checksum
   of the whole state from a majority at each snapshot's index, whereas replicas stagger their snapshots. That was not tried; `flatlog admin checksum`
   does it on request. `KnownIssueSnapshotKeepsAChangeThatNoCommandResultShows` is the expected failure.

@@ -82,7 +82,7 @@ void add_wall_clock_subcommand(CLI::App& admin) {
 }
 
 // Waits until `is_complete` holds for the answering nodes that apply the entry at `index`, and returns them. Those are
-// the observers and the leader's members, unless they lack the entry and are cut off.
+// the observers and the leader's members, unless they lack an entry that they need and are cut off.
 NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index index,
                                  const std::function<bool(const NodeStatuses&)>& is_complete) {
   struct Progress {
@@ -108,7 +108,10 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index 
     for (const NodeStatus& node : nodes) {
       if (!has_answered(node)) continue;
       if (node.status.role != Role::kObserver && leader->status.membership.find_member(node.id) == nullptr) continue;
-      if (node.status.commit_index < index && is_cut_off(node.status)) {
+      // An embedded state machine's snapshot also needs a later result record.
+      const Index required_index =
+          std::max(index, node.status.is_saving_snapshot != 0 ? leader->status.commit_index : 0);
+      if (node.status.commit_index < required_index && is_cut_off(node.status)) {
         omitted_ids.push_back(node.id);
       } else {
         active_nodes.push_back(node);
@@ -117,7 +120,7 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index 
     return !active_nodes.empty() && is_complete(active_nodes);
   });
   for (const ReplicaId id : omitted_ids) {
-    log_message(LogLevel::kWarning, "node {} is omitted, because it lacks entry {} and receives no entries", id, index);
+    log_message(LogLevel::kWarning, "node {} is omitted, because it is behind and receives no entries", id);
   }
   return active_nodes;
 }

@@ -111,9 +111,12 @@ void ResultAuditor::run_leader(bool has_log_space) {
   };
   if (peers.count_voters(is_approaching_probe) > 0) lag_time_ns_ = now_ns;
   const bool has_timed_out = now_ns - std::max(wait_start_ns_, lag_time_ns_) >= kProbeTimeoutFactor * timeout_ns;
-  // The same voters would repeat their reports, and the records would fill a log that no snapshot can free.
+  // The same voters would repeat their reports, and the records would fill a log that no snapshot can free. A voter
+  // that has not stored the probe's record, as with a full log, could not report a later probe either.
   const bool have_voters_changed = peers.count_voters([&](const Peer& peer) {
-    return peer.id != replica_.id && is_responding(peer) != (raft_.get_report(peer).probe.index == probe.index);
+    if (peer.id == replica_.id) return false;
+    if (raft_.get_report(peer).probe.index == probe.index) return !is_responding(peer);
+    return is_responding(peer) && raft_.get_replicator().get_progress(peer).match_index >= probe.index;
   }) > 0;
   // A full log admits no command, so the records that new results need are few, and fit in its reserve.
   const bool can_replace_probe = (have_voters_changed && has_log_space && raft_.has_quorum_log_space()) ||

@@ -84,7 +84,11 @@ void Snapshotter::save_min_ring_size() {
 void Snapshotter::check_for_deleted_files() {
   std::string path = replica_.storage.find_deleted_file();
   if (!path.empty()) {
-    run_as_owner(&Snapshotter::restore_snapshot_files);
+    if (writer_owner_ == Owner::kSnapshotter) {
+      restore_snapshot_files();
+    } else {
+      run_as_owner(&Snapshotter::restore_snapshot_files);
+    }
     path = replica_.storage.find_deleted_file();
   }
   report_deleted_file(path);
@@ -241,10 +245,9 @@ void Snapshotter::wait_for_result_record() {
   while (checker.get_last_matching_index() < saved.index && checker.get_recorded_checksum() != saved.checksum &&
          !replica_.published.has_diverged) {
     if (is_writer_requested_) throw SaveAborted();
-    if (const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
-        now_ns >= file_check_time_ns_ || has_unreported_deletion()) {
-      report_deleted_file(replica_.storage.find_deleted_file());
-      file_check_time_ns_ = now_ns + kFileCheckIntervalNs;
+    // write_snapshot reports a deleted file without restoring it.
+    if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion() || has_deleted_file()) {
+      check_for_deleted_files();
     }
     // A full log could not store the record, and a damaged one may have lost entries that only this snapshot covers.
     if (is_log_space_low(statistics) || statistics.corrupt_read_count != repaired_read_count_ || has_deleted_file())

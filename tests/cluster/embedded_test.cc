@@ -94,6 +94,13 @@ class EmbeddedCluster : public TestCluster {
     return load_result(BlockingClient(get_config_path()).execute_query({}, kTimeoutNs)).total;
   }
 
+  void expect_query_refusal(ReplicaId leader_id, ReplicaId awaited_voter_id) const {
+    wait_for_value(leader_id, "/awaited_voter_id", awaited_voter_id);
+    const Completion completion = BlockingClient(get_config_path()).execute_query({}, kTimeoutNs);
+    EXPECT_EQ(completion.status, Status::kBusy);
+    EXPECT_EQ(completion.reason, Reason::kLogFull);
+  }
+
   [[nodiscard]] std::string fetch_metrics(ReplicaId id) const {
     return fetch_http(get_node(id).metrics_port, "/metrics");
   }
@@ -224,8 +231,7 @@ TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {
 
   for (const ReplicaId id : kIds) {
     if (id == 3) {
-      cluster.wait_for_value(3, "/awaited_voter_id", 1);
-      EXPECT_EQ(BlockingClient(cluster.get_config_path()).execute_query({}, kTimeoutNs).status, Status::kBusy);
+      cluster.expect_query_refusal(/*leader_id=*/3, /*awaited_voter_id=*/1);
     } else {
       EXPECT_EQ(cluster.read_total(), 2400);
     }
@@ -239,10 +245,10 @@ TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {
   EXPECT_THAT(cluster.fetch_metrics(1), HasSubstr("\nflatlog_ready 0\n"));
   EXPECT_THAT(read_file(cluster.get_servers().get_log_path(1)), HasSubstr("replica 1 has diverged"));
 
-  for (const ReplicaId id : {2, 3}) cluster.upgrade_server(id, kVersion1);
-  wait_until("a query result", [&] {
-    return BlockingClient(cluster.get_config_path()).execute_query({}, kSecond).status == Status::kOk;
-  });
+  cluster.upgrade_server(2, kVersion1);
+  cluster.expect_query_refusal(/*leader_id=*/2, /*awaited_voter_id=*/1);
+  cluster.upgrade_server(3, kVersion1);
+  cluster.wait_for_value(2, "/awaited_voter_id", nullptr);
   EXPECT_EQ(cluster.read_total(), 2400);
 }
 
@@ -259,6 +265,21 @@ TEST(EmbeddedUpgradeTest, LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswe
     EXPECT_EQ(load_struct<PaymentResult>(completion.get_result()).total, 1600);
   }
   EXPECT_EQ(cluster.read_total(), 1600);
+}
+
+// The partition follows the checkpoint, and precedes the result record unless the host delays it by over 1 s.
+TEST(EmbeddedSnapshotTest, CommandOmitsAPartitionedReplicaThatAwaitsItsResultRecord) {
+  EmbeddedCluster cluster("payments", {"election_timeout_ms=4000", "recovery_timeout_ms=4000"});
+  cluster.create_cluster(kVersion1);
+  const ReplicaId follower_id = cluster.wait_for_leader() % kIds.size() + 1;
+  BlockingClient client(cluster.get_config_path());
+  const Completion completion = client.execute_command(view_bytes(std::uint64_t{1}), kTimeoutNs);
+  ASSERT_EQ(completion.status, Status::kOk);
+  FlatlogProcess command({"admin", "snapshot", "--timeout-ms=30000", "--config", cluster.get_config_path()});
+  wait_until("the first probe and the checkpoint",
+             [&] { return cluster.get_node_status(follower_id).at("commit_index") >= completion.index + 2; });
+  cluster.run_request({"admin", "inject-fault", "--replica", fmt::to_string(follower_id), "--partition"});
+  EXPECT_EQ(command.wait_for_result().exit_status, 0);
 }
 
 // Replica 3 diverges, and replica 2 is killed.

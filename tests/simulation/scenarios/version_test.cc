@@ -812,6 +812,42 @@ TEST_F(EmbeddedScenario, LongDisputeNeitherFillsTheLogNorPublishesASnapshot) {
   EXPECT_GT(get_node(1).get_status().snapshot_index, 0);
 }
 
+TEST_F(EmbeddedScenario, DisputeBesideAVoterWithAFullLogAppendsNoFurtherRecord) {
+  start_embedded_cluster(kVersion1, 3, /*segment_size_factor=*/4);
+  restart_node(3, {.version_1_limit = 0});
+  while (get_node(1).get_status().snapshot_count < 3) pay_amount(0);
+  restart_node(2, kUnversionedChange);
+  RawClient client(get_cluster(), 1, 301);
+  send_payment(client, 800);
+  get_cluster().advance_time(kSecond);
+  ASSERT_EQ(get_result_state(1), ResultState::kDisputed);
+  const Index last_index = get_node(1).get_status().last_index;
+  ASSERT_LT(get_node(3).get_status().durable_index, last_index);
+  get_cluster().advance_time(10 * kSecond);
+  EXPECT_EQ(get_node(1).get_status().last_index, last_index);
+}
+
+TEST_F(EmbeddedScenario, DeletedSnapshotFilesAreRestoredWhileASnapshotAwaitsItsRecord) {
+  start_embedded_cluster(kVersion1);
+  save_snapshots();
+  restart_node(2, kUnversionedChange);
+  const Index snapshot_index = get_node(2).get_status().snapshot_index;
+  get_node(3).crash_process();
+  pay_800_and_request_snapshots();
+  for (const ReplicaId id : {1, 2}) {
+    for (const char* name : {"snapshot-0", "snapshot-1"}) get_node(id).get_disk().delete_file(name);
+    get_cluster().advance_time(3 * kSecond);
+    EXPECT_EQ(get_node(id).get_details().has_deleted_file, 0);
+    EXPECT_EQ(get_node(id).get_status().snapshot_index, snapshot_index);
+  }
+  restart_node(2, kVersion1);
+  EXPECT_EQ(read_total(), 1600);
+  // Replica 1 has published its snapshot in the restored file, so it saves none after a restart.
+  restart_nodes({3, 1}, kVersion1);
+  EXPECT_GT(get_node(1).get_status().snapshot_index, snapshot_index);
+  EXPECT_EQ(get_node(1).get_status().snapshot_count, 0);
+}
+
 TEST_F(EmbeddedScenario, SnapshotWithoutNewResultsNeedsNoRecord) {
   start_embedded_cluster(kVersion1);
   save_snapshots();
