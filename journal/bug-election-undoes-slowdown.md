@@ -16,9 +16,14 @@ Lowering the stored anchor to the upper bound would leave it ahead by the delay 
 
 **Cost.** A pause during a slowdown can lose the interval between two anchors.
 
-**What remained.** A replica that missed a whole slowdown, smaller than the delay of its report or vote request, took it for a late
-frame. A second model tester showed that the fix made this worse, because an anchor with a wide bound now ranked as an exact one.
-[Both are fixed](bug-missed-slowdown-taken-for-delay.md).
+**What remains.** A replica that misses a whole slowdown, smaller than the delay of its report or vote request, cannot tell it from a late
+frame. An election before its next notice with a narrow bound undoes that slowdown. Excluding this needs a slowdown count in the anchor,
+whose layout 0.2.0 shares.
 
-**Tests.** `LogTimeScenario.ElectionOnSlowLinksDoesNotUndoASlowdown`, `ClockDelayTest.PausedCandidateThatMissedASlowdownDoesNotUndoIt`
-and `SecondNoticeOnASlowLinkGivesTheAnchorItsTerm`.
+A second model tester showed that the fix has a regression, which is open. An anchor with a wide bound now ranks as an exact one. With one
+follower behind 700 to 900 ms of delay, elections moved log time 0.7 s back after its reboot (6 of 18), and 0.8 s ahead after a slowdown that
+it had missed (17 of 18). The fix stays, because these errors are bounded by the link's delay and the original one was not
+(`KnownIssueLateAnchorOnASlowLinkRanksAsAnExactOne`).
+
+**Tests.** `LogTimeScenario.ElectionOnSlowLinksDoesNotUndoASlowdown`, `ClockDelayTest.PausedCandidateThatMissedASlowdownDoesNotUndoIt`,
+`SecondNoticeOnASlowLinkGivesTheAnchorItsTerm` and `KnownIssueMissedSlowdownWithinTheBallotAgeIsUndone`.

@@ -10,7 +10,6 @@ enum class ClockSource : std::uint64_t {
   kNone,        // The host has followed no leader since it booted.
   kWallClocks,  // The last leader ran flatlog 0.1, whose log time is that of the wall clocks.
   kLeader,
-  kUpperBound,  // A leader's anchor that may be from another time namespace. Version 0.2 takes it for kNone.
 };
 
 // Ties log time to a host's monotonic clock. In a frame, that clock counts as 0 at the time of sending.
@@ -20,13 +19,6 @@ struct ClockAnchor {
   Nanoseconds origin_time_ns = 0;  // The log time at which that leader issued it.
   Nanoseconds offset_ns = 0;       // Log time minus the monotonic clock.
   Nanoseconds slowdown_ns = 0;     // What log time has yet to lose by running at half speed.
-};
-
-// How a ClockAnchor relates to other anchors of its term. Zeros, as from version 0.2 or a marker, assert nothing.
-struct AnchorBounds {
-  Nanoseconds steady_ns = 0;      // The log time before the anchor's origin that passed without a slowdown.
-  Nanoseconds max_lag_ns = 0;     // How far the delay of notices may have left the anchor behind its leader.
-  std::uint64_t is_received = 0;  // 1 if its holder's process received it, so it is not from another time namespace.
 };
 
 }  // namespace flatlog

@@ -86,8 +86,7 @@ struct VoteResponse {
   std::uint64_t candidate_incarnation_id = 0;
   Nanoseconds wall_time_ns = 0;
   std::uint64_t is_granted = 0;
-  ClockAnchor clock_anchor;    // Absent below feature level 1.
-  AnchorBounds anchor_bounds;  // Absent before 0.3.
+  ClockAnchor clock_anchor;  // Absent below feature level 1.
 };
 
 // Followed by entries. Without any, it is a heartbeat.
@@ -127,7 +126,6 @@ struct ClockNotice {
   ClockAnchor anchor;
   // An upper bound of log time minus the recipient's monotonic clock, from its last report. Absent before 0.3.
   Nanoseconds max_offset_ns = 0;
-  Nanoseconds steady_ns = 0;  // As in AnchorBounds. Absent before 0.3.
 };
 
 // From a follower to the other voters, while its leader has kSilentVoterFlag or kBacklogFlag.

@@ -34,10 +34,10 @@ bool Ballot::send_due_requests(std::uint64_t is_transfer) {
   return true;
 }
 
-// Without an anchor of the same term, this replica cannot tell how much of its pause a response has waited.
+// Without an anchor of its own, this replica cannot tell how much of its pause a response has waited.
 bool Ballot::is_interrupted(Nanoseconds monotonic_ns) const {
   const Nanoseconds pause_ns = monotonic_ns - start_monotonic_ns_ - (context_.now_ns - start_ns_);
-  const bool has_anchor = context_.log_clock.is_known() && context_.log_clock.get_anchor().term >= max_anchor_term_;
+  const bool has_anchor = context_.log_clock.is_known() && context_.log_clock.get_anchor().term != 0;
   return !has_anchor && pause_ns > context_.options.election_timeout_ns;
 }
 
@@ -49,7 +49,6 @@ bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
   }
   const Nanoseconds monotonic_ns = context_.host.get_monotonic_ns();
   const Nanoseconds max_delay_ns = monotonic_ns - start_monotonic_ns_;
-  max_anchor_term_ = std::max(max_anchor_term_, response.clock_anchor.term);
   if (is_interrupted(monotonic_ns)) return false;
   Vote& vote = votes_[context_.peers.get_slot_index(peer)];
   vote.is_refused = response.is_granted == 0 && !vote.is_granted;
@@ -59,9 +58,7 @@ bool Ballot::record_response(const Peer& peer, const VoteResponse& response) {
   vote.is_granted_as_recorded |= response.header.incarnation_id == recovery_.get_recorded_incarnation_id(peer);
   vote.wall_offset_ns = clamp_time_ns(response.wall_time_ns) - monotonic_ns;
   vote.clock_anchor = import_anchor(response.clock_anchor, monotonic_ns);
-  vote.anchor_bounds = response.anchor_bounds;
-  vote.anchor_bounds.max_lag_ns =
-      std::clamp<Nanoseconds>(response.anchor_bounds.max_lag_ns, 0, kMaxAnchorLagNs) + max_delay_ns;
+  vote.max_delay_ns = max_delay_ns;
   return true;
 }
 

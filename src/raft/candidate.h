@@ -17,7 +17,7 @@ struct Vote {
   bool is_granted_as_recorded = false;  // By the incarnation that the round recorded.
   Nanoseconds wall_offset_ns = 0;       // The voter's wall clock minus the local monotonic clock.
   ClockAnchor clock_anchor;
-  AnchorBounds anchor_bounds;  // max_lag_ns includes the possible delay of the response.
+  Nanoseconds max_delay_ns = 0;  // Of the response, so also of clock_anchor.
 };
 
 // The requests and responses of one pre-vote or vote.
@@ -42,7 +42,6 @@ class Ballot {
   PeerMessageType request_type_;
   Term proposed_term_;
   PerPeer<Vote> votes_{};
-  Term max_anchor_term_ = 1;  // Of the responses. An anchor of term 0 corrects none.
   Nanoseconds start_monotonic_ns_ = context_.monotonic_ns;
   Nanoseconds start_ns_ = context_.now_ns;
   Nanoseconds next_request_ns_ = 0;

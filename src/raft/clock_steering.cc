@@ -11,44 +11,21 @@ namespace {
 constexpr Nanoseconds kUnknown = std::numeric_limits<Nanoseconds>::min();
 // The leader's own wall clock, whose reading has no network delay, counts if it is this close to the majority's.
 constexpr Nanoseconds kOwnClockToleranceNs = 250 * kMillisecond;
-// In election timeouts. A member gets one notice in each.
-constexpr int kMaxAnchorAgeFactor = 3;
 
 // Returns the most recent anchor. The others show how much of its possible delay it has had.
 ClockAnchor combine_anchors(const RaftContext& context, const Ballot& ballot) {
-  const Vote own_vote{.clock_anchor = context.log_clock.get_anchor(), .anchor_bounds = context.log_clock.get_bounds()};
-  const Vote* latest = &own_vote;
+  const ClockAnchor& own_anchor = context.log_clock.get_anchor();
+  const ClockAnchor* latest = &own_anchor;
+  Nanoseconds max_offset_ns = own_anchor.offset_ns;
   for (const Peer* peer : context.peers.get_voters()) {
     const Vote& vote = ballot.get_vote(*peer);
-    if (&select_later_anchor(latest->clock_anchor, vote.clock_anchor) == &vote.clock_anchor) latest = &vote;
+    latest = &select_later_anchor(*latest, vote.clock_anchor);
+    if (latest == &vote.clock_anchor) max_offset_ns = latest->offset_ns + vote.max_delay_ns;
   }
-  const Nanoseconds steady_ns = latest->anchor_bounds.steady_ns;
-  const Nanoseconds max_offset_ns = latest->clock_anchor.offset_ns + latest->anchor_bounds.max_lag_ns;
-  ClockAnchor anchor = latest->clock_anchor;
-  const auto correct_by_vote = [&](const Vote& vote) {
-    anchor = correct_delay(anchor, steady_ns, max_offset_ns, vote.clock_anchor);
-    // Version 0.2 and the marker do not record the lag of an anchor, so `max_offset_ns` may be too low.
-    if (vote.anchor_bounds.is_received != 0) anchor = correct_delay(anchor, 0, kUnboundedOffsetNs, vote.clock_anchor);
-  };
-  correct_by_vote(own_vote);
-  for (const Peer* peer : context.peers.get_voters()) correct_by_vote(ballot.get_vote(*peer));
+  ClockAnchor anchor = correct_delay(*latest, max_offset_ns, own_anchor);
+  for (const Peer* peer : context.peers.get_voters())
+    anchor = correct_delay(anchor, max_offset_ns, ballot.get_vote(*peer).clock_anchor);
   return anchor;
-}
-
-// Lowers `wall_offset_ns` to each voter's ClockSource::kUpperBound. One that was issued after `anchor` also lowers
-// that, and gives it the remaining slowdown.
-void apply_upper_bounds(const RaftContext& context, const Ballot& ballot, ClockAnchor& anchor,
-                        Nanoseconds& wall_offset_ns) {
-  ClockAnchor latest = anchor;
-  for (const Peer* peer : context.peers.get_voters()) {
-    const ClockAnchor& bound =
-        context.is_local(*peer) ? context.log_clock.get_anchor() : ballot.get_vote(*peer).clock_anchor;
-    if (bound.source != ClockSource::kUpperBound) continue;
-    wall_offset_ns = std::min(wall_offset_ns, bound.offset_ns);
-    if (bound.origin_time_ns > anchor.origin_time_ns) anchor.offset_ns = std::min(anchor.offset_ns, bound.offset_ns);
-    if (bound.origin_time_ns > latest.origin_time_ns) latest = bound;
-  }
-  anchor.slowdown_ns = latest.slowdown_ns;
 }
 
 }  // namespace
@@ -57,17 +34,16 @@ ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports,
     : context_(context), reports_(reports) {
   LogClock& clock = context.log_clock;
   const ReplicatedLog& log = context.log;
-  ClockAnchor anchor = combine_anchors(context, ballot);
-  Nanoseconds wall_offset_ns = context.peers.get_quorum_value([&](const Peer& peer) {
+  const ClockAnchor anchor = combine_anchors(context, ballot);
+  clock.set_anchor(anchor);
+  const Nanoseconds wall_offset_ns = context.peers.get_quorum_value([&](const Peer& peer) {
     const Vote& vote = ballot.get_vote(peer);
     return vote.is_granted ? vote.wall_offset_ns : kUnknown;
   });
-  apply_upper_bounds(context, ballot, anchor, wall_offset_ns);
-  clock.set_anchor(anchor);
   clock.start_term(context.state.term, log.get_last_timestamp_ns(), context.monotonic_ns + wall_offset_ns,
-                   context.monotonic_ns, kMaxAnchorAgeFactor * context.options.election_timeout_ns);
+                   context.monotonic_ns);
   context.host.save_clock_anchor(clock.get_anchor());
-  if ((anchor.source == ClockSource::kNone || anchor.source == ClockSource::kUpperBound) && log.get_last_index() != 0) {
+  if (anchor.source == ClockSource::kNone && log.get_last_index() != 0) {
     log_message(LogLevel::kInfo,
                 "no voter of replica {} has kept log time since its host booted; by the wall clocks, and with a limit "
                 "of {} s, it advances by {} ms",
@@ -105,7 +81,6 @@ void ClockSteering::run_timer() {
 void ClockSteering::send_notices() {
   ClockNotice notice{context_.make_header(PeerMessageType::kClockNotice, sizeof(ClockNotice)),
                      context_.log_clock.export_anchor(context_.monotonic_ns)};
-  notice.steady_ns = context_.log_clock.get_bounds().steady_ns;
   for (const Peer* peer : context_.peers.get_others()) {
     Nanoseconds& next_notice_ns = next_notices_ns_[context_.peers.get_slot_index(*peer)];
     const MemberReports::Report& report = reports_.get_report(*peer);

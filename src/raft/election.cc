@@ -153,8 +153,7 @@ InputStatus Raft::handle_vote_request(const Peer& peer, const VoteRequest& reque
                         .candidate_incarnation_id = request.header.incarnation_id,
                         .wall_time_ns = context_.host.get_wall_ns(),
                         .is_granted = is_granted ? grant : 0,
-                        .clock_anchor = context_.log_clock.export_anchor(context_.monotonic_ns),
-                        .anchor_bounds = context_.log_clock.get_bounds()};
+                        .clock_anchor = context_.log_clock.export_anchor(context_.monotonic_ns)};
   if (!is_log_current(request) || context_.has_heard_later_log(request.last_id))
     response.header.frame.reserved |= kLaterLogFlag;
   context_.host.send_frame(peer, view_bytes(response));

@@ -169,10 +169,6 @@ void Follower::handle_clock_notice(const ClockNotice& notice) {
   ClockAnchor anchor = import_anchor(notice.anchor, context_.host.get_monotonic_ns());
   const Nanoseconds max_offset_ns = std::max(notice.max_offset_ns, anchor.offset_ns);
   const ClockAnchor& known = context_.log_clock.get_anchor();
-  // Version 0.2 sends no bound, so nothing would limit a correction by an anchor from another time namespace.
-  noticed_anchor_ = notice.max_offset_ns == 0 ? correct_delay(anchor, 0, kUnboundedOffsetNs, noticed_anchor_)
-                                              : correct_delay(anchor, notice.steady_ns, max_offset_ns,
-                                                              known.term == anchor.term ? known : noticed_anchor_);
   if (max_offset_ns > anchor.offset_ns + context_.options.election_timeout_ns) {
     request_report();  // It gives the next notice a new bound.
     // Without a bound, nothing shows whether `known` has missed a slowdown.
@@ -182,17 +178,14 @@ void Follower::handle_clock_notice(const ClockNotice& notice) {
     // Term 0 ranks below every other anchor.
     if (!context_.log_clock.is_known() || (known.term == 0 && has_waited)) anchor.term = 0;
   }
-  anchor.offset_ns = noticed_anchor_.offset_ns;
-  const Nanoseconds max_lag_ns =
-      std::clamp(max_offset_ns, anchor.offset_ns, anchor.offset_ns + kMaxAnchorLagNs) - anchor.offset_ns;
-  adopt_clock_anchor(anchor, {.steady_ns = notice.steady_ns, .max_lag_ns = max_lag_ns, .is_received = 1});
+  adopt_clock_anchor(correct_delay(anchor, max_offset_ns, known));
 }
 
-void Follower::adopt_clock_anchor(const ClockAnchor& anchor, const AnchorBounds& bounds) {
+void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {
   const ClockAnchor& known = context_.log_clock.get_anchor();
   if (anchor.term == known.term && anchor.origin_time_ns <= known.origin_time_ns) return;
   if (anchor.term != known.term) request_report();
-  context_.log_clock.set_anchor(anchor, bounds);
+  context_.log_clock.set_anchor(anchor);
   context_.host.save_clock_anchor(anchor);
 }
 

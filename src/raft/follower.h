@@ -36,7 +36,7 @@ class Follower {
  private:
   AppendStatus accept_entries(const AppendRequest& request, Bytes entries);
   AppendStatus accept_entry(const Entry& entry);
-  void adopt_clock_anchor(const ClockAnchor& anchor, const AnchorBounds& bounds = {});
+  void adopt_clock_anchor(const ClockAnchor& anchor);
   void restart_writer(Index index);
   [[nodiscard]] bool is_writer_idle() const { return context_.disk.durable_index == context_.log.get_last_index(); }
   void send_response(const Peer& leader, AppendStatus status);
@@ -48,7 +48,6 @@ class Follower {
   Index acknowledged_index_ = 0;  // The match index of the last response.
   Index reported_applied_index_ = 0;
   std::uint64_t read_round_ = 0;  // The highest one received.
-  ClockAnchor noticed_anchor_;    // The best lower bound from this leader's notices, including those not adopted.
   // From the latest request.
   LeaderCommit leader_commit_;
   std::uint64_t stream_id_ = 0;

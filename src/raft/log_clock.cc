@@ -17,59 +17,45 @@ constexpr Nanoseconds kSlowdownDivisor = 2;
 Nanoseconds clamp_time_ns(Nanoseconds time_ns) { return std::clamp<Nanoseconds>(time_ns, 0, kMaxTimeNs); }
 
 ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns) {
-  if (anchor.source > ClockSource::kUpperBound) return {};
-  // Version 0.2 sends this after a rollback.
-  if (anchor.source == ClockSource::kUpperBound && anchor.offset_ns == 0) return {};
+  if (anchor.source > ClockSource::kLeader) return {};
   anchor.offset_ns = clamp_time_ns(anchor.offset_ns) - monotonic_ns;
   anchor.origin_time_ns = clamp_time_ns(anchor.origin_time_ns);
   anchor.slowdown_ns = clamp_time_ns(anchor.slowdown_ns);
   return anchor;
 }
 
-ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds steady_ns, Nanoseconds max_offset_ns,
-                          const ClockAnchor& earlier) {
+ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier) {
   if (anchor.source != ClockSource::kLeader || earlier.source != ClockSource::kLeader) return anchor;
-  // An election loses an unknown delay, and regaining it would shorten the timeouts that have started since.
-  if (anchor.term != earlier.term || anchor.term == 0) return anchor;
   const Nanoseconds interval_ns = std::abs(anchor.origin_time_ns - earlier.origin_time_ns);
-  steady_ns = std::clamp<Nanoseconds>(steady_ns, 0, interval_ns);
-  if (earlier.offset_ns - (interval_ns / kDriftDivisor) > max_offset_ns) steady_ns = 0;
-  // In a slowdown, the offset loses as much as log time gains.
-  const Nanoseconds loss_ns = (steady_ns / kDriftDivisor) + ((interval_ns - steady_ns) / (kSlowdownDivisor - 1));
-  const Nanoseconds min_offset_ns = earlier.offset_ns - loss_ns;
-  if (min_offset_ns <= max_offset_ns) anchor.offset_ns = std::max(anchor.offset_ns, min_offset_ns);
+  Nanoseconds loss_ns = interval_ns / kDriftDivisor;
+  // In a slowdown, the offset loses as much as log time gains. Exceeding `max_offset_ns` shows one that has ended.
+  if (anchor.slowdown_ns != 0 || earlier.slowdown_ns != 0 || earlier.offset_ns - loss_ns > max_offset_ns)
+    loss_ns = interval_ns / (kSlowdownDivisor - 1);
+  anchor.offset_ns = std::max(anchor.offset_ns, std::min(earlier.offset_ns - loss_ns, max_offset_ns));
   return anchor;
 }
 
 const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second) {
   return std::ranges::max(first, second, {}, [](const ClockAnchor& anchor) {
-    return std::tuple(anchor.term, anchor.source == ClockSource::kLeader, anchor.source, anchor.origin_time_ns,
-                      anchor.offset_ns);
+    return std::tuple(anchor.term, anchor.source, anchor.origin_time_ns, anchor.offset_ns);
   });
 }
 
 ClockAnchor LogClock::export_anchor(Nanoseconds monotonic_ns) const {
   ClockAnchor anchor = anchor_;
-  anchor.offset_ns = is_known() || anchor.source == ClockSource::kUpperBound ? monotonic_ns + anchor.offset_ns : 0;
+  anchor.offset_ns = is_known() ? get_log_time_ns(monotonic_ns) : 0;
   return anchor;
 }
 
-void LogClock::start_term(Term term, Nanoseconds last_timestamp_ns, Nanoseconds wall_time_ns, Nanoseconds monotonic_ns,
-                          Nanoseconds max_anchor_age_ns) {
+void LogClock::start_term(Term term, Nanoseconds last_timestamp_ns, Nanoseconds wall_time_ns,
+                          Nanoseconds monotonic_ns) {
   Nanoseconds time_ns = wall_time_ns;
   if (last_timestamp_ns != 0 && anchor_.source != ClockSource::kWallClocks) {
-    time_ns = std::min(wall_time_ns, clamp_time_ns(last_timestamp_ns) + kMaxOutageStepNs);
-    if (is_known()) {
-      // An outdated anchor may have missed a slowdown of up to `age_ns`, so it only limits that time.
-      const Nanoseconds age_ns = clamp_time_ns(last_timestamp_ns) - clamp_time_ns(anchor_.origin_time_ns);
-      const Nanoseconds anchor_time_ns = clamp_time_ns(get_log_time_ns(monotonic_ns));
-      const bool is_outdated = age_ns > (anchor_.slowdown_ns == 0 ? max_anchor_age_ns : 0);
-      time_ns = is_outdated ? std::clamp(time_ns, anchor_time_ns - age_ns, anchor_time_ns) : anchor_time_ns;
-    }
+    time_ns = is_known() ? get_log_time_ns(monotonic_ns)
+                         : std::min(wall_time_ns, clamp_time_ns(last_timestamp_ns) + kMaxOutageStepNs);
   }
   time_ns = clamp_time_ns(std::max(time_ns, last_timestamp_ns));
   anchor_ = {ClockSource::kLeader, term, time_ns, time_ns - monotonic_ns, anchor_.slowdown_ns};
-  bounds_ = {};
   last_slew_ns_ = monotonic_ns;
 }
 
@@ -81,10 +67,8 @@ void LogClock::slew_time(std::optional<Nanoseconds> error_ns, Nanoseconds monoto
     const Nanoseconds lost_ns = std::min(anchor_.slowdown_ns, elapsed_ns / kSlowdownDivisor);
     anchor_.slowdown_ns -= lost_ns;
     anchor_.offset_ns -= lost_ns;
-    bounds_.steady_ns = 0;
   } else {
     anchor_.offset_ns += std::clamp(error_ns.value_or(0), -elapsed_ns / kDriftDivisor, elapsed_ns / kDriftDivisor);
-    bounds_.steady_ns += get_log_time_ns(monotonic_ns) - anchor_.origin_time_ns;
   }
   anchor_.origin_time_ns = get_log_time_ns(monotonic_ns);
 }
@@ -93,7 +77,6 @@ void LogClock::remove_error(Nanoseconds error_ns) {
   const Nanoseconds step_ns = std::max<Nanoseconds>(error_ns, 0);
   anchor_.offset_ns += step_ns;
   anchor_.origin_time_ns += step_ns;
-  bounds_.steady_ns += step_ns;
   anchor_.slowdown_ns = step_ns - error_ns;
 }
 

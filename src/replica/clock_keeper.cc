@@ -23,16 +23,11 @@ ClockAnchor ClockKeeper::recover_anchor() {
     anchor = {.source = Marker(page_).load_state() ? ClockSource::kWallClocks : ClockSource::kNone};
   } else if (anchor->source == ClockSource::kLeader) {
     const Nanoseconds log_time_ns = replica_.clock.get_monotonic_ns() + anchor->offset_ns;
-    // Version 0.2 stores no namespace offset, and a higher one looks like downtime. Outside a namespace, the downtime
-    // counts as real if it is short or if the wall clock confirms it.
-    const Nanoseconds unconfirmed_ns = std::min(log_time_ns - anchor->origin_time_ns,
-                                                log_time_ns - anchor->slowdown_ns - replica_.clock.get_wall_ns());
-    if (log_time_ns < anchor->origin_time_ns) {
-      anchor = ClockAnchor{};  // Of another monotonic clock.
-    } else if (!is_namespace_known && (namespace_offset_ns_ != 0 || unconfirmed_ns > kMaxWallClockOffsetNs)) {
-      anchor->source = ClockSource::kUpperBound;
-      anchor->term = 0;
-    }
+    // Version 0.2 stores no namespace offset, so only the wall clock tells a higher offset from elapsed time.
+    const Nanoseconds tolerance_ns = anchor->slowdown_ns + (namespace_offset_ns_ > 0 ? 0 : kMaxWallClockOffsetNs);
+    const bool is_ahead =
+        !is_namespace_known && namespace_offset_ns_ != 0 && log_time_ns - tolerance_ns > replica_.clock.get_wall_ns();
+    if (is_ahead || log_time_ns < anchor->origin_time_ns) anchor = ClockAnchor{};  // Of another monotonic clock.
   }
   // So that a kill leaves no anchor beside the wrong offset.
   if (!is_namespace_known || previous.offset_ns != namespace_offset_ns_) record_.store_state({});

@@ -11,13 +11,19 @@ constexpr Nanoseconds kPauseNs = 8 * kSecond;
 class ClockDelayTest : public RaftTest {
  protected:
   // Returns the anchor that a replica with the true log time would send now.
-  ClockAnchor export_true_anchor(Term term = 1) {
+  ClockAnchor export_true_anchor() {
     const Nanoseconds log_time_ns = get_monotonic_ns() + kOffsetNs;
-    return {ClockSource::kLeader, term, log_time_ns, log_time_ns};
+    return {ClockSource::kLeader, 1, log_time_ns, log_time_ns};
   }
 
-  ClockNotice make_notice(Term term = 1) {
-    return {make_header(2, PeerMessageType::kClockNotice, term), export_true_anchor(term), kOffsetNs, steady_ns_};
+  ClockNotice make_notice() {
+    return {make_header(2, PeerMessageType::kClockNotice, 1), export_true_anchor(), kOffsetNs};
+  }
+
+  ClockNotice make_notice_of_term_2(Nanoseconds max_offset_ns) {
+    ClockNotice notice{make_header(2, PeerMessageType::kClockNotice, 2), export_true_anchor(), max_offset_ns};
+    notice.anchor.term = 2;
+    return notice;
   }
 
   Nanoseconds get_error_ns() { return std::abs(get_raft().get_log_clock().get_anchor().offset_ns - kOffsetNs); }
@@ -39,7 +45,6 @@ class ClockDelayTest : public RaftTest {
   void deliver_vote(const ClockAnchor& anchor) {
     VoteResponse vote = make_vote_response(2);
     vote.clock_anchor = anchor;
-    vote.anchor_bounds.steady_ns = steady_ns_;
     deliver_frame(2, view_bytes(vote));
   }
 
@@ -59,12 +64,11 @@ class ClockDelayTest : public RaftTest {
 
   void deliver_vote_after_pause() {
     start_candidacy();
-    const ClockAnchor anchor = export_true_anchor();
+    VoteResponse vote = make_vote_response(2);
+    vote.clock_anchor = export_true_anchor();
     pause_replica(kPauseNs);
-    deliver_vote(anchor);
+    deliver_frame(2, view_bytes(vote));
   }
-
-  Nanoseconds steady_ns_ = kOffsetNs;  // Of each notice and vote.
 };
 
 TEST_F(ClockDelayTest, NoticeThatArrivesDuringAStalledCycleIsNotAhead) {
@@ -88,6 +92,33 @@ TEST_F(ClockDelayTest, PausedCandidateWithoutAnAnchorIgnoresTheVote) {
   EXPECT_EQ(get_role(), Role::kCandidate);
 }
 
+TEST_F(ClockDelayTest, AnchorOfAnEarlierTermCorrectsANoticeThatAPartitionDelayed) {
+  start_replica({.peer_feature_level = 2});
+  deliver_frame(2, view_bytes(make_notice()));
+  deliver_frame(2, view_bytes(make_notice_of_term_2(kUnboundedOffsetNs)));
+  const EntryId last_id = get_log().get_last_id();
+  send_entries(2, 2, {.previous_id = last_id},
+               {create_entry(last_id, 2, {.timestamp_ns = kOffsetNs, .type = EntryType::kNoOp})});
+  const ClockNotice first_bounded_notice = make_notice_of_term_2(kOffsetNs);
+  wait_for_pre_vote();
+  pause_replica(kPauseNs);
+  send_entries(2, 2, {.previous_id = get_log().get_last_id()}, {});
+  deliver_frame(2, view_bytes(first_bounded_notice));
+  EXPECT_EQ(get_raft().get_log_clock().get_anchor().term, 2);
+  EXPECT_LT(get_error_ns(), kMillisecond);
+}
+
+TEST_F(ClockDelayTest, KnownIssueAnchorOfAnEarlierTermKeepsTheTimeThatAnElectionLost) {
+  start_replica();
+  ClockNotice notice = make_notice();
+  notice.anchor.offset_ns += kSecond;  // The election of term 2 loses this.
+  deliver_frame(2, view_bytes(notice));
+  pause_replica(kPauseNs);
+  deliver_frame(2, view_bytes(make_notice_of_term_2(kOffsetNs + (2 * kSecond))));
+  ASSERT_LE(get_error_ns(), kSecond);
+  check_known_issue(get_error_ns() == 0, "the next election regains the second in one step");
+}
+
 TEST_F(ClockDelayTest, KnownIssueDelayedNoticeOfVersion02IsNotCorrected) {
   start_replica({.peer_feature_level = 1});
   deliver_without_bound(make_notice());
@@ -95,8 +126,7 @@ TEST_F(ClockDelayTest, KnownIssueDelayedNoticeOfVersion02IsNotCorrected) {
   const ClockNotice notice = make_notice();
   pause_replica(kPauseNs);
   deliver_without_bound(notice);
-  ASSERT_LE(get_error_ns(), kElectionTimeoutNs + kMillisecond);
-  check_known_issue(get_error_ns() < kMillisecond, "the anchor is behind by the interval between the notices");
+  check_known_issue(get_error_ns() < kMillisecond, "the anchor is behind by the delay of the notice");
 }
 
 TEST_F(ClockDelayTest, NoticeOfVersion02LowersTheOffsetIfASlowdownIsPossible) {
@@ -130,29 +160,7 @@ TEST_F(ClockDelayTest, KnownIssueLateAnchorOfAVersion02VoterIsNotCorrected) {
   start_candidacy();
   deliver_vote(late_anchor);
   ASSERT_EQ(get_role(), Role::kLeader);
-  ASSERT_LE(get_error_ns(), kElectionTimeoutNs + kMillisecond);
-  check_known_issue(get_error_ns() < kMillisecond, "log time is behind by the interval between the anchors");
-}
-
-TEST_F(ClockDelayTest, AnchorOfAnEarlierProcessDoesNotRaiseALaterVote) {
-  start_replica({.peer_feature_level = 1});
-  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kPauseNs));
-  start_candidacy();
-  deliver_vote(export_true_anchor());
-  ASSERT_EQ(get_role(), Role::kLeader);
-  EXPECT_EQ(get_error_ns(), 0);
-}
-
-TEST_F(ClockDelayTest, EarlierAnchorOfAVersion02VoterDoesNotRaiseLogTime) {
-  start_replica({.peer_feature_level = 1});
-  ClockAnchor moved_anchor = export_true_anchor();
-  moved_anchor.offset_ns += kPauseNs;  // As after a restart in another time namespace.
-  pause_replica(kElectionTimeoutNs);
-  deliver_without_bound(make_notice());
-  start_candidacy();
-  deliver_vote(moved_anchor);
-  ASSERT_EQ(get_role(), Role::kLeader);
-  EXPECT_EQ(get_error_ns(), 0);
+  check_known_issue(get_error_ns() < kMillisecond, "the leader continues from the voter's late anchor");
 }
 
 TEST_F(ClockDelayTest, KnownIssueVersion02CandidateSelectsItsLateAnchor) {
@@ -181,88 +189,20 @@ TEST_F(ClockDelayTest, PausedCandidateThatMissedASlowdownDoesNotUndoIt) {
   EXPECT_EQ(get_error_ns(), 0);
 }
 
-TEST_F(ClockDelayTest, MissedSlowdownWithinTheBallotAgeIsNotUndone) {
-  steady_ns_ = kPauseNs;
+TEST_F(ClockDelayTest, KnownIssueMissedSlowdownWithinTheBallotAgeIsUndone) {
   elect_after_missed_slowdown(kPauseNs / 2);
-  EXPECT_EQ(get_error_ns(), 0);
+  check_known_issue(get_error_ns() == 0, "the slowdown is taken for a delay of the vote");
 }
 
-TEST_F(ClockDelayTest, VoteWithoutBoundsAllowsForASlowdown) {
-  steady_ns_ = 0;
-  elect_after_missed_slowdown(kPauseNs / 2);
-  EXPECT_EQ(get_error_ns(), 0);
-}
-
-TEST_F(ClockDelayTest, ExactAnchorOfAVoterCorrectsALateOneFromASlowLink) {
+TEST_F(ClockDelayTest, KnownIssueLateAnchorOnASlowLinkRanksAsAnExactOne) {
   start_replica();
-  const Nanoseconds first_origin_ns = export_true_anchor().origin_time_ns;
   for (int count = 0; count < 2; ++count) {
     const ClockNotice notice = make_notice();
     pause_replica(2 * kElectionTimeoutNs);
     deliver_frame(2, view_bytes(notice));
   }
   ASSERT_LE(get_error_ns(), 2 * kElectionTimeoutNs);
-  start_candidacy();
-  ClockAnchor exact_anchor = export_true_anchor();
-  exact_anchor.origin_time_ns = first_origin_ns;
-  deliver_vote(exact_anchor);
-  ASSERT_EQ(get_role(), Role::kLeader);
-  EXPECT_LT(get_error_ns(), kMillisecond);
-}
-
-TEST_F(ClockDelayTest, AnchorOfAnEarlierTermDoesNotRaiseANotice) {
-  start_replica();
-  ClockNotice notice = make_notice();
-  notice.anchor.offset_ns += kSecond;  // The next election loses this.
-  deliver_frame(2, view_bytes(notice));
-  pause_replica(kPauseNs);
-  notice = make_notice(2);
-  notice.max_offset_ns += 2 * kSecond;
-  deliver_frame(2, view_bytes(notice));
-  EXPECT_EQ(get_error_ns(), 0);
-}
-
-TEST_F(ClockDelayTest, KnownIssueAnchorOfAnEarlierTermStaysUntilANoticeHasABound) {
-  start_replica();
-  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kSecond));
-  ClockNotice notice = make_notice(2);
-  notice.max_offset_ns = kUnboundedOffsetNs;
-  deliver_frame(2, view_bytes(notice));
-  check_known_issue(get_error_ns() == 0, "an election now regains the second that the previous one lost");
-}
-
-TEST_F(ClockDelayTest, AnchorAboveTheUpperBoundDoesNotRaiseANotice) {
-  start_replica();
-  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kPauseNs));
-  pause_replica(kElectionTimeoutNs);
-  ClockNotice notice = make_notice();
-  notice.max_offset_ns += kSecond;
-  deliver_frame(2, view_bytes(notice));
-  EXPECT_EQ(get_error_ns(), 0);
-}
-
-TEST_F(ClockDelayTest, NoticeWithoutABoundCorrectsTheNextOneOfItsTerm) {
-  start_replica();
-  deliver_frame(2, view_bytes(make_notice()));
-  ClockNotice notice = make_notice(2);
-  notice.max_offset_ns = kUnboundedOffsetNs;
-  deliver_frame(2, view_bytes(notice));
-  pause_replica(kMillisecond);
-  notice = make_notice(2);
-  pause_replica(kPauseNs);
-  deliver_frame(2, view_bytes(notice));
-  EXPECT_EQ(get_raft().get_log_clock().get_anchor().term, 2);
-  EXPECT_LT(get_error_ns(), kMillisecond);
-}
-
-TEST_F(ClockDelayTest, PausedCandidateIgnoresAVoteWithAnAnchorOfALaterTerm) {
-  start_replica();
-  deliver_frame(2, view_bytes(make_notice()));
-  start_candidacy();
-  const ClockAnchor anchor = export_true_anchor(2);
-  pause_replica(kPauseNs);
-  deliver_vote(anchor);
-  EXPECT_EQ(get_role(), Role::kCandidate);
+  check_known_issue(get_raft().get_log_clock().get_anchor().term == 0, "an election may select the late anchor");
 }
 
 TEST_F(ClockDelayTest, SecondNoticeOnASlowLinkGivesTheAnchorItsTerm) {
