@@ -17,7 +17,7 @@ An independent model tester of this fix found three faults, which are fixed:
 |---|---|
 | The check whether a running archiver had completed the entry accepted a corrupt first header after a gap, and hid the later entries again. | It shares its verification with `read_entry`. |
 | An encoded entry in the payload of an interrupted write counted as intact. | The search starts after an entry whose header is intact. |
-| A starting archiver truncated the intact entries although no node answered. | It truncates only when a node has supplied the damaged entry. The later ones then count as the archiver's lag. |
+| A starting archiver truncated the intact entries although no node answered. | It overwrites them in place, and truncates them only as part of a recorded gap. A second tester showed that truncating at the first append lost them beside a lagging survivor, and that keeping them at a gap left a corrupt file. |
 
 **Tests.** `ArchiveTest.ZeroedRangeHidesNoUnsyncedEntries`, `.CorruptFirstHeaderAfterAGapHidesNoUnsyncedEntries`,
-`.EntryInThePayloadOfAnInterruptedWriteIsNoDamage`.
+`.EntryInThePayloadOfAnInterruptedWriteIsNoDamage`, and `UnsyncedDamageTest`.

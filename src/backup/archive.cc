@@ -102,29 +102,6 @@ void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const 
               available_index - 1);
 }
 
-// Makes the entries after a gap restorable. Returns false if no node has a snapshot from the gap's end to the
-// archive's last index.
-bool store_missing_snapshot(ArchiveSource& source, ArchiveWriter& writer, const ArchiveOptions& options) {
-  if (writer.get_missing_snapshot_index() == 0) return true;
-  source.reporter.finish_reports();
-  const auto store_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
-    writer.store_snapshot(info, content);
-  };
-  const auto download_snapshot = [&](Index max_index) {
-    return source.log
-        .open_stream({.first_index = writer.get_missing_snapshot_index(),
-                      .last_index = max_index,
-                      .unavailable_timeout_ns = kRetentionTimeoutNs,
-                      .max_interruption_count = 0,  // No entry is appended during the attempts.
-                      .retention_timeout_ns = kRetentionTimeoutNs})
-        .download_snapshot(store_snapshot)
-        .has_value();
-  };
-  // With the restored state, an archive without a gap can be replayed from its first entry.
-  return (writer.find_gap_index() == 0 && download_snapshot(writer.get_missing_snapshot_index())) ||
-         download_snapshot(std::max(options.last_index, writer.get_last_id().index));
-}
-
 // Appends entries for one sync interval. Returns whether the archive reached the commit index.
 bool append_interval(EntryStream& stream, ArchiveWriter& writer) {
   const Nanoseconds deadline_ns = read_monotonic_ns() + kSyncIntervalNs;
@@ -136,6 +113,38 @@ bool append_interval(EntryStream& stream, ArchiveWriter& writer) {
   }
   writer.sync_entries();
   return has_caught_up;
+}
+
+// Makes the entries after a gap restorable. Returns false if no node has a snapshot from the gap's end to the
+// archive's last index.
+bool store_missing_snapshot(ArchiveSource& source, ArchiveWriter& writer, const ArchiveOptions& options) {
+  if (writer.get_missing_snapshot_index() == 0) return true;
+  source.reporter.finish_reports();
+  const auto store_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
+    writer.store_snapshot(info, content);
+  };
+  // The log can wrap during successive attempts.
+  const auto append_new_entries = [&](const Disconnect& disconnect) {
+    if (disconnect.reason == DisconnectReason::kNoSnapshot) return;
+    const Nanoseconds deadline_ns = read_monotonic_ns() + kRetentionTimeoutNs;
+    while (!source.stream.is_finished() && read_monotonic_ns() < deadline_ns) {
+      if (append_interval(source.stream, writer)) return;
+    }
+  };
+  const auto download_snapshot = [&](Index max_index) {
+    return source.log
+        .open_stream({.first_index = writer.get_missing_snapshot_index(),
+                      .last_index = max_index,
+                      .unavailable_timeout_ns = kRetentionTimeoutNs,
+                      .max_interruption_count = 0,  // No report is sent during the attempts.
+                      .retention_timeout_ns = kRetentionTimeoutNs,
+                      .on_disconnect = append_new_entries})
+        .download_snapshot(store_snapshot)
+        .has_value();
+  };
+  // With the restored state, an archive without a gap can be replayed from its first entry.
+  return (writer.find_gap_index() == 0 && download_snapshot(writer.get_missing_snapshot_index())) ||
+         download_snapshot(std::max(options.last_index, writer.get_last_id().index));
 }
 
 }  // namespace

@@ -62,13 +62,14 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
     }
   } catch (const Error&) {
     if (reader.get_verified_bytes() < synced_size_bytes) throw;
-    has_unsynced_damage_ = true;  // A power loss can leave a hole before intact entries.
+    // A power loss can leave a hole before intact entries.
+    damaged_size_bytes_ = std::filesystem::file_size(file.get_path()) - sizeof(ArchiveHeader);
   }
   last_id_ = reader.get_last_id();
   if (file.has_trailer()) {
     file_.reset();  // The trailer shows that its successor is missing, until that is written again.
   } else {
-    if (!has_unsynced_damage_) file.truncate_content(reader.get_verified_bytes());
+    if (damaged_size_bytes_ == 0) file.truncate_content(reader.get_verified_bytes());
     // After a failed sync, Linux keeps the pages readable and marks them as clean, so a later sync would skip them.
     file.seek_to_position(synced_size_bytes);
     if (!unsynced_entries.empty()) file.append_bytes(unsynced_entries);
@@ -105,8 +106,7 @@ Index ArchiveWriter::find_gap_index() {
 
 void ArchiveWriter::append_entries(Bytes entries) {
   if (entries.empty()) return;
-  if (std::exchange(has_unsynced_damage_, false) && file_) file_->truncate_content(file_->get_position());
-  if (!file_ || file_->get_position() >= file_size_bytes_) start_file(entries);
+  if (!file_ || file_->get_position() >= std::max(file_size_bytes_, damaged_size_bytes_)) start_file(entries);
   // A write would extend a truncated file with zeros.
   if (file_->get_position() == file_->get_header().synced_size_bytes) file_->check_path();
   file_->append_bytes(entries);
@@ -144,7 +144,12 @@ void ArchiveWriter::skip_to_index(Index index) {
   CHECK(index > last_id_.index + 1);
   sync_entries();
   publish_empty_file(ArchiveFileType::kGap);
-  if (file_) file_->write_trailer();
+  if (file_) {
+    // Entries after unsynced damage are part of the gap.
+    file_->truncate_content(file_->get_position());
+    file_->sync_content();
+    file_->write_trailer();
+  }
   file_.reset();
   gap_names_ = list_archive_files(directory_, ArchiveFileType::kGap);
   start_at_index(index);
@@ -205,6 +210,7 @@ void ArchiveWriter::start_file(Bytes entries) {
   }
   std::optional<ArchiveFile> previous_file = std::exchange(file_, ArchiveFile(directory_, header));
   file_->publish_file();
+  damaged_size_bytes_ = 0;
   // Afterwards, so that a crash leaves a complete archive.
   if (previous_file) previous_file->write_trailer();
 }

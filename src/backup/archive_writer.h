@@ -62,8 +62,9 @@ class ArchiveWriter {
   Index backup_last_index_ = 0;  // For the header of a new .entries file.
   std::vector<ArchiveFileName> gap_names_;
   std::optional<ArchiveFile> file_;
-  // file_ has intact entries after damage. They may be the only copies until a node supplies the damaged entry.
-  bool has_unsynced_damage_ = false;
+  // The content size of file_ if it was opened with intact entries after unsynced damage, and otherwise 0. They may be
+  // the only copies, so appends overwrite them with equal bytes instead of truncating them.
+  std::uint64_t damaged_size_bytes_ = 0;
 };
 
 }  // namespace flatlog

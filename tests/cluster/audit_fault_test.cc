@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <future>
 #include <list>
 
 #include "archive/archive_reader.h"
@@ -9,6 +10,7 @@
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
 #include "flatlog/audit.h"
+#include "flatlog/backup.h"
 #include "unit/stream/entry_encoding.h"
 
 namespace flatlog::cluster_test {
@@ -183,6 +185,30 @@ TEST(AuditFaultTest, ArchiverDownloadsItsSnapshotWithTheLastSubscriberSlot) {
   cluster.deposit_amount(1, 1);
   EXPECT_THAT(cluster.run_command({"archive", "--directory", archive.get_path(), "--to", last_index}), Succeeds());
   EXPECT_EQ(list_archive_files(archive.get_path(), ArchiveFileType::kSnapshot).size(), 1);
+}
+
+TEST(AuditFaultTest, ArchiverAppendsEntriesBetweenFailedSnapshotDownloads) {
+  const TemporaryDirectory archive;
+  TestCluster cluster({.replica_count = 1, .overrides = {"max_subscribers=1"}});
+  cluster.start_cluster();
+  run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const std::string index = cluster.run_request({"admin", "snapshot"}).at("index").dump();
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", archive.get_path(), "--allow-gap", "--to", index}),
+              Succeeds());
+  fs::remove(list_archive_files(archive.get_path(), ArchiveFileType::kSnapshot).at(0).path);
+  // The archiver's stream has the only slot, so downloads fail for 3 s. A deposit that takes longer is repeated.
+  wait_until("an entry that is appended during the downloads", [&] {
+    const Index first_index = cluster.deposit_amount(1, 1).at("index");
+    std::future<Index> synced_index = std::async(std::launch::async, [&] {
+      return run_archive(cluster.get_config_path(), archive.get_path(), {.on_progress = [](Index) { return false; }});
+    });
+    while (synced_index.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
+      if (ArchiveReader(std::vector{archive.get_path()}).find_last_ids(kMaxIndex).at(0).index < first_index) continue;
+      const Index second_index = cluster.deposit_amount(1, 1).at("index");
+      return synced_index.get() >= second_index;
+    }
+    return false;
+  });
 }
 
 TEST(AuditFaultTest, OneProcessHoldsManyReaders) {

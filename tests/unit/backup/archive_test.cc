@@ -470,6 +470,35 @@ TEST_F(ArchiveTest, ZeroedRangeHidesNoUnsyncedEntries) {
   }
 }
 
+// Entries 4 to 9 are unsynced, and entry 5 is corrupt.
+struct UnsyncedDamageTest : ArchiveTest {
+  UnsyncedDamageTest() {
+    write_archive(directory, 3);
+    {
+      ArchiveWriter writer = open_writer(directory);
+      append_entries(writer, 9);
+    }
+    flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes));
+  }
+};
+
+TEST_F(UnsyncedDamageTest, LaggingSourceRepairsItAndKeepsTheLaterEntries) {
+  // With this size, a rollover is due at each entry.
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), kEntryBytes);
+  for (Index index = 5; index <= 11; ++index) {
+    append_entries(writer, index);
+    writer.sync_entries();
+    EXPECT_EQ(read_archive({directory}), std::max<Index>(index, 9));
+  }
+  EXPECT_EQ(list_archive_files(directory, ArchiveFileType::kEntries).size(), 3);
+}
+
+TEST_F(UnsyncedDamageTest, GapLeavesAnIntactFile) {
+  write_entries_after_gap(directory, write_archive(other_directory, 50), 55);
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("entries 5 to 50 are missing"));
+  EXPECT_EQ(read_archive({directory, other_directory}), 55);
+}
+
 TEST_F(ArchiveTest, CorruptFirstHeaderAfterAGapHidesNoUnsyncedEntries) {
   write_entries_after_gap(directory, write_archive(other_directory, 50), 52);
   {
