@@ -141,8 +141,10 @@ void Sequencer::replay_entry(const Entry& entry) {
     parts_.ring.release_entries(applied_index_);
   }
   if (parts_.ring.get_free_bytes() < size_bytes) {
-    throw_error("the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size",
-                entry.header.index, config_.ring_size_bytes);
+    throw_error(
+        "the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size, "
+        "or, if it has not changed, set ring_size_mib to that of the other replicas",
+        entry.header.index, config_.ring_size_bytes);
   }
   log_.append_entry(entry.header, entry.payload);
   parts_.ring.publish_entries();

@@ -262,5 +262,25 @@ TEST_F(RingSizeScenario, KnownIssueMemberWithoutARingRecordExitsAfterFetchingABu
   check_known_issue(get_node(3).is_running(), get_node(3).get_last_error());
 }
 
+TEST_F(RingSizeScenario, KnownIssueMemberWithDamageInsideAnEarlierBurstExits) {
+  shrink_ring_of_stopped_replica_3();
+  submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
+  for (int count = 0; count < 2; ++count) {
+    start_nodes({3});
+    converge_cluster();
+    crash_nodes({3});
+  }
+  constexpr std::size_t kIntactBytes = 50 * kMaxEntryBytes;
+  for (auto& [name, content] : get_node(3).get_disk().copy_image()) {
+    if (content.size() != get_cluster().get_config().segment_size_bytes) continue;
+    std::ranges::fill(std::span(content).subspan(kIntactBytes), std::byte{0});
+    get_node(3).get_disk().overwrite_file(name, content);
+  }
+  get_node(3).allow_error_exit("restore the previous ring size");
+  start_nodes({3});
+  advance_time(kSecond);
+  check_known_issue(get_node(3).is_running(), get_node(3).get_last_error());
+}
+
 }  // namespace
 }  // namespace flatlog
