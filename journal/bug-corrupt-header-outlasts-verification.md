@@ -18,3 +18,5 @@ segment's later headers instead would not work for the oldest segment, whose reu
 transient, so it can still make a later start damaged.
 
 **Test.** `CoveredCorruptionTest.SkippedSegmentHeaderIsNoDamageAfterARebootAtARollover`.
+`KnownIssueUnreadableFirstBlockIsDamageAfterARebootAtARollover` is the expected failure. It passes if the block is readable again, or
+if the log does not end with a full segment.

@@ -13,3 +13,5 @@ three runs. Measuring only the leader's backlog in real time would have made equ
 **Cost.** One flag test per entry. Timers still run slowly if a single command takes over two heartbeat intervals.
 
 **Test.** `SlowStateMachineTest.ApplyTimeAdvancesTheLeadersTimers`.
+`ApplyBacklogTest.KnownIssueCommandLongerThanTwoHeartbeatIntervalsSlowsTheLeadersTimers` is the expected failure: at 40 ms per command,
+the transfer starts after 1.9 s, against 0.5 s at 10 ms.

@@ -27,7 +27,8 @@ now waits for the longer recovery timeout. So that mutation alone no longer fail
 a commit: `DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveRollbacks`.
 
 That scenario needs a log with a block for each no-op that fits in the ring. With a smaller one, 328 uncommitted rounds filled a
-follower's log, and it could not truncate them for the next leader, because its writer waited for space. That is not fixed.
+follower's log, and it could not truncate them for the next leader, because its writer waited for space. That is
+[not fixed](bug-uncommitted-no-ops-fill-log.md).
 
 **Retention.** `RetentionScenario` requires no `IndexNotRetained` for 4 s, and the expected failure that it replaced required 8 s.
 The limit of 5 s [remains](bug-false-not-retained.md), so that expected failure is restored.
@@ -35,3 +36,7 @@ The limit of 5 s [remains](bug-false-not-retained.md), so that expected failure 
 The stricter runs found [a corrupt header that outlasted a verification](bug-corrupt-header-outlasts-verification.md) and
 [an unsynced host record](bug-unsynced-host-record.md). One failure was the injector's: it ignored the log of a stopped node, and so
 took a returned replica for repaired.
+
+**A false failure.** Seed 3102350 drew its unreachable minority while every node was starting, and so from the three founders. Two of
+them had been removed, and it drew the only voter. The check then required the removed replicas to serve. The wait after the advised
+step now also ends if an unreachable replica leads as the only voter. Drawing from the true membership would change other seeds.

@@ -210,10 +210,17 @@ class RandomRun {
     // `status` advises either a permission or the return of the other voters.
     if (!is_serving() && cluster_.get_scheduler().draw_chance(0.5)) {
       injector_->require_progress(
-          "a majority serves after the advised step", [&] { return is_serving() || has_justified_refusal(absent_ids); },
+          "a majority serves after the advised step",
+          [&] { return is_serving() || has_justified_refusal(absent_ids) || is_sole_voter_leading(absent_ids); },
           /*has_operator=*/true, absent_ids);
     }
     cluster_.get_network().unblock_all_links();
+  }
+
+  // `absent_ids` may be drawn from an outdated membership. If one of them is the only voter, they are no minority.
+  bool is_sole_voter_leading(const ReplicaIds& absent_ids) {
+    const ReplicaId leader_id = cluster_.find_leader();
+    return std::ranges::count(absent_ids, leader_id) > 0 && get_latest_voter_ids() == ReplicaIds{leader_id};
   }
 
   // Returns the voters of the node that knows the most commits, or the founders.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -224,6 +225,36 @@ TEST_F(RejoinScenario, DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveR
   EXPECT_EQ(get_status(1).commit_index, commit_index);
   last_responses.clear();
   expect_full_recovery();
+}
+
+// See journal/bug-uncommitted-no-ops-fill-log.md.
+TEST_F(RejoinScenario, KnownIssueFollowerCannotTruncateUncommittedNoOpsThatFillItsLog) {
+  ClusterOptions options;
+  options.node.disk.block_size_bytes = 4096;
+  start_cluster(options);
+  // The no-ops must start inside a segment, so that committing the first ones frees no segment.
+  do {
+    commit_commands(1);
+    advance_time(kSecond);
+  } while (get_status(4).log_free_bytes % options.config.segment_size_bytes < options.config.segment_size_bytes / 2);
+  const ReplicaIds stalled_ids = {1, 2, 3};
+  stall_disks(stalled_ids, 20 * kSecond);
+  // Each rebuild of replica 5 starts a round, whose no-op takes one of the 48 blocks in the log of replica 4.
+  for (int count = 0; count < 60; ++count, advance_time(200 * kMillisecond)) {
+    get_node(5).replace_disk({});
+    start_nodes({5});
+  }
+  set_partition({4, 5});
+  crash_nodes(stalled_ids);
+  advance_time(10 * kSecond);
+  start_nodes(stalled_ids);
+  commit_commands(1);
+  const Index commit_index = get_history().get_applied_commands().back().index;
+  heal_network();
+  const auto has_command = [&] {
+    return std::min(get_status(4).applied_index, get_status(4).durable_index) >= commit_index;
+  };
+  check_known_issue(get_cluster().wait_until(has_command), "replica 4 does not store the next leader's entries");
 }
 
 TEST_F(RejoinScenario, EmptyReplicaStaysDamagedAcrossARestartWithPartOfTheLog) {

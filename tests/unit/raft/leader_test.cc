@@ -1,3 +1,4 @@
+#include "../../support/known_issue.h"
 #include "raft_fixture.h"
 
 namespace flatlog {
@@ -363,6 +364,20 @@ TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
   get_raft().report_awaiting_results(false);
   run_load(10 * kMillisecond);
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
+// See journal/bug-slow-leader-timers-run-slow.md.
+TEST_F(ApplyBacklogTest, KnownIssueCommandLongerThanTwoHeartbeatIntervalsSlowsTheLeadersTimers) {
+  constexpr Nanoseconds kApplyDurationNs = 8 * kHeartbeatIntervalNs;
+  delays_ms_ = {{1, 5000}};
+  const Nanoseconds start_ns = get_monotonic_ns();
+  while (!get_raft().is_transferring()) {
+    ASSERT_LT(get_monotonic_ns() - start_ns, 10 * kSecond) << "no transfer started";
+    // Raft sees an apply only as the gap between two cycles.
+    pause_replica(kApplyDurationNs);
+    run_load(kMillisecond);
+  }
+  check_known_issue(get_monotonic_ns() - start_ns < kSecond, "the transfer starts after over two disk stall timeouts");
 }
 
 TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsStopped) {

@@ -1,6 +1,7 @@
 // Recovery from a log with corrupt entries that the snapshot makes unnecessary.
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {
@@ -79,6 +80,15 @@ TEST_F(CoveredCorruptionTest, SkippedSegmentHeaderIsNoDamageAfterARebootAtARollo
   reboot_host(0);
   ASSERT_EQ(start_process(), kUnverified);
   EXPECT_EQ(read_ids(21, last_index), get_appended_ids(21, last_index));
+}
+
+// See journal/bug-corrupt-header-outlasts-verification.md.
+TEST_F(CoveredCorruptionTest, KnownIssueUnreadableFirstBlockIsDamageAfterARebootAtARollover) {
+  disk.fail_block_reads(find_batch(1).file_name, 0);
+  ASSERT_EQ(start_process(), kVerified);
+  fill_segment();
+  reboot_host(0);
+  check_known_issue(start_process() == kUnverified, "a block that an earlier start skipped makes the replica damaged");
 }
 
 TEST_F(CoveredCorruptionTest, SegmentWithASkippedHeaderIsDamageIfItIsErasedAfterItsReuse) {
