@@ -6,7 +6,8 @@ Found by an independent model tester of the clients and consumers.
 
 **Cause.** Each success reset the silence timeout to 3 election timeouts, which was below the round trip.
 
-**Fix.** The timeout is at least 4 round trips. Each connection measures one as the lower of half its handshake and the wait for its
+**Fix.** The timeout is at least 4 round trips ([later 6](bug-python-tls-handshake-exceeds-timeout.md)).
+Each connection measures one as the lower of half its handshake and the wait for its
 first notice, so that a single pause of either process does not inflate it.
 
 **Cost.** With the default timeouts, a client more than 75 ms away detects a silent leader later.

@@ -23,7 +23,7 @@ from .protocol import (
 RETRY_PAUSE_S = 0.005
 
 _MAX_SILENCE_TIMEOUT_S = 10.0
-_MIN_TIMEOUT_ROUND_TRIP_COUNT = 4  # A handshake with TLS takes 3.
+_MIN_TIMEOUT_ROUND_TRIP_COUNT = 6  # A handshake with TLS takes 4.
 _RELOAD_INTERVAL_S = 1.0
 _WATCH_REQUEST = encode_request(RequestType.WATCH_LEADER, 0, 0, 0, b"")
 

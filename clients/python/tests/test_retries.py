@@ -10,7 +10,9 @@ import pytest
 from scripted_node import build_notice, build_reply, make_config, parse_request, serve_node
 
 from flatlog import Client, OutcomeUnknownError, RefusedError, Status
-from flatlog.protocol import RequestType
+from flatlog.connection import Connector
+from flatlog.leader_link import LeaderLink
+from flatlog.protocol import Channel, RequestType
 
 DISCONNECT = "disconnect"
 SILENCE = "silence"
@@ -83,6 +85,24 @@ def test_round_trip_above_three_election_timeouts_causes_no_retry():
         for payload in (b"a", b"b"):
             client.execute_command(payload, timeout_s=60)
     assert [request.payload for request in leader.attempts] == [b"a", b"b"]
+
+
+def test_silence_timeout_exceeds_a_tls_handshake_of_four_round_trips():
+    round_trip_s, leader = 0.2, ScriptedLeader(OK)
+
+    def answer_after_round_trip(frame):
+        time.sleep(round_trip_s)
+        return leader(frame)
+
+    with serve_node(answer_after_round_trip, handshake_delay_s=2 * round_trip_s) as node:
+        connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")
+        link = LeaderLink(connector, {node.id: node})
+        deadline_s = time.monotonic() + 60
+        while link.connect(deadline_s) is None:
+            assert time.monotonic() < deadline_s
+        link.report_success()
+        link.disconnect()
+    assert link.get_silence_timeout_s() >= 5 * round_trip_s
 
 
 def test_timeout_of_a_query_is_a_refusal():
