@@ -9,7 +9,8 @@ Found by an independent model tester of the clients and consumers.
 **Fix.** A read of a subscriber or an audit also returns the later frames that have arrived, until it has 1 MiB. A failure among them
 does not affect that read: C++ handles it at the next one, and Python reconnects at the next one.
 
-**Cost.** One more poll of the socket per read, and in C++ one copy of the entries and a buffer of up to 1.1 MiB per subscription.
+**Cost.** One more poll of the socket per read, and in C++ one copy of the entries. An independent model tester measured
+1.6 to 3.2 MiB more resident memory per subscription, and 14 to 18% more subscriber CPU time in a replay.
 The replay rates in docs/consuming.md were measured before this change. Nodes and the archiver still read single frames.
 
 **Tests.** `SubscriberTest.ReadReturnsTheCommandsOfSeveralFrames`, `SubscriberTest.AuditReadReturnsTheEventsOfSeveralFrames` and

@@ -14,7 +14,8 @@ Python, whose dials block, measures the wait up to the node's last failed attemp
 **Rejected.** Counting a whole pause from the next pass: a silent node is dialed in the background, so that pass ends before it can answer.
 Counting none of it: a reader with timeout 0 would need up to 50 reads for a true gap. Restarting the pass: a short read might never finish one.
 
-**Cost.** While a node stays down, a subscriber that reads rarely learns of a true gap after about six reads instead of two.
+**Cost.** While a node stays down, a subscriber that reads rarely learns of a true gap after about six reads instead of two,
+and after 27 to 40 in Python with a timeout of 0.
 `ClusterUnavailable` can come one pass later.
 
 **Tests.** `PeriodicReaderTest` and `test_time_between_reads_does_not_end_the_wait_for_a_node`.

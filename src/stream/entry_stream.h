@@ -128,7 +128,7 @@ class EntryStream {
   // What went wrong since a source last served the stream.
   struct Outage {
     std::optional<Nanoseconds> start_time_ns;
-    Nanoseconds excluded_pause_ns = 0;  // Since start_time_ns, and not counted towards retention_timeout_ns.
+    std::map<ReplicaId, Nanoseconds> attempt_times_ns;  // Of each node's last failure other than a timeout.
     std::size_t pass_count = 0;
     std::set<ReplicaId> not_retained_ids;  // That answer is final.
     std::set<ReplicaId> lacking_ids;  // Stale, unreadable or corrupt at their last attempt, after all of those answers.
@@ -143,6 +143,11 @@ class EntryStream {
     // Its failures may precede the caller's pauses, so those count only from the next pass.
     Nanoseconds retention_pause_ns = 0;    // Counted towards retention_timeout_ns.
     Nanoseconds unavailable_pause_ns = 0;  // Counted towards unavailable_timeout_ns.
+  };
+
+  struct FailureTimes {
+    Nanoseconds first_ns = 0;
+    Nanoseconds adjusted_ns = 0;  // Later by the pauses that do not count.
   };
 
   // entry_stream.cc
@@ -175,6 +180,10 @@ class EntryStream {
   bool start_next_attempt();
   void handle_failure(const StreamFailure& failure);
   void record_answer(ReplicaId id, DisconnectReason reason);
+  // Returns the time up to which node `id` is known to have failed. It may have recovered since.
+  [[nodiscard]] Nanoseconds get_last_failure_time_ns(ReplicaId id) const;
+  // Whether node `id` may have the next entry, and its attempts show less than retention_timeout_ns of silence.
+  [[nodiscard]] bool awaits_silent_node(ReplicaId id) const;
   [[nodiscard]] bool has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const;
   [[nodiscard]] bool may_retain_next_entry(ReplicaId id) const;
   // Throws IndexNotRetained, unless one of the nodes of `disconnects` is to be awaited. Returns whether that wait has
@@ -228,7 +237,7 @@ class EntryStream {
   Nanoseconds retry_time_ns_ = 0;
   Outage outage_;
   SilentNodes silent_nodes_;
-  std::map<ReplicaId, Nanoseconds> failure_times_ns_;  // Since when report_gap has awaited a node. It outlasts a seek.
+  std::map<ReplicaId, FailureTimes> failure_times_ns_;  // Since when report_gap has awaited a node. It outlasts a seek.
   RateMeter rate_meter_;
   SourceRates source_rates_;
   double limited_bytes_per_s_ = 0;

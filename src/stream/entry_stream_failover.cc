@@ -54,11 +54,11 @@ void EntryStream::record_pause(Nanoseconds pause_ns) {
   const Nanoseconds counted_ns = std::max(kSecond, 2 * timing_.heartbeat_interval_ns);
   if (!options_.is_subscriber || is_source_healthy_ || pause_ns < counted_ns) return;
   silent_nodes_.reduce_silence(pause_ns - counted_ns, read_end_time_ns_);
-  for (auto& [id, time_ns] : failure_times_ns_) time_ns = std::min(time_ns + pause_ns - counted_ns, read_end_time_ns_);
+  for (auto& [id, times] : failure_times_ns_) {
+    times.adjusted_ns = std::min(times.adjusted_ns + pause_ns - counted_ns, read_end_time_ns_);
+  }
   outage_.retention_pause_ns += counted_ns;
-  if (!outage_.start_time_ns) return;
-  outage_.unavailable_pause_ns += pause_ns;
-  outage_.excluded_pause_ns += pause_ns - counted_ns;
+  if (outage_.start_time_ns) outage_.unavailable_pause_ns += pause_ns;
 }
 
 bool EntryStream::start_next_attempt() {
@@ -111,6 +111,7 @@ void EntryStream::handle_failure(const StreamFailure& failure) {
     silent_nodes_.add_connection(std::move(connection), now_ns);
   } else {
     silent_nodes_.remove_node(source.id);
+    outage_.attempt_times_ns[source.id] = progress_time_ns_;
   }
   if (reason == kNodeIsLeader) {
     leader_id_ = source.id;
@@ -147,6 +148,19 @@ void EntryStream::record_answer(ReplicaId id, DisconnectReason reason) {
   }
 }
 
+Nanoseconds EntryStream::get_last_failure_time_ns(ReplicaId id) const {
+  if (silent_nodes_.contains_node(id)) return silent_nodes_.get_last_failure_time_ns(id);
+  return outage_.attempt_times_ns.contains(id) ? outage_.attempt_times_ns.at(id) : 0;
+}
+
+bool EntryStream::awaits_silent_node(ReplicaId id) const {
+  if (!options_.is_subscriber || !silent_nodes_.contains_node(id) || lacks_next_entry(id)) return false;
+  const Nanoseconds silence_ns =
+      silent_nodes_.get_silence_ns(id, clock_.get_monotonic_ns()) - outage_.retention_pause_ns;
+  const Nanoseconds failure_duration_ns = get_last_failure_time_ns(id) - silent_nodes_.get_first_failure_time_ns(id);
+  return std::clamp<Nanoseconds>(silence_ns, 0, failure_duration_ns) < options_.retention_timeout_ns;
+}
+
 // A node that is full or slow may still have the next entry.
 bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
@@ -172,7 +186,7 @@ bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Di
   std::erase_if(disconnects, [&](const auto& pair) { return !may_retain_next_entry(pair.first); });
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   std::vector<ReplicaId> ids;
-  Nanoseconds wait_start_ns = 0;
+  Nanoseconds shortest_wait_ns = kNoDeadline;
   for (const auto& [id, disconnect] : disconnects) {
     // Without a leader no entry is recycled, so waiting for a replica loses nothing.
     if (options_.is_subscriber && !outage_.membership && !observer_ids_.contains(id)) {
@@ -181,10 +195,14 @@ bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Di
     }
     ids.push_back(id);
     const Nanoseconds time_ns = now_ns - silent_nodes_.get_silence_ns(id, now_ns);
-    wait_start_ns = std::max(wait_start_ns, failure_times_ns_.try_emplace(id, time_ns).first->second);
+    const Nanoseconds first_ns = silent_nodes_.contains_node(id) ? silent_nodes_.get_first_failure_time_ns(id) : now_ns;
+    const FailureTimes times = failure_times_ns_.try_emplace(id, FailureTimes{first_ns, time_ns}).first->second;
+    const Nanoseconds wait_ns =
+        std::min(now_ns - pause_ns - times.adjusted_ns, get_last_failure_time_ns(id) - times.first_ns);
+    shortest_wait_ns = std::clamp<Nanoseconds>(wait_ns, 0, shortest_wait_ns);
   }
   if (options_.is_subscriber && !ids.empty() &&
-      now_ns - pause_ns - wait_start_ns < std::min(options_.retention_timeout_ns, options_.unavailable_timeout_ns)) {
+      shortest_wait_ns < std::min(options_.retention_timeout_ns, options_.unavailable_timeout_ns)) {
     return true;
   }
   throw IndexNotRetained(get_next_index(), first_available_index, std::move(ids), describe_disconnects(disconnects));
@@ -196,7 +214,13 @@ void EntryStream::finish_pass() {
   const auto first_available_index = std::exchange(outage_.first_available_index, std::nullopt);
   restart_pass(0, 0);
   retry_time_ns_ = now_ns + get_retry_delay_ns(outage_.pass_count++);
-  const bool is_decided = !has_undecided_source(disconnects);
+  bool is_decided = !has_undecided_source(disconnects);
+  bool awaits_first_answer = false;  // That wait has a limit, unlike one for a node that answers and times out in turn.
+  for (const auto& [id, disconnect] : disconnects) {
+    if (!awaits_silent_node(id)) continue;
+    is_decided = false;
+    if (!outage_.attempt_times_ns.contains(id)) awaits_first_answer = true;
+  }
   const Nanoseconds retention_pause_ns = std::exchange(outage_.retention_pause_ns, 0);
   const Nanoseconds unavailable_pause_ns = std::exchange(outage_.unavailable_pause_ns, 0);
   // A log that wraps after a conflict does not turn the conflict into a gap.
@@ -212,14 +236,14 @@ void EntryStream::finish_pass() {
     }
     if (report_gap(*first_available_index, disconnects, retention_pause_ns)) return;
   }
-  // While a gap is pending, pauses count equally for both timeouts, so that ClusterUnavailable does not preempt it.
-  const Nanoseconds pause_ns =
-      first_available_index ? outage_.excluded_pause_ns + retention_pause_ns : unavailable_pause_ns;
-  const bool has_timed_out =
-      outage_.start_time_ns && now_ns - pause_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
+  // The caller's pauses extend the wait for a silent node, and the longer timeout must not preempt the report of a gap.
+  if (first_available_index && awaits_first_answer && options_.retention_timeout_ns < options_.unavailable_timeout_ns) {
+    return;
+  }
+  const bool has_timed_out = outage_.start_time_ns &&
+                             now_ns - unavailable_pause_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
   if (has_timed_out || count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size()) {
     outage_.start_time_ns.reset();
-    outage_.excluded_pause_ns = 0;
     throw_unavailable(disconnects);
   }
 }

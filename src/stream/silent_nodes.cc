@@ -1,13 +1,22 @@
 #include "stream/silent_nodes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flatlog {
 
 void SilentNodes::add_connection(std::unique_ptr<StreamConnection> connection, Nanoseconds now_ns) {
   Node& node = nodes_.try_emplace(connection->get_source().id, Node{.first_timeout_ns = now_ns}).first->second;
   node.attempt_time_ns = now_ns;
+  node.poll_count = 0;
+  node.poll_times_ns[0] = now_ns;
   node.connection = std::move(connection);
+}
+
+void SilentNodes::record_empty_poll(Node& node, Nanoseconds now_ns) const {
+  if (now_ns - node.poll_times_ns[node.poll_count % kRoundTripCount] < timing_.heartbeat_interval_ns / 2) return;
+  const Nanoseconds oldest_time_ns = std::exchange(node.poll_times_ns[++node.poll_count % kRoundTripCount], now_ns);
+  if (node.poll_count >= kRoundTripCount) node.last_failure_time_ns = oldest_time_ns;
 }
 
 std::unique_ptr<StreamConnection> SilentNodes::take_ready_connection(Nanoseconds now_ns) {
@@ -18,6 +27,8 @@ std::unique_ptr<StreamConnection> SilentNodes::take_ready_connection(Nanoseconds
     const Nanoseconds age_ns = now_ns - node.attempt_time_ns;
     try {
       if (node.connection->poll_input()) return std::move(node.connection);
+      record_empty_poll(node, now_ns);
+      if (node.poll_count < kRoundTripCount) continue;
       // A new dial ends TCP's backoff, so the first ones are short. A new request would only add to a slow disk's load.
       const Nanoseconds dial_timeout_ns =
           std::max(2 * (node.attempt_time_ns - node.first_timeout_ns), timing_.max_staleness_ns);
@@ -26,6 +37,7 @@ std::unique_ptr<StreamConnection> SilentNodes::take_ready_connection(Nanoseconds
       }
     } catch (const StreamFailure&) {
       node.connection.reset();
+      node.last_failure_time_ns = std::max(node.last_failure_time_ns, node.attempt_time_ns);
       // A prompt failure is an answer, which the next pass reports. A late one may be the handshake's timeout.
       if (age_ns < timing_.silence_timeout_ns) nodes_.erase(current);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 
@@ -32,13 +33,28 @@ class SilentNodes {
   [[nodiscard]] Nanoseconds get_silence_ns(ReplicaId id, Nanoseconds now_ns) const {
     return contains_node(id) ? now_ns - nodes_.at(id).first_timeout_ns : 0;
   }
+  // Return the first and last time at which an attempt showed that node `id` was silent. reduce_silence changes
+  // neither. Precondition: contains_node(id).
+  [[nodiscard]] Nanoseconds get_first_failure_time_ns(ReplicaId id) const {
+    return nodes_.at(id).first_failure_time_ns;
+  }
+  [[nodiscard]] Nanoseconds get_last_failure_time_ns(ReplicaId id) const { return nodes_.at(id).last_failure_time_ns; }
 
  private:
+  // TCP, TLS, the hello and the request. Each needs a poll, however long ago the node answered the previous one.
+  static constexpr std::size_t kRoundTripCount = 4;
+
   struct Node {
     Nanoseconds first_timeout_ns = 0;
     Nanoseconds attempt_time_ns = 0;  // When `connection` was added.
+    Nanoseconds first_failure_time_ns = first_timeout_ns;
+    Nanoseconds last_failure_time_ns = first_timeout_ns;
+    std::size_t poll_count = 0;                                // Of `connection`. Polls in quick succession count once.
+    std::array<Nanoseconds, kRoundTripCount> poll_times_ns{};  // Indexed by poll_count modulo the size.
     std::unique_ptr<StreamConnection> connection;
   };
+
+  void record_empty_poll(Node& node, Nanoseconds now_ns) const;
 
   StreamTiming timing_;
   std::map<ReplicaId, Node> nodes_;

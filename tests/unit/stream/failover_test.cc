@@ -574,6 +574,37 @@ TEST_F(PeriodicReaderTest, GapIsReportedWhileTheRetainingNodeStaysDown) {
   }
 }
 
+TEST_F(PeriodicReaderTest, ShortOutageIsNoGapWithIntervalsBelowOneSecond) {
+  recycle_entries(1, 500);
+  for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
+    for (Nanoseconds interval_ms = 400; interval_ms < 1000; interval_ms += 50) {
+      SCOPED_TRACE(fmt::format("dial_duration_ns={} interval_ms={}", dial_duration_ns, interval_ms));
+      const auto poll_entries = [&](EntryStream& stream, Nanoseconds duration_ms) {
+        for (; duration_ms >= interval_ms; duration_ms -= interval_ms) {
+          if (!stream.read_entries(0).entries.empty()) return true;
+          scheduler.sleep_for(interval_ms * kMillisecond);
+        }
+        return false;
+      };
+      block_replica(3, dial_duration_ns);
+      EntryStream stream = open_stream({3, 2, 1}, {.is_subscriber = true});
+      EXPECT_THROW(poll_entries(stream, 30'000), IndexNotRetained);
+
+      EntryStream later_stream = open_stream({3, 2, 1}, {.is_subscriber = true});
+      EXPECT_FALSE(poll_entries(later_stream, 4000));
+      network.unblock_all_links();
+      EXPECT_TRUE(poll_entries(later_stream, 30'000));
+    }
+  }
+}
+
+TEST_F(PeriodicReaderTest, PausesCountTowardsTheUnavailableTimeoutWhileAReplicaIsAwaitedWithoutALimit) {
+  block_replica(3, 10 * kMillisecond);
+  for (const auto& [id, node] : nodes) node->set_leader(0);
+  EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+  EXPECT_THROW(read_periodically(stream, 8 * kSecond), ClusterUnavailable);
+}
+
 TEST_F(PeriodicReaderTest, OnlyANewPassShowsThatTheClusterIsUnavailable) {
   for (const ReplicaId id : {2, 3}) block_replica(id, 10 * kMillisecond);
   EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
