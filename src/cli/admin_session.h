@@ -27,13 +27,17 @@ class AdminSession {
   // Throws Error unless the reply is kOk.
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
     // After an election or a member's restart, the leader must first measure that member's apply delay.
-    const Nanoseconds retry_end_ns = read_monotonic_ns() + std::min(config_.disk_stall_timeout_ns, get_timeout_ns());
-    for (;;) {
-      const LeaderReply reply = connection_.get_client().send_to_leader(type, view_bytes(payload), get_timeout_ns());
+    // Half of the timeout remains for the last attempt.
+    const Nanoseconds max_elapsed_ns = std::min(config_.disk_stall_timeout_ns, get_timeout_ns() / 2);
+    const Nanoseconds start_ns = read_monotonic_ns();
+    for (Nanoseconds elapsed_ns = 0;;) {
+      const LeaderReply reply =
+          connection_.get_client().send_to_leader(type, view_bytes(payload), get_timeout_ns() - elapsed_ns);
       if (reply.status == Status::kOk) return reply;
-      if (reply.reason != Reason::kReplicaNotCaughtUp || read_monotonic_ns() >= retry_end_ns)
-        fail_request(reply.status, reply.reason);
+      if (reply.reason != Reason::kReplicaNotCaughtUp) fail_request(reply.status, reply.reason);
       std::this_thread::sleep_for(std::chrono::nanoseconds(config_.heartbeat_interval_ns));
+      elapsed_ns = read_monotonic_ns() - start_ns;
+      if (elapsed_ns > max_elapsed_ns) fail_request(reply.status, reply.reason);
     }
   }
 

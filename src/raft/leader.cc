@@ -70,6 +70,7 @@ bool Leader::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_
 bool Leader::is_impaired(const Peer& peer) const {
   const DiskState& disk = context_.disk;
   if (context_.is_local(peer)) return disk.is_stalled || disk.is_log_full;
+  if (context_.options.is_embedded && peer.has_diverged()) return true;  // It confirms no result.
   return !replicator_.is_working(peer) || peer.header.is_log_full != 0;
 }
 

@@ -80,6 +80,12 @@ Reason Leader::remove_member(ReplicaId id) {
   // Removing a working voter while others are down would stop the cluster.
   const auto is_working = [&](const Peer& peer) { return context_.is_local(peer) || replicator_.is_working(peer); };
   if (!has_working_majority(context_, membership, is_working)) return Reason::kReplicaNotCaughtUp;
+  // An embedded state machine's results need a majority too. Diverged voters must remain removable one at a time.
+  const auto can_confirm = [&](const Peer& peer) { return is_working(peer) && !peer.has_diverged(); };
+  if (context_.options.is_embedded && context_.log.get_membership().has_voter(id) &&
+      can_confirm(context_.peers.get_or_add_peer(id)) && !has_working_majority(context_, membership, can_confirm)) {
+    return Reason::kReplicaNotCaughtUp;
+  }
   return append_membership(membership);
 }
 

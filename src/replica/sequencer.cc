@@ -294,8 +294,9 @@ std::size_t Sequencer::apply_entries() {
   const Index previous_index = applied_index_;
   const Index last_index = applied_index_ + entry_count;
   const Clock& clock = parts_.replica.clock;
-  const Nanoseconds start_ns = leader_term_ != 0 || entry_count > kAppliesPerClockRead ? clock.get_monotonic_ns() : 0;
-  const bool is_slow = std::exchange(has_apply_timed_out_, false);
+  const bool is_embedded = raft_.get_options().is_embedded;  // Its commands can take any time.
+  const Nanoseconds start_ns =
+      leader_term_ != 0 || is_embedded || entry_count > kAppliesPerClockRead ? clock.get_monotonic_ns() : 0;
   ReplicatedState& state = parts_.state;
   while (applied_index_ < last_index) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
@@ -303,9 +304,8 @@ std::size_t Sequencer::apply_entries() {
     const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
     // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
-    if ((is_slow || applied_index_ % kAppliesPerClockRead == 0) && start_ns != 0 &&
+    if ((is_embedded || applied_index_ % kAppliesPerClockRead == 0) && start_ns != 0 &&
         clock.get_monotonic_ns() - start_ns > config_.heartbeat_interval_ns) {
-      has_apply_timed_out_ = true;
       break;
     }
   }

@@ -96,8 +96,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Index log_start_index_ = 1;
   Index overflow_commit_limit_ = 0;
   bool is_saving_hard_state_ = false;
-  bool is_installing_ = false;        // The fetcher owns the serving state.
-  bool has_apply_timed_out_ = false;  // The last apply_entries took over a heartbeat interval.
+  bool is_installing_ = false;  // The fetcher owns the serving state.
   Index applied_index_ = 0;
   Index prefetched_index_ = 0;
   Term leader_term_ = 0;  // 0 unless this replica leads.

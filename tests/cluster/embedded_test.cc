@@ -154,6 +154,19 @@ TEST(SlowStateMachineTest, BacklogOnTheFollowersCausesNoElection) {
   EXPECT_EQ(cluster.get_node_status(cluster.wait_for_leader()).at("term"), term);
 }
 
+// 32 of these commands take longer than an election timeout.
+TEST(SlowStateMachineTest, ShortBacklogOfSlowCommandsCausesNoElection) {
+  EmbeddedCluster cluster;
+  cluster.get_nodes().format_replicas();
+  for (const ReplicaId id : kIds) cluster.start_server(id, {.apply_delay_ns = id == 1 ? 0 : 150 * kMillisecond});
+  for (const ReplicaId id : kIds) cluster.wait_for_value(id, "/verified", true);
+  cluster.transfer_leadership(1);
+  cluster.pay_amount(1);
+  const Json term = cluster.get_node_status(1).at("term");
+  execute_burst(cluster, 30);
+  EXPECT_EQ(cluster.get_node_status(cluster.wait_for_leader()).at("term"), term);
+}
+
 // If each poll applied 32 commands, the burst would advance the leader's timers by less than disk_stall_timeout_ms.
 TEST(SlowStateMachineTest, ApplyTimeAdvancesTheLeadersTimers) {
   EmbeddedCluster cluster("payments", {"disk_stall_timeout_ms=2000", "heartbeat_interval_ms=10"});

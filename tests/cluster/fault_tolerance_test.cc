@@ -1,5 +1,8 @@
 // What operators see while a voter runs but does not work.
+#include <thread>
+
 #include "cluster/test_cluster.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -57,6 +60,21 @@ TEST(FaultToleranceTest, RoleMetricShowsAnEmptyFounderAsAFollower) {
   std::filesystem::remove_all(cluster.get_node(1).data_directory);
   cluster.get_nodes().start_node(1);
   wait_for_http_text(cluster, 1, "/metrics", "flatlog_role{role=\"follower\"} 1\n");
+}
+
+TEST(AdminRetryTest, TimeoutIncludesTheRetriesOfARefusal) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  cluster.run_request({"admin", "transfer-leadership", "--replica", "1"});
+  cluster.get_nodes().kill_node(3);
+  wait_until("the leader misses replica 3", [&] { return cluster.get_status().at("working_voters").size() == 2; });
+  const std::jthread kill_thread([&] {
+    std::this_thread::sleep_for(std::chrono::seconds(8));
+    cluster.get_nodes().kill_node(1);
+  });
+  const Nanoseconds start_ns = read_monotonic_ns();
+  EXPECT_NE(cluster.run_command({"admin", "remove", "--replica", "2", "--timeout-ms", "18000"}).exit_status, 0);
+  EXPECT_LT(read_monotonic_ns() - start_ns, 25 * kSecond);
 }
 
 }  // namespace

@@ -771,6 +771,20 @@ TEST_F(EmbeddedScenario, RemovalOfTheDivergedVotersLetsTheLeaderAnswerAlone) {
   EXPECT_EQ(pay_amount(800).total, 1600);
 }
 
+TEST_F(EmbeddedScenario, DivergedVoterDoesNotCountAsWorking) {
+  start_embedded_cluster(kVersion1);
+  restart_node(3, {.version_1_limit = 0});
+  EXPECT_EQ(pay_amount(800).total, 1600);
+  const ReplicaStatus status = get_node(1).get_status();
+  for (const PeerStatus& peer : std::span(status.peers).first(3))
+    EXPECT_EQ(is_working_voter(status, peer), peer.id != 3);
+  for (const ReplicaId id : {2, 1}) {
+    ASSERT_EQ(send_request(RequestType::kRemoveMember, MemberRequest{id}).header.reason, Reason::kReplicaNotCaughtUp);
+  }
+  EXPECT_TRUE(send_request(RequestType::kRemoveMember, MemberRequest{3}).is_ok());
+  EXPECT_EQ(pay_amount(800).total, 2400);
+}
+
 TEST_F(EmbeddedScenario, RepairOfADivergedVoterDecidesADispute) {
   start_embedded_cluster(kVersion1);
   restart_node(3, {.version_1_limit = 0});

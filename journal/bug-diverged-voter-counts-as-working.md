@@ -1,0 +1,13 @@
+# A diverged voter counted as working
+
+Found by an independent model tester of the leader's fixes. One of three voters of an embedded state machine had diverged. `status` listed
+three working voters, and the removal of the healthy follower was accepted. Every command then got `busy`.
+
+**Cause.** Replies [need a majority of all voters](bug-leader-answers-beside-diverged-voters.md), but both checks ignored divergence.
+
+**Fix.** Such a voter is not listed as working. A voter that can confirm results is removed only if a majority of the rest can.
+Applying that to every removal would keep the operator from removing two diverged voters of three.
+
+**Cost.** None.
+
+**Test.** `EmbeddedScenario.DivergedVoterDoesNotCountAsWorking`.
