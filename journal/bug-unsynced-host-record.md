@@ -9,7 +9,8 @@ shown only on the simulated disk.
 **Cause.** The kill, or a disk error, prevented the sync of `metadata.host` after its write. The next start read the expected record, and so neither
 wrote nor synced it. `metadata.min_ring` is also written only if it differs.
 
-**Fix.** A start syncs all record files before it reads them, as it does the log and the snapshots.
+**Fix.** A start syncs all record files before it replays the log, as it does the log and the snapshots. It has already read
+`metadata.archive` and `metadata.min_ring` by then, but uses their values only after the sync.
 
 **Cost.** Up to six more syncs at a start.
 

@@ -230,7 +230,10 @@ bool FaultInjector::try_record_data_loss(SimulatedNode& node, bool may_be_undete
   if (!tolerates_losses(other_count + 1, get_min_voter_count())) return false;
   relocated_ids_.insert(node.get_id());
   DataLoss& loss = data_losses_[node.get_id()];
-  loss = {node.get_start_count(), may_be_undetected, loss.min_durable_index};
+  loss.start_count = node.get_start_count();
+  loss.may_be_undetected = may_be_undetected;
+  // After a detected loss, another replica may get an old disk. A return to `last_host` would then be a second one.
+  if (!may_be_undetected) loss.last_host.reset();
   log_message(LogLevel::kInfo, "node {} loses data", node.get_id());
   return true;
 }

@@ -130,6 +130,8 @@ class Workload {
   double churn_probability_ = 0;
 };
 
+bool is_refusal(WaitReason reason) { return reason != WaitReason::kNone && reason != WaitReason::kElection; }
+
 class RandomRun {
  public:
   RandomRun(const ClusterOptions& options, FaultSet fault_set, bool has_datagram_faults)
@@ -175,15 +177,29 @@ class RandomRun {
     const auto is_refused = [&](const Membership& membership) {
       const auto reports_refusal = [&](const SimulatedNode& node) {
         const ReplicaStatus status = node.get_status();
-        return !may_have_all_commits(status) || status.membership != membership ||
-               (status.wait_reason != WaitReason::kNone && status.wait_reason != WaitReason::kElection);
+        return !may_have_all_commits(status) || status.membership != membership || is_refusal(status.wait_reason);
       };
       const bool lacks_founder = !absent_ids.empty() && cluster_.get_history().get_log_time_ns() == 0;
       return std::ranges::all_of(cluster_.get_nodes(), reports_refusal) &&
              (lacks_founder || injector_->lacks_intact_majority(membership, absent_ids));
     };
     const std::vector<Membership> memberships = get_possible_memberships();
-    return cluster_.find_leader() == 0 && (memberships.empty() || std::ranges::any_of(memberships, is_refused));
+    return cluster_.find_leader() == 0 &&
+           (memberships.empty() ? has_unanimous_refusal(absent_ids) : std::ranges::any_of(memberships, is_refused));
+  }
+
+  // If no undamaged log has all commits, none defines the voters. Each running replica must then report a refusal, and
+  // each undamaged voter that is not removed must lack an intact majority without `absent_ids`.
+  bool has_unanimous_refusal(const ReplicaIds& absent_ids) {
+    return std::ranges::all_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+      const ReplicaStatus status = node.get_status();
+      if (!node.is_running() || status.role == Role::kObserver) return true;
+      const bool is_undamaged_voter = status.recovery_state != RecoveryState::kDamaged &&
+                                      status.wait_reason != WaitReason::kRemoved &&
+                                      status.membership.has_voter(status.id);
+      return is_refusal(status.wait_reason) &&
+             (!is_undamaged_voter || injector_->lacks_intact_majority(status.membership, absent_ids));
+    });
   }
 
   // A cluster needs no operator if a majority is verified, or more than a majority is undamaged.

@@ -32,7 +32,8 @@ void FaultInjector::follow_status_advice(const ReplicaIds& absent_ids) {
     const ReplicaStatus status = node.get_status();
     if (status.id == 0 || status.role == Role::kObserver || std::ranges::count(absent_ids, status.id) > 0) continue;
     if (is_blocked_by_moves(status, absent_ids)) {
-      if (status.wait_reason == WaitReason::kReturnedReplica && restart_on_last_host()) return;
+      // The steps for kMovedReplica also require the files with which each replica last ran.
+      if (restart_on_last_host()) return;
       for (const SimulatedNode& other : cluster_.get_nodes()) {
         if (may_be_superseded(other.get_id())) wipe_old_disk(other.get_id());
       }
