@@ -200,7 +200,8 @@ TEST(AuditFaultTest, ArchiverAppendsEntriesBetweenFailedSnapshotDownloads) {
   wait_until("an entry that is appended during the downloads", [&] {
     const Index first_index = cluster.deposit_amount(1, 1).at("index");
     std::future<Index> synced_index = std::async(std::launch::async, [&] {
-      return run_archive(cluster.get_config_path(), archive.get_path(), {.on_progress = [](Index) { return false; }});
+      const auto is_behind = [&](Index archived_index) { return archived_index < first_index; };
+      return run_archive(cluster.get_config_path(), archive.get_path(), {.on_progress = is_behind});
     });
     while (synced_index.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
       if (ArchiveReader(std::vector{archive.get_path()}).find_last_ids(kMaxIndex).at(0).index < first_index) continue;
