@@ -1,5 +1,8 @@
 #include "backup/archive_writer.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "archive/archive_reader.h"
 #include "base/logging.h"
 #include "os/private_directory.h"
@@ -34,6 +37,22 @@ void complete_rollover(const ArchiveFileName& previous_name) {
   } catch (const Error& error) {
     log_message(LogLevel::kWarning, "{}", error.what());
   }
+}
+
+// Durably copies the file at `path`, which is corrupt at `damaged_index`, to a subdirectory beside it.
+void copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
+  const std::filesystem::path directory = path.parent_path() / fmt::format("{:020}.damaged", damaged_index);
+  const std::filesystem::path copy_path = directory / path.filename();
+  create_private_directory(directory);
+  std::error_code error;
+  std::filesystem::copy_file(path, copy_path, std::filesystem::copy_options::overwrite_existing, error);
+  if (error) throw_error("cannot copy {} to {}: {}", path.string(), directory.string(), error.message());
+  const FileDescriptor copy(open(copy_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!copy.is_open() || fsync(copy.get()) != 0) throw_system_error("cannot sync {}", copy_path.native());
+  sync_directory_entries(directory);
+  log_message(LogLevel::kWarning,
+              "{} is corrupt at entry {}, where a gap starts; to restore its later entries, add --from {}",
+              path.string(), damaged_index, directory.string());
 }
 
 }  // namespace
@@ -143,6 +162,7 @@ void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& cont
 void ArchiveWriter::skip_to_index(Index index) {
   CHECK(index > last_id_.index + 1);
   sync_entries();
+  if (file_ && file_->get_position() < damaged_size_bytes_) copy_damaged_file(file_->get_path(), last_id_.index + 1);
   publish_empty_file(ArchiveFileType::kGap);
   if (file_) {
     // Entries after unsynced damage are part of the gap.

@@ -83,7 +83,7 @@ void add_wall_clock_subcommand(CLI::App& admin) {
 
 // Waits until `is_complete` holds for the answering nodes that apply the entry at `index`, and returns them. Those are
 // the observers and the leader's members, unless they lack an entry that they need and are cut off.
-NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index index,
+NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index index, bool awaits_snapshots,
                                  const std::function<bool(const NodeStatuses&)>& is_complete) {
   struct Progress {
     Index commit_index = 0;
@@ -110,7 +110,7 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index 
       if (node.status.role != Role::kObserver && leader->status.membership.find_member(node.id) == nullptr) continue;
       // An embedded state machine's snapshot also needs a later result record.
       const Index required_index =
-          std::max(index, node.status.is_saving_snapshot != 0 ? leader->status.commit_index : 0);
+          std::max(index, awaits_snapshots && node.status.is_saving_snapshot != 0 ? leader->status.commit_index : 0);
       if (node.status.commit_index < required_index && is_cut_off(node.status)) {
         omitted_ids.push_back(node.id);
       } else {
@@ -127,9 +127,11 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index 
 
 void save_snapshots(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{.saves_snapshot = 1}).index;
-  const NodeStatuses nodes = wait_for_checkpoint(session, "the snapshots", index, [index](const NodeStatuses& active) {
-    return std::ranges::all_of(active, [index](const NodeStatus& node) { return node.status.snapshot_index >= index; });
-  });
+  const NodeStatuses nodes = wait_for_checkpoint(
+      session, "the snapshots", index, /*awaits_snapshots=*/true, [index](const NodeStatuses& active) {
+        return std::ranges::all_of(active,
+                                   [index](const NodeStatus& node) { return node.status.snapshot_index >= index; });
+      });
   std::vector<ReplicaId> ids;
   for (const NodeStatus& node : nodes) ids.push_back(node.id);
   session.print_result({{"index", index}, {"replicas", ids}},
@@ -139,8 +141,8 @@ void save_snapshots(AdminSession& session) {
 void compare_checksums(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{}).index;
   // Another checkpoint may follow this one, so any common index at or above it will do.
-  const NodeStatuses nodes =
-      wait_for_checkpoint(session, "the state checksums", index, [index](const NodeStatuses& active) {
+  const NodeStatuses nodes = wait_for_checkpoint(
+      session, "the state checksums", index, /*awaits_snapshots=*/false, [index](const NodeStatuses& active) {
         return std::ranges::all_of(active, [&](const NodeStatus& node) {
           return node.status.state_checksum_index >= index &&
                  node.status.state_checksum_index == active.front().status.state_checksum_index;

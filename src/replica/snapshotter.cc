@@ -8,6 +8,7 @@ namespace {
 
 constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
 constexpr Nanoseconds kFileCheckIntervalNs = kSecond;
+constexpr int kMaxRestoreAttemptCount = 3;
 
 struct SaveAborted {};
 
@@ -83,8 +84,11 @@ void Snapshotter::save_min_ring_size() {
 // The replica keeps running, because its descriptors may be the only way to the data. Its log counts as full.
 void Snapshotter::check_for_deleted_files() {
   std::string path = replica_.storage.find_deleted_file();
-  if (!path.empty()) {
-    if (writer_owner_ == Owner::kSnapshotter) {
+  // A file that is deleted during a restore must not end the wait for a result record.
+  const bool is_awaiting_record = writer_owner_ == Owner::kSnapshotter;
+  const int attempt_count = is_awaiting_record ? kMaxRestoreAttemptCount : 1;
+  for (int attempt = 0; attempt < attempt_count && !path.empty(); ++attempt) {
+    if (is_awaiting_record) {
       restore_snapshot_files();
     } else {
       run_as_owner(&Snapshotter::restore_snapshot_files);
@@ -226,6 +230,12 @@ void Snapshotter::write_snapshot() {
   // Without incarnation records, a majority may run version 0.1, and then no result record follows.
   if (is_embedded_ && result_checksum != snapshot_result_checksum_ && !state_.get_incarnations().is_empty()) {
     wait_for_result_record();
+  }
+  if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
+    log_message(LogLevel::kWarning, "replica {} saves its snapshot again, because another process wrote the file: {}",
+                replica_.id, damage);
+    is_snapshot_requested_ = true;
+    return;
   }
   if (replica_.published.has_diverged) return;
   writer->publish_snapshot();

@@ -130,6 +130,7 @@ void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event, bool is
   } else if (!is_unattributed) {
     // The save replaces the header, so no batch waits. The periodic check covers a save that fails.
     record_event(older_state, kExternalClose);
+    statistics_.externally_written_snapshot_sequence = snapshots_.get_last_sequence();
     if (event.type == kExternalWrite) unverified_snapshot_sequence_ = snapshots_.get_last_sequence();
   }
 }

@@ -59,6 +59,13 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     return contents_.header.info;
   }
 
+  [[nodiscard]] std::string find_external_damage() const override {
+    CHECK(is_finished_);
+    const bool has_event = slots_.statistics_ != nullptr &&
+                           slots_.statistics_->externally_written_snapshot_sequence == contents_.header.sequence;
+    return has_event ? slots_.verify_chunks(contents_) : "";
+  }
+
   void publish_snapshot() override {
     CHECK(is_finished_);
     // There is one writer at a time.

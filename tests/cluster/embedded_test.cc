@@ -295,6 +295,34 @@ TEST(EmbeddedSnapshotTest, CommandOmitsAPartitionedReplicaThatAwaitsItsResultRec
   EXPECT_EQ(command.wait_for_result().exit_status, 0);
 }
 
+// The disk delay keeps the command waiting for the follower until it is paused.
+TEST(EmbeddedSnapshotTest, ChecksumCommandIncludesAPartitionedReplicaThatAwaitsItsResultRecord) {
+  EmbeddedCluster cluster("payments", {"election_timeout_ms=4000", "recovery_timeout_ms=4000"});
+  cluster.create_cluster(kVersion1);
+  const ReplicaId leader_id = cluster.wait_for_leader();
+  const ReplicaId follower_id = leader_id % kIds.size() + 1;
+  const auto get_commit_index = [&](ReplicaId id) -> Index { return cluster.get_node_status(id).at("commit_index"); };
+  cluster.run_request({"admin", "inject-fault", "--replica", fmt::to_string(follower_id), "--disk-delay-us=500000"});
+  BlockingClient client(cluster.get_config_path());
+  ASSERT_EQ(client.execute_command(view_bytes(std::uint64_t{1}), kTimeoutNs).status, Status::kOk);
+  const FlatlogProcess snapshot_command({"admin", "snapshot", "--config", cluster.get_config_path()});
+  wait_until("the first checkpoint", [&] {
+    return std::filesystem::file_size(cluster.get_node(leader_id).snapshot_directory / "snapshot-0") > 0;
+  });
+  const Index commit_index = get_commit_index(leader_id);
+  FlatlogProcess command({"admin", "checksum", "--json", "--config", cluster.get_config_path()});
+  wait_until("the second checkpoint", [&] { return get_commit_index(leader_id) > commit_index; });
+  command.send_signal(SIGSTOP);
+  wait_until("the follower's commit index",
+             [&] { return cluster.get_node_status(follower_id).at("commit_index") >= get_commit_index(leader_id); });
+  cluster.run_request({"admin", "inject-fault", "--replica", fmt::to_string(follower_id), "--partition"});
+  cluster.wait_for_value(follower_id, "/leader_id", nullptr);
+  command.send_signal(SIGCONT);
+  const Json result = command.wait_for_result().parse_json();
+  // On a slow host, the partition can precede the second checkpoint.
+  EXPECT_EQ(result.at("replicas").size(), result.at("index") <= get_commit_index(follower_id) ? 3 : 2);
+}
+
 // Replica 3 diverges, and replica 2 is killed.
 void make_leader_wait_for_voter_2(EmbeddedCluster& cluster) {
   cluster.create_cluster(kVersion1);

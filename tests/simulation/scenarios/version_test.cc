@@ -862,6 +862,47 @@ TEST_F(EmbeddedScenario, DeletedSnapshotFilesAreRestoredWhileASnapshotAwaitsItsR
   EXPECT_EQ(get_node(1).get_status().snapshot_count, 0);
 }
 
+// Replicas 1 and 2 have published snapshot-0, and their snapshot-1 awaits a result record.
+struct UnpublishedSnapshotScenario : EmbeddedScenario {
+  // Returns the index of the published snapshots.
+  Index start_dispute() {
+    start_embedded_cluster(kVersion1);
+    save_snapshots();
+    restart_node(2, kUnversionedChange);
+    get_node(3).crash_process();
+    pay_800_and_request_snapshots();
+    return get_node(1).get_status().snapshot_index;
+  }
+};
+
+TEST_F(UnpublishedSnapshotScenario, TruncatedFileIsSavedAgainBeforeItsPublication) {
+  const Index snapshot_index = start_dispute();
+  ASSERT_EQ(get_node(1).get_status().is_saving_snapshot, 1);
+  get_node(1).get_disk().overwrite_file("snapshot-1", {});
+  get_node(1).get_disk().add_file_event({FileEvent::Type::kExternalWrite, "snapshot-1"});
+  restart_node(2, kVersion1, /*wait_ns=*/0);
+  ASSERT_TRUE(get_cluster().wait_until([&] { return get_node(1).get_status().snapshot_index > snapshot_index; }));
+  restart_node(1, kVersion1);
+  EXPECT_GT(get_node(1).get_status().snapshot_index, snapshot_index);
+  EXPECT_EQ(get_node(1).get_status().snapshot_count, 0);
+}
+
+TEST_F(UnpublishedSnapshotScenario, DeletionDuringARestoreDoesNotEndTheWait) {
+  const Index snapshot_index = start_dispute();
+  SimulatedDisk& disk = get_node(2).get_disk();
+  bool has_deleted = false;
+  disk.delete_file("snapshot-1");
+  disk.set_operation_hook([&] {
+    if (has_deleted || std::ranges::count(disk.list_files(), "snapshot-1") == 0) return;
+    has_deleted = true;
+    disk.delete_file("snapshot-0");
+  });
+  get_cluster().advance_time(3 * kSecond);
+  disk.set_operation_hook({});
+  EXPECT_TRUE(has_deleted);
+  EXPECT_EQ(get_node(2).get_status().snapshot_index, snapshot_index);
+}
+
 TEST_F(EmbeddedScenario, SnapshotWithoutNewResultsNeedsNoRecord) {
   start_embedded_cluster(kVersion1);
   save_snapshots();

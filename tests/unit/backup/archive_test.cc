@@ -499,6 +499,24 @@ TEST_F(UnsyncedDamageTest, GapLeavesAnIntactFile) {
   EXPECT_EQ(read_archive({directory, other_directory}), 55);
 }
 
+TEST_F(UnsyncedDamageTest, GapKeepsACopyOfTheLaterEntries) {
+  write_archive(other_directory, 5);
+  write_entries_after_gap(directory, write_archive(root / "complete", 50), 55);
+  const fs::path copy_directory = directory / fmt::format("{:020}.damaged", 5);
+  EXPECT_EQ(read_archive({directory, other_directory, copy_directory}, 1, 9), 9);
+}
+
+// See journal/bug-archive-repair-mixes-histories.md.
+TEST_F(UnsyncedDamageTest, KnownIssueRepairOverwritesAnotherHistory) {
+  bool is_refused = false;
+  try {
+    write_archive(directory, 8, /*history=*/1);
+  } catch (const Error&) {
+    is_refused = true;
+  }
+  check_known_issue(is_refused, "intact entries after unsynced damage are overwritten without a comparison");
+}
+
 TEST_F(ArchiveTest, CorruptFirstHeaderAfterAGapHidesNoUnsyncedEntries) {
   write_entries_after_gap(directory, write_archive(other_directory, 50), 52);
   {
