@@ -5,9 +5,11 @@ three working voters, and the removal of the healthy follower was accepted. Ever
 
 **Cause.** Replies [need a majority of all voters](bug-leader-answers-beside-diverged-voters.md), but both checks ignored divergence.
 
-**Fix.** Such a voter is not listed as working. A voter that can confirm results is removed only if a majority of the rest can.
+**Fix.** Such a voter is not listed as working. A voter that answers and has not diverged is removed only if a majority of the rest can
+confirm results. A diverged learner is not promoted. A second tester found that the first fix missed that, and a voter with a backlog.
 Applying that to every removal would keep the operator from removing two diverged voters of three.
 
 **Cost.** None.
 
-**Test.** `EmbeddedScenario.DivergedVoterDoesNotCountAsWorking`.
+**Tests.** `EmbeddedScenario.DivergedVoterDoesNotCountAsWorking`, `DivergedLearnerIsNotPromoted` and
+`LaggingVoterIsRemovedBesideADivergedOneOnlyIfItIsSilent`.

@@ -66,6 +66,7 @@ Reason Leader::promote_learner(ReplicaId id) {
   // The larger majority may need it at once.
   const Peer& learner = context_.peers.get_or_add_peer(id);
   if (!replicator_.is_working(learner) || has_deleted_file(context_, learner)) return Reason::kReplicaNotCaughtUp;
+  if (context_.options.is_embedded && learner.has_diverged()) return Reason::kReplicaNotCaughtUp;
   std::ranges::find(membership.members, id, &Member::id)->is_voter = 1;
   return append_membership(membership);
 }
@@ -81,9 +82,10 @@ Reason Leader::remove_member(ReplicaId id) {
   const auto is_working = [&](const Peer& peer) { return context_.is_local(peer) || replicator_.is_working(peer); };
   if (!has_working_majority(context_, membership, is_working)) return Reason::kReplicaNotCaughtUp;
   // An embedded state machine's results need a majority too. Diverged voters must remain removable one at a time.
+  const Peer& removed = context_.peers.get_or_add_peer(id);
   const auto can_confirm = [&](const Peer& peer) { return is_working(peer) && !peer.has_diverged(); };
-  if (context_.options.is_embedded && context_.log.get_membership().has_voter(id) &&
-      can_confirm(context_.peers.get_or_add_peer(id)) && !has_working_majority(context_, membership, can_confirm)) {
+  if (context_.options.is_embedded && context_.log.get_membership().has_voter(id) && !removed.has_diverged() &&
+      context_.is_answering(removed) && !has_working_majority(context_, membership, can_confirm)) {
     return Reason::kReplicaNotCaughtUp;
   }
   return append_membership(membership);

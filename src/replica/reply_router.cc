@@ -131,10 +131,10 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
   }
 }
 
-std::size_t ReplyRouter::complete_queries(Index commit_index) {
+std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns) {
   const Index applied_index = state_.get_applied_id().index;
   std::size_t count = 0;
-  for (; count < kMaxQueriesPerCall; ++count) {
+  for (std::optional<Nanoseconds> start_ns; count < kMaxQueriesPerCall; ++count) {
     const Bytes record = queries_.peek_record();
     if (record.empty()) break;
     const auto query = load_struct<DeferredQuery>(record);
@@ -145,6 +145,11 @@ std::size_t ReplyRouter::complete_queries(Index commit_index) {
       continue;
     }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
+    if (raft_.get_options().is_embedded) {
+      const Nanoseconds now_ns = clock.get_monotonic_ns();
+      if (!start_ns) start_ns = now_ns;
+      if (now_ns - *start_ns > max_duration_ns) break;
+    }
     std::array<std::byte, kMaxResultBytes> result{};
     const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
     CHECK(size_bytes <= kMaxResultBytes);

@@ -7,6 +7,7 @@
 #include "base/counter.h"
 #include "base/fixed_queue.h"
 #include "config/config.h"
+#include "io/clock.h"
 #include "raft/raft.h"
 #include "replica/channels.h"
 #include "replica/held_replies.h"
@@ -48,7 +49,8 @@ class ReplyRouter {
   [[nodiscard]] ReplicaId get_awaited_voter_id() const { return awaited_voter_id_; }
   // Call after each applied entry, with what ReplicatedState::apply_entry returned.
   void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
-  std::size_t complete_queries(Index commit_index);
+  // Starts no further query of an embedded state machine after `max_duration_ns`.
+  std::size_t complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns);
   // Answers everything that waits, because leadership was lost.
   void abort_deferred();
 

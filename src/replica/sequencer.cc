@@ -177,7 +177,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
     work_count += apply_entries();
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
-    query_count = replies_.complete_queries(log_.get_commit_index());
+    query_count =
+        replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock, config_.heartbeat_interval_ns);
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();

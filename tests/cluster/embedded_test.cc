@@ -167,6 +167,29 @@ TEST(SlowStateMachineTest, ShortBacklogOfSlowCommandsCausesNoElection) {
   EXPECT_EQ(cluster.get_node_status(cluster.wait_for_leader()).at("term"), term);
 }
 
+TEST(SlowStateMachineTest, BurstOfSlowQueriesCausesNoElection) {
+  constexpr std::uint32_t kQueryCount = 60;
+  EmbeddedCluster cluster;
+  cluster.get_nodes().format_replicas();
+  for (const ReplicaId id : kIds) cluster.start_server(id, {.apply_delay_ns = 80 * kMillisecond});
+  for (const ReplicaId id : kIds) cluster.wait_for_value(id, "/verified", true);
+  Client client(cluster.get_config_path());
+  const auto loop = client.create_event_loop();
+  const SessionHandle session = loop->open_session({.window_size = kQueryCount});
+  ASSERT_TRUE(loop->wait_until_ready(kTimeoutNs));
+  const Json term = cluster.get_node_status(cluster.wait_for_leader()).at("term");
+  for (std::uint32_t count = 0; count < kQueryCount; ++count) {
+    ASSERT_TRUE(loop->submit_query(session, {}, {.timeout_ns = kTimeoutNs, .defers_send = true}).is_accepted());
+  }
+  for (std::uint32_t count = 0; count < kQueryCount;) {
+    for (const Completion& completion : loop->poll(kMillisecond)) {
+      EXPECT_EQ(completion.status, Status::kOk);
+      ++count;
+    }
+  }
+  EXPECT_EQ(cluster.get_node_status(cluster.wait_for_leader()).at("term"), term);
+}
+
 // If each poll applied 32 commands, the burst would advance the leader's timers by less than disk_stall_timeout_ms.
 TEST(SlowStateMachineTest, ApplyTimeAdvancesTheLeadersTimers) {
   EmbeddedCluster cluster("payments", {"disk_stall_timeout_ms=2000", "heartbeat_interval_ms=10"});

@@ -20,7 +20,7 @@ struct PaymentBuild {
   std::uint64_t snapshot_error = 0;  // Added to the total that a snapshot stores.
   std::uint64_t executable_id = 0;   // With equal ids, a difference stands for one that no executable shows.
   std::uint64_t query_error = 0;     // Added to the total that a query returns.
-  Nanoseconds apply_delay_ns = 0;    // Real time that each command takes.
+  Nanoseconds apply_delay_ns = 0;    // Real time that each command or query takes.
 };
 
 struct PaymentResult {
@@ -47,6 +47,7 @@ class PaymentStateMachine final : public StateMachine {
   }
 
   [[nodiscard]] std::size_t execute_query(Bytes /*query*/, ResultBuffer result) const override {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(build_.apply_delay_ns));
     PaymentResult state = state_;
     state.total += build_.query_error;
     store_struct(result, state);

@@ -118,7 +118,11 @@ class SourceSelector:
 
     @property
     def silence_timeout_s(self) -> float:
-        return math.ldexp(self.min_silence_timeout_s, self._timeout_counts[self.attempt.node])
+        timeout_s = math.ldexp(self.min_silence_timeout_s, self._timeout_counts[self.attempt.node])
+        # For a periodic reader, the second attempt can be the last before a gap, so it must cover a distant node.
+        if self._outage.not_retained_nodes and self._timeout_counts[self.attempt.node]:
+            return max(timeout_s, _RETENTION_TIMEOUT_S / 2)
+        return timeout_s
 
     @property
     def connect_timeout_s(self) -> float:

@@ -303,3 +303,14 @@ def test_checksum_of_another_log_raises_while_other_nodes_fail():
         with Subscription(make_config(replica, observers=(observer,)), 2, previous_checksum=1) as subscription:
             with pytest.raises(ChecksumError, match="index=2"):
                 subscription.read_commands(timeout_s=10)
+
+
+def test_periodic_reader_waits_for_the_handshake_of_a_distant_node(monkeypatch):
+    monkeypatch.setattr(source_selector, "_reported_gaps", {})
+    with (serve_node(serve_entries, 2, handshake_delay_s=0.8) as observer,
+          serve_node(lambda request: build_error(ErrorReason.NOT_RETAINED, 5)) as replica,
+          Subscription(make_config(replica, observers=(observer,), election_timeout_s=0.1), 1, 3) as subscription):
+        while not subscription.last_error.startswith(str(observer)):
+            assert subscription.read_commands(timeout_s=0) == []
+        time.sleep(5.1)
+        assert [command.log_index for command in subscription] == [2, 3]

@@ -785,6 +785,56 @@ TEST_F(EmbeddedScenario, DivergedVoterDoesNotCountAsWorking) {
   EXPECT_EQ(pay_amount(800).total, 2400);
 }
 
+TEST_F(EmbeddedScenario, LaggingVoterIsRemovedBesideADivergedOneOnlyIfItIsSilent) {
+  start_embedded_cluster(kVersion1);
+  restart_node(3, {.version_1_limit = 0});
+  pay_amount(800);
+  ASSERT_EQ(get_result_state(3), ResultState::kDiverged);
+  get_node(2).stall_disk(10 * kSecond);
+  RawClient client(get_cluster(), 1, 301);
+  send_payment(client, 800);
+  // A stalled disk counts as silence only after recovery_timeout_ns.
+  get_cluster().advance_time(get_cluster().get_config().recovery_timeout_ns * 9 / 10);
+  ASSERT_EQ(send_request(RequestType::kRemoveMember, MemberRequest{2}).header.reason, Reason::kReplicaNotCaughtUp);
+  get_node(2).crash_process();
+  get_cluster().advance_time(kSecond);
+  EXPECT_TRUE(send_request(RequestType::kRemoveMember, MemberRequest{2}).is_ok());
+}
+
+TEST_F(EmbeddedScenario, DivergedLearnerIsNotPromoted) {
+  ClusterOptions options{.replica_count = 3, .spare_count = 1};
+  options.node.is_embedded = true;
+  options.config.segment_size_bytes *= 64;
+  start_cluster(kVersion1, options);
+  allow_divergence();
+  const MemberRequest learner{4, get_cluster().get_config().get_node(4).address};
+  ASSERT_TRUE(send_request(RequestType::kAddLearner, learner).is_ok());
+  restart_node(4, {.version_1_limit = 0});
+  pay_amount(800);
+  get_cluster().advance_time(kSecond);
+  ASSERT_EQ(get_result_state(4), ResultState::kDiverged);
+  EXPECT_EQ(send_request(RequestType::kPromoteLearner, learner).header.reason, Reason::kReplicaNotCaughtUp);
+}
+
+TEST_F(EmbeddedScenario, KnownIssueRetryOfAConfirmedCommandWaitsForLaterResults) {
+  start_embedded_cluster(kVersion1);
+  emulate_version_02_voters();  // They confirm results late.
+  RawClient client(get_cluster(), 1, 301);
+  const SessionId session_id = client.register_session();
+  const auto send_command = [&](Sequence sequence) {
+    const std::uint64_t amount = 1;
+    client.send_request(RequestType::kCommand, {.session_id = session_id, .sequence = sequence, .mark = 1},
+                        view_bytes(amount));
+  };
+  send_command(1);
+  ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+  send_command(2);
+  get_cluster().advance_time(10 * kMillisecond);
+  ASSERT_FALSE(client.try_receive_reply(kMillisecond));
+  send_command(1);
+  check_known_issue(client.receive_reply().header.sequence == 1, "the retry's reply is held behind that of sequence 2");
+}
+
 TEST_F(EmbeddedScenario, RepairOfADivergedVoterDecidesADispute) {
   start_embedded_cluster(kVersion1);
   restart_node(3, {.version_1_limit = 0});
