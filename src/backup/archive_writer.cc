@@ -46,7 +46,10 @@ void copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
   create_private_directory(directory);
   std::error_code error;
   std::filesystem::copy_file(path, copy_path, std::filesystem::copy_options::overwrite_existing, error);
-  if (error) throw_error("cannot copy {} to {}: {}", path.string(), directory.string(), error.message());
+  if (error) {
+    std::filesystem::remove(copy_path);  // It may have filled the volume.
+    throw_error("cannot copy {} to {}: {}; check the free space", path.string(), directory.string(), error.message());
+  }
   const FileDescriptor copy(open(copy_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!copy.is_open() || fsync(copy.get()) != 0) throw_system_error("cannot sync {}", copy_path.native());
   sync_directory_entries(directory);

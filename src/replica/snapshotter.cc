@@ -196,8 +196,9 @@ void Snapshotter::save_snapshot() {
   if (snapshot_index >= state_.get_applied_id().index && corrupt_read_count == repaired_read_count_) return;
   const Nanoseconds start_time_ns = replica_.clock.get_monotonic_ns();
   try {
+    const std::uint64_t previous_count = snapshot_count_.get();
     write_snapshot();
-    repaired_read_count_ = corrupt_read_count;
+    if (snapshot_count_.get() > previous_count) repaired_read_count_ = corrupt_read_count;
   } catch (const DiskFull& error) {
     // Failing attempts take at most half of the time.
     const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();

@@ -17,7 +17,8 @@ class StreamScenario : public Scenario {
   static constexpr HostId kConsumerHostId = 9000;
 
   // One id pins the stream.
-  EntryStream open_stream(const ReplicaIds& ids, Index first_index) {
+  EntryStream open_stream(const ReplicaIds& ids, Index first_index,
+                          Nanoseconds unavailable_timeout_ns = EntryStreamOptions().unavailable_timeout_ns) {
     if (!endpoint_) {
       clock_ = std::make_unique<SimulatedClock>(get_cluster().get_scheduler());
       endpoint_ = std::make_unique<SimulatedEndpoint>(get_network(), EndpointOptions{.host_id = kConsumerHostId});
@@ -25,7 +26,13 @@ class StreamScenario : public Scenario {
     const Config& config = get_cluster().get_config();
     SourceList sources;
     for (const ReplicaId id : ids) sources.push_back({id, config.get_node(id).address, 0, ids.size() > 1});
-    return {config, *endpoint_, *clock_, {.sources = sources, .first_index = first_index, .is_subscriber = true}};
+    return {config,
+            *endpoint_,
+            *clock_,
+            {.sources = sources,
+             .first_index = first_index,
+             .unavailable_timeout_ns = unavailable_timeout_ns,
+             .is_subscriber = true}};
   }
 
   // Returns whether the stream reaches the commit index of replica 1 within `timeout_ns`.
@@ -110,6 +117,43 @@ TEST_F(StreamScenario, ObserverThatRestartsAloneServesAllItsEntries) {
     EXPECT_FALSE(stream.read_entries(5 * kSecond).entries.empty());
   }
   start_nodes({1, 2, 3});
+}
+
+TEST_F(StreamScenario, ZeroedReplacementOfACorruptSnapshotIsSavedAgain) {
+  start_cluster({.replica_count = 1});
+  commit_commands(20);
+  advance_time(10 * kSecond);  // No entry may follow the checkpoint.
+  const CheckpointRequest request{.saves_snapshot = 1};
+  ASSERT_TRUE(get_cluster()
+                  .create_admin_client()
+                  .send_to_node(1, RequestType::kCheckpoint, view_bytes(request), kSecond)
+                  .is_ok());
+  advance_time(10 * kSecond);
+  const std::uint64_t snapshot_count = get_status(1).snapshot_count;
+  ASSERT_EQ(get_status(1).snapshot_index, get_status(1).last_index);
+  SimulatedDisk& disk = get_node(1).get_disk();
+  std::vector<std::byte> content = disk.copy_image().at("snapshot-0");
+  const auto is_nonzero = [](std::byte byte) { return byte != std::byte{0}; };
+  *std::find_if(content.rbegin(), content.rend(), is_nonzero) ^= std::byte{1};
+  disk.overwrite_file("snapshot-0", content);
+  bool has_overwritten = false;
+  disk.set_operation_hook([&] {
+    if (has_overwritten || disk.copy_image()["snapshot-1"].size() < content.size()) return;
+    has_overwritten = true;
+    disk.overwrite_file("snapshot-1", std::vector<std::byte>(content.size()));
+    disk.add_file_event({FileEvent::Type::kExternalWrite, "snapshot-1"});
+    get_node(1).get_clock().sleep_for(2 * kSecond);  // The log writer receives the event meanwhile.
+  });
+  EntryStream stream = open_stream({1}, 1, /*unavailable_timeout_ns=*/0);
+  const auto read_snapshot = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
+    std::vector<std::byte> bytes(info.size_bytes);
+    input.read_bytes(bytes);
+  };
+  EXPECT_THROW(stream.download_snapshot(read_snapshot), ClusterUnavailable);
+  advance_time(10 * kSecond);
+  disk.set_operation_hook({});
+  EXPECT_TRUE(has_overwritten);
+  EXPECT_EQ(get_status(1).snapshot_count, snapshot_count + 1);
 }
 
 // Versions before 0.3 write no observer record.

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "../stream/entry_encoding.h"
@@ -504,6 +506,20 @@ TEST_F(UnsyncedDamageTest, GapKeepsACopyOfTheLaterEntries) {
   write_entries_after_gap(directory, write_archive(root / "complete", 50), 55);
   const fs::path copy_directory = directory / fmt::format("{:020}.damaged", 5);
   EXPECT_EQ(read_archive({directory, other_directory, copy_directory}, 1, 9), 9);
+}
+
+TEST_F(UnsyncedDamageTest, FailedCopyIsRemoved) {
+  ArchiveWriter writer = open_writer(directory);
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit limit{sizeof(ArchiveHeader), original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  const bool has_failed = testing::Value([&] { writer.skip_to_index(51); }, throws_error("cannot copy"));
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+  EXPECT_TRUE(has_failed);
+  EXPECT_TRUE(fs::is_empty(directory / fmt::format("{:020}.damaged", 5)));
 }
 
 // See journal/bug-archive-repair-mixes-histories.md.

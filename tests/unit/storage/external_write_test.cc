@@ -436,6 +436,24 @@ TEST_F(ExternalWriteTest, RepairedHostRecordDoesNotApplyToACopyFromAnotherRun) {
   EXPECT_NE(recovered.incarnation_id & kLocationIdMask, location_id);
 }
 
+// Version 0.2 leaves the host record unchanged.
+TEST_F(ExternalWriteTest, KnownIssueHostRecordFromBeforeARollbackHidesAMove) {
+  const auto is_return_detected = [&](bool deletes_host_record) {
+    const auto host_record = disk.copy_image().at("metadata.host");
+    reboot_host(1);
+    disk.delete_file("metadata.host");  // The next start counts as a move.
+    start_process();
+    const std::uint64_t location_id = recovered.incarnation_id & kLocationIdMask;
+    reboot_host(1);
+    disk.overwrite_file("metadata.host", host_record);
+    if (deletes_host_record) disk.delete_file("metadata.host");
+    EXPECT_EQ(start_process(), RecoveryState::kUnverified);
+    return (recovered.incarnation_id & kLocationIdMask) != location_id;
+  };
+  EXPECT_TRUE(is_return_detected(/*deletes_host_record=*/true));  // The step in CHANGELOG.md.
+  check_known_issue(is_return_detected(/*deletes_host_record=*/false), "the return counts as a reboot");
+}
+
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
   corrupt_batch(10);
   disk.add_file_event({kExternalClose, "segment-0000"});
