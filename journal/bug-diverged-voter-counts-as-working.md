@@ -9,7 +9,7 @@ three working voters, and the removal of the healthy follower was accepted. Ever
 confirm results. A diverged learner is not promoted. A second tester found that the first fix missed that, and a voter with a backlog.
 Applying that to every removal would keep the operator from removing two diverged voters of three.
 
-**Cost.** None.
+**Cost.** To remove both a diverged voter and a slow one, the operator must stop the slow one first.
 
 **Tests.** `EmbeddedScenario.DivergedVoterDoesNotCountAsWorking`, `DivergedLearnerIsNotPromoted` and
 `LaggingVoterIsRemovedBesideADivergedOneOnlyIfItIsSilent`.

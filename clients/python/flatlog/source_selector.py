@@ -126,7 +126,8 @@ class SourceSelector:
 
     @property
     def connect_timeout_s(self) -> float:
-        return min(self.silence_timeout_s, _MAX_CONNECT_TIMEOUT_FACTOR * self.min_silence_timeout_s)
+        max_timeout_s = max(_MAX_CONNECT_TIMEOUT_FACTOR * self.min_silence_timeout_s, _RETENTION_TIMEOUT_S / 2)
+        return min(self.silence_timeout_s, max_timeout_s)
 
     def add_members(self, members: list[Node], is_current: bool) -> None:
         if is_current and members:

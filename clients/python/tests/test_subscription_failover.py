@@ -305,11 +305,13 @@ def test_checksum_of_another_log_raises_while_other_nodes_fail():
                 subscription.read_commands(timeout_s=10)
 
 
-def test_periodic_reader_waits_for_the_handshake_of_a_distant_node(monkeypatch):
+@pytest.mark.parametrize("election_timeout_s", [0.1, 0.03])
+def test_periodic_reader_waits_for_the_handshake_of_a_distant_node(monkeypatch, election_timeout_s):
     monkeypatch.setattr(source_selector, "_reported_gaps", {})
     with (serve_node(serve_entries, 2, handshake_delay_s=0.8) as observer,
           serve_node(lambda request: build_error(ErrorReason.NOT_RETAINED, 5)) as replica,
-          Subscription(make_config(replica, observers=(observer,), election_timeout_s=0.1), 1, 3) as subscription):
+          Subscription(make_config(replica, observers=(observer,), election_timeout_s=election_timeout_s),
+                       1, 3) as subscription):
         while not subscription.last_error.startswith(str(observer)):
             assert subscription.read_commands(timeout_s=0) == []
         time.sleep(5.1)
