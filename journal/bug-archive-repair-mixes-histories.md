@@ -1,13 +1,22 @@
-# Open: the repair of unsynced damage can mix two histories
+# The repair of unsynced damage overwrote another history
 
 **Found by.** An independent model tester of snapshot and archive files.
 
-**Symptom.** An archive has a zeroed unsynced page, and all disks are rolled back to an index between it and the file's end. The archiver overwrites
-entries of the old history without an error, and `restore` reports corruption after the new history's end.
+**Symptom.** An archive had a zeroed unsynced page, and all disks were rolled back to an index between it and the file's end. The archiver overwrote
+entries of the old history without an error, and `restore` reported corruption after the new history's end.
 
-**Cause.** `ArchiveWriter::append_entries` assumes that it overwrites equal bytes.
+**Cause.** `ArchiveWriter::append_entries` assumed that it overwrites equal bytes. The stream verifies only the entry before the damage.
 
-**Why it is open.** A fix must tell intact entries after the damage from corrupt ones, and compare them before it writes. None was tried.
-Use a new archive directory after a rollback.
+**Fix.** The writer lists the identifiable entries after the damage: those with a possible index, and an intact payload or a verified header.
+An append must put the same entry at each one's position. Either its checksum or its fields from the term on must match, because damage can
+begin or end inside a header. At a difference, the writer appends only up to the last match, which can repair the old history,
+records a conflict and fails.
 
-**Test.** `UnsyncedDamageTest.KnownIssueRepairOverwritesAnotherHistory`, an expected failure.
+**Cost.** One more scan of the bytes after the last verified entry, at the start. A header in which both parts are corrupt, but neither the
+index nor the payload, causes a false conflict.
+
+**Limit.** If the histories diverge inside the damage, new entries can replace unidentifiable bytes before an append reaches the first
+identifiable entry and fails. Withholding them would stop a lagging source from repairing a part of the damage.
+
+**Tests.** `UnsyncedDamageTest.AnotherHistoryOverwritesNoEntry`, `CommonPrefixOfAnotherHistoryRepairsIt`, `OnlyIntactEntryIsKeptAcrossARestart`,
+`IntactHeaderIdentifiesAnEntryWithACorruptPayload` and `FurtherDamageIsNoConflict`.

@@ -167,6 +167,27 @@ std::optional<EntryId> EntryFileReader::find_last_id_after_damage(Index max_inde
   return id;
 }
 
+std::map<std::uint64_t, EntryHeader> EntryFileReader::find_unverified_headers() {
+  const std::vector<std::byte> content = read_unverified_bytes();
+  std::map<std::uint64_t, EntryHeader> headers;
+  std::uint64_t checksum = last_id_.checksum;
+  for (std::size_t offset = 0; offset < content.size();) {
+    Bytes remaining = Bytes(content).subspan(offset);
+    const std::optional<Entry> entry = take_entry(remaining);
+    const Index max_index = last_id_.index + 1 + (offset / sizeof(EntryHeader));
+    if (!entry || entry->header.index <= last_id_.index || entry->header.index > max_index ||
+        (entry->header.checksum != compute_entry_checksum(entry->header, checksum) &&
+         entry->header.payload_checksum != compute_payload_checksum(entry->payload))) {
+      offset += sizeof(std::uint64_t);
+      continue;
+    }
+    headers.emplace(verified_bytes_ + offset, entry->header);
+    checksum = entry->header.checksum;
+    offset += get_entry_size(entry->payload.size());
+  }
+  return headers;
+}
+
 void EntryFileReader::scan_entries(Index first_index, Index last_index, std::vector<std::byte>& entries) {
   try {
     while (last_id_.index < last_index) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -48,6 +49,10 @@ class EntryFileReader {
 
   // After read_entry has failed, returns the last entry at or below `max_index` that its predecessor's header verifies.
   std::optional<EntryId> find_last_id_after_damage(Index max_index);
+
+  // After read_entry has ended or failed, returns by content position each later header that has a possible index, and
+  // whose payload is intact or that the previous header verifies. Other fields may be corrupt.
+  std::map<std::uint64_t, EntryHeader> find_unverified_headers();
 
   // Appends the entries from `first_index` to `last_index` to `entries`. Those after damage may have a corrupt header.
   void scan_entries(Index first_index, Index last_index, std::vector<std::byte>& entries);

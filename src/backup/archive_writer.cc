@@ -58,6 +58,16 @@ void copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
               path.string(), damaged_index, directory.string());
 }
 
+// Damage can begin or end inside `stored`, so either part suffices: the checksum, or the fields from the term on, which
+// include the timestamp and the payload's checksum.
+bool starts_with_same_entry(Bytes entries, const EntryHeader& stored) {
+  if (entries.size() < sizeof(EntryHeader)) return false;
+  const auto header = load_struct<EntryHeader>(entries);
+  constexpr std::size_t kTermOffset = offsetof(EntryHeader, term);
+  return header.checksum == stored.checksum ||
+         std::ranges::equal(view_bytes(header).subspan(kTermOffset), view_bytes(stored).subspan(kTermOffset));
+}
+
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const ArchiveOrigin& origin,
@@ -77,6 +87,7 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
   EntryFileReader reader(file);
   const std::uint64_t synced_size_bytes = file.get_header().synced_size_bytes;
   std::vector<std::byte> unsynced_entries;
+  bool is_damaged = false;
   try {
     while (const std::optional<Entry> entry = reader.read_entry()) {
       if (reader.get_verified_bytes() <= synced_size_bytes) continue;
@@ -85,13 +96,18 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
   } catch (const Error&) {
     if (reader.get_verified_bytes() < synced_size_bytes) throw;
     // A power loss can leave a hole before intact entries.
-    damaged_size_bytes_ = std::filesystem::file_size(file.get_path()) - sizeof(ArchiveHeader);
+    is_damaged = true;
   }
   last_id_ = reader.get_last_id();
   if (file.has_trailer()) {
     file_.reset();  // The trailer shows that its successor is missing, until that is written again.
   } else {
-    if (damaged_size_bytes_ == 0) file.truncate_content(reader.get_verified_bytes());
+    unverified_headers_ = reader.find_unverified_headers();
+    if (is_damaged || !unverified_headers_.empty()) {
+      damaged_size_bytes_ = std::filesystem::file_size(file.get_path()) - sizeof(ArchiveHeader);
+    } else {
+      file.truncate_content(reader.get_verified_bytes());
+    }
     // After a failed sync, Linux keeps the pages readable and marks them as clean, so a later sync would skip them.
     file.seek_to_position(synced_size_bytes);
     if (!unsynced_entries.empty()) file.append_bytes(unsynced_entries);
@@ -131,8 +147,46 @@ void ArchiveWriter::append_entries(Bytes entries) {
   if (!file_ || file_->get_position() >= std::max(file_size_bytes_, damaged_size_bytes_)) start_file(entries);
   // A write would extend a truncated file with zeros.
   if (file_->get_position() == file_->get_header().synced_size_bytes) file_->check_path();
+  check_overwritten_entries(entries);
   file_->append_bytes(entries);
   while (const std::optional<Entry> entry = take_entry(entries)) last_id_ = entry->get_id();
+}
+
+void ArchiveWriter::check_overwritten_entries(Bytes entries) {
+  CHECK(file_.has_value());
+  const std::uint64_t start_position = file_->get_position();
+  std::size_t common_size_bytes = 0;
+  for (Bytes remaining = entries; !unverified_headers_.empty() && take_entry(remaining);) {
+    const std::size_t size_bytes = entries.size() - remaining.size();
+    const auto end = unverified_headers_.lower_bound(start_position + size_bytes);
+    if (end == unverified_headers_.begin()) continue;
+    for (const auto& [position, header] : std::ranges::subrange(unverified_headers_.begin(), end)) {
+      if (starts_with_same_entry(entries.subspan(position - start_position), header)) continue;
+      throw_conflict(entries.first(common_size_bytes), header.index);
+    }
+    unverified_headers_.erase(unverified_headers_.begin(), end);
+    common_size_bytes = size_bytes;
+  }
+}
+
+void ArchiveWriter::throw_conflict(Bytes common_entries, Index conflict_index) {
+  CHECK(file_.has_value());
+  const ArchiveFileName name{file_->get_path(), file_->get_header().base_id.index};
+  if (!common_entries.empty()) file_->append_bytes(common_entries);
+  sync_entries();
+  // They may have repaired the damage. The conflict is recorded where the next run continues.
+  ArchiveFile file(name, ArchiveFile::Access::kRead);
+  EntryFileReader reader(file);
+  try {
+    while (reader.read_entry()) last_id_ = reader.get_last_id();
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "{}", error.what());
+  }
+  publish_empty_file(ArchiveFileType::kConflict);
+  throw_error(
+      "the cluster's log differs from entry {} in {}, so the cluster was rolled back to old disks or that entry is "
+      "corrupt; keep this archive, and use a new directory",
+      conflict_index, name.path.string());
 }
 
 void ArchiveWriter::append_snapshot(const SnapshotInfo& info, SnapshotInput& content) {
@@ -234,6 +288,7 @@ void ArchiveWriter::start_file(Bytes entries) {
   std::optional<ArchiveFile> previous_file = std::exchange(file_, ArchiveFile(directory_, header));
   file_->publish_file();
   damaged_size_bytes_ = 0;
+  unverified_headers_.clear();
   // Afterwards, so that a crash leaves a complete archive.
   if (previous_file) previous_file->write_trailer();
 }

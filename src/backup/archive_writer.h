@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "archive/archive_file.h"
@@ -26,7 +27,8 @@ class ArchiveWriter {
   // The first index of the oldest gap whose file exists, or 0.
   [[nodiscard]] Index find_gap_index();
 
-  // Precondition: `entries` are verified, and follow get_last_id().
+  // Precondition: `entries` are verified, and follow get_last_id(). Records a conflict and throws if they would
+  // overwrite a different entry.
   void append_entries(Bytes entries);
   // Stores a snapshot above get_last_id(), and continues after it.
   void append_snapshot(const SnapshotInfo& info, SnapshotInput& content);
@@ -49,6 +51,9 @@ class ArchiveWriter {
   void record_backup_end(Index last_index);
 
  private:
+  void check_overwritten_entries(Bytes entries);
+  // `common_entries` follow get_last_id(), and are known to be those of the archive's history.
+  [[noreturn]] void throw_conflict(Bytes common_entries, Index conflict_index);
   void start_file(Bytes entries);
   void publish_empty_file(ArchiveFileType type) const;
 
@@ -62,9 +67,11 @@ class ArchiveWriter {
   Index backup_last_index_ = 0;  // For the header of a new .entries file.
   std::vector<ArchiveFileName> gap_names_;
   std::optional<ArchiveFile> file_;
-  // The content size of file_ if it was opened with intact entries after unsynced damage, and otherwise 0. They may be
-  // the only copies, so appends overwrite them with equal bytes instead of truncating them.
+  // The content size of file_ if it was opened with identifiable entries after unsynced damage, and otherwise 0. They
+  // may be the only copies, so appends overwrite them with equal bytes instead of truncating them.
   std::uint64_t damaged_size_bytes_ = 0;
+  // Of those entries that no append has reached, by content position.
+  std::map<std::uint64_t, EntryHeader> unverified_headers_;
 };
 
 }  // namespace flatlog

@@ -522,15 +522,55 @@ TEST_F(UnsyncedDamageTest, FailedCopyIsRemoved) {
   EXPECT_TRUE(fs::is_empty(directory / fmt::format("{:020}.damaged", 5)));
 }
 
-// See journal/bug-archive-repair-mixes-histories.md.
-TEST_F(UnsyncedDamageTest, KnownIssueRepairOverwritesAnotherHistory) {
-  bool is_refused = false;
-  try {
-    write_archive(directory, 8, /*history=*/1);
-  } catch (const Error&) {
-    is_refused = true;
+TEST_F(UnsyncedDamageTest, AnotherHistoryOverwritesNoEntry) {
+  EXPECT_THAT([&] { write_archive(directory, 8, /*history=*/1); }, throws_error("differs from entry 5"));
+  EXPECT_TRUE(open_writer(directory).has_conflict());
+  write_archive(directory, 5);
+  EXPECT_EQ(read_archive({directory}), 9);
+}
+
+TEST_F(UnsyncedDamageTest, CommonPrefixOfAnotherHistoryRepairsIt) {
+  ByteVector entries;
+  for (EntryId previous = write_archive(other_directory, 4); previous.index < 8;) {
+    const ByteVector payload(previous.index < 6 ? 8 : 24);
+    const ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, previous);
+    append_bytes(entries, entry);
+    previous = {previous.index + 1, 1, load_struct<EntryHeader>(entry).checksum};
   }
-  check_known_issue(is_refused, "intact entries after unsynced damage are overwritten without a comparison");
+  EXPECT_THAT([&] { open_writer(directory).append_entries(entries); }, throws_error("differs from entry 7"));
+  EXPECT_TRUE(open_writer(directory).has_conflict());
+  EXPECT_EQ(read_archive({directory}), 9);
+}
+
+TEST_F(UnsyncedDamageTest, OnlyIntactEntryIsKeptAcrossARestart) {
+  std::fstream(get_file_path(1)).seekp(sizeof(ArchiveHeader) + (4 * kEntryBytes)) << std::string(4 * kEntryBytes, '\0');
+  write_archive(directory, 8, /*history=*/1);
+  EXPECT_THAT([&] { write_archive(directory, 9, /*history=*/1); }, throws_error("differs from entry 9"));
+}
+
+TEST_F(UnsyncedDamageTest, IntactHeaderIdentifiesAnEntryWithACorruptPayload) {
+  flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (9 * kEntryBytes) - 1);
+  write_archive(directory, 8);
+  EXPECT_THAT([&] { write_archive(directory, 9, /*history=*/1); }, throws_error("differs from entry 9"));
+}
+
+TEST_F(UnsyncedDamageTest, FurtherDamageIsNoConflict) {
+  fs::copy(directory, other_directory);
+  for (std::size_t offset = 7 * kEntryBytes; offset < 9 * kEntryBytes; offset += sizeof(std::uint64_t)) {
+    for (const bool is_zeroed : {false, true}) {
+      SCOPED_TRACE(fmt::format("offset={} is_zeroed={}", offset, is_zeroed));
+      fs::remove_all(directory);
+      fs::copy(other_directory, directory);
+      if (is_zeroed) {
+        const auto start_offset = static_cast<std::streamoff>(sizeof(ArchiveHeader) + offset - kEntryBytes);
+        std::fstream(get_file_path(1)).seekp(start_offset) << std::string(kEntryBytes, '\0');
+      } else {
+        flip_bit(get_file_path(1), sizeof(ArchiveHeader) + offset);
+      }
+      write_archive(directory, 10);
+      EXPECT_EQ(read_archive({directory}), 10);
+    }
+  }
 }
 
 TEST_F(ArchiveTest, CorruptFirstHeaderAfterAGapHidesNoUnsyncedEntries) {
