@@ -15,6 +15,7 @@ An independent model tester of this fix found that it stopped an archiver's appe
 The archiver's timeout therefore does not restart. It retries after it has appended the new entries.
 
 **Tests.** `DownloadRetryTest.TransferTimeDoesNotCountAsUnavailable`, `InterruptionLimitOfZeroKeepsTheTimeout` and `DownloadThatIsAlwaysInterruptedFails`.
+`test_interrupted_downloads_do_not_restart_the_timeout` runs the archiver itself, and fails if its limit is 8.
 
 ## The other failures during pauses are correct
 

@@ -128,15 +128,17 @@ bool store_missing_snapshot(ArchiveSource& source, ArchiveWriter& writer, const 
     if (disconnect.reason == DisconnectReason::kNoSnapshot) return;
     const Nanoseconds deadline_ns = read_monotonic_ns() + kRetentionTimeoutNs;
     while (!source.stream.is_finished() && read_monotonic_ns() < deadline_ns) {
-      if (append_interval(source.stream, writer)) return;
+      if (append_interval(source.stream, writer)) break;
     }
+    if (!source.stream.has_healthy_source()) return;
+    source.reporter.send_overdue_report(writer.get_synced_index(), writer.find_gap_index());
   };
   const auto download_snapshot = [&](Index max_index) {
     return source.log
         .open_stream({.first_index = writer.get_missing_snapshot_index(),
                       .last_index = max_index,
                       .unavailable_timeout_ns = kRetentionTimeoutNs,
-                      .max_interruption_count = 0,  // No report is sent during the attempts.
+                      .max_interruption_count = 0,  // The attempts delay on_progress and a reload of cluster.toml.
                       .retention_timeout_ns = kRetentionTimeoutNs,
                       .on_disconnect = append_new_entries})
         .download_snapshot(store_snapshot)

@@ -8,6 +8,8 @@ namespace {
 constexpr Nanoseconds kReportIntervalNs = 2 * kSecond;
 constexpr Nanoseconds kReportTimeoutNs = 5 * kSecond;
 constexpr Nanoseconds kFinishTimeoutNs = kSecond;
+// Above a download's timeouts, which a blocking report would shorten, and below the 30 s after which `status` warns.
+constexpr Nanoseconds kOverdueIntervalNs = 10 * kSecond;
 
 }  // namespace
 
@@ -34,9 +36,19 @@ void ArchiveReporter::finish_reports() {
 std::vector<ReplicaId> ArchiveReporter::report_index(Index synced_index, Index gap_index) {
   poll_connections();
   std::vector<ReplicaId> failed_ids = std::exchange(failed_ids_, {});
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  if (now_ns < next_report_ns_) return failed_ids;
-  next_report_ns_ = now_ns + kReportIntervalNs;
+  if (clock_.get_monotonic_ns() >= next_report_ns_) start_reports(synced_index, gap_index);
+  return failed_ids;
+}
+
+void ArchiveReporter::send_overdue_report(Index synced_index, Index gap_index) {
+  const Nanoseconds last_report_ns = next_report_ns_ - kReportIntervalNs;
+  if (next_report_ns_ != 0 && clock_.get_monotonic_ns() - last_report_ns < kOverdueIntervalNs) return;
+  start_reports(synced_index, gap_index);
+  finish_reports();
+}
+
+void ArchiveReporter::start_reports(Index synced_index, Index gap_index) {
+  next_report_ns_ = clock_.get_monotonic_ns() + kReportIntervalNs;
   for (const NodeConfig& node : config_.nodes) {
     if (node.is_observer) continue;
     connections_.emplace_back(network_, clock_,
@@ -46,7 +58,6 @@ std::vector<ReplicaId> ArchiveReporter::report_index(Index synced_index, Index g
                                                       .last_index = gap_index == 0 ? kMaxIndex : gap_index,
                                                       .silence_timeout_ns = kReportTimeoutNs});
   }
-  return failed_ids;
 }
 
 }  // namespace flatlog

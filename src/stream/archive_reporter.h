@@ -22,9 +22,13 @@ class ArchiveReporter {
   // Call it before a blocking request, because a report holds a subscriber slot until it is sent. It blocks for at most
   // 1 s after the reports started, and cancels those that have not finished by then.
   void finish_reports();
+  // Call it between blocking requests. If no report has started for 10 s, it starts one and calls finish_reports. The
+  // next report_index returns its failures.
+  void send_overdue_report(Index synced_index, Index gap_index);
 
  private:
   void poll_connections();
+  void start_reports(Index synced_index, Index gap_index);
 
   const Config& config_;
   Network& network_;
