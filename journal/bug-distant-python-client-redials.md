@@ -11,6 +11,6 @@ Each connection measures one as the lower of half its handshake and the wait for
 first notice, so that a single pause of either process does not inflate it.
 
 **Cost.** With the default timeouts, a client more than 75 ms away detects a silent leader later.
-The first connection still has to double its timeout until a handshake fits.
+The first connection still has to [double its timeout](bug-distant-python-first-call.md) until a handshake fits.
 
 **Test.** `test_round_trip_above_three_election_timeouts_causes_no_retry`.

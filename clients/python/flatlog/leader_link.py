@@ -23,6 +23,7 @@ from .protocol import (
 RETRY_PAUSE_S = 0.005
 
 _MAX_SILENCE_TIMEOUT_S = 10.0
+_MAX_FIRST_TIMEOUT_S = 2.5  # Until a round trip is measured, each timeout doubles the next one up to this limit.
 _MIN_TIMEOUT_ROUND_TRIP_COUNT = 6  # A handshake with TLS takes 4.
 _RELOAD_INTERVAL_S = 1.0
 _WATCH_REQUEST = encode_request(RequestType.WATCH_LEADER, 0, 0, 0, b"")
@@ -70,7 +71,10 @@ class LeaderLink:
         doubling_count = min(self._timeout_count // self._count_replicas(), 16)
         timeout_s = max(3 * self._connector.config.election_timeout_s,
                         _MIN_TIMEOUT_ROUND_TRIP_COUNT * self._round_trip_s)
-        return min(timeout_s * (1 << doubling_count), _MAX_SILENCE_TIMEOUT_S)
+        min_timeout_s = 0.0
+        if not self._round_trip_s:
+            min_timeout_s = min(timeout_s * (1 << min(self._timeout_count, 16)), _MAX_FIRST_TIMEOUT_S)
+        return min(max(timeout_s * (1 << doubling_count), min_timeout_s), _MAX_SILENCE_TIMEOUT_S)
 
     def connect(self, deadline_s: float) -> Connection | None:
         """Returns a connection to a replica that says it is serving, or None after a move or at the deadline.

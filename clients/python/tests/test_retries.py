@@ -1,5 +1,6 @@
 """The retry and reporting rules, against scripted nodes."""
 
+import contextlib
 import dataclasses
 import itertools
 import socket
@@ -103,6 +104,16 @@ def test_silence_timeout_exceeds_a_tls_handshake_of_four_round_trips():
         link.report_success()
         link.disconnect()
     assert link.get_silence_timeout_s() >= 5 * round_trip_s
+
+
+def test_first_connection_to_distant_replicas_needs_only_one_round():
+    with contextlib.ExitStack() as cleanup:
+        nodes = {node_id: cleanup.enter_context(serve_node(ScriptedLeader(OK), node_id, handshake_delay_s=4 * 0.32))
+                 for node_id in range(1, 6)}
+        config = make_config(*nodes.values(), election_timeout_s=0.1)
+        link = LeaderLink(Connector(config, Channel.CLIENT, "client"), nodes)
+        cleanup.callback(link.disconnect)
+        assert any(link.connect(time.monotonic() + 60) for _ in range(len(nodes)))
 
 
 def test_timeout_of_a_query_is_a_refusal():
