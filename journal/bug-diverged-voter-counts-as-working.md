@@ -9,7 +9,8 @@ three working voters, and the removal of the healthy follower was accepted. Ever
 confirm results. A diverged learner is not promoted. A second tester found that the first fix missed that, and a voter with a backlog.
 Applying that to every removal would keep the operator from removing two diverged voters of three.
 
-**Cost.** To remove both a diverged voter and a slow one, the operator must stop the slow one first.
+**Cost.** To remove both a diverged voter and a slow one, the operator must stop the slow one first. A voter whose disk
+is stalled for longer than the recovery timeout counts as silent.
 
 **Tests.** `EmbeddedScenario.DivergedVoterDoesNotCountAsWorking`, `DivergedLearnerIsNotPromoted` and
 `LaggingVoterIsRemovedBesideADivergedOneOnlyIfItIsSilent`.

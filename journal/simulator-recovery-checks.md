@@ -16,6 +16,10 @@ runs' outcomes, and found that the first repair checked less than this file said
 A move with the disk counted as a data loss in 0.2.0. It no longer does, so any number of replicas move, and the runs
 below 3,000,000 can need `--previous-hosts-erased`. They may only if more than a minority has moved, is damaged or is absent.
 Of the 3,000 such seeds in the next table, 277 use that option and 10 empty a disk. The operator of 0.2.0's runs did neither.
+So the `RandomRun.BoundedMoves` tests keep 0.2.0's bound, and must recover with neither. An independent model reviewer proposed them,
+and chose their 1,100 seeds before running any. Of 7,000 seeds, 800925 failed: a moved replica's record was not yet known to be
+committed when another replica lost its disk and all hosts rebooted. The cluster waited with `moved_replica`, which is the
+recovery rules' cost for an incomplete move, and lost nothing.
 
 | Of the first 1,000 seeds of each range | Before | After |
 |---|---|---|

@@ -67,6 +67,10 @@ add_test(NAME RandomRun.DatagramFaults COMMAND flatlog_simulator --seeds 2000001
 add_test(NAME RandomRun.RecoveryFaults COMMAND flatlog_simulator --seeds 3000001..3000500 --jobs 2)
 set_tests_properties(RandomRun.FixedSeeds RandomRun.StorageFaults RandomRun.DatagramFaults RandomRun.RecoveryFaults
                      PROPERTIES PROCESSORS 2)
+# From kBoundedMoveSeedOffset on, recovery must need neither --previous-hosts-erased nor an emptied disk.
+add_test(NAME RandomRun.BoundedMoves COMMAND flatlog_simulator --seeds 800001..800500)
+add_test(NAME RandomRun.BoundedMovesWithStorageFaults COMMAND flatlog_simulator --seeds 1800001..1800300)
+add_test(NAME RandomRun.BoundedMovesWithDatagramFaults COMMAND flatlog_simulator --seeds 2800001..2800300)
 
 # Passes if a random run with the deliberate bug `name` fails with a message that matches `pattern`.
 function(flatlog_add_random_mutation_test name pattern)

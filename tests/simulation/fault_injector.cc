@@ -362,8 +362,9 @@ void FaultInjector::move_between_hosts(SimulatedNode& node) {
     return;
   }
   if (draw_chance(0.5)) {
+    if (counts_moves_as_losses_ && !try_record_data_loss(node, true)) return;
     move_with_disk(node);
-  } else if (try_record_data_loss(node, false)) {
+  } else if (try_record_data_loss(node, counts_moves_as_losses_)) {
     previous_hosts_.emplace(node.get_id(), node.move_to_new_host({}));
   }
   schedule_restart(node);

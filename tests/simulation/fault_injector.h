@@ -39,6 +39,9 @@ class FaultInjector {
   bool is_recovery_promised();
   // Returns whether too many voters are absent, are damaged or may have an old disk for any permission to be of use.
   bool lacks_intact_majority(const Membership& membership, const ReplicaIds& absent_ids);
+  // Applies the fault bound of version 0.2.0: each move counts as an undetected data loss. The operator then neither
+  // sends kAllowMovedReplicas nor empties a disk, and no move justifies a wait. Call before inject_faults.
+  void count_moves_as_losses() { counts_moves_as_losses_ = true; }
   // Call before the first election. Blocks.
   void omit_founder();
 
@@ -179,6 +182,7 @@ class FaultInjector {
   bool targets_new_leaders_;
   bool may_lose_majority_;
   bool keeps_unreadable_blocks_;  // After a repair.
+  bool counts_moves_as_losses_ = false;
   bool has_several_old_disks_ = false;
   bool has_requested_change_ = false;
   bool has_sent_permission_ = false;

@@ -143,6 +143,8 @@ class RandomRun {
     injector_ = std::make_unique<FaultInjector>(cluster_, workload_.get_clients(), subscribers_, fault_set);
   }
 
+  void count_moves_as_losses() { injector_->count_moves_as_losses(); }
+
   RunSummary run_phases() {
     Scheduler& scheduler = cluster_.get_scheduler();
     const bool has_recovery_faults = fault_set_ == FaultSet::kWithRecoveryFaults;
@@ -360,8 +362,9 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
     options.node.client_agent_count = draw_one_of(random, {1, 2, 3});
     options.node.worker_preemption_probability = draw_one_of(random, {0.0, 0.005, 0.05});
   }
-  return RandomRun(options, has_storage_faults ? FaultSet::kWithStorageFaults : FaultSet::kBasic, has_datagram_faults)
-      .run_phases();
+  RandomRun run(options, has_storage_faults ? FaultSet::kWithStorageFaults : FaultSet::kBasic, has_datagram_faults);
+  if (seed % 1'000'000 >= kBoundedMoveSeedOffset && !options.node.is_embedded) run.count_moves_as_losses();
+  return run.run_phases();
 }
 
 }  // namespace flatlog

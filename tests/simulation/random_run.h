@@ -13,6 +13,8 @@ inline constexpr std::uint64_t kFirstDatagramFaultSeed = 2'000'000;
 inline constexpr std::uint64_t kFirstRecoveryFaultSeed = 3'000'000;
 // Within each million of seeds, those from this offset on treat the state machine as an embedded one.
 inline constexpr std::uint64_t kEmbeddedSeedOffset = 900'000;
+// From this offset to kEmbeddedSeedOffset, seeds without recovery faults count each move as a data loss.
+inline constexpr std::uint64_t kBoundedMoveSeedOffset = 800'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;

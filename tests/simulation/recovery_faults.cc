@@ -97,6 +97,7 @@ bool FaultInjector::has_incomplete_move(ReplicaId id) const {
 }
 
 bool FaultInjector::is_blocked_by_moves(const ReplicaStatus& status, const ReplicaIds& absent_ids) {
+  if (counts_moves_as_losses_) return false;
   if (status.wait_reason != WaitReason::kMovedReplica && status.wait_reason != WaitReason::kReturnedReplica)
     return false;
   record_verified_moves();

@@ -102,11 +102,14 @@ TEST_F(LinuxDiskTest, WriterExcludesEveryoneAndReadersExcludeWriters) {
 
 // A write in flight keeps its file open, as `file` does here, after the directory's lock is gone.
 TEST_F(LinuxDiskTest, OpeningWaitsForTheFileOfAnEarlierWrite) {
-  auto file = open_linux_disk(path_, options_)->open_file("segment-0000");
-  auto disk = std::async(std::launch::async, [&] { return open_linux_disk(path_, options_); });
-  EXPECT_EQ(disk.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
-  file.reset();
-  EXPECT_THAT(disk.get()->list_files(), testing::ElementsAre("segment-0000"));
+  for (const char* name : {"segment-0000", "metadata"}) {
+    auto file = open_linux_disk(path_, options_)->open_file(name);
+    auto disk = std::async(std::launch::async, [&] { return open_linux_disk(path_, options_); });
+    EXPECT_EQ(disk.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+    file.reset();
+    EXPECT_THAT(disk.get()->list_files(), testing::ElementsAre(name));
+    fs::remove(path_ / name);
+  }
 }
 
 TEST_F(LinuxDiskTest, OpeningIgnoresTheLocksOfOtherFiles) {

@@ -27,14 +27,14 @@ class ClientAgentTest : public testing::Test {
   static constexpr ClientAgent::Limits kLimits{.admitted_count = 2000, .excess_count = 32};
 
   // The first connection belongs to agent 0.
-  ClientAgentTest() {
+  explicit ClientAgentTest(const ClientAgent::Limits& limits = kLimits) {
     config_.queue_size_bytes = 256 * kKibibyte;
     harness_.start_verified();
     published_.leader_notice.store({.term = 1, .leader_id = 1, .is_serving = 1});
     const ReplicaView view{config_, 1, published_, *harness_.ring, *harness_.storage, server_, clock_};
     for (std::uint32_t index = 0; index < 2; ++index) {
       agents_.emplace_back(view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_},
-                           kLimits, index, arena_);
+                           limits, index, arena_);
     }
     server_.start_listening();
     connection_ = dial_connection();
@@ -147,7 +147,13 @@ class ClientAgentTest : public testing::Test {
   std::vector<std::byte> input_{kMebibyte};
 };
 
-TEST_F(ClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
+// Each agent admits kMaxConnections.
+class SmallClientAgentTest : public ClientAgentTest {
+ protected:
+  SmallClientAgentTest() : ClientAgentTest({.admitted_count = kMaxConnections, .excess_count = kLimits.excess_count}) {}
+};
+
+TEST_F(SmallClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
   ClientAgent& agent = agents_[0];
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   EXPECT_FALSE(agent.has_work(now_ns));
@@ -162,7 +168,7 @@ TEST_F(ClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
   EXPECT_TRUE(agent.has_work(now_ns));
 }
 
-TEST_F(ClientAgentTest, RepliesYieldToAReadBacklogOnlyInAnOverload) {
+TEST_F(SmallClientAgentTest, RepliesYieldToAReadBacklogOnlyInAnOverload) {
   std::vector<ConnectionPointer> connections;
   connections.push_back(std::move(connection_));
   while (connections.size() < kMaxConnections) {
