@@ -32,8 +32,8 @@ its monotonic clock. 12 of 500 seeds reported jumps of up to 94 s.
 - **After a leader of 0.1.x** there is no anchor, and an idle cluster's last entry may be days old. The bound would make an
   upgrade look like an outage, so that one election follows the old rule. No rule can bound it and also keep time. In one
   history the cluster was idle for a day and its wall clocks are right. In the other its last entry is a minute old, and all wall
-  clocks then stepped a day ahead. 0.1.x records no monotonic time and appends nothing while idle, so the upgraded voters have the
-  same logs and clocks in both. 0.2.0 behaves the same way.
+  clocks then stepped a day ahead, before the upgrade. 0.1.x records no monotonic time and appends nothing while idle, so the upgraded voters have the
+  same logs and clocks in both. 0.2.0 behaves the same way. A [later step](bug-wall-clock-step-under-old-leader.md) is detected.
 - **`admin adopt-wall-clocks`** cannot have a bound either. After a reboot of all hosts, an outage of a day and wall clocks that are a day ahead
   leave the same logs and clocks, and the command is how an operator tells them apart.
 

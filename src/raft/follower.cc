@@ -185,6 +185,8 @@ void Follower::adopt_clock_anchor(const ClockAnchor& anchor) {
   const ClockAnchor& known = context_.log_clock.get_anchor();
   if (anchor.term == known.term && anchor.origin_time_ns <= known.origin_time_ns) return;
   if (anchor.term != known.term) request_report();
+  if (anchor.source == ClockSource::kWallClocks)
+    context_.max_wall_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.monotonic_ns;
   context_.log_clock.set_anchor(anchor);
   context_.host.save_clock_anchor(anchor);
 }

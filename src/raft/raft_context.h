@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/random.h"
 #include "raft/log_clock.h"
@@ -32,6 +33,8 @@ struct RaftContext {
   }
   [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const;
   [[nodiscard]] PeerHeader make_header(PeerMessageType type, std::size_t size_bytes) const;
+  // Returns the wall time for a vote. After a leader of 0.1.x it becomes log time, so it omits forward steps under it.
+  [[nodiscard]] Nanoseconds get_vote_wall_ns() const;
 
   // Starts the recovery timeout of `peer`, unless an earlier request is unanswered.
   void record_request(Peer& peer) {
@@ -78,6 +81,8 @@ struct RaftContext {
   Nanoseconds first_request_ns = 0;  // Since is_sending_requests was last false.
   Nanoseconds last_request_ns = 0;
   LogClock log_clock;
+  // Wall time minus monotonic time when this process began to follow the last leader of 0.1.x.
+  std::optional<Nanoseconds> max_wall_offset_ns;
   ResultState result_state = ResultState::kConsistent;
   bool is_awaiting_results = false;
   ResultProbe result_probe;

@@ -66,6 +66,7 @@ class RaftTest : public testing::Test, private RaftHost {
   void advance_time(Nanoseconds duration_ns, const std::function<void()>& step = nullptr);
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return monotonic_ns_; }
   void pause_replica(Nanoseconds duration_ns) { monotonic_ns_ += duration_ns; }
+  void step_wall_clock(Nanoseconds step_ns) { wall_offset_ns_ += step_ns; }
   void wait_for_pre_vote();
   void suspend_saves(bool is_suspended) { are_saves_suspended_ = is_suspended; }
   void sync_log();
@@ -109,7 +110,7 @@ class RaftTest : public testing::Test, private RaftHost {
   void send_frame(const Peer& peer, Bytes frame) override;
   bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
   void restart_writer(Index index) override { disk_.durable_index = index; }
-  [[nodiscard]] Nanoseconds get_wall_ns() const override { return monotonic_ns_; }
+  [[nodiscard]] Nanoseconds get_wall_ns() const override { return monotonic_ns_ + wall_offset_ns_; }
   bool save_vote_state();
 
   LogSink previous_log_sink_ = get_log_sink();
@@ -119,6 +120,7 @@ class RaftTest : public testing::Test, private RaftHost {
   std::unique_ptr<Raft> raft_;
   DiskState disk_;
   Nanoseconds monotonic_ns_ = kSecond;
+  Nanoseconds wall_offset_ns_ = 0;
   bool are_saves_suspended_ = false;
   std::array<PeerHeader, kMaxMembers + 1> peer_headers_{};
   std::map<std::pair<ReplicaId, PeerMessageType>, std::vector<std::byte>> sent_frames_;
