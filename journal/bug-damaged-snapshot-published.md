@@ -11,6 +11,6 @@ its only intact snapshot with the replacement. After a kill it started damaged.
 
 **Cost.** One more read of the snapshot, only after an event.
 
-**Limit.** An event that arrives after this check begins is still handled after the publication. With inotify, the event is the writer's close.
+**Limit.** A write that follows this check is still handled after the publication. A [later fix](bug-inotify-truncation-is-published.md) reads every snapshot.
 
-**Test.** `UnpublishedSnapshotScenario.TruncatedFileIsSavedAgainBeforeItsPublication`. The fetcher's check has no test of its own.
+**Test.** `UnpublishedSnapshotScenario.TruncatedFileIsSavedAgainBeforeItsPublication`. For the fetcher, `DiskErrorScenario.TruncatedDownloadIsRepeated`.

@@ -60,7 +60,10 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info, const 
     download(*writer);
     const SnapshotInfo stored = writer->finish_content(info.last_id);
     if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;
-    if (!writer->find_external_damage().empty()) return false;
+    if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
+      log_message(LogLevel::kWarning, "replica {} discards its downloaded snapshot: {}", replica_.id, damage);
+      return false;
+    }
     channel_.install_term = term;
     channel_.install_id = info.last_id;
     if (exchange_stage(Stage::kRequested) != Stage::kGranted) return true;

@@ -233,7 +233,8 @@ void Snapshotter::write_snapshot() {
     wait_for_result_record();
   }
   if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
-    log_message(LogLevel::kWarning, "replica {} saves its snapshot again, because another process wrote the file: {}",
+    log_message(LogLevel::kWarning,
+                "replica {} saves its snapshot again, because another process or the device changed the file: {}",
                 replica_.id, damage);
     is_snapshot_requested_ = true;
     return;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/logging.h"
 #include "storage/batch_reader.h"
 #include "storage/host_record.h"
 #include "storage/log_scan.h"
@@ -130,7 +131,6 @@ void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event, bool is
   } else if (!is_unattributed) {
     // The save replaces the header, so no batch waits. The periodic check covers a save that fails.
     record_event(older_state, kExternalClose);
-    statistics_.externally_written_snapshot_sequence = snapshots_.get_last_sequence();
     if (event.type == kExternalWrite) unverified_snapshot_sequence_ = snapshots_.get_last_sequence();
   }
 }
@@ -159,9 +159,7 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
       if (get_snapshot_index() < get_extent().last_index) ++statistics_.corrupt_read_count;
       return fmt::format("{}/{}", log_disk_.get_path(), segment.name);
     }
-    if (state.is_header_unchecked && segments_->try_restore_first_header(segment, get_extent().end_position)) {
-      state.is_header_unchecked = false;
-    }
+    if (state.is_header_unchecked) restore_first_header(segment, state, get_extent().end_position);
   }
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     if (is_corrupt(snapshot_states_.at(slot), [&] { return snapshots_.verify_file(slot); })) {
@@ -170,6 +168,19 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     }
   }
   return {};
+}
+
+// The block needs space if another process deallocated it. The segment is usable meanwhile, so the next check retries.
+void ExternalWriteMonitor::restore_first_header(const Segment& segment, FileState& state,
+                                                LogPosition durable_position) const {
+  try {
+    state.is_header_unchecked = !segments_->try_restore_first_header(segment, durable_position);
+    state.has_logged_full_volume = false;
+  } catch (const DiskFull& error) {
+    if (std::exchange(state.has_logged_full_volume, true)) return;
+    log_message(LogLevel::kWarning, "cannot rewrite the first header of {} until there is space: {}", segment.name,
+                error.what());
+  }
 }
 
 // Recovery finds a segment by the sequence in its file. So a needed segment must still have its own, even if the

@@ -50,13 +50,15 @@ class ExternalWriteMonitor {
   struct FileState {
     std::atomic<bool> is_written = false;
     std::atomic<bool> is_closed = false;
-    bool is_header_unchecked = false;  // Of a segment; for the Task.
+    bool is_header_unchecked = false;     // Of a segment; for the Task.
+    bool has_logged_full_volume = false;  // Likewise.
   };
 
   void record_event(FileState& file, FileEvent::Type type);
   void record_startup_event(const FileEvent& event);
   void record_segment_event(const FileEvent& event, LogPosition submitted_position);
   void record_snapshot_event(const FileEvent& event, bool is_newest_complete);
+  void restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position) const;
   [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }
   [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent) const;
   [[nodiscard]] bool is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const;

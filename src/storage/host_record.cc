@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "protocol/incarnation_table.h"
 #include "storage/files.h"
 
 namespace flatlog {
@@ -15,10 +16,16 @@ struct HostRecord {
   HostIdentity host;
 };
 
+// A record names the host of one location id. A version before 0.3 leaves the record unchanged, but draws another
+// location id on another host, which invalidates the record.
+std::uint64_t compute_location_salt(const MetadataFile& metadata) {
+  return metadata.get_identity().salt ^ (metadata.get_record().incarnation_id & kLocationIdMask);
+}
+
 // A repaired record is valid only with the write generation of the process that repaired it. Otherwise it would hide a
 // move if the directory is being overwritten with another host's copy.
 std::uint64_t compute_repair_salt(const MetadataFile& metadata) {
-  return metadata.get_identity().salt ^ metadata.get_record().write_generation;
+  return compute_location_salt(metadata) ^ metadata.get_record().write_generation;
 }
 
 std::optional<HostIdentity> read_host_record(File& file, std::initializer_list<std::uint64_t> salts, const Disk& disk) {
@@ -35,11 +42,11 @@ std::optional<HostIdentity> read_host_record(File& file, std::initializer_list<s
 std::optional<HostIdentity> HostRecordFile::read_host(const MetadataFile& metadata) const {
   const std::unique_ptr<File> file = open_existing_file(disk_, kHostFileName);
   if (file == nullptr) return std::nullopt;
-  return read_host_record(*file, {metadata.get_identity().salt, compute_repair_salt(metadata)}, disk_);
+  return read_host_record(*file, {compute_location_salt(metadata), compute_repair_salt(metadata)}, disk_);
 }
 
 void HostRecordFile::save_host(const MetadataFile& metadata) {
-  const std::uint64_t salt = metadata.get_identity().salt;
+  const std::uint64_t salt = compute_location_salt(metadata);
   file_ = open_existing_file(disk_, kHostFileName);
   if (file_ == nullptr || read_host_record(*file_, {salt}, disk_) != host_) write_host(salt);
 }
@@ -52,7 +59,8 @@ void HostRecordFile::repair_file(const MetadataFile& metadata, bool is_written) 
       return;
     }
     const std::uint64_t repair_salt = compute_repair_salt(metadata);
-    if (has_repair_failed_ || read_host_record(*file_, {metadata.get_identity().salt, repair_salt}, disk_) != host_) {
+    if (has_repair_failed_ ||
+        read_host_record(*file_, {compute_location_salt(metadata), repair_salt}, disk_) != host_) {
       write_host(repair_salt);
       log_message(LogLevel::kWarning, "rewrote {}/{}, which another process had changed or deleted", disk_.get_path(),
                   kHostFileName);

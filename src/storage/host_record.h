@@ -18,7 +18,7 @@ class HostRecordFile {
  public:
   HostRecordFile(Disk& log_disk, const HostIdentity& host) : disk_(log_disk), host_(host) {}
 
-  // Returns nullopt if the record is missing or unreadable, or if it does not belong to `metadata`.
+  // Returns nullopt if the record is missing or unreadable, or if it is not of the location id in `metadata`.
   [[nodiscard]] std::optional<HostIdentity> read_host(const MetadataFile& metadata) const;
   // Writes nothing if the record already names this host.
   void save_host(const MetadataFile& metadata);

@@ -108,7 +108,9 @@ void ChunkWriter::write_chunk() {
 
   const Bytes used_part = chunk.first(round_up(kChecksumBytes + content.size(), start_offset_));
   if (before_write_) before_write_(used_part.size());
-  file_.write_at(start_offset_ + (chunk_number_ * chunk.size()), used_part);
+  const std::uint64_t offset = start_offset_ + (chunk_number_ * chunk.size());
+  file_.write_at(offset, used_part);
+  end_offset_ = offset + used_part.size();
   if (++chunk_number_ % kTransfersPerSync == 0) file_.sync_data();
   free_space_ = chunk.subspan(kChecksumBytes);
 }

@@ -53,6 +53,8 @@ class ChunkWriter {
   void write_bytes(Bytes bytes);
   // Writes and syncs the last chunk.
   SnapshotInfo finish_content(const EntryId& last_id);
+  // Of the last written chunk.
+  [[nodiscard]] std::uint64_t get_end_offset() const { return end_offset_; }
 
  private:
   void write_chunk();
@@ -66,6 +68,7 @@ class ChunkWriter {
   MutableBytes free_space_;
   std::uint64_t chunk_number_ = 0;
   std::uint64_t content_bytes_ = 0;
+  std::uint64_t end_offset_ = 0;
 };
 
 }  // namespace flatlog

@@ -61,9 +61,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
 
   [[nodiscard]] std::string find_external_damage() const override {
     CHECK(is_finished_);
-    const bool has_event = slots_.statistics_ != nullptr &&
-                           slots_.statistics_->externally_written_snapshot_sequence == contents_.header.sequence;
-    return has_event ? slots_.verify_chunks(contents_) : "";
+    return slots_.verify_chunks(contents_);
   }
 
   void publish_snapshot() override {
@@ -77,7 +75,8 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     encode_record(contents_.header, 0, header_slot_.get_bytes());
     file.write_at(0, header_slot_.get_bytes());
     file.sync_data();
-    contents_.file_size_bytes = file.get_size_bytes();
+    // The file may have been truncated since find_external_damage.
+    contents_.file_size_bytes = std::max(file.get_size_bytes(), chunks_.get_end_offset());
     slots_.previous_.store(slots_.newest_.load());
     slots_.newest_.store(contents_);
   }

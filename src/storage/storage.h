@@ -88,8 +88,6 @@ struct StorageStatistics {
   std::atomic<std::uint64_t> capacity_bytes = 0;
   std::atomic<std::uint64_t> block_size_bytes = 0;  // Each batch is padded to a multiple of this.
   std::atomic<Index> first_retained_index = 1;      // LogReader can read from here to the durable index.
-  // Of the last snapshot that another process may have written before its publication.
-  std::atomic<std::uint64_t> externally_written_snapshot_sequence = 0;
   std::atomic<Nanoseconds> last_rollover_time_ns = 0;
   // Reads that found the newest snapshot, or an entry above it, corrupt. A newer snapshot repairs both.
   std::atomic<std::uint64_t> corrupt_read_count = 0;
@@ -152,7 +150,7 @@ class SnapshotWriter : public SnapshotOutput {
   virtual void write_term_starts(const TermStarts& term_starts) = 0;
   // Writes and syncs the remaining content. The snapshot is not valid yet.
   virtual SnapshotInfo finish_content(const EntryId& last_id) = 0;
-  // After finish_content. Reads the content if another process is known to have written the file. Returns why it is
+  // After finish_content. Reads all content, because another process's write may cause no event. Returns why it is
   // unreadable, or an empty string.
   [[nodiscard]] virtual std::string find_external_damage() const { return {}; }
   // Durably makes it the newest snapshot, and allows recycling of the segments that it covers.

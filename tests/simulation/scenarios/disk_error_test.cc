@@ -1,6 +1,7 @@
 // Read errors and full snapshot volumes. The exit of a replica is a violation.
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "storage/disk_format.h"
 
 namespace flatlog {
 namespace {
@@ -127,6 +128,24 @@ TEST_F(DiskErrorScenario, DownloadToAFullSnapshotVolumeIsRetried) {
   EXPECT_EQ(get_status(3).snapshot_index, 0);
   set_snapshot_volumes_full({3}, false);
   converge_cluster();
+}
+
+TEST_F(DiskErrorScenario, TruncatedDownloadIsRepeated) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({3});
+  commit_commands(200, 1000);
+  SimulatedDisk& disk = get_node(3).get_disk();
+  bool has_truncated = false;
+  disk.set_operation_hook([&] {
+    if (has_truncated || disk.copy_image().at("snapshot-0").size() <= get_slot_size_bytes(disk)) return;
+    has_truncated = true;
+    disk.overwrite_file("snapshot-0", {});
+  });
+  start_nodes({3});
+  converge_cluster();
+  disk.set_operation_hook({});
+  EXPECT_TRUE(has_truncated);
+  EXPECT_GT(get_status(3).snapshot_index, 0);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "protocol/incarnation_table.h"
 #include "storage/inspect.h"
+#include "storage/metadata_file.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {
@@ -102,6 +103,28 @@ TEST(CrashTest, RebootAfterAnInterruptedFirstStartIsNoMove) {
                              EXPECT_EQ(harness.start_process(), kUnverified);
                              EXPECT_TRUE(is_same_location(harness.recovered.incarnation_id, incarnation_id));
                            });
+}
+
+// Without a matching marker, version 0.2 draws a whole incarnation id, and leaves the host record unchanged.
+TEST(CrashTest, InterruptedStartAfterARebootIsAMoveOnlyIfAnEarlierVersionChangedTheLocation) {
+  for (const bool is_moved : {false, true}) {
+    std::uint64_t previous_id = 0;
+    const auto prepare = [&](StorageHarness& harness) {
+      harness.start_verified();
+      harness.reboot_host(1);
+      std::optional<MetadataFile> metadata = MetadataFile::open_file(harness.disk);
+      if (!metadata) FAIL() << "the directory has no metadata file";
+      MetadataRecord record = metadata->get_record();
+      ++record.write_generation;
+      if (is_moved) record.incarnation_id = ~record.incarnation_id;
+      metadata->save_record(record);
+      previous_id = record.incarnation_id;
+    };
+    crash_at_every_operation(prepare, &StorageHarness::start_process, [&](StorageHarness& harness) {
+      EXPECT_EQ(harness.start_process(), kUnverified);
+      EXPECT_NE(is_same_location(harness.recovered.incarnation_id, previous_id), is_moved);
+    });
+  }
 }
 
 TEST(CrashTest, InterruptedGrowthLosesNothing) {

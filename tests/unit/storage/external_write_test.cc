@@ -54,6 +54,13 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
     copy_range(disk.copy_image().at(source_name), target_name, disk.get_block_size_bytes());
   }
 
+  std::unique_ptr<SnapshotWriter> write_unpublished_snapshot() {
+    std::unique_ptr<SnapshotWriter> writer = storage->get_snapshot_store().create_writer({});
+    writer->write_bytes(make_random_bytes(20'000, 1));
+    writer->finish_content(ring->get_last_id());
+    return writer;
+  }
+
   void write_foreign_snapshot_header(const char* name) {
     const std::size_t size_bytes = get_slot_size_bytes(disk);
     const SnapshotHeader header{.cluster_id = options.cluster_id,
@@ -201,9 +208,7 @@ TEST_F(ExternalWriteTest, BatchThatWasInFlightIsVerifiedWhenItIsDurable) {
 }
 
 TEST_F(ExternalWriteTest, SnapshotThatWasUnfinishedIsVerifiedWhenItIsPublished) {
-  const std::unique_ptr<SnapshotWriter> writer = storage->get_snapshot_store().create_writer({});
-  writer->write_bytes(make_random_bytes(20'000, 1));
-  writer->finish_content(ring->get_last_id());
+  const std::unique_ptr<SnapshotWriter> writer = write_unpublished_snapshot();
   disk.flip_bit("snapshot-0", 10'000);
   disk.add_file_event({kExternalWrite, "snapshot-0"});
   EXPECT_TRUE(write_batch());
@@ -211,6 +216,22 @@ TEST_F(ExternalWriteTest, SnapshotThatWasUnfinishedIsVerifiedWhenItIsPublished) 
   expect_report_before_next_batch("snapshot-0");
   save_snapshot(ring->get_last_id());
   EXPECT_EQ(storage->find_deleted_file(), "");
+}
+
+TEST_F(ExternalWriteTest, TruncationDuringASaveIsFoundWithoutAnEvent) {
+  const std::unique_ptr<SnapshotWriter> writer = storage->get_snapshot_store().create_writer({});
+  writer->write_bytes(make_random_bytes(20'000, 1));
+  disk.overwrite_file("snapshot-0", {});
+  writer->finish_content(ring->get_last_id());  // Extends the file to its expected size.
+  EXPECT_NE(writer->find_external_damage(), "");
+}
+
+TEST_F(ExternalWriteTest, TruncationBetweenTheVerificationAndThePublicationIsReportedWithoutAnEvent) {
+  const std::unique_ptr<SnapshotWriter> writer = write_unpublished_snapshot();
+  ASSERT_EQ(writer->find_external_damage(), "");
+  disk.overwrite_file("snapshot-0", {});
+  writer->publish_snapshot();
+  EXPECT_THAT(storage->find_deleted_file(), EndsWith("snapshot-0"));
 }
 
 TEST_F(ExternalWriteTest, CorruptMetadataIsReported) {
@@ -315,15 +336,20 @@ TEST_F(ExternalWriteTest, ForeignSnapshotInTheNewestSlotIsReportedUntilItIsOverw
   EXPECT_EQ(start_process(), RecoveryState::kVerified);
 }
 
-class CorruptFirstHeaderTest : public ExternalWriteTest, public testing::WithParamInterface<const char*> {};
+class CorruptFirstHeaderTest : public ExternalWriteTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void corrupt_first_header() {
+    disk.flip_bit(GetParam(), 0);
+    disk.add_file_event({kExternalWrite, GetParam()});
+    clock.sleep_for(kSecond);
+    poll_writer();
+  }
+};
 
 TEST_P(CorruptFirstHeaderTest, RebootAtARolloverIsNoDamage) {
   save_snapshot(ring->get_last_id());
   const std::vector<std::byte> expected_content = disk.copy_image().at(GetParam());
-  disk.flip_bit(GetParam(), 0);
-  disk.add_file_event({kExternalWrite, GetParam()});
-  clock.sleep_for(kSecond);
-  poll_writer();
+  corrupt_first_header();
   EXPECT_EQ(storage->find_deleted_file(), "");
   EXPECT_TRUE(disk.copy_image().at(GetParam()) == expected_content);
   do {
@@ -333,6 +359,27 @@ TEST_P(CorruptFirstHeaderTest, RebootAtARolloverIsNoDamage) {
   reboot_host(0);
   EXPECT_EQ(start_process(), RecoveryState::kUnverified);
   EXPECT_EQ(get_last_index(), last_index);
+}
+
+TEST_P(CorruptFirstHeaderTest, RewriteIsRetriedAfterDiskFull) {
+  save_snapshot(ring->get_last_id());
+  const std::vector<std::byte> expected_content = disk.copy_image().at(GetParam());
+  corrupt_first_header();
+  disk.set_operation_hook([] { throw DiskFull("No space left on device"); });
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(storage->find_deleted_file(), "");
+  disk.set_operation_hook({});
+  EXPECT_TRUE(write_batch());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(disk.copy_image().at(GetParam()).front(), expected_content.front());
+}
+
+TEST_P(CorruptFirstHeaderTest, OtherWriteErrorIsFatal) {
+  save_snapshot(ring->get_last_id());
+  corrupt_first_header();
+  disk.set_write_failure(true);
+  EXPECT_THROW(static_cast<void>(storage->find_deleted_file()), Error);
+  disk.set_write_failure(false);
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
 }
 
 // A covered segment, the current one and a free one.
@@ -371,9 +418,7 @@ INSTANTIATE_TEST_SUITE_P(EventTypes, WriteDuringRecoveryTest, testing::Values(kE
 
 // See journal/bug-external-write-unnoticed.md.
 TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteRightAfterASnapshotIsTakenForTheNodes) {
-  const std::unique_ptr<SnapshotWriter> writer = storage->get_snapshot_store().create_writer({});
-  writer->write_bytes(make_random_bytes(20'000, 1));
-  writer->finish_content(ring->get_last_id());
+  const std::unique_ptr<SnapshotWriter> writer = write_unpublished_snapshot();
   writer->publish_snapshot();
   disk.flip_bit("snapshot-0", 10'000);
   disk.add_file_event({kUnattributedWrite, "snapshot-0"});
@@ -437,7 +482,7 @@ TEST_F(ExternalWriteTest, RepairedHostRecordDoesNotApplyToACopyFromAnotherRun) {
 }
 
 // Version 0.2 leaves the host record unchanged.
-TEST_F(ExternalWriteTest, KnownIssueHostRecordFromBeforeARollbackHidesAMove) {
+TEST_F(ExternalWriteTest, HostRecordFromBeforeARollbackHidesNoMove) {
   const auto is_return_detected = [&](bool deletes_host_record) {
     const auto host_record = disk.copy_image().at("metadata.host");
     reboot_host(1);
@@ -450,8 +495,8 @@ TEST_F(ExternalWriteTest, KnownIssueHostRecordFromBeforeARollbackHidesAMove) {
     EXPECT_EQ(start_process(), RecoveryState::kUnverified);
     return (recovered.incarnation_id & kLocationIdMask) != location_id;
   };
-  EXPECT_TRUE(is_return_detected(/*deletes_host_record=*/true));  // The step in CHANGELOG.md.
-  check_known_issue(is_return_detected(/*deletes_host_record=*/false), "the return counts as a reboot");
+  EXPECT_TRUE(is_return_detected(/*deletes_host_record=*/true));
+  EXPECT_TRUE(is_return_detected(/*deletes_host_record=*/false));
 }
 
 TEST_F(ExternalWriteTest, CloseDelaysNoBatchAndIsVerifiedByThePeriodicCheck) {
