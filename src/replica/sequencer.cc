@@ -128,7 +128,7 @@ void Sequencer::load_snapshot(SnapshotReader& reader) {
   log_.reset_to_snapshot(get_snapshot_base(state));
 }
 
-void Sequencer::replay_entry(const Entry& entry) {
+bool Sequencer::try_free_ring_space(const Entry& entry) {
   // Applying in groups lets the prefetches work.
   const std::size_t size_bytes = get_entry_size(entry.payload.size());
   if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
@@ -140,7 +140,11 @@ void Sequencer::replay_entry(const Entry& entry) {
     apply_entries();
     parts_.ring.release_entries(applied_index_);
   }
-  if (parts_.ring.get_free_bytes() < size_bytes) {
+  return parts_.ring.get_free_bytes() >= size_bytes;
+}
+
+void Sequencer::replay_entry(const Entry& entry) {
+  if (!try_free_ring_space(entry)) {
     throw_error(
         "the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size, "
         "or, if it has not changed, set ring_size_mib to that of the other replicas",

@@ -61,6 +61,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
   void set_overflow_commit_limit(Index index) override { overflow_commit_limit_ = index; }
   void load_snapshot(SnapshotReader& reader) override;
+  bool try_free_ring_space(const Entry& entry) override;
   void replay_entry(const Entry& entry) override;
 
   void check_recovered_results();

@@ -198,16 +198,33 @@ class DirectoryStorage final : public Storage {
     if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
     // Before the tail, scan_log delivers only committed entries.
     target.set_overflow_commit_limit(kNoIndex);
+    bool may_omit_entries = false;
     const auto begin_tail = [&](const LogScan& scan, Index commit_index) {
       if (options_.is_observer && is_last_entry_from_observer(scan)) {
         committed_id_ = scan.last_id;
       } else if (!is_tail_bounded_by_ring(scan)) {
         target.set_overflow_commit_limit(commit_index);
+        // An observer counts toward no commit, and a source can replace its entries.
+        may_omit_entries = options_.is_observer && directory_->metadata.get_record().is_damaged == kObserverDamagedFlag;
       }
     };
-    return scan_log(
-        segments, directory_->metadata.get_record(), snapshots_.get_newest_info().last_id, options_.transfer_size_bytes,
-        [&](const Entry& entry) { target.replay_entry(entry); }, begin_tail);
+    const EntryId snapshot_id = snapshots_.get_newest_info().last_id;
+    EntryId replayed_id = snapshot_id;
+    const auto replay_entry = [&](const Entry& entry) {
+      has_omitted_entries_ = has_omitted_entries_ || (may_omit_entries && !target.try_free_ring_space(entry));
+      if (has_omitted_entries_) return;
+      target.replay_entry(entry);
+      replayed_id = entry.get_id();
+    };
+    LogScan scan = scan_log(segments, directory_->metadata.get_record(), snapshot_id, options_.transfer_size_bytes,
+                            replay_entry, begin_tail);
+    if (has_omitted_entries_) {
+      scan.damage =
+          fmt::format("the entries up to index {} are not proven to be committed, and exceed its ring of {} bytes",
+                      scan.last_id.index, ring_size_bytes_);
+      scan.last_id = replayed_id;
+    }
+    return scan;
   }
 
   // The last process's ring held all uncommitted entries of its log. A log that ends before that process's start may
@@ -301,6 +318,8 @@ class DirectoryStorage final : public Storage {
 
   void save_host_and_ring_records() {
     save_host_identity();
+    // The omitted entries stay on disk until a batch cancels them, and this record would prove a commit.
+    if (has_omitted_entries_) return;
     save_record_file(kRingFileName,
                      RingRecord{.write_generation = record_.write_generation, .ring_size_bytes = ring_size_bytes_});
   }
@@ -361,7 +380,8 @@ class DirectoryStorage final : public Storage {
   Index start_last_index_ = 0;                     // StartRecord::last_index.
   EntryId committed_id_;                           // ObserverRecord::committed_id.
   bool replaces_directory_ = false;
-  bool has_all_records_ = true;  // False while the volume has no space for one of those of start_writing.
+  bool has_omitted_entries_ = false;  // The replay ended before the log, because the ring was full.
+  bool has_all_records_ = true;       // False while the volume has no space for one of those of start_writing.
   bool has_logged_full_volume_ = false;
   bool has_refresh_failed_ = false;
   LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.

@@ -187,6 +187,8 @@ class RecoveryTarget {
   virtual void set_overflow_commit_limit(Index /*index*/) {}
   // Called at most once, with a snapshot whose content was already verified.
   virtual void load_snapshot(SnapshotReader& reader) = 0;
+  // Applies committed entries until `entry` fits in the ring. Returns false if it cannot, so replay_entry would throw.
+  virtual bool try_free_ring_space(const Entry& /*entry*/) { return true; }
   // Called with the verified entries above the snapshot, in order. Truncated entries are left out.
   virtual void replay_entry(const Entry& entry) = 0;
 };

@@ -52,6 +52,7 @@ class RingSizeScenario : public Scenario {
     shrink_ring_of_stopped_replica_3();
     submit_burst([&] { stall_disks({2}, 10 * kSecond); });
     ASSERT_GT(get_status(1).durable_index, get_status(1).commit_index + 30);
+    converted_commit_index_ = get_status(1).commit_index;
     crash_nodes({1, 2});
     get_cluster().get_config().nodes.front().is_observer = true;
   }
@@ -64,6 +65,45 @@ class RingSizeScenario : public Scenario {
     EXPECT_FALSE(get_node(1).is_running());
   }
 
+  void expect_read_only_start_with_small_ring() {
+    const DiskImage image = get_node(1).get_disk().copy_image();
+    get_node(1).set_ring_size_factor(1);
+    start_nodes({1});
+    advance_time(kSecond);
+    EXPECT_LE(get_status(1).commit_index, converted_commit_index_);
+    crash_nodes({1});
+    EXPECT_TRUE(get_node(1).get_disk().copy_image() == image);
+  }
+
+  void erase_end_of_burst(ReplicaId id) {
+    constexpr std::size_t kIntactBytes = 50 * kMaxEntryBytes;
+    for (auto& [name, content] : get_node(id).get_disk().copy_image()) {
+      if (content.size() != get_cluster().get_config().segment_size_bytes) continue;
+      std::ranges::fill(std::span(content).subspan(kIntactBytes), std::byte{0});
+      get_node(id).get_disk().overwrite_file(name, content);
+    }
+  }
+
+  // Stops all nodes. The log of observer 4 ends inside a burst, and its last run, as by 0.2.0, wrote no batch.
+  void prepare_upgraded_observer() {
+    ClusterOptions options{.replica_count = 3, .observer_count = 1};
+    options.config.segment_size_bytes *= 64;
+    start_cluster(options);
+    for (const ReplicaId id : {1, 2, 3}) get_node(id).set_ring_size_factor(32);
+    restart_without_replica_3();
+    start_nodes({3});
+    converge_cluster();
+    submit_burst([&] { stall_disks({1, 2, 3}, 50 * kMillisecond); });
+    converge_cluster();
+    crash_nodes({1, 2, 3});
+    power_off_nodes({4});
+    erase_end_of_burst(4);
+    start_nodes({4});
+    advance_time(kSecond);
+    crash_nodes({4});
+    for (const char* name : {kRingFileName, kObserverFileName}) get_node(4).get_disk().delete_file(name);
+  }
+
   void save_metadata_record(const std::function<void(MetadataRecord&)>& modify_record) {
     std::optional<MetadataFile> metadata = MetadataFile::open_file(get_node(1).get_disk());
     if (!metadata) FAIL() << "node 1 has no metadata file";
@@ -71,6 +111,8 @@ class RingSizeScenario : public Scenario {
     modify_record(record);
     metadata->save_record(record);
   }
+
+  Index converted_commit_index_ = 0;
 };
 
 TEST_F(RingSizeScenario, MemberRestartsAfterFetchingABurst) {
@@ -112,10 +154,43 @@ TEST_F(RingSizeScenario, StartAsAnObserverDoesNotProveTheEntriesOfAReplica) {
   start_nodes({1});
   advance_time(kSecond);
   crash_nodes({1});
-  expect_refusal_with_small_ring();
+  expect_read_only_start_with_small_ring();
   // Versions before 0.3 write neither file.
   for (const char* name : {kRingFileName, kObserverFileName}) get_node(1).get_disk().delete_file(name);
-  expect_refusal_with_small_ring();
+  expect_read_only_start_with_small_ring();
+}
+
+TEST_F(RingSizeScenario, UpgradedObserverFetchesUnprovenEntriesThatExceedItsRing) {
+  prepare_upgraded_observer();
+  start_nodes({1, 2, 3, 4});
+  converge_cluster();
+  advance_time(kSecond);
+  const Index last_index = get_status(1).last_index;
+  power_off_nodes({1, 2, 3, 4});
+  start_nodes({4});
+  advance_time(kSecond);
+  EXPECT_EQ(get_status(4).commit_index, last_index);
+  start_nodes({1, 2, 3});
+}
+
+TEST_F(RingSizeScenario, ObserversRepairWithoutABatchDoesNotProveTheOmittedEntries) {
+  prepare_upgraded_observer();
+  SimulatedDisk& disk = get_node(4).get_disk();
+  const DiskImage image = disk.copy_image();
+  start_nodes({4});
+  advance_time(kSecond);
+  const Index commit_index = get_status(4).commit_index;
+  start_nodes({1, 2, 3});
+  converge_cluster();
+  power_off_nodes({1, 2, 3, 4});
+  for (const auto& [name, content] : image) {
+    if (!name.starts_with("metadata")) disk.overwrite_file(name, content);
+  }
+  start_nodes({4});
+  advance_time(kSecond);
+  EXPECT_EQ(get_status(4).commit_index, commit_index);
+  start_nodes({1, 2, 3});
+  converge_cluster();
 }
 
 TEST_F(RingSizeScenario, ObserverRefusesTheUncommittedEntriesOfAnEarlierVersionThatDidNotVote) {
@@ -129,7 +204,7 @@ TEST_F(RingSizeScenario, InterruptedRepairByAnObserverDoesNotProveTheEntriesOfAR
   convert_leader_to_observer();
   for (int repair_count = 0; repair_count < 2; ++repair_count) {
     save_metadata_record([](MetadataRecord& record) { record.is_damaged = kObserverDamagedFlag; });
-    expect_refusal_with_small_ring();
+    expect_read_only_start_with_small_ring();
   }
 }
 
@@ -270,12 +345,7 @@ TEST_F(RingSizeScenario, KnownIssueMemberWithDamageInsideAnEarlierBurstExits) {
     converge_cluster();
     crash_nodes({3});
   }
-  constexpr std::size_t kIntactBytes = 50 * kMaxEntryBytes;
-  for (auto& [name, content] : get_node(3).get_disk().copy_image()) {
-    if (content.size() != get_cluster().get_config().segment_size_bytes) continue;
-    std::ranges::fill(std::span(content).subspan(kIntactBytes), std::byte{0});
-    get_node(3).get_disk().overwrite_file(name, content);
-  }
+  erase_end_of_burst(3);
   get_node(3).allow_error_exit("restore the previous ring size");
   start_nodes({3});
   advance_time(kSecond);
