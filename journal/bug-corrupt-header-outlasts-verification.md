@@ -17,6 +17,16 @@ segment's later headers instead would not work for the oldest segment, whose reu
 **Cost.** One synced write for each such header at a start. An unreadable first block is not written, because the error may be
 transient, so it can still make a later start damaged.
 
+**Why the unreadable block stays open.** Once its segment is the next to be reused, no start can decide. The writer may have put one
+acknowledged batch into that block, and all readable bytes are the same as if it had not. Three ways to narrow it were rejected, without an
+implementation:
+
+- Overwriting the block destroys a batch after a transient error, a failed write stops a node that could run, and a block that stays unreadable hides the mark.
+- A mark in another file must be cleared durably before the reuse, which 0.2.0 would not do after a rollback.
+- Inferring from the allocation order that another segment was next relies on later headers, which can be leftovers. A wrong inference
+  loses acknowledged entries, while the present rule costs a repair from the peers.
+
 **Test.** `CoveredCorruptionTest.SkippedSegmentHeaderIsNoDamageAfterARebootAtARollover`.
 `KnownIssueUnreadableFirstBlockIsDamageAfterARebootAtARollover` is the expected failure. It passes if the block is readable again, or
 if the log does not end with a full segment.
+`UnreadableFirstBlockMayHoldTheOnlyBatchOfAReusedSegment` shows the two equal disks.

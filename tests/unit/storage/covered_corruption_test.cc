@@ -91,6 +91,24 @@ TEST_F(CoveredCorruptionTest, KnownIssueUnreadableFirstBlockIsDamageAfterAReboot
   check_known_issue(start_process() == kUnverified, "a block that an earlier start skipped makes the replica damaged");
 }
 
+// Apart from the unreadable block, the disk is the same as before the segment's reuse.
+TEST_F(CoveredCorruptionTest, UnreadableFirstBlockMayHoldTheOnlyBatchOfAReusedSegment) {
+  disk.fail_block_reads("segment-0000", 0);
+  ASSERT_EQ(start_process(), kVerified);
+  for (std::size_t count = 0; count < options.segment_count; ++count) {
+    fill_segment();
+    save_snapshot(ring->get_last_id());
+  }
+  auto expected_image = disk.copy_image();
+  commit_batches(1);
+  const auto image = disk.copy_image();
+  std::copy_n(image.at("segment-0000").begin(), disk.get_block_size_bytes(), expected_image.at("segment-0000").begin());
+  ASSERT_TRUE(image == expected_image);
+  disk.fail_block_reads("segment-0000", 0);
+  reboot_host(0);
+  EXPECT_EQ(start_process(), kDamaged);
+}
+
 TEST_F(CoveredCorruptionTest, SegmentWithASkippedHeaderIsDamageIfItIsErasedAfterItsReuse) {
   corrupt_batch(1, 0);
   ASSERT_EQ(start_process(), kVerified);
