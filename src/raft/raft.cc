@@ -9,6 +9,10 @@
 namespace flatlog {
 namespace {
 
+// A gap between cycles advances apply_clock_ns by at most this fraction of the disk stall timeout. A sample of a
+// follower without a backlog can span three gaps, and must stay below half of that timeout.
+constexpr int kApplyGapDivisor = 8;
+
 std::size_t get_fixed_size(PeerMessageType type) {
   switch (type) {
     case PeerMessageType::kPreVoteRequest:
@@ -53,7 +57,7 @@ void Raft::start(const VoteState& state, const EntryId& restored_id) {
   context_.restored_id = restored_id;
   context_.restore_fingerprint = compute_restore_fingerprint(restored_id);
   context_.now_ns = 2 * std::max(context_.options.election_timeout_ns, context_.options.recovery_timeout_ns);
-  context_.start_ns = context_.now_ns;
+  context_.start_ns = context_.apply_clock_ns = context_.now_ns;
   handle_state_saved(state);
   synchronize_with_log();
   timer_.reset_deadline();
@@ -66,7 +70,11 @@ void Raft::record_format_marker() {
 void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   // A longer gap is this replica's own pause, which says nothing about the others.
   const Nanoseconds elapsed_ns = std::max<Nanoseconds>(monotonic_ns - context_.monotonic_ns, 0);
-  context_.now_ns += std::min(elapsed_ns, 2 * context_.options.heartbeat_interval_ns);
+  const Nanoseconds max_gap_ns = 2 * context_.options.heartbeat_interval_ns;
+  context_.now_ns += std::min(elapsed_ns, max_gap_ns);
+  // The gap may also be the apply of one slow command.
+  context_.apply_clock_ns +=
+      std::min(elapsed_ns, std::max(max_gap_ns, context_.options.disk_stall_timeout_ns / kApplyGapDivisor));
   context_.monotonic_ns += elapsed_ns;
   if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();
   if (is_leader() && disk.has_deleted_file != context_.disk.has_deleted_file) get_leader().request_commit_check();

@@ -80,6 +80,7 @@ struct RaftContext {
   Nanoseconds start_ns = 0;          // now_ns at Raft::start.
   Nanoseconds first_request_ns = 0;  // Since is_sending_requests was last false.
   Nanoseconds last_request_ns = 0;
+  Nanoseconds apply_clock_ns = 0;  // Like now_ns, but it includes longer gaps. Only Progress::apply_delay uses it.
   LogClock log_clock;
   // Wall time minus monotonic time when this process began to follow the last leader of 0.1.x.
   std::optional<Nanoseconds> max_wall_offset_ns;

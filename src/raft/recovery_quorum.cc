@@ -151,7 +151,16 @@ RecoveryQuorum::SetRating RecoveryQuorum::rate_set(VoterSet set, std::uint16_t a
 }
 
 bool RecoveryQuorum::is_set_complete(VoterSet set, VoterSet responders) const {
-  if ((set & ~responders).any() || knows_later_log(set)) return false;
+  return (set & ~responders).none() && !knows_later_log(set) && is_sufficient_now(set);
+}
+
+bool RecoveryQuorum::is_blocked_by_stalled_disk() const {
+  const VoterSet eligible = select_voters([this](const Peer& peer) { return is_eligible(peer); });
+  const VoterSet stalled = select_voters([this](const Peer& peer) { return context_.is_disk_stalled(peer); });
+  return stalled.any() && !is_sufficient_now(eligible & ~stalled);
+}
+
+bool RecoveryQuorum::is_sufficient_now(VoterSet set) const {
   const SetRating rating = rate_set(set);
   if (rating != SetRating::kSufficientAfterWait) return rating == SetRating::kSufficient;
   return is_sufficient(set & select_voters([this](const Peer& peer) { return has_waited_for(peer); }));

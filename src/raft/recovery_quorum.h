@@ -60,6 +60,8 @@ class RecoveryQuorum {
     const VoterSet set = select_voters([&](const Peer& peer) { return is_eligible(peer) && is_responding(peer); });
     return is_sufficient(set) && !knows_later_log(set);
   }
+  // Returns whether some voters have stalled disks, and no recovery set without them could complete a round now.
+  [[nodiscard]] bool is_blocked_by_stalled_disk() const;
 
   // Returns whether `peer` runs on another host or directory than the log has recorded for it.
   [[nodiscard]] bool has_moved(const Peer& peer) const;
@@ -101,6 +103,8 @@ class RecoveryQuorum {
   [[nodiscard]] bool is_sufficient(VoterSet set, std::uint16_t assumed_flags = 0) const {
     return rate_set(set, assumed_flags) != SetRating::kInsufficient;
   }
+  // Returns whether `set` is sufficient, and has waited for later logs if it must.
+  [[nodiscard]] bool is_sufficient_now(VoterSet set) const;
   [[nodiscard]] bool is_set_complete(VoterSet set, VoterSet responders) const;
 
   RaftContext& context_;

@@ -15,7 +15,9 @@ class RejoinRounds {
   // Postpones the round if the ring is full.
   void start_round();
   void start_due_round() {
-    if (is_round_needed_ && context_.now_ns >= next_round_ns_) start_round();
+    if (!is_round_needed_ || context_.now_ns < next_round_ns_) return;
+    // A normal quorum completes the pending round first, and no snapshot frees the blocks of uncommitted no-ops.
+    if (!is_round_pending() || !recovery_.is_blocked_by_stalled_disk()) start_round();
   }
   // Each of these may make a round due.
   void handle_message(const Peer& peer);

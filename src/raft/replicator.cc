@@ -16,13 +16,14 @@ constexpr int kCommitNoticeDivisor = 10;
 
 Replicator::Replicator(RaftContext& context, const RecoveryQuorum& recovery) : context_(context), recovery_(recovery) {
   for (const Peer* peer : context.peers.get_others()) reset_progress(*peer);
-  get_mutable_progress(context.peers.get_local()).apply_delay = {context.log.get_commit_index(), context.now_ns};
+  get_mutable_progress(context.peers.get_local()).apply_delay = {context.log.get_commit_index(),
+                                                                 context.apply_clock_ns};
 }
 
 void Replicator::reset_progress(const Peer& peer) {
   get_mutable_progress(peer) = {.next_index = context_.log.get_last_index() + 1,
                                 .stream_id = ++last_stream_id_,
-                                .apply_delay = {context_.log.get_commit_index(), context_.now_ns},
+                                .apply_delay = {context_.log.get_commit_index(), context_.apply_clock_ns},
                                 .relative_apply_delay = {context_.applied_results.index, context_.now_ns}};
 }
 
@@ -33,7 +34,7 @@ void Replicator::record_local_progress(std::uint64_t read_round) {
   if (!context_.disk.has_deleted_file) local.intact_match_index = local.match_index;
   local.last_response_ns = context_.now_ns;
   local.apply_delay.record_applied_index(context_.applied_results.index, context_.log.get_commit_index(),
-                                         context_.now_ns);
+                                         context_.apply_clock_ns);
   if (!context_.is_verified()) return;
   local.verified_match_index = local.match_index;
   local.verified_read_round = read_round;
@@ -72,7 +73,8 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
 
 void Replicator::record_results(Progress& progress, const AppendResponse& response) {
   if (response.applied.index >= progress.applied.index) progress.applied = response.applied;
-  progress.apply_delay.record_applied_index(progress.applied.index, context_.log.get_commit_index(), context_.now_ns);
+  progress.apply_delay.record_applied_index(progress.applied.index, context_.log.get_commit_index(),
+                                            context_.apply_clock_ns);
   progress.relative_apply_delay.record_applied_index(progress.applied.index, context_.applied_results.index,
                                                      context_.now_ns);
   progress.reports_results = response.build_id != 0;
@@ -176,7 +178,7 @@ bool Replicator::is_keeping_up(const Peer& peer) const {
 
 bool Replicator::is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const {
   const Progress& progress = get_progress(peer);
-  return !progress.reports_results || context_.now_ns - progress.apply_delay.reached_target_ns < max_delay_ns;
+  return !progress.reports_results || context_.apply_clock_ns - progress.apply_delay.reached_target_ns < max_delay_ns;
 }
 
 // A sample includes a round trip, which only the election timeout bounds.
@@ -190,7 +192,7 @@ bool Replicator::is_working(const Peer& peer) const {
 
 bool Replicator::has_local_apply_backlog() const {
   const Nanoseconds target_ns = get_progress(context_.peers.get_local()).apply_delay.target_ns;
-  return context_.now_ns - target_ns > context_.options.disk_stall_timeout_ns;
+  return context_.apply_clock_ns - target_ns > context_.options.disk_stall_timeout_ns;
 }
 
 }  // namespace flatlog

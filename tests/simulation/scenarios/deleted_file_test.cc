@@ -170,6 +170,23 @@ TEST_F(DeletedFileScenario, KnownIssueTenthRebootIsNotVerifiedWhileAMemberIsStop
                     "replica 3 stays unverified");
 }
 
+// See journal/bug-uncommitted-no-ops-fill-log.md.
+TEST_F(DeletedFileScenario, KnownIssueRebootsDuringAPendingCommandFillTheLogs) {
+  ClusterOptions options{.replica_count = 3};
+  options.node.disk.block_size_bytes = 4096;
+  start_cluster(options);
+  expect_no_acknowledgement(submit_after_deletion({1, 2}));
+  for (int count = 0; count < 60 && get_status(3).log_free_bytes > 0; ++count) {
+    power_off_nodes({3});
+    start_nodes({3});
+    advance_time(kSecond);
+  }
+  crash_nodes({2});
+  start_nodes({2});
+  check_known_issue(get_cluster().wait_until([&] { return get_status(2).recovery_state == RecoveryState::kVerified; }),
+                    "uncommitted rounds fill the logs, so replica 2 is not rebuilt");
+}
+
 // See journal/bug-tenth-record-stops-old-observer.md.
 TEST_F(DeletedFileScenario, KnownIssueTenthRecordIgnoresTheVersionOfAnObserver) {
   start_cluster({.replica_count = 3, .observer_count = 1});

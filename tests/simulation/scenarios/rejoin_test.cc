@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -228,7 +227,7 @@ TEST_F(RejoinScenario, DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveR
 }
 
 // See journal/bug-uncommitted-no-ops-fill-log.md.
-TEST_F(RejoinScenario, KnownIssueFollowerCannotTruncateUncommittedNoOpsThatFillItsLog) {
+TEST_F(RejoinScenario, RebuildsWhileAMajorityIsStalledDoNotFillAFollowersLog) {
   ClusterOptions options;
   options.node.disk.block_size_bytes = 4096;
   start_cluster(options);
@@ -239,7 +238,7 @@ TEST_F(RejoinScenario, KnownIssueFollowerCannotTruncateUncommittedNoOpsThatFillI
   } while (get_status(4).log_free_bytes % options.config.segment_size_bytes < options.config.segment_size_bytes / 2);
   const ReplicaIds stalled_ids = {1, 2, 3};
   stall_disks(stalled_ids, 20 * kSecond);
-  // Each rebuild of replica 5 starts a round, whose no-op takes one of the 48 blocks in the log of replica 4.
+  // A round for each rebuild of replica 5 would take one of the 48 blocks in the log of replica 4.
   for (int count = 0; count < 60; ++count, advance_time(200 * kMillisecond)) {
     get_node(5).replace_disk({});
     start_nodes({5});
@@ -254,7 +253,27 @@ TEST_F(RejoinScenario, KnownIssueFollowerCannotTruncateUncommittedNoOpsThatFillI
   const auto has_command = [&] {
     return std::min(get_status(4).applied_index, get_status(4).durable_index) >= commit_index;
   };
-  check_known_issue(get_cluster().wait_until(has_command), "replica 4 does not store the next leader's entries");
+  wait_until("replica 4 stores the next leader's entries", has_command);
+}
+
+// Replicas 1, 2, 4 and 5 are a recovery set, but only after replica 5 has run for the recovery timeout.
+TEST_F(RejoinScenario, RebootsBesideAStalledVoterStartNoRoundUntilTheRecoverySetHasWaited) {
+  ClusterOptions options;
+  options.config.recovery_timeout_ns = 2 * kSecond;
+  start_cluster(options);
+  stall_disks({3}, 20 * kSecond);
+  power_off_nodes({4, 5});
+  start_nodes({4, 5});
+  advance_time(kSecond);
+  const Index last_index = get_status(1).last_index;
+  ASSERT_LT(get_status(1).commit_index, last_index);
+  for (int count = 0; count < 60; ++count, advance_time(200 * kMillisecond)) {
+    power_off_nodes({5});
+    start_nodes({5});
+  }
+  EXPECT_EQ(get_status(1).last_index, last_index);
+  advance_time(2 * get_cluster().get_config().recovery_timeout_ns);
+  for (const ReplicaId id : {4, 5}) EXPECT_EQ(get_recovery_state(id), RecoveryState::kVerified);
 }
 
 TEST_F(RejoinScenario, EmptyReplicaStaysDamagedAcrossARestartWithPartOfTheLog) {

@@ -1,4 +1,3 @@
-#include "../../support/known_issue.h"
 #include "raft_fixture.h"
 
 namespace flatlog {
@@ -367,7 +366,7 @@ TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
 }
 
 // See journal/bug-slow-leader-timers-run-slow.md.
-TEST_F(ApplyBacklogTest, KnownIssueCommandLongerThanTwoHeartbeatIntervalsSlowsTheLeadersTimers) {
+TEST_F(ApplyBacklogTest, CommandsLongerThanTwoHeartbeatIntervalsDoNotDelayTheTransfer) {
   constexpr Nanoseconds kApplyDurationNs = 8 * kHeartbeatIntervalNs;
   delays_ms_ = {{1, 5000}};
   const Nanoseconds start_ns = get_monotonic_ns();
@@ -377,7 +376,24 @@ TEST_F(ApplyBacklogTest, KnownIssueCommandLongerThanTwoHeartbeatIntervalsSlowsTh
     pause_replica(kApplyDurationNs);
     run_load(kMillisecond);
   }
-  check_known_issue(get_monotonic_ns() - start_ns < kSecond, "the transfer starts after over two disk stall timeouts");
+  EXPECT_LT(get_monotonic_ns() - start_ns, kSecond);
+}
+
+TEST_F(ApplyBacklogTest, LongCommandsOnAllVotersCauseNoTransfer) {
+  delays_ms_ = {{1, 20}, {2, 20}, {3, 20}};  // In iterations of the loop.
+  for (int count = 0; count < 200; ++count) {
+    pause_replica(8 * kHeartbeatIntervalNs);
+    run_load(kMillisecond);
+    ASSERT_FALSE(get_raft().is_transferring()) << "count=" << count;
+  }
+}
+
+TEST_F(ApplyBacklogTest, PauseOfALeaderWithAShortBacklogCausesNoTransfer) {
+  delays_ms_ = {{1, 100}};
+  run_load(kSecond);
+  pause_replica(10 * kSecond);
+  run_load(50 * kMillisecond);
+  EXPECT_FALSE(get_raft().is_transferring());
 }
 
 TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsStopped) {
