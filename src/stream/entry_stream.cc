@@ -128,6 +128,9 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
       if (!batch && remaining_ns <= 0) break;
     } catch (const StreamFailure& failure) {
       handle_failure(failure);
+      if (options_.retention_timeout_ns > 0 && silent_nodes_.record_failure(failure, clock_.get_monotonic_ns())) {
+        failure_times_ns_.clear();
+      }
     }
   }
   if (is_finished()) restart_pass(0, 0);

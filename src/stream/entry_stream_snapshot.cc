@@ -70,8 +70,9 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
   restore_former_members();
   restart_pass(0, 0);
   silent_nodes_.close_connections();
-  const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
-  std::optional<Nanoseconds> failure_time_ns;  // A download that fails may have taken any time.
+  Nanoseconds start_time_ns = clock_.get_monotonic_ns();  // Of the wait for silent nodes.
+  bool had_answer = false;                                // In the previous pass.
+  std::optional<Nanoseconds> failure_time_ns;             // A download that fails may have taken any time.
   std::size_t interrupted_pass_count = 0;
   for (std::size_t pass_count = 0;; ++pass_count) {
     std::map<ReplicaId, Disconnect> disconnects;
@@ -88,8 +89,11 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
     bool is_decided = !has_refusal;
     if (count_reason(disconnects, kTimeout) > 0) {
       download_timeout_ns_ = std::min(2 * download_timeout_ns_, timing_.max_silence_timeout_ns / 2);
-      is_decided &= now_ns - start_time_ns + download_timeout_ns_ > options_.retention_timeout_ns;
+      is_decided &= had_answer && now_ns - start_time_ns + download_timeout_ns_ > options_.retention_timeout_ns;
     }
+    // A timeout before the first answer may be due to the reader's own partition.
+    had_answer = has_answer;
+    if (!has_answer) start_time_ns = now_ns;
     if ((is_decided || options_.retention_timeout_ns == 0) && has_answer) return std::nullopt;
     // Each call restarts retention_timeout_ns, so a shorter unavailable_timeout_ns must not interrupt that wait.
     const bool awaits_only_silent_nodes = has_answer && !has_refusal;

@@ -49,6 +49,27 @@ void SilentNodes::reduce_silence(Nanoseconds duration_ns, Nanoseconds now_ns) {
   for (auto& [id, node] : nodes_) node.first_timeout_ns = std::min(node.first_timeout_ns + duration_ns, now_ns);
 }
 
+void SilentNodes::remove_all_nodes() {
+  nodes_.clear();
+  gap_answer_ = {};
+}
+
+bool SilentNodes::record_failure(const StreamFailure& failure, Nanoseconds now_ns) {
+  using enum DisconnectReason;
+  const ReplicaId id = failure.get_disconnect().node_id;
+  const DisconnectReason reason = failure.get_reason();
+  if (id == gap_answer_.node_id && (reason == kTimeout || reason == kUnreachable || reason == kClosed)) {
+    gap_answer_.has_node_failed = true;
+  }
+  if (reason != kNotRetained) return false;
+  const GapAnswer previous = gap_answer_;
+  const bool was_interrupted = previous.has_node_failed && now_ns - previous.time_ns >= previous.min_interruption_ns;
+  gap_answer_ = {id, now_ns, previous.min_interruption_ns * (was_interrupted ? 2 : 1)};
+  if (previous.node_id != 0 && !was_interrupted) return false;
+  for (auto& [silent_id, node] : nodes_) node = Node{.first_timeout_ns = now_ns};
+  return true;
+}
+
 void SilentNodes::close_connections() {
   for (auto& [id, node] : nodes_) node.connection.reset();
 }

@@ -24,7 +24,10 @@ class SilentNodes {
   // Excludes up to `duration_ns` from each node's silence.
   void reduce_silence(Nanoseconds duration_ns, Nanoseconds now_ns);
   void remove_node(ReplicaId id) { nodes_.erase(id); }
-  void remove_all_nodes() { nodes_.clear(); }
+  void remove_all_nodes();
+  // The reader itself may have been partitioned before the first not_retained answer, and during an interruption of
+  // those answers. If `failure` is the answer after either, restarts each node's silence and attempt, and returns true.
+  bool record_failure(const StreamFailure& failure, Nanoseconds now_ns);
 
   [[nodiscard]] bool contains_node(ReplicaId id) const { return nodes_.contains(id); }
   // Precondition: contains_node(id).
@@ -54,10 +57,19 @@ class SilentNodes {
     std::unique_ptr<StreamConnection> connection;
   };
 
+  struct GapAnswer {
+    ReplicaId node_id = 0;  // 0 before the first answer.
+    Nanoseconds time_ns = 0;
+    // Doubles at each restart, so that a node that always answers late cannot prevent the report of a gap.
+    Nanoseconds min_interruption_ns = kSecond;
+    bool has_node_failed = false;  // A later attempt got no answer from node_id.
+  };
+
   void record_empty_poll(Node& node, Nanoseconds now_ns) const;
 
   StreamTiming timing_;
   std::map<ReplicaId, Node> nodes_;
+  GapAnswer gap_answer_;  // The last one.
 };
 
 }  // namespace flatlog

@@ -20,6 +20,7 @@ _MAX_CONNECT_TIMEOUT_FACTOR = 8  # A dead node delays each pass by its connect t
 _MIN_CONFLICT_COUNT = 3  # Corruption in transit does not recur.
 # How long a node must have been silent or stopped before the selector reports a gap without its answer.
 _RETENTION_TIMEOUT_S = 5.0
+_MIN_INTERRUPTION_S = 1.0
 _GAP_REASONS = (ErrorReason.NOT_RETAINED, ErrorReason.UNREADABLE)
 
 
@@ -73,22 +74,33 @@ class _Outage:
     failures: dict[Node, Exception] = field(default_factory=dict)  # Of this pass.
 
 
+class _GapAnswer(NamedTuple):
+    """The last not_retained answer, which shows that the reader's own network worked."""
+
+    node: Node
+    time_s: float
+    # Doubles at each restart of the wait, so that a node that always answers late cannot prevent the report of a gap.
+    min_interruption_s: float
+    has_node_failed: bool = False  # A later attempt got no answer from `node`.
+
+
 class _ReportedGap(NamedTuple):
     missing_index: int
     report_time_s: float
     failure_times_s: dict[Node, float]  # Of the nodes that did not answer.
+    answer: _GapAnswer | None
 
 
 # The last one by cluster id. A caller accepts a gap with a new subscription, and the log may wrap again during a wait.
 _reported_gaps: dict[int, _ReportedGap] = {}
 
 
-def _get_inherited_failure_times(cluster_id: int, first_index: int) -> dict[Node, float]:
-    """Returns the failure times of the last gap, if it is recent and `first_index` is above its missing index."""
+def _get_inherited_wait(cluster_id: int, first_index: int) -> tuple[dict[Node, float], _GapAnswer | None]:
+    """Returns the last gap's failure times and answer, if it is recent and its index is below `first_index`."""
     gap = _reported_gaps.get(cluster_id)
     if gap is None or first_index <= gap.missing_index or time.monotonic() - gap.report_time_s > _RETENTION_TIMEOUT_S:
-        return {}
-    return dict(gap.failure_times_s)
+        return {}, None
+    return dict(gap.failure_times_s), gap.answer
 
 
 class SourceSelector:
@@ -107,7 +119,7 @@ class SourceSelector:
         self._outage = _Outage()
         self._timeout_counts: Counter[Node] = Counter()  # Each doubles the node's timeout.
         # Since when _report_gap has awaited a node.
-        self._failure_times_s = _get_inherited_failure_times(config.cluster_id, first_index)
+        self._failure_times_s, self._gap_answer = _get_inherited_wait(config.cluster_id, first_index)
         self._first_timeouts_s = dict(self._failure_times_s)  # Of the nodes that have been silent since.
         self._attempt_time_s = 0.0
         # When each node was last known to fail. The caller may read a failure much later, and the node may be back.
@@ -161,6 +173,7 @@ class SourceSelector:
             self._timeout_counts -= Counter(self._nodes)
             self._first_timeouts_s.clear()
             self._failure_times_s.clear()
+            self._gap_answer = None
 
     def report_conflict(self, error: ChecksumError) -> None:
         """The selected node is current, and its log does not continue the last entry."""
@@ -171,12 +184,18 @@ class SourceSelector:
         node = self.attempt.node
         reason = error.reason if isinstance(error, StreamEndedError) else None
         if isinstance(error, TransportTimeoutError):
-            self._last_failure_times_s[node] = min(time.monotonic(), self._attempt_time_s + self.silence_timeout_s)
+            # One attempt never covers the whole wait, because no other node is asked meanwhile.
+            duration_s = min(self.silence_timeout_s, _RETENTION_TIMEOUT_S / 2)
+            self._last_failure_times_s[node] = min(time.monotonic(), self._attempt_time_s + duration_s)
             self._timeout_counts[node] = min(self._timeout_counts[node] + 1, _MAX_TIMEOUT_DOUBLING_COUNT)
             self._first_timeouts_s.setdefault(node, time.monotonic())
         else:
             self._last_failure_times_s[node] = self._attempt_time_s
             self._first_timeouts_s.pop(node, None)
+        if reason is ErrorReason.NOT_RETAINED:
+            self._record_gap_answer(node)
+        elif reason is None and self._gap_answer is not None and self._gap_answer.node == node:
+            self._gap_answer = self._gap_answer._replace(has_node_failed=True)
         if self._has_delivered:
             self._has_delivered = False
             self._candidates = deque(sorted(self._list_attempts(), key=lambda attempt: attempt.node == node))
@@ -206,6 +225,17 @@ class SourceSelector:
     def reset_outage(self) -> None:
         """Discards the nodes' answers, which are about an earlier index."""
         self._outage = _Outage()
+
+    def _record_gap_answer(self, node: Node) -> None:
+        """Starts the wait for the other nodes, unless it runs already and the reader has stayed connected."""
+        previous, now_s = self._gap_answer, time.monotonic()
+        if previous is None or (previous.has_node_failed and now_s - previous.time_s >= previous.min_interruption_s):
+            min_interruption_s = _MIN_INTERRUPTION_S if previous is None else 2 * previous.min_interruption_s
+            self._first_timeouts_s = dict.fromkeys(self._first_timeouts_s, now_s)
+            self._failure_times_s.clear()
+        else:
+            min_interruption_s = previous.min_interruption_s
+        self._gap_answer = _GapAnswer(node, now_s, min_interruption_s)
 
     def _record_not_retained(self, node: Node) -> None:
         """Asks the other lacking nodes again, because they may have fetched the entry before `node` recycled it."""
@@ -296,5 +326,5 @@ class SourceSelector:
         if all(map(self._has_failed_after_wait, nodes, times_s)):
             # A silent former member is not in `nodes`, but was awaited too.
             failure_times_s = self._first_timeouts_s | dict(zip(nodes, times_s, strict=True))
-            _reported_gaps[self._cluster_id] = _ReportedGap(next_index, now_s, failure_times_s)
+            _reported_gaps[self._cluster_id] = _ReportedGap(next_index, now_s, failure_times_s, self._gap_answer)
             raise NotRetainedError(next_index, first_available_index, sorted(node.id for node in nodes))

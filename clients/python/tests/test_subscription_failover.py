@@ -1,13 +1,17 @@
 """The stream failover rules, against scripted nodes. A subscription tries the observer first."""
 
+import math
 import struct
 import time
+from types import SimpleNamespace
 
 import pytest
 from scripted_node import CLUSTER_ID, load_vectors, make_config, serve_node
 from xxhash import xxh3_64_intdigest
 
 from flatlog import BeyondLogError, ChecksumError, NotRetainedError, Subscription, source_selector
+from flatlog.config import Node
+from flatlog.errors import TransportTimeoutError
 from flatlog.stream_protocol import ErrorReason, compute_restored_first_index
 
 ENTRIES = [bytes.fromhex(entry["hex"]) for entry in load_vectors("stream.json")["entries"]]
@@ -316,3 +320,59 @@ def test_periodic_reader_waits_for_the_handshake_of_a_distant_node(monkeypatch, 
             assert subscription.read_commands(timeout_s=0) == []
         time.sleep(5.1)
         assert [command.log_index for command in subscription] == [2, 3]
+
+
+class SimulatedReader:
+    """Runs a selector in simulated time. The replicas answer not_retained, and only the observer has index 1."""
+
+    def __init__(self, monkeypatch):
+        self.time_s = 0.0
+        monkeypatch.setattr(source_selector, "_reported_gaps", {})
+        monkeypatch.setattr(source_selector, "time",
+                            SimpleNamespace(monotonic=lambda: self.time_s, sleep=self.advance_time))
+        *replicas, self.observer = (Node(node_id, "node", node_id) for node_id in range(1, 5))
+        config = make_config(*replicas, observers=(self.observer,), election_timeout_s=0.1)
+        self.selector = source_selector.SourceSelector(config, 1)
+
+    def advance_time(self, duration_s):
+        self.time_s += duration_s
+
+    def read_from_observer(self, get_latency_s):
+        """Returns when the observer answers. `get_latency_s` gets whether the selected node is the observer."""
+        while self.time_s < 120:
+            is_observer = self.selector.select_node(1).node == self.observer
+            latency_s, timeout_s = get_latency_s(is_observer), self.selector.connect_timeout_s
+            self.advance_time(min(latency_s, timeout_s))
+            if latency_s > timeout_s:
+                self.selector.report_failure(TransportTimeoutError("no input"))
+            elif is_observer:
+                return
+            else:
+                self.selector.report_failure(source_selector.StreamEndedError(ErrorReason.NOT_RETAINED, 5, True))
+        pytest.fail("expected entries or NotRetainedError within 120 s")
+
+
+@pytest.mark.parametrize("partition_start_s", [0, 0.305, 0.315, 0.325, 0.35, 2])
+def test_partition_of_the_reader_does_not_end_the_wait_for_a_node(monkeypatch, partition_start_s):
+    def get_latency_s(is_observer):
+        is_silent = (0 if is_observer else partition_start_s) <= reader.time_s < partition_end_ms / 1000
+        return math.inf if is_silent else 0.01
+
+    for partition_end_ms in range(6000, 30_000, 250):
+        reader = SimulatedReader(monkeypatch)
+        reader.read_from_observer(get_latency_s)
+
+
+def test_attempts_before_the_first_answer_do_not_end_the_wait_for_a_distant_node(monkeypatch):
+    def get_latency_s(is_observer):
+        reader.advance_time(1.3)  # The interval between reads.
+        return 0.8 if is_observer else 0.4
+
+    reader = SimulatedReader(monkeypatch)
+    reader.read_from_observer(get_latency_s)
+
+
+def test_gap_is_reported_although_the_reader_is_partitioned_repeatedly(monkeypatch):
+    reader = SimulatedReader(monkeypatch)
+    with pytest.raises(NotRetainedError):
+        reader.read_from_observer(lambda is_observer: math.inf if is_observer or reader.time_s % 6 > 2 else 0.01)

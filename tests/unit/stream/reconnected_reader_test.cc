@@ -1,0 +1,100 @@
+// Silence during the reader's own partition is no evidence that a node is down.
+#include <gtest/gtest.h>
+
+#include "stream_cluster.h"
+#include "support/known_issue.h"
+
+namespace flatlog {
+namespace {
+
+// Only replica 3 retains the first entry.
+class ReconnectedReaderTest : public ::testing::Test, public StreamCluster {
+ protected:
+  ReconnectedReaderTest() { network.get_conditions().handshake_timeout_ns = 5 * kSecond; }
+
+  void wrap_logs() {
+    commit_entries(1000);
+    for (const ReplicaId id : {1, 2}) nodes[id]->storage.compact_log(ids[500], ByteVector(100));
+  }
+
+  void block_only_replicas(const std::vector<ReplicaId>& node_ids, HostId reader_id = kClientHostId) {
+    network.unblock_all_links();
+    for (const ReplicaId id : node_ids) network.block_link(id, reader_id);
+  }
+
+  EntryStream open_subscriber() {
+    return open_stream({3, 2}, {.unavailable_timeout_ns = kNoDeadline, .is_subscriber = true});
+  }
+
+  // Partitions the reader for 15 s, and returns once replica 2 has answered after that. Replica 3 stays blocked.
+  void read_through_partition(EntryStream& stream) {
+    block_only_replicas({2, 3});
+    stream.read_entries(15 * kSecond);
+    block_only_replicas({3});
+    reasons.clear();
+    while (std::ranges::count(reasons, DisconnectReason::kNotRetained) == 0) stream.read_entries(kMillisecond);
+  }
+};
+
+TEST_F(ReconnectedReaderTest, PartitionBeforeOrAfterTheFirstAnswerIsNoGap) {
+  wrap_logs();
+  for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
+    for (const Nanoseconds partition_start_ms : {0, 400, 4500}) {
+      SCOPED_TRACE(fmt::format("dial_duration_ns={} partition_start_ms={}", dial_duration_ns, partition_start_ms));
+      network.get_conditions().handshake_timeout_ns = dial_duration_ns;
+      block_only_replicas({3});
+      EntryStream stream = open_subscriber();
+      stream.read_entries(partition_start_ms * kMillisecond);
+      read_through_partition(stream);
+      stream.read_entries(kSecond);
+      network.unblock_all_links();
+      EXPECT_FALSE(stream.read_entries(4 * kSecond).entries.empty());
+    }
+  }
+}
+
+TEST_F(ReconnectedReaderTest, GapIsReportedOneRetentionTimeoutAfterThePartition) {
+  wrap_logs();
+  EntryStream stream = open_subscriber();
+  read_through_partition(stream);
+  EXPECT_NO_THROW(stream.read_entries(4 * kSecond));
+  EXPECT_THROW(stream.read_entries(3 * kSecond), IndexNotRetained);
+}
+
+TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryAnswerFollowsATimeout) {
+  wrap_logs();
+  block_only_replicas({3});
+  network.set_host_delay(2, 600 * kMillisecond);
+  EXPECT_THROW(open_subscriber().read_entries(30 * kSecond), IndexNotRetained);
+}
+
+TEST_F(ReconnectedReaderTest, KnownIssueObserverDoesNotWaitForItsParent) {
+  commit_entries(1);
+  add_observers({{3}});
+  scheduler.sleep_for(kSecond);
+  block_only_replicas({3}, 4);
+  wrap_logs();
+  scheduler.sleep_for(kSecond);
+  network.unblock_all_links();
+  ASSERT_TRUE(scheduler.wait_until([&] { return nodes[4]->ring.get_last_id() == ids.back(); }, 5 * kSecond));
+  check_known_issue(nodes[4]->storage.snapshot_info.last_id.index == 0, "observer 4 installs a snapshot");
+}
+
+TEST_F(ReconnectedReaderTest, SnapshotSearchRepeatsTheAttemptsBeforeTheFirstAnswer) {
+  commit_entries(10);
+  nodes[3]->storage.compact_log(ids.back(), ByteVector(100));
+  for (Nanoseconds partition_s = 1; partition_s < 15; ++partition_s) {
+    block_only_replicas({2, 3});
+    const Fiber healer(scheduler, [&] {
+      scheduler.sleep_for(partition_s * kSecond);
+      network.unblock_all_links();
+    });
+    ByteVector content(100);
+    const auto info = open_subscriber().download_snapshot(
+        [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& input) { input.read_bytes(content); });
+    EXPECT_TRUE(info.has_value()) << "partition_s=" << partition_s;
+  }
+}
+
+}  // namespace
+}  // namespace flatlog
