@@ -1,8 +1,16 @@
-# The rate of slow queries sometimes collapses (open)
+# The rate of slow queries collapsed over UDP
 
-Found by an independent model tester of the limit on query time, on a loaded machine. With 64 embedded queries of 2 ms in flight, 3 of 13
-measurements gave 60 to 212 replies/s instead of about 460. With UDP blocked, none of 7 did.
+**Found by.** An independent model tester of the limit on query time.
 
-**Cause.** Unconfirmed. The leader may execute retransmitted queries again.
+**Symptom.** With 64 embedded queries of 2 ms in flight, six of seven measurements gave 64 to 74 replies/s instead of about 460.
 
-**Test.** None, because the trigger is unknown.
+**Cause.** The leader executed every copy of a query. A timeout retransmits a packet of about 30 queries, whose execution delayed the next
+replies and so caused the next timeout.
+
+**Fix.** The leader drops a copy whose request number is between those of the channel's last executed and last accepted query. The first copy's
+reply is then still to come. If that was a lost refusal, a later retransmission is executed. Seven measurements then gave 262 replies/s in
+the first and 449 to 490 in the others.
+
+**Cost.** 16 bytes per connection slot. A copy that arrives after the execution, or a retry over TCP, is still executed again.
+
+**Tests.** `DatagramNodeScenario.CopyOfAWaitingQueryIsNotExecuted` and `WaitingQueryOfAReplacedChannelDoesNotSuppressTheSameNumber`.

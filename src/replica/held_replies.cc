@@ -26,7 +26,7 @@ bool HeldReplies::push_reply(const Requester& requester, Index index, Nanosecond
 
 bool HeldReplies::confirm_term_start() {
   const Index start_index = raft_.get_term_start_index();
-  agreed_index_ = 0;
+  agreed_index_ = released_index_ = 0;
   if (state_.get_applied_id().index < start_index) return false;
   if (term_start_.index != start_index) term_start_ = {start_index, state_.get_result_checksum()};
   if (compute_agreed_index() < start_index) return false;

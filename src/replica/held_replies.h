@@ -61,8 +61,8 @@ class HeldReplies {
     const bool may_differ = raft_.get_options().is_embedded || raft_.get_replicator().has_seen_other_build();
     agreed_index_ = may_differ ? compute_agreed_index() : kMaxIndex;
   }
-  // Returns whether a reply that is computed now must be held.
-  [[nodiscard]] bool is_holding() const { return state_.get_applied_id().index > agreed_index_; }
+  // Returns whether a reply whose result was computed at `index` must be held.
+  [[nodiscard]] bool is_holding(Index index) const { return index > std::max(agreed_index_, released_index_); }
   [[nodiscard]] std::size_t get_count() const { return replies_.size(); }
   [[nodiscard]] bool has_agreed_reply() const {
     return !replies_.empty() && replies_.front().applied.index <= agreed_index_;
@@ -71,6 +71,11 @@ class HeldReplies {
   // Returns false if `capacity` replies are held.
   [[nodiscard]] bool push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload);
   HeldReply pop_reply() { return replies_.pop(); }
+  // Precondition: has_agreed_reply().
+  HeldReply release_reply() {
+    released_index_ = replies_.front().applied.index;
+    return pop_reply();
+  }
 
  private:
   // Returns whether a majority has the results with which this leader started. Until then, an equal build proves
@@ -88,8 +93,9 @@ class HeldReplies {
   const std::size_t capacity_;
   FixedQueue<HeldReply> replies_;         // Ordered by applied.index.
   std::vector<ProbeQueue> probe_queues_;  // By peer slot.
-  Index agreed_index_ = kMaxIndex;
-  ResultProbe term_start_;  // At the first entry of the last term that this replica led.
+  Index agreed_index_ = kMaxIndex;        // It can decrease once the reply that a voter's checksum matched is released.
+  Index released_index_ = 0;              // The applied index of the last reply that was released in this term.
+  ResultProbe term_start_;                // At the first entry of the last term that this replica led.
   Term confirmed_term_ = 0;
 };
 

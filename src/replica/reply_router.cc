@@ -1,5 +1,7 @@
 #include "replica/reply_router.h"
 
+#include "replica/datagram_channel_table.h"
+
 namespace flatlog {
 namespace {
 
@@ -17,6 +19,7 @@ ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const Rep
       session_timeout_ns_(config.session_timeout_ns),
       deferred_(arena, (channels_.size() + 1) * max_outstanding_),
       queries_(arena, 4 * config.queue_size_bytes),
+      channel_queries_(arena.allocate_array<ChannelQueries>(queues.channel_slot_count)),
       held_(raft, state, config.election_timeout_ns, (channels_.size() + 1) * max_outstanding_, arena) {}
 
 void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
@@ -59,7 +62,7 @@ void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot
 }
 
 void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, Bytes payload) {
-  if (!held_.is_holding()) [[likely]] {
+  if (!held_.is_holding(index)) [[likely]] {
     return send_reply(requester, Status::kOk, Reason::kNone, index, payload);
   }
   // Queries and retries in datagrams have passed no limit, and must not take the room of the other requests.
@@ -74,7 +77,7 @@ std::size_t ReplyRouter::release_held_replies() {
   held_.update_agreed_index();
   std::size_t count = 0;
   for (; held_.has_agreed_reply(); ++count) {
-    const HeldReply reply = held_.pop_reply();
+    const HeldReply reply = held_.release_reply();
     commit_time_ns_ = reply.commit_time_ns;
     send_reply(reply.requester, Status::kOk, Reason::kNone, reply.index,
                Bytes(reply.payload).first(reply.payload_size_bytes));
@@ -89,9 +92,29 @@ void ReplyRouter::publish_replies() {
 }
 
 bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index) {
+  ChannelQueries* channel = requester.is_datagram() ? &get_channel_queries(requester) : nullptr;
+  const std::uint32_t number = requester.request_number;
+  if (channel != nullptr) {
+    if (channel->channel_id != requester.connection_token) *channel = {requester.connection_token};
+    // Executing the copies of slow queries would delay the replies, which causes more copies.
+    if (number > channel->max_popped_number && number <= channel->max_deferred_number) return true;
+  }
   if (!queries_.push_record(DeferredQuery{round, index, requester}, query)) return false;
   queries_.publish_records();
+  if (channel != nullptr) channel->max_deferred_number = std::max(channel->max_deferred_number, number);
   return true;
+}
+
+ReplyRouter::ChannelQueries& ReplyRouter::get_channel_queries(const Requester& requester) const {
+  return channel_queries_[DatagramChannelTable::get_slot_index(requester.connection_token)];
+}
+
+void ReplyRouter::pop_query(const Requester& requester) {
+  queries_.pop_record();
+  if (!requester.is_datagram()) return;
+  ChannelQueries& channel = get_channel_queries(requester);
+  if (channel.channel_id != requester.connection_token) return;
+  channel.max_popped_number = std::max(channel.max_popped_number, requester.request_number);
 }
 
 [[gnu::flatten]] void ReplyRouter::complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns) {
@@ -141,7 +164,7 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock
     // It would delay all later queries until commits resume.
     if (query.index > commit_index && !raft_.has_quorum_log_space()) {
       send_reply(query.requester, Status::kBusy, Reason::kLogFull);
-      queries_.pop_record();
+      pop_query(query.requester);
       continue;
     }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
@@ -154,7 +177,7 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock
     const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
     CHECK(size_bytes <= kMaxResultBytes);
     send_or_hold_reply(query.requester, applied_index, std::span(result).first(size_bytes));
-    queries_.pop_record();
+    pop_query(query.requester);
   }
   queries_.release_records();
   return count;
@@ -166,8 +189,10 @@ void ReplyRouter::abort_deferred() {
     send_reply(requester, requester.type == RequestType::kQuery ? Status::kNotLeader : Status::kOutcomeUnknown);
   }
   while (!deferred_.empty()) send_reply(deferred_.pop().requester, Status::kOutcomeUnknown);
-  for (Bytes record; !(record = queries_.peek_record()).empty(); queries_.pop_record()) {
-    send_reply(load_struct<DeferredQuery>(record).requester, Status::kNotLeader);
+  for (Bytes record; !(record = queries_.peek_record()).empty();) {
+    const Requester requester = load_struct<DeferredQuery>(record).requester;
+    send_reply(requester, Status::kNotLeader);
+    pop_query(requester);
   }
   queries_.release_records();
 }

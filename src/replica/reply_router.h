@@ -37,7 +37,8 @@ class ReplyRouter {
     deferred.requester = requester;
     deferred.requester.append_delay_ns = append_delay_ns;
   }
-  // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait.
+  // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait. Drops a further
+  // copy of a datagram query that still waits.
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
 
   // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
@@ -68,7 +69,16 @@ class ReplyRouter {
     Requester requester;
   };
 
-  // Answers kOk, once enough voters agree with the results so far.
+  // The first copies of a datagram channel's queries enter and leave queries_ in the order of their request numbers.
+  struct ChannelQueries {
+    std::uint64_t channel_id = 0;
+    std::uint32_t max_deferred_number = 0;
+    std::uint32_t max_popped_number = 0;
+  };
+
+  [[nodiscard]] ChannelQueries& get_channel_queries(const Requester& requester) const;
+  void pop_query(const Requester& requester);
+  // Answers kOk, once enough voters agree with the results up to `index`.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
   void complete_other_request(const Deferred& deferred, SessionId registered_id);
@@ -81,6 +91,7 @@ class ReplyRouter {
   const Nanoseconds session_timeout_ns_;
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;
+  std::span<ChannelQueries> channel_queries_;  // By slot of the DatagramChannelTable.
   HeldReplies held_;
   ReplicaId awaited_voter_id_ = 0;
   Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.

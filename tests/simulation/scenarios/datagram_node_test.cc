@@ -41,6 +41,9 @@ class DatagramNodeScenario : public Scenario {
   std::vector<ReplyHeader> exchange_request(const Request& request) {
     return exchange_packet(raw_->create_packet(request));
   }
+  void delay_read_rounds() {
+    for (const ReplicaId id : {2, 3}) get_node(id).pause_process(40 * kMillisecond);
+  }
   RawDatagramClient::Packet create_ping() { return raw_->create_packet(raw_->create_header(), {}); }
 
   std::unique_ptr<RawDatagramClient> raw_;
@@ -101,6 +104,23 @@ TEST_F(DatagramNodeScenario, CopyOfAQueryIsExecutedAgain) {
   ASSERT_THAT(first, ElementsAre(match_reply(1, Status::kOk)));
   ASSERT_THAT(second, ElementsAre(match_reply(1, Status::kOk)));
   EXPECT_GT(second[0].index, first[0].index);
+}
+
+TEST_F(DatagramNodeScenario, CopyOfAWaitingQueryIsNotExecuted) {
+  const Request query{.type = RequestType::kQuery};
+  delay_read_rounds();
+  EXPECT_THAT(exchange_request(query), IsEmpty());
+  EXPECT_THAT(exchange_request(query), IsEmpty());
+  EXPECT_THAT(raw_->collect_replies(100 * kMillisecond), ElementsAre(match_reply(1, Status::kOk)));
+}
+
+TEST_F(DatagramNodeScenario, WaitingQueryOfAReplacedChannelDoesNotSuppressTheSameNumber) {
+  const Request query{.type = RequestType::kQuery};
+  delay_read_rounds();
+  EXPECT_THAT(exchange_request(query), IsEmpty());
+  raw_->open_channel();
+  EXPECT_THAT(exchange_request(query), IsEmpty());
+  EXPECT_THAT(raw_->collect_replies(100 * kMillisecond), ElementsAre(match_reply(1, Status::kOk)));
 }
 
 TEST_F(DatagramNodeScenario, GapDelaysOnlyItsOwnChannelAndKeepsTheOrder) {

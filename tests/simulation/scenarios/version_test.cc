@@ -816,7 +816,7 @@ TEST_F(EmbeddedScenario, DivergedLearnerIsNotPromoted) {
   EXPECT_EQ(send_request(RequestType::kPromoteLearner, learner).header.reason, Reason::kReplicaNotCaughtUp);
 }
 
-TEST_F(EmbeddedScenario, KnownIssueRetryOfAConfirmedCommandWaitsForLaterResults) {
+TEST_F(EmbeddedScenario, RetryWaitsOnlyForTheConfirmationOfItsOwnResult) {
   start_embedded_cluster(kVersion1);
   emulate_version_02_voters();  // They confirm results late.
   RawClient client(get_cluster(), 1, 301);
@@ -831,8 +831,11 @@ TEST_F(EmbeddedScenario, KnownIssueRetryOfAConfirmedCommandWaitsForLaterResults)
   send_command(2);
   get_cluster().advance_time(10 * kMillisecond);
   ASSERT_FALSE(client.try_receive_reply(kMillisecond));
+  send_command(2);
   send_command(1);
-  check_known_issue(client.receive_reply().header.sequence == 1, "the retry's reply is held behind that of sequence 2");
+  EXPECT_EQ(client.receive_reply().header.sequence, 1);
+  ASSERT_FALSE(client.try_receive_reply(kMillisecond));
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(client.receive_reply().header.sequence, 2);
 }
 
 TEST_F(EmbeddedScenario, RepairOfADivergedVoterDecidesADispute) {
