@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import os
 import time
 
@@ -23,6 +24,7 @@ from .protocol import (
 RETRY_PAUSE_S = 0.005
 
 _MAX_SILENCE_TIMEOUT_S = 10.0
+_MAX_BACKGROUND_DIAL_AGE_S = 3 * _MAX_SILENCE_TIMEOUT_S  # An older result predates an idle period.
 _MAX_FIRST_TIMEOUT_S = 2.5  # Until a round trip is measured, each timeout doubles the next one up to this limit.
 _MIN_TIMEOUT_ROUND_TRIP_COUNT = 6  # A handshake with TLS takes 4.
 _RELOAD_INTERVAL_S = 1.0
@@ -61,6 +63,8 @@ class LeaderLink:
         self._highest_voter_id = 0  # Of all serving leaders' memberships.
         self._removed_ids: set[int] = set()  # By the last serving leader's membership. Only a redirect leads to them.
         self._pending_dial: BackgroundCall[Connection] | None = None
+        self._dial_wait_deadline_s = math.inf  # When the next replica is tried while `_pending_dial` continues.
+        self._background_dials: dict[Node, tuple[float, BackgroundCall[Connection]]] = {}  # With their start times.
         self._silence_deadline_s: float | None = None  # From the start of a wait until the next input.
         self._is_probing = False
         self._registration_time_s = 0.0  # When the last registration was sent.
@@ -68,13 +72,7 @@ class LeaderLink:
 
     def get_silence_timeout_s(self) -> float:
         """Returns how long to wait for a replica. It doubles after each round of timeouts, for slow clusters."""
-        doubling_count = min(self._timeout_count // self._count_replicas(), 16)
-        timeout_s = max(3 * self._connector.config.election_timeout_s,
-                        _MIN_TIMEOUT_ROUND_TRIP_COUNT * self._round_trip_s)
-        min_timeout_s = 0.0
-        if not self._round_trip_s:
-            min_timeout_s = min(timeout_s * (1 << min(self._timeout_count, 16)), _MAX_FIRST_TIMEOUT_S)
-        return min(max(timeout_s * (1 << doubling_count), min_timeout_s), _MAX_SILENCE_TIMEOUT_S)
+        return self._compute_timeout_s(min(self._timeout_count // self._count_replicas(), 16))
 
     def connect(self, deadline_s: float) -> Connection | None:
         """Returns a connection to a replica that says it is serving, or None after a move or at the deadline.
@@ -148,6 +146,7 @@ class LeaderLink:
 
     def report_success(self) -> None:
         self._move_count = self._timeout_count = 0
+        self._background_dials.clear()
 
     def report_failure(self, error: Exception) -> None:
         """Closes the connection and selects the next replica."""
@@ -159,22 +158,47 @@ class LeaderLink:
         self._move_to(leader_id, f"not serving as the leader, leader_id={leader_id}")
 
     def disconnect(self) -> None:
+        self._background_dials.clear()
+        self._close_connection()
+
+    def _close_connection(self) -> None:
         self._pending_dial = None
         if self.connection is not None:
             self.connection.close()
             self.connection = None
 
+    def _compute_timeout_s(self, doubling_count: int) -> float:
+        timeout_s = max(3 * self._connector.config.election_timeout_s,
+                        _MIN_TIMEOUT_ROUND_TRIP_COUNT * self._round_trip_s)
+        min_timeout_s = 0.0
+        if not self._round_trip_s:
+            min_timeout_s = min(timeout_s * (1 << min(self._timeout_count, 16)), _MAX_FIRST_TIMEOUT_S)
+        return min(max(timeout_s * (1 << doubling_count), min_timeout_s), _MAX_SILENCE_TIMEOUT_S)
+
     def _dial_node(self, deadline_s: float) -> Connection:
-        """An attempt continues after the deadline, or calls that are shorter than a handshake would never connect."""
+        """An attempt continues after the deadline, or calls that are shorter than a handshake would never connect.
+
+        After the undoubled timeout it continues until the replica's next turn, so that it does not delay the others.
+        """
         if self._pending_dial is None:
             self._pause_after_round()
             self._dial_time_s = time.monotonic()
-            handshake_deadline_s = self._dial_time_s + self.get_silence_timeout_s()
+            wait_timeout_s, handshake_timeout_s = self._compute_timeout_s(0), self.get_silence_timeout_s()
+            is_doubled = wait_timeout_s < handshake_timeout_s
+            self._dial_wait_deadline_s = self._dial_time_s + wait_timeout_s if is_doubled else math.inf
+            handshake_deadline_s = self._dial_time_s + handshake_timeout_s
             dial_node = functools.partial(self._connector.connect, self._node, handshake_deadline_s)
-            if handshake_deadline_s <= deadline_s:
+            start_time_s, dial = self._background_dials.pop(self._node, (0.0, None))
+            if dial is not None and self._dial_time_s - start_time_s < _MAX_BACKGROUND_DIAL_AGE_S:
+                self._dial_time_s, self._pending_dial = start_time_s, dial
+            elif handshake_deadline_s <= deadline_s and not is_doubled:
                 return dial_node()
-            self._pending_dial = BackgroundCall(dial_node)
-        if not self._pending_dial.wait_until_finished(deadline_s):
+            else:
+                self._pending_dial = BackgroundCall(dial_node)
+        if not self._pending_dial.wait_until_finished(min(deadline_s, self._dial_wait_deadline_s)):
+            if self._dial_wait_deadline_s < deadline_s:
+                self._background_dials[self._node] = (self._dial_time_s, self._pending_dial)
+                raise TransportTimeoutError("the connection attempt timed out")
             self.last_error = self.last_error or f"{self._node}: the handshake has not finished"
             raise DeadlineError
         dial, self._pending_dial = self._pending_dial, None
@@ -190,7 +214,7 @@ class LeaderLink:
         return [f"{node}: {error}" for node, error in self._connect_errors.items() if isinstance(error, HandshakeError)]
 
     def _move_to(self, node_id: int, cause: str) -> None:
-        self.disconnect()
+        self._close_connection()
         self.last_error = f"{self._node}: {cause}"
         self._move_count += 1
         if node_id not in self.replicas:

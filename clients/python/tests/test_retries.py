@@ -10,8 +10,9 @@ import time
 import pytest
 from scripted_node import build_notice, build_reply, make_config, parse_request, serve_node
 
-from flatlog import Client, OutcomeUnknownError, RefusedError, Status
+from flatlog import Client, Node, OutcomeUnknownError, RefusedError, Status
 from flatlog.connection import Connector
+from flatlog.errors import TransportTimeoutError
 from flatlog.leader_link import LeaderLink
 from flatlog.protocol import Channel, RequestType
 
@@ -114,6 +115,23 @@ def test_first_connection_to_distant_replicas_needs_only_one_round():
         link = LeaderLink(Connector(config, Channel.CLIENT, "client"), nodes)
         cleanup.callback(link.disconnect)
         assert any(link.connect(time.monotonic() + 60) for _ in range(len(nodes)))
+
+
+@pytest.mark.parametrize("handshake_delay_s", [0, 0.5])
+def test_silent_replicas_do_not_delay_the_end_of_a_long_outage(handshake_delay_s):
+    with contextlib.ExitStack() as cleanup:
+        follower = cleanup.enter_context(serve_node(lambda frame: build_notice(parse_request(frame), is_serving=False)))
+        silent_address = cleanup.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
+        leader = cleanup.enter_context(serve_node(ScriptedLeader(OK), 4, handshake_delay_s))
+        nodes = [follower, Node(2, *silent_address), Node(3, *silent_address), leader]
+        connector = Connector(make_config(*nodes, election_timeout_s=0.05), Channel.CLIENT, "client")
+        link = LeaderLink(connector, {node.id: node for node in nodes})
+        cleanup.callback(link.disconnect)
+        for _ in range(10 * len(nodes)):
+            link.report_failure(TransportTimeoutError("no reply"))
+        deadline_s = time.monotonic() + 15
+        while link.connect(deadline_s) is None:
+            assert time.monotonic() < deadline_s
 
 
 def test_timeout_of_a_query_is_a_refusal():
