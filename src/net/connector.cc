@@ -13,9 +13,10 @@ constexpr std::size_t kMaxActivePerDestination = 16;
 constexpr Nanoseconds kBacklogDurationNs = 20 * kMillisecond;
 constexpr Nanoseconds kResolverPollIntervalNs = kMillisecond;
 constexpr Nanoseconds kConnectStaggerNs = 100 * kMillisecond;
+constexpr Nanoseconds kConnectRepeatIntervalNs = 2 * kConnectStaggerNs;
 
-bool has_connect_ended(const FileDescriptor& socket) {
-  pollfd request{.fd = socket.get(), .events = POLLOUT};
+bool has_connect_ended(const std::pair<const std::size_t, FileDescriptor>& entry) {
+  pollfd request{.fd = entry.second.get(), .events = POLLOUT};
   return poll(&request, 1, 0) == 1;
 }
 
@@ -51,7 +52,9 @@ struct Connector::Outgoing final : EventHandler {
   std::vector<SocketAddress> addresses;
   std::size_t next_address_index = 0;
   Nanoseconds next_connect_ns = 0;
-  std::map<std::size_t, FileDescriptor> connecting_sockets;  // By address index. All are in the epoll.
+  Nanoseconds next_repeat_ns = kNoDeadline;
+  // By address index: the first connect, and then its latest repeat, if any. All are in the epoll.
+  std::multimap<std::size_t, FileDescriptor> connecting_sockets;
   std::size_t connected_address_index = 0;
   HandshakeResult failure;                      // The result if no address accepts the connection.
   std::unique_ptr<LinuxConnection> connection;  // In the epoll unless null.
@@ -102,6 +105,7 @@ Nanoseconds Connector::start_waiting_attempt(Destination& destination, Nanosecon
   destination.waiting.pop_front();
   ++destination.active_count;
   outgoing.is_active = true;
+  if (outgoing.attempt.channel == Channel::kClient) outgoing.next_repeat_ns = now_ns + kConnectRepeatIntervalNs;
   outgoing.addresses = std::move(resolution->addresses);
   outgoing.failure = {DialStatus::kFailed, std::move(resolution->error)};
   connect_next_address(outgoing);
@@ -110,6 +114,7 @@ Nanoseconds Connector::start_waiting_attempt(Destination& destination, Nanosecon
 
 Nanoseconds Connector::connect_due_addresses(Nanoseconds now_ns) {
   while (!staggered_.empty() && staggered_.front()->next_connect_ns <= now_ns) {
+    repeat_connects(*staggered_.front(), now_ns);
     add_new_addresses(*staggered_.front());
     connect_next_address(*staggered_.front());
   }
@@ -125,25 +130,49 @@ void Connector::add_new_addresses(Outgoing& outgoing) const {
   }
 }
 
+// The kernel retransmits a SYN only after a second or more, which a command's timeout may not leave after an outage.
+// The first connect continues, because the round trip may exceed kConnectRepeatIntervalNs.
+void Connector::repeat_connects(Outgoing& outgoing, Nanoseconds now_ns) {
+  if (now_ns < outgoing.next_repeat_ns) return;
+  outgoing.next_repeat_ns = now_ns + kConnectRepeatIntervalNs;
+  for (std::size_t address_index = 0; address_index < outgoing.next_address_index; ++address_index) {
+    const auto [first, last] = outgoing.connecting_sockets.equal_range(address_index);
+    if (first == last || std::any_of(first, last, has_connect_ended)) continue;
+    close_connects(outgoing, address_index, 1);
+    start_connect(outgoing, address_index);
+  }
+}
+
+bool Connector::start_connect(Outgoing& outgoing, std::size_t address_index) {
+  const SocketAddress& address = outgoing.addresses[address_index];
+  FileDescriptor socket = create_socket(address.storage.ss_family);
+  if (!socket.is_open() ||
+      (connect(socket.get(), address.get_pointer(), address.size_bytes) != 0 && errno != EINPROGRESS)) {
+    outgoing.record_connect_error(errno);
+    return false;
+  }
+  try {
+    epoll_.add_descriptor(socket.get(), kHandshakeEvents, static_cast<EventHandler*>(&outgoing));
+  } catch (const Error& error) {
+    outgoing.failure = {DialStatus::kFailed, error.what()};
+    return false;
+  }
+  outgoing.connecting_sockets.emplace(address_index, std::move(socket));
+  return true;
+}
+
+void Connector::close_connects(Outgoing& outgoing, std::size_t address_index, std::size_t retained_count) {
+  while (outgoing.connecting_sockets.count(address_index) > retained_count) {
+    const auto newest = std::prev(outgoing.connecting_sockets.upper_bound(address_index));
+    epoll_.remove_descriptor(newest->second.get());
+    outgoing.connecting_sockets.erase(newest);
+  }
+}
+
 void Connector::connect_next_address(Outgoing& outgoing) {
   staggered_.remove(&outgoing);
   while (outgoing.next_address_index < outgoing.addresses.size()) {
-    const std::size_t address_index = outgoing.next_address_index++;
-    const SocketAddress& address = outgoing.addresses[address_index];
-    FileDescriptor socket = create_socket(address.storage.ss_family);
-    if (!socket.is_open() ||
-        (connect(socket.get(), address.get_pointer(), address.size_bytes) != 0 && errno != EINPROGRESS)) {
-      outgoing.record_connect_error(errno);
-      continue;
-    }
-    try {
-      epoll_.add_descriptor(socket.get(), kHandshakeEvents, static_cast<EventHandler*>(&outgoing));
-    } catch (const Error& error) {
-      outgoing.failure = {DialStatus::kFailed, error.what()};
-      continue;
-    }
-    outgoing.connecting_sockets.emplace(address_index, std::move(socket));
-    break;
+    if (start_connect(outgoing, outgoing.next_address_index++)) break;
   }
   if (outgoing.connecting_sockets.empty()) return finish_attempt(outgoing, outgoing.failure);
   outgoing.next_connect_ns = read_monotonic_ns() + kConnectStaggerNs;
@@ -151,8 +180,7 @@ void Connector::connect_next_address(Outgoing& outgoing) {
 }
 
 void Connector::handle_connect_results(Outgoing& outgoing) {
-  const auto finished = std::ranges::find_if(outgoing.connecting_sockets,
-                                             [](const auto& entry) { return has_connect_ended(entry.second); });
+  const auto finished = std::ranges::find_if(outgoing.connecting_sockets, has_connect_ended);
   if (finished == outgoing.connecting_sockets.end()) return;
   outgoing.connected_address_index = finished->first;
   FileDescriptor socket = std::move(finished->second);
@@ -160,6 +188,7 @@ void Connector::handle_connect_results(Outgoing& outgoing) {
   if (const int error_number = get_connect_error(socket.get()); error_number != 0) {
     outgoing.record_connect_error(error_number);
     epoll_.remove_descriptor(socket.get());
+    close_connects(outgoing, outgoing.connected_address_index, 0);
     connect_next_address(outgoing);
     return;
   }

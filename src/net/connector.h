@@ -43,6 +43,11 @@ class Connector {
   // Returns the time of the next call.
   Nanoseconds connect_due_addresses(Nanoseconds now_ns);
   void add_new_addresses(Outgoing& outgoing) const;
+  void repeat_connects(Outgoing& outgoing, Nanoseconds now_ns);
+  // Returns false, and records the error, if the connect fails at once.
+  bool start_connect(Outgoing& outgoing, std::size_t address_index);
+  // Closes all but the oldest `retained_count` connecting sockets of the address.
+  void close_connects(Outgoing& outgoing, std::size_t address_index, std::size_t retained_count);
   void connect_next_address(Outgoing& outgoing);
   void handle_connect_results(Outgoing& outgoing);
   void advance_attempt(Outgoing& outgoing);

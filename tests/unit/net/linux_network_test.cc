@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -152,6 +153,23 @@ TEST_F(SilentAddressTest, UnansweredConnectDoesNotHideANewAddressOfTheName) {
     return std::vector<std::string>{++*lookup_count == 1 ? "127.0.0.2" : "127.0.0.1"};
   };
   EXPECT_EQ(dial_server(add_network(options_)).status, DialStatus::kConnected);
+}
+
+// The dial times out before the kernel's first SYN retransmission. Under load, a dial may miss even the repeats.
+TEST_F(SilentAddressTest, ClientRepeatsAnUnansweredConnectWithinOneDial) {
+  options_.handshake_timeout_ns = 900 * kMillisecond;
+  const std::unique_ptr<Dialer> dialer = add_network(options_).create_dialer();
+  pollfd request{.fd = silent_socket_.get(), .events = POLLIN};
+  for (int attempt_count = 0; attempt_count < 5 && request.revents == 0; ++attempt_count) {
+    queued_socket_ = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    fill_backlog();
+    dialer->start_dial(make_address("127.0.0.2", address_.port), Channel::kClient, 1);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    ASSERT_TRUE(FileDescriptor(accept4(silent_socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)).is_open());
+    wait_dial(*dialer);
+    poll(&request, 1, 0);
+  }
+  EXPECT_EQ(request.revents, POLLIN);
 }
 
 TEST_F(SilentAddressTest, NextDialSkipsTheAddressWhoseHandshakeTimedOut) {
