@@ -4,7 +4,9 @@
 #include "base/check.h"
 #include "client/event_loop.h"
 #include "client/leader_tracker.h"
+#include "client/timer_heap.h"
 #include "flatlog/client.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {
@@ -29,10 +31,12 @@ BlockingClient::BlockingClient(std::unique_ptr<EventLoop> loop)
 BlockingClient::~BlockingClient() { loop_->close_all_sessions(kCloseTimeoutNs); }
 
 Completion BlockingClient::execute_command(Bytes command, Nanoseconds timeout_ns) {
+  const Nanoseconds deadline_ns = compute_deadline(read_monotonic_ns(), timeout_ns);
   const Completion completion = execute_request(&EventLoop::submit_command, command, timeout_ns);
   // kSessionExpired guarantees that the command was not applied, so a new session may submit it.
   if (completion.status != Status::kSessionExpired) return completion;
-  return execute_request(&EventLoop::submit_command, command, timeout_ns);
+  const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();
+  return remaining_ns > 0 ? execute_request(&EventLoop::submit_command, command, remaining_ns) : completion;
 }
 
 Completion BlockingClient::execute_query(Bytes query, Nanoseconds timeout_ns) {
@@ -41,12 +45,15 @@ Completion BlockingClient::execute_query(Bytes query, Nanoseconds timeout_ns) {
 
 Completion BlockingClient::execute_request(SubmitMethod submit, Bytes payload, Nanoseconds timeout_ns) {
   if (payload.size() > kMaxCommandBytes) return {.status = Status::kInvalidRequest, .reason = Reason::kCommandTooLarge};
+  const Nanoseconds deadline_ns = compute_deadline(read_monotonic_ns(), timeout_ns);
   while (!loop_->wait_until_ready(std::min(timeout_ns, kRejectionCheckIntervalNs))) {
     if (loop_->get_cluster_state().is_rejected) throw_rejection(loop_->describe_replicas());
     if (timeout_ns <= kRejectionCheckIntervalNs) return {.status = Status::kNotLeader};
     timeout_ns -= kRejectionCheckIntervalNs;
   }
-  const SubmitResult submitted = (*loop_.*submit)(session_, payload, {.timeout_ns = timeout_ns});
+  const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();
+  if (remaining_ns <= 0) return {.status = Status::kNotLeader};
+  const SubmitResult submitted = (*loop_.*submit)(session_, payload, {.timeout_ns = remaining_ns});
   CHECK(submitted.is_accepted());  // The pool and the window are empty.
   return loop_->poll(kNoDeadline).front();
 }

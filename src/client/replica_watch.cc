@@ -12,6 +12,8 @@ namespace {
 
 constexpr Nanoseconds kRedialIntervalNs = 50 * kMillisecond;
 constexpr Nanoseconds kRejectedRedialIntervalNs = kSecond;
+// A loop that is not polled does not redial, so the cause of an older rejection may have been corrected.
+constexpr Nanoseconds kMaxRejectionAgeNs = 2 * kRejectedRedialIntervalNs;
 constexpr std::size_t kNoticeFrameBytes = sizeof(ReplyHeader) + sizeof(LeaderNotice);
 constexpr FrameHeader kRequestFrameHeader = make_frame_header(RequestType::kWatchLeader, sizeof(RequestHeader));
 
@@ -47,6 +49,10 @@ std::string ReplicaWatch::describe_state() const {
 
 Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (dial_.is_pending()) finish_dial(now_ns);
+  if (dial_status_ == DialStatus::kRejected && now_ns - rejection_time_ns_ > kMaxRejectionAgeNs) {
+    dial_status_ = DialStatus::kIdle;
+    skip_redial_delay();
+  }
   if (connection_.is_open() && now_ns >= silence_deadline_ns_) {
     if (is_awaiting_notice_) {
       close_connection("no answer within retransmission_timeout_ns", now_ns);
@@ -62,6 +68,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
     dialed_address_ = address_;
     dial_.start_dial(address_, options_.channel, id_, now_ns);
   }
+  dial_poll_time_ns_ = now_ns;
   return dial_.is_pending() ? dial_.get_poll_deadline(now_ns) : next_dial_time_ns_;
 }
 
@@ -99,6 +106,7 @@ void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
   DialResult result = dial_.poll_dial();
   if (dial_.is_pending() || dial_.get_recipient_id() != id_) return;
   dial_status_ = result.status;
+  if (result.status == DialStatus::kRejected) rejection_time_ns_ = dial_poll_time_ns_;
   if (result.status != DialStatus::kConnected) {
     has_notice_ = false;
     store_error(result.error);

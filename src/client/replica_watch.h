@@ -29,7 +29,7 @@ class ReplicaWatch {
   [[nodiscard]] const Address& get_address() const { return address_; }
   // Null unless the current connection has delivered one, or the previous one while its first replacement is made.
   [[nodiscard]] const LeaderNotice* get_notice() const { return has_notice_ ? &notice_ : nullptr; }
-  // The result of the last finished dial, or kIdle.
+  // The result of the last finished dial, or kIdle if there is none or it is an outdated rejection.
   [[nodiscard]] DialStatus get_dial_status() const { return dial_status_; }
   [[nodiscard]] std::string describe_state() const;
 
@@ -60,6 +60,8 @@ class ReplicaWatch {
   Address dialed_address_;
   DialAttempt dial_;
   DialStatus dial_status_ = DialStatus::kIdle;
+  Nanoseconds dial_poll_time_ns_ = 0;
+  Nanoseconds rejection_time_ns_ = 0;  // A lower bound: when the rejected dial was last seen pending.
   Nanoseconds next_dial_time_ns_ = 0;
   FrameConnection connection_;
   bool is_connection_outdated_ = false;

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "client_fixture.h"
 
 namespace flatlog {
@@ -45,6 +47,18 @@ TEST_F(BlockingClientTest, SessionThatExpiredWhileIdleIsReplaced) {
   EXPECT_THAT(log_.commands, ElementsAre("a", "b"));
 }
 
+// BlockingClient measures the remaining time with the real clock, and the event loop with the simulated one.
+TEST_F(BlockingClientTest, RetryAfterSessionExpiryGetsOnlyTheRemainingTimeout) {
+  client_->execute_command(view_text("a"));
+  script_command(1, {Status::kSessionExpired});
+  script_command(1, {});
+  const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  Timer delay_timer(scheduler_, [] { std::this_thread::sleep_for(std::chrono::milliseconds(100)); });
+  delay_timer.schedule_at(start_ns + 1);
+  EXPECT_NE(client_->execute_command(view_text("b"), 900 * kMillisecond).status, Status::kOk);
+  EXPECT_LT(clock_.get_monotonic_ns() - start_ns, 810 * kMillisecond);
+}
+
 // The parameter is the number of leader changes that the idle client has not read.
 class IdleBlockingClientTest : public BlockingClientTest, public testing::WithParamInterface<int> {};
 
@@ -78,6 +92,26 @@ TEST_F(BlockingClientTest, RejectedHandshakeThrowsWithTheCause) {
   EXPECT_THAT([&] { client_->execute_command({}, 100 * kMillisecond); },
               testing::ThrowsMessage<Error>(HasSubstr("replica 1 at node-1:7000: cluster_id differs")));
 }
+
+// The parameter is the first call's timeout. With the short one, the rejections arrive after that call.
+class RejectedBlockingClientTest : public BlockingClientTest, public testing::WithParamInterface<Nanoseconds> {};
+
+TEST_P(RejectedBlockingClientTest, OutdatedRejectionIsNotReported) {
+  network_.get_conditions().min_delay_ns = network_.get_conditions().max_delay_ns = 30 * kMillisecond;
+  for (ReplicaId id = 1; id <= 3; ++id) start_replica(id, 42);
+  if (GetParam() == kSecond) {
+    EXPECT_THROW(client_->execute_command({}, GetParam()), Error);
+  } else {
+    EXPECT_EQ(client_->execute_command({}, GetParam()).status, Status::kNotLeader);
+  }
+  scheduler_.sleep_for(200 * kMillisecond);
+  for (ReplicaId id = 1; id <= 3; ++id) start_replica(id);
+  elect_leader(1);
+  scheduler_.sleep_for(2 * kSecond);
+  EXPECT_EQ(client_->execute_command({}).status, Status::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timeouts, RejectedBlockingClientTest, testing::Values(kMillisecond, kSecond));
 
 }  // namespace
 }  // namespace flatlog
