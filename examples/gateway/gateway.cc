@@ -118,8 +118,7 @@ class Gateway {
       : payments_(payments), journal_(journal), client_(config_path) {}
 
   void charge_payments() {
-    if (!loop_->wait_until_ready(flatlog::kDefaultRequestTimeoutNs))
-      throw std::runtime_error(loop_->describe_replicas());
+    wait_for_session();
     while (next_index_ < payments_.size() || active_count_ > 0) {
       if (active_count_ < kBatchSize) start_batch();
       submit_ready_payments();
@@ -135,6 +134,20 @@ class Gateway {
   }
 
  private:
+  void wait_for_session() {
+    loop_->wait_until_ready(flatlog::kDefaultRequestTimeoutNs);
+    // The session also works without its standby connections.
+    if (loop_->get_session_state(session_) == flatlog::SessionState::kReady) return;
+    const flatlog::ClusterState state = loop_->get_cluster_state();
+    std::string cause = "no leader is reachable";
+    if (state.is_rejected) {
+      cause = "the replicas reject this client's certificate or cluster id";
+    } else if (state.leader_id != 0) {
+      cause = "the leader has not granted a session; check max_connections, max_sessions and max_window_slots";
+    }
+    throw std::runtime_error(cause + ": " + loop_->describe_replicas());
+  }
+
   // An id is durable before it is first sent, so a restart repeats a payment under the same id.
   void start_batch() {
     const std::size_t previous_count = ready_.size();

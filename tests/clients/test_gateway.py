@@ -124,3 +124,18 @@ def test_closed_standard_output_leaves_the_journal_intact(gateway_command, start
     (tmp_path / "payments").write_text("2 100\n")
     assert subprocess.run(["sh", "-c", '"$@" >&-', "sh", *command], timeout=TIMEOUT_S).returncode == 1
     assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "2 100 declined unknown_account\n"
+
+
+def test_start_error_at_a_full_session_table_names_the_limit(gateway_command, start_cluster, tmp_path):
+    cluster = start_cluster(max_sessions=1)
+    (tmp_path / "payments").write_text("2 100\n")
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        Ledger(client).deposit(2, 1)
+        with subprocess.Popen([*gateway_command, cluster.config_path, tmp_path / "payments", tmp_path / "journal"],
+                              stderr=subprocess.PIPE, text=True) as process:
+            # The deposits keep the session connected through a leader change, so that it is not evicted.
+            while process.poll() is None:
+                Ledger(client).deposit(2, 1)
+                time.sleep(0.05)
+            assert process.returncode == 1
+            assert "max_sessions" in process.stderr.read()
