@@ -82,7 +82,8 @@ struct RaftContext {
   Nanoseconds last_request_ns = 0;
   Nanoseconds apply_clock_ns = 0;  // Like now_ns, but it includes longer gaps. Only Progress::apply_delay uses it.
   LogClock log_clock;
-  // Wall time minus monotonic time when this process began to follow the last leader of 0.1.x.
+  // Wall time minus monotonic time when this process began to follow the last leader of 0.1.x, or the larger
+  // offset that an entry's timestamp has shown since.
   std::optional<Nanoseconds> max_wall_offset_ns;
   ResultState result_state = ResultState::kConsistent;
   bool is_awaiting_results = false;

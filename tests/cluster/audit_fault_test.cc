@@ -227,6 +227,18 @@ TEST(AuditFaultTest, ArchiverReportsBetweenFailedSnapshotDownloads) {
     run_archive(cluster.get_config_path(), archive.get_path(), {.on_progress = [](Index) { return false; }});
     return cluster.get_node_status(leader_id)["archive"]["index"] >= index;
   });
+  // A run's first report is due at once, so only its second iteration depends on the interval of 10 s.
+  wait_until("an overdue report between downloads", [&] {
+    Index later_index = 0;
+    const auto delay_second_iteration = [&](Index) {
+      if (later_index != 0) return false;
+      later_index = cluster.deposit_amount(1, 1).at("index");
+      std::this_thread::sleep_for(std::chrono::seconds(10));
+      return true;
+    };
+    run_archive(cluster.get_config_path(), archive.get_path(), {.on_progress = delay_second_iteration});
+    return cluster.get_node_status(leader_id)["archive"]["index"] >= later_index;
+  });
 }
 
 TEST(AuditFaultTest, OneProcessHoldsManyReaders) {
