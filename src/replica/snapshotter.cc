@@ -177,7 +177,7 @@ bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
   const StorageStatistics& statistics = replica_.storage.get_statistics();
   // free_bytes stays low until the log writer has noticed the previous snapshot.
   if (statistics.covered_index < replica_.storage.get_snapshot_store().get_newest_info().last_id.index) return false;
-  if (replica_.clock.get_monotonic_ns() < retry_time_ns_) return false;
+  if (retry_time_ns_ != 0) return replica_.clock.get_monotonic_ns() >= retry_time_ns_;
   if (is_caught_up && statistics.corrupt_read_count != repaired_read_count_) return true;
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
   const std::uint64_t early_bytes = schedule_.get_early_threshold_bytes(capacity_bytes);
@@ -191,6 +191,7 @@ bool Snapshotter::is_snapshot_due(bool is_caught_up) const {
 // Without space, the replica serves until its log is full, and then answers busy.
 void Snapshotter::save_snapshot() {
   is_snapshot_requested_ = false;
+  retry_time_ns_ = 0;
   const std::uint64_t corrupt_read_count = replica_.storage.get_statistics().corrupt_read_count;
   const Index snapshot_index = replica_.storage.get_snapshot_store().get_newest_info().last_id.index;
   if (snapshot_index >= state_.get_applied_id().index && corrupt_read_count == repaired_read_count_) return;

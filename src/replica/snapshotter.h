@@ -80,7 +80,7 @@ class Snapshotter final : public Task {
   std::uint64_t snapshot_result_checksum_ = 0;  // Of the last snapshot.
   bool is_snapshot_requested_ = false;
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
-  Nanoseconds retry_time_ns_ = 0;          // No snapshot is due earlier, because one found the disk full.
+  Nanoseconds retry_time_ns_ = 0;          // When a save that found the disk full is repeated, or 0.
   std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
   Nanoseconds file_check_time_ns_ = 0;
   Nanoseconds min_ring_retry_time_ns_ = 0;  // 0 until save_min_ring_size fails.

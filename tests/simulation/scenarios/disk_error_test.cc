@@ -99,6 +99,21 @@ TEST_F(DiskErrorScenario, FullSnapshotVolumesCauseBusyRepliesAndNoExit) {
   converge_cluster();
 }
 
+TEST_F(DiskErrorScenario, RequestedSnapshotIsRetriedAfterAFullVolume) {
+  start_cluster({.replica_count = 3});
+  set_snapshot_volumes_full({3}, true);
+  const Index index =
+      send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{.saves_snapshot = 1})).header.index;
+  advance_time(3 * kSecond);
+  ASSERT_LT(get_status(3).snapshot_index, index);
+  set_snapshot_volumes_full({3}, false);
+  advance_time(3 * kSecond);
+  EXPECT_GE(get_status(3).snapshot_index, index);
+  commit_commands(1);
+  advance_time(3 * kSecond);
+  EXPECT_EQ(get_status(3).snapshot_count, 1);
+}
+
 TEST_F(DiskErrorScenario, QueryAfterADeadlineNeedsALaterEntry) {
   ClusterOptions options{.replica_count = 3};
   options.config.state_machine_options["timer_interval_ns"] = 50 * kMillisecond;
