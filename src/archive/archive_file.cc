@@ -104,6 +104,11 @@ FileDescriptor lock_directory(const fs::path& directory) {
   throw_error("another process writes to {}; stop it, or use another directory", directory.native());
 }
 
+void remove_unpublished_file(const fs::path& directory) {
+  std::error_code error;
+  fs::remove(directory / kTemporaryName, error);
+}
+
 ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
     : path_(name.path), file_(open_file(path_, access == Access::kReadWrite ? "r+e" : "re")) {
   const bool is_complete = read_bytes(view_mutable_bytes(header_)) == sizeof(ArchiveHeader);

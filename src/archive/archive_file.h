@@ -82,6 +82,9 @@ Index read_backup_last_index(std::span<const ArchiveFileName> names);
 // Throws Error if it is locked.
 FileDescriptor lock_directory(const std::filesystem::path& directory);
 
+// Deletes the file that ArchiveFile created in `directory` and did not publish, if there is one. Ignores errors.
+void remove_unpublished_file(const std::filesystem::path& directory);
+
 // All methods throw Error with the path and the cause.
 class ArchiveFile {
  public:

@@ -77,6 +77,7 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
       origin_(origin),
       file_size_bytes_(file_size_bytes),
       gap_names_(list_archive_files(directory, ArchiveFileType::kGap)) {
+  remove_unpublished_file(directory);
   const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
   if (names.empty()) return;
   ArchiveFile& file = file_.emplace(names.back(), ArchiveFile::Access::kReadWrite);
@@ -197,7 +198,7 @@ void ArchiveWriter::append_snapshot(const SnapshotInfo& info, SnapshotInput& con
   start_file({});
 }
 
-void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& content) {
+void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& content) try {
   ArchiveFile file(directory_, {.type = ArchiveFileType::kSnapshot,
                                 .origin = origin_,
                                 .base_id = info.last_id,
@@ -214,6 +215,9 @@ void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& cont
   for (const ArchiveFileName& name : list_archive_files(directory_, ArchiveFileType::kPendingSnapshot)) {
     std::filesystem::remove(name.path);
   }
+} catch (const std::exception&) {
+  remove_unpublished_file(directory_);  // It may have filled the volume.
+  throw;
 }
 
 void ArchiveWriter::skip_to_index(Index index) {

@@ -522,6 +522,19 @@ TEST_F(UnsyncedDamageTest, FailedCopyIsRemoved) {
   EXPECT_TRUE(fs::is_empty(directory / fmt::format("{:020}.damaged", 5)));
 }
 
+TEST_F(ArchiveTest, UnpublishedSnapshotIsRemoved) {
+  class FailingInput final : public SnapshotInput {
+    void read_bytes(MutableBytes /*bytes*/) override { throw_error("injected failure"); }
+  } content;
+  const EntryId last_id = write_archive(directory, 4);
+  const fs::path temporary_path = ArchiveFile(directory, ArchiveHeader{.type = ArchiveFileType::kSnapshot}).get_path();
+  ASSERT_TRUE(fs::exists(temporary_path));
+  ArchiveWriter writer = open_writer(directory);
+  EXPECT_FALSE(fs::exists(temporary_path));
+  EXPECT_THAT([&] { writer.store_snapshot({last_id, 100, 0}, content); }, throws_error("injected failure"));
+  EXPECT_FALSE(fs::exists(temporary_path));
+}
+
 TEST_F(UnsyncedDamageTest, AnotherHistoryOverwritesNoEntry) {
   EXPECT_THAT([&] { write_archive(directory, 8, /*history=*/1); }, throws_error("differs from entry 5"));
   EXPECT_TRUE(open_writer(directory).has_conflict());
