@@ -63,7 +63,7 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
     commit_index = std::max(commit_index, log_end.commit_index);
     result.node_ids.push_back(log_end.node_id);
   }
-  if (!copy_entries(stream, writer, commit_index, 2 * EntryStreamOptions().unavailable_timeout_ns)) {
+  if (!copy_entries(stream, writer, commit_index, log.get_entry_timeout_ns())) {
     throw_error("no node sends entry {}, although it is committed; check `flatlog status`", stream.get_next_index());
   }
   while (!select_uncommitted_entries(log_ends, writer.get_last_id()).empty() &&

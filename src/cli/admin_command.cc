@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <map>
+#include <set>
 
 #include "base/logging.h"
 #include "cli/admin_session.h"
@@ -81,9 +82,25 @@ void add_wall_clock_subcommand(CLI::App& admin) {
       ->add_flag("--cancel", *is_cancellation, "Let log time that was slowed run at full speed again");
 }
 
+// Throws Error if a node can never pass the checkpoint at `index`, and reports each stalled disk that delays it once.
+void check_awaited_nodes(AdminSession& session, const NodeStatuses& nodes, Index index, bool awaits_snapshots,
+                         std::set<ReplicaId>& stalled_ids) {
+  for (const NodeStatus& node : nodes) {
+    if ((awaits_snapshots ? node.status.snapshot_index : node.status.state_checksum_index) >= index) continue;
+    if (session.has_diverged(node)) {
+      throw_error("node {} has diverged, and passes no checkpoint; see \"Diverged results\" in docs/runbook.md",
+                  node.id);
+    }
+    if (has_stalled_disk(node.status) && stalled_ids.insert(node.id).second) {
+      log_message(LogLevel::kWarning, "waiting for node {}, whose disk is stalled; stop it to omit it", node.id);
+    }
+  }
+}
+
 // Waits until `is_complete` holds for the answering nodes that apply the entry at `index`, and returns them. Those are
-// the observers and the leader's members, unless they lack an entry that they need and are cut off.
-NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index index, bool awaits_snapshots,
+// the observers and the leader's members, unless they lack an entry that they need and are cut off. `is_complete` may
+// raise `index`.
+NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const Index& index, bool awaits_snapshots,
                                  const std::function<bool(const NodeStatuses&)>& is_complete) {
   struct Progress {
     Index commit_index = 0;
@@ -100,6 +117,7 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index 
   };
   NodeStatuses active_nodes;
   std::vector<ReplicaId> omitted_ids;
+  std::set<ReplicaId> stalled_ids;
   session.wait_until(goal, [&](const NodeStatuses& nodes) {
     const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
     if (leader == nodes.end()) return false;
@@ -117,6 +135,7 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, Index 
         active_nodes.push_back(node);
       }
     }
+    check_awaited_nodes(session, active_nodes, index, awaits_snapshots, stalled_ids);
     return !active_nodes.empty() && is_complete(active_nodes);
   });
   for (const ReplicaId id : omitted_ids) {
@@ -138,11 +157,23 @@ void save_snapshots(AdminSession& session) {
                        fmt::format("Nodes {} have a snapshot at or above index {}.", fmt::join(ids, ", "), index));
 }
 
+// Returns whether a node has passed the latest checkpoint from `index` on by installing a snapshot.
+bool is_checkpoint_skipped(const NodeStatuses& nodes, Index index) {
+  for (const NodeStatus& node : nodes) index = std::max(index, node.status.state_checksum_index);
+  return std::ranges::any_of(nodes, [&](const NodeStatus& node) {
+    return node.status.state_checksum_index < index && node.status.snapshot_index >= index;
+  });
+}
+
 void compare_checksums(AdminSession& session) {
-  const Index index = session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{}).index;
+  const auto append_checkpoint = [&] {
+    return session.send_to_leader(RequestType::kCheckpoint, CheckpointRequest{}).index;
+  };
+  Index index = append_checkpoint();
   // Another checkpoint may follow this one, so any common index at or above it will do.
   const NodeStatuses nodes = wait_for_checkpoint(
-      session, "the state checksums", index, /*awaits_snapshots=*/false, [index](const NodeStatuses& active) {
+      session, "the state checksums", index, /*awaits_snapshots=*/false, [&](const NodeStatuses& active) {
+        if (is_checkpoint_skipped(active, index)) index = append_checkpoint();
         return std::ranges::all_of(active, [&](const NodeStatus& node) {
           return node.status.state_checksum_index >= index &&
                  node.status.state_checksum_index == active.front().status.state_checksum_index;

@@ -81,6 +81,12 @@ class AdminSession {
     return *node.details;
   }
 
+  // Returns whether `node` has permanently stopped saving snapshots and computing state checksums.
+  bool has_diverged(NodeStatus node) {
+    connection_.get_client().fetch_details(std::span(&node, 1), std::min(kSecond, get_timeout_ns()));
+    return node.details && node.details->result_state >= ResultState::kOutvoted;
+  }
+
   void print_result(const Json& fields, const std::string& text) const {
     Json report = {{"status", get_name(Status::kOk)}};
     report.update(fields);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <tuple>
 
 #include "backup/archive_replay.h"
 #include "backup/incomplete_backup.h"
@@ -17,6 +18,7 @@
 #include "provision/peak_sizing.h"
 #include "provision/restore_intent.h"
 #include "stream/local_state.h"
+#include "stream/remote_log.h"
 
 namespace flatlog {
 namespace {
@@ -24,6 +26,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Nanoseconds kStatusTimeoutNs = 2 * kSecond;
+// Election timeouts until no node follows a leader that has lost its majority: it steps down, its followers time out,
+// and their observers cease to be current.
+constexpr int kLeaderExpiryTimeoutCount = 10;
 
 struct RecoverArguments {
   fs::path config_path;
@@ -38,11 +43,21 @@ struct RecoverResult {
   std::string source_error;  // Why the --from directories may lack entries above the restored index.
 };
 
-// A copy of a cluster that can still commit would diverge from it.
+// A restart lowers a node's commit index, so each log that reaches the highest one counts. Ids are never reused, so a
+// later membership has a higher id, or else fewer members, or else more voters.
+const Membership& find_latest_membership(const NodeStatuses& nodes) {
+  Index commit_index = 0;
+  for (const NodeStatus& node : nodes) commit_index = std::max(commit_index, node.status.commit_index);
+  const auto get_rank = [&](const NodeStatus& node) {
+    const Membership& membership = node.status.membership;
+    return std::tuple(node.status.last_index >= std::max<Index>(commit_index, 1), membership.highest_used_id,
+                      kMaxMembers - membership.get_members().size(), membership.count_voters());
+  };
+  return std::ranges::max_element(nodes, {}, get_rank)->status.membership;
+}
+
 void check_majority_is_lost(const NodeStatuses& nodes) {
-  const Membership& membership = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
-                                   return node.status.commit_index;
-                                 })->status.membership;
+  const Membership& membership = find_latest_membership(nodes);
   const std::size_t voter_count = std::ranges::count_if(nodes, [&](const NodeStatus& node) {
     return has_answered(node) && membership.has_voter(node.id) && node.status.recovery_state != RecoveryState::kDamaged;
   });
@@ -50,6 +65,48 @@ void check_majority_is_lost(const NodeStatuses& nodes) {
   throw_error(
       "the cluster has not lost its majority, and can continue; see `flatlog status`, or copy it with `flatlog "
       "backup`");
+}
+
+// A replica that was removed or cannot save its vote keeps an old leader_id, so that alone proves nothing.
+bool follows_leader(const NodeStatus& node, const NodeStatuses& nodes, RemoteLog& log) {
+  if (!has_answered(node)) return false;
+  if (const ReplicaStatus& status = node.status; status.role != Role::kObserver) {
+    if (status.leader_id == 0) return false;
+    const auto leader = std::ranges::find(nodes, status.leader_id, &NodeStatus::id);
+    if (leader != nodes.end() && has_answered(*leader)) return leader->status.role == Role::kLeader;
+    const auto* const peer = std::ranges::find(status.peers, status.leader_id, &PeerStatus::id);
+    if (peer != status.peers.end()) return peer->is_answering != 0;
+  }
+  try {
+    // An observer never knows a leader, and a lagging replica's membership may lack it.
+    const LogEnd log_end = log.query_node({.id = node.id, .address = node.address});
+    return StreamTiming(log.get_config()).is_current(log_end.staleness_ns);
+  } catch (const StreamFailure&) {
+    return false;  // create_backup reports it if the log is needed.
+  }
+}
+
+// A copy of a cluster that can still commit would diverge from it, and the majority may be unreachable only from this
+// host. Returns the last statuses.
+NodeStatuses check_cluster_has_stopped(const Config& config) {
+  ClusterConnection connection(config, "client", Channel::kClient);
+  RemoteLog log(config);
+  const Nanoseconds deadline_ns = read_monotonic_ns() + (kLeaderExpiryTimeoutCount * config.election_timeout_ns);
+  for (;;) {
+    const bool has_timed_out = read_monotonic_ns() >= deadline_ns;
+    NodeStatuses nodes = connection.get_client().get_statuses(kStatusTimeoutNs);
+    check_majority_is_lost(nodes);
+    const auto follower =
+        std::ranges::find_if(nodes, [&](const NodeStatus& node) { return follows_leader(node, nodes, log); });
+    if (follower == nodes.end()) return nodes;
+    if (has_timed_out) {
+      throw_error(
+          "node {} still follows a leader, so the cluster has not lost its majority; run `flatlog status` on that "
+          "node's host, and check the network and the addresses in --config",
+          follower->id);
+    }
+    LinuxClock().sleep_for(StreamTiming(config).heartbeat_interval_ns);
+  }
 }
 
 [[noreturn]] void throw_unreachable_survivor(ReplicaId id) {
@@ -133,6 +190,7 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
+  check_cluster_has_stopped(old_config);  // It may have elected a leader during the backup.
   if (backup.last_index == 0) return result;
   // The backup has all that can be used of --from, which is read again only to report what it lacks. After a hole, it
   // may also have uncommitted entries that the backup has cancelled.
@@ -173,12 +231,10 @@ void run_recover(const RecoverArguments& arguments) {
   const Config old_config = load_checked_config(arguments.config_path);
   const fs::path& directory = arguments.init_options.directory;
   if (fs::exists(fs::symlink_status(directory))) throw_directory_exists(directory);
-  const NodeStatuses nodes =
-      ClusterConnection(old_config, "client", Channel::kClient).get_client().get_statuses(kStatusTimeoutNs);
+  const NodeStatuses nodes = check_cluster_has_stopped(old_config);
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(nodes, id, &NodeStatus::id) == 0) std::ignore = old_config.get_node(id);
   }
-  check_majority_is_lost(nodes);
   check_survivors_have_entries(nodes, arguments);
   const fs::path created_path = create_new_directory(directory);
   RecoverResult result;

@@ -56,10 +56,15 @@ Json make_status_json(const ReplicaStatus& status) {
   };
 }
 
+bool is_damaged_observer(const NodeStatus& node) {
+  return node.status.role == Role::kObserver && node.details && node.details->is_read_only != 0;
+}
+
 Json make_node_json(const NodeStatus& node, const StateMachineType* type) {
   Json result = {{"id", node.id}, {"address", format_address(node.address)}, {"reachable", has_answered(node)}};
   const Json values = make_status_json(node.status);
   for (const auto& item : values.items()) result[item.key()] = has_answered(node) ? item.value() : Json();
+  if (is_damaged_observer(node)) result["recovery_state"] = get_name(RecoveryState::kDamaged);
   result.update(make_details_json(node, type));
   if (!has_answered(node)) result["error"] = node.error;
   return result;
@@ -149,6 +154,7 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
 const char* get_state_name(const NodeStatus& node) {
   if (node.details && node.details->result_state != ResultState::kConsistent)
     return get_name(node.details->result_state);
+  if (is_damaged_observer(node)) return get_name(RecoveryState::kDamaged);
   return node.status.role == Role::kObserver ? "-" : get_name(node.status.recovery_state);
 }
 

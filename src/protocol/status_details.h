@@ -74,6 +74,7 @@ struct StatusDetails {
   Index archive_gap_index = 0;  // The first index of a gap that an archiver reports.
   EncodedNames names{};
   std::uint64_t awaited_voter_id = 0;  // A silent or diverged voter without which this leader can confirm no result.
+  std::uint64_t is_read_only = 0;      // 1 until the repair of a damaged directory begins.
 
   [[nodiscard]] bool has_clock_disagreement() const {
     return wall_clock_offset_ns > kMaxWallClockOffsetNs || wall_clock_offset_ns < -kMaxWallClockOffsetNs;

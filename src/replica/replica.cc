@@ -139,6 +139,7 @@ struct Replica::Parts final : StatusSource {
     result.log_written_bytes = storage->get_statistics().written_bytes.get();
     result.snapshot_written_bytes = snapshotter.get_written_bytes();
     result.has_deleted_file = snapshotter.has_deleted_file() ? 1 : 0;
+    result.is_read_only = storage->is_read_only() ? 1 : 0;
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     return result;
   }

@@ -40,7 +40,7 @@ void MembershipScan::skip_to_snapshot(EntryStream& stream, Index min_index) {
   membership_ = prefix.membership;
 }
 
-void MembershipScan::advance_to_index(EntryStream stream, Index index) {
+void MembershipScan::advance_to_index(EntryStream stream, Index index, Nanoseconds entry_timeout_ns) {
   Index min_snapshot_index = last_index_ + 1;
   for (std::size_t snapshot_count = 0; last_index_ < index; ++snapshot_count) {
     if (snapshot_count == kMaxSnapshotCount) {
@@ -50,7 +50,7 @@ void MembershipScan::advance_to_index(EntryStream stream, Index index) {
     skip_to_snapshot(stream, min_snapshot_index);
     try {
       while (last_index_ < index) {
-        const Bytes entries = stream.read_entries(EntryStreamOptions().unavailable_timeout_ns).entries;
+        const Bytes entries = stream.read_entries(entry_timeout_ns).entries;
         if (entries.empty()) break;
         std::vector<Membership> memberships;
         append_memberships(entries, last_index_ + 1, memberships);

@@ -11,7 +11,8 @@ namespace flatlog {
 class MembershipScan {
  public:
   // Reads at least up to the committed `index`, from where the last call ended. Throws ClusterUnavailable.
-  void advance_to_index(EntryStream stream, Index index);
+  void advance_to_index(EntryStream stream, Index index,
+                        Nanoseconds entry_timeout_ns = EntryStreamOptions().unavailable_timeout_ns);
   // Returns the last committed membership, if there is one, and the later ones in `log_ends`.
   [[nodiscard]] std::vector<Membership> list_memberships(const std::vector<LogEnd>& log_ends) const;
 

@@ -137,7 +137,8 @@ void RemoteLog::read_logged_memberships(LogEndSet& result) {
   if (std::ranges::any_of(result.log_ends, reports_membership)) return;
   const auto may_count = [](const LogEnd& log_end) { return !log_end.state && log_end.has_leader(); };
   if (std::ranges::none_of(result.log_ends, may_count)) return;
-  membership_scan_.advance_to_index(open_stream({.expects_entries = true}), result.get_commit_index());
+  membership_scan_.advance_to_index(open_stream({.expects_entries = true}), result.get_commit_index(),
+                                    get_entry_timeout_ns());
   result.logged_memberships = membership_scan_.list_memberships(result.log_ends);
 }
 

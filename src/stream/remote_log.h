@@ -34,6 +34,15 @@ class RemoteLog {
   // Throws ClusterUnavailable or ClusterUnreachable if no replica answers.
   void check_access();
 
+  // Returns only the commit_index and the staleness_ns of `node`. Throws StreamFailure.
+  LogEnd query_node(const NodeConfig& node);
+
+  // Returns a timeout for reading a committed entry that lets a stream first try each silent or lagging node.
+  [[nodiscard]] Nanoseconds get_entry_timeout_ns() const {
+    return (2 * EntryStreamOptions().unavailable_timeout_ns) +
+           (std::ssize(config_.nodes) * StreamTiming(config_).max_staleness_ns);
+  }
+
   // Returns a committed index that is at least `sufficient_index`, or else covers every command that was acknowledged
   // before the call. Throws ClusterUnavailable if the nodes do not prove one within `timeout_ns`.
   Index query_commit_index(Nanoseconds timeout_ns = EntryStreamOptions().unavailable_timeout_ns,
@@ -60,7 +69,6 @@ class RemoteLog {
 
  private:
   StreamConnection connect_to_node(const NodeConfig& node, StreamConnectionOptions options);
-  LogEnd query_node(const NodeConfig& node);
   void read_node(const NodeConfig& node, LogEndSet& result);
   void read_logged_memberships(LogEndSet& result);
 

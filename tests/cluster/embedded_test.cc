@@ -357,6 +357,18 @@ void make_leader_wait_for_voter_2(EmbeddedCluster& cluster) {
   cluster.wait_for_warning("waits for voter 2");
 }
 
+TEST(EmbeddedSnapshotTest, CommandsNameADivergedReplica) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  for (const std::uint64_t amount : {800, 900}) cluster.pay_amount(amount);
+  cluster.restart_server(3, kUnversionedChange);
+  cluster.wait_for_value(3, "/result_state", "diverged");
+  cluster.wait_for_leader();
+  for (const char* subcommand : {"checksum", "snapshot"}) {
+    EXPECT_THAT(cluster.run_command({"admin", subcommand}), FailsWith("node 3 has diverged"));
+  }
+}
+
 TEST(EmbeddedUpgradeTest, StatusNamesTheVoterThatTheLeaderWaitsFor) {
   EmbeddedCluster cluster;
   make_leader_wait_for_voter_2(cluster);
