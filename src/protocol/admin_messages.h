@@ -146,7 +146,9 @@ inline bool has_stalled_disk(const ReplicaStatus& status) {
 inline Role get_member_role(const ReplicaStatus& status, const Membership& membership) {
   if (status.role == Role::kObserver || status.role == Role::kLeader) return status.role;
   const Member* member = membership.find_member(status.id);
-  if (member == nullptr) return status.id <= membership.highest_used_id ? Role::kRemoved : Role::kJoining;
+  if (member == nullptr && status.id > membership.highest_used_id) return Role::kJoining;
+  // A later leader can revert an uncommitted removal, and may then need this replica's log.
+  if (member == nullptr) return status.wait_reason == WaitReason::kRemoved ? Role::kRemoved : status.role;
   return status.role == Role::kLearner && member->is_voter != 0 ? Role::kFollower : status.role;
 }
 

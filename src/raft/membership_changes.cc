@@ -31,7 +31,8 @@ Reason Leader::append_membership(const Membership& membership) {
   if (!has_room_for(sizeof(Membership))) return Reason::kRingFull;
   // The change applies at once, and no later entry commits before it.
   if (!has_working_majority(context_, membership, [&](const Peer& peer) {
-        return !peer.is_damaged() && context_.is_answering(peer) && monitor_.is_reachable(peer);
+        return !peer.is_damaged() && !context_.is_disk_stalled(peer) && context_.is_answering(peer) &&
+               monitor_.is_reachable(peer);
       })) {
     return Reason::kReplicaNotCaughtUp;
   }
@@ -79,7 +80,9 @@ Reason Leader::remove_member(ReplicaId id) {
   membership.remove_member(id);
   if (membership.count_voters() == 0 || membership.is_fixed()) return Reason::kMemberCountOutOfRange;
   // Removing a working voter while others are down would stop the cluster.
-  const auto is_working = [&](const Peer& peer) { return context_.is_local(peer) || replicator_.is_working(peer); };
+  const auto is_working = [&](const Peer& peer) {
+    return context_.is_local(peer) ? !context_.disk.is_stalled : replicator_.is_working(peer);
+  };
   if (!has_working_majority(context_, membership, is_working)) return Reason::kReplicaNotCaughtUp;
   // An embedded state machine's results need a majority too. Diverged voters must remain removable one at a time.
   const Peer& removed = context_.peers.get_or_add_peer(id);

@@ -26,6 +26,24 @@ TEST_F(MembershipScenario, SecondChangeWaitsForTheCommitOfTheFirst) {
   EXPECT_EQ(send_member_request(1, RequestType::kPromoteLearner, 5).header.reason, Reason::kChangeInProgress);
 }
 
+TEST_F(MembershipScenario, ChangeWhoseMajorityNeedsAStalledDiskIsRefused) {
+  for (const ReplicaId stalled_id : {1, 2}) {
+    for (const auto& [type, id] : {std::pair<RequestType, ReplicaId>(RequestType::kRemoveMember, 3),
+                                   {RequestType::kPromoteLearner, 4},
+                                   {RequestType::kAddLearner, 5}}) {
+      SetUp();
+      add_learner(4);
+      crash_nodes({3});
+      commit_commands(1);
+      stall_disks({stalled_id}, 60 * kSecond);
+      get_client().submit_command();
+      advance_time(3 * kSecond);
+      EXPECT_EQ(send_member_request(1, type, id).header.reason, Reason::kReplicaNotCaughtUp)
+          << "stalled_id=" << stalled_id << " id=" << id;
+    }
+  }
+}
+
 TEST_F(MembershipScenario, NewLeaderChangesNothingBeforeAnEntryOfItsTermCommits) {
   crash_nodes({1});
   elect_leader(2);

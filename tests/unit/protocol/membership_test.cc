@@ -4,10 +4,22 @@
 
 #include <map>
 
+#include "protocol/admin_messages.h"
 #include "support/property.h"
 
 namespace flatlog {
 namespace {
+
+TEST(MembershipTest, RoleIsRemovedOnlyAfterTheCommitOfTheRemoval) {
+  Membership membership;
+  for (const ReplicaId id : {1, 2}) membership.add_member({id, 1, {}});
+  membership.remove_member(2);
+  ReplicaStatus status;
+  status.id = 2;
+  EXPECT_EQ(get_member_role(status, membership), Role::kFollower);
+  status.wait_reason = WaitReason::kRemoved;
+  EXPECT_EQ(get_member_role(status, membership), Role::kRemoved);
+}
 
 TEST(MembershipTest, AgreesWithAMapAndLeavesUnusedMembersZero) {
   expect_property([] {
