@@ -52,7 +52,7 @@ ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports,
   }
 }
 
-std::optional<Nanoseconds> ClockSteering::find_error_ns() const {
+std::optional<Nanoseconds> ClockSteering::find_error_ns(bool continues_slowdown) const {
   const Nanoseconds own_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.host.get_monotonic_ns();
   const Nanoseconds log_offset_ns = context_.log_clock.get_anchor().offset_ns;
   // Returns the largest error, multiplied by `sign`, that a majority of wall clocks support.
@@ -66,13 +66,14 @@ std::optional<Nanoseconds> ClockSteering::find_error_ns() const {
   };
   const Nanoseconds behind_ns = find_majority_error_ns(1);
   if (behind_ns == kUnknown) return std::nullopt;
-  const Nanoseconds error_ns = behind_ns > 0 ? behind_ns : -std::max<Nanoseconds>(find_majority_error_ns(-1), 0);
+  const Nanoseconds error_ns =
+      behind_ns > 0 || continues_slowdown ? behind_ns : -std::max<Nanoseconds>(find_majority_error_ns(-1), 0);
   const Nanoseconds own_error_ns = own_offset_ns - log_offset_ns;
   return std::abs(own_error_ns - error_ns) < kOwnClockToleranceNs ? own_error_ns : error_ns;
 }
 
 void ClockSteering::run_timer() {
-  context_.log_clock.slew_time(find_error_ns(), context_.monotonic_ns);
+  context_.log_clock.slew_time(find_error_ns(context_.log_clock.get_anchor().slowdown_ns != 0), context_.monotonic_ns);
   context_.host.save_clock_anchor(context_.log_clock.get_anchor());
   send_notices();
 }
@@ -95,7 +96,7 @@ void ClockSteering::send_notices() {
 }
 
 Reason ClockSteering::adopt_wall_clocks(bool is_cancellation) {
-  const std::optional<Nanoseconds> error_ns = is_cancellation ? 0 : find_error_ns();
+  const std::optional<Nanoseconds> error_ns = is_cancellation ? 0 : find_error_ns(/*continues_slowdown=*/false);
   if (!error_ns) return Reason::kReplicaNotCaughtUp;
   log_message(LogLevel::kWarning, "replica {} corrects log time by {} ms on an operator's command", context_.options.id,
               *error_ns / kMillisecond);

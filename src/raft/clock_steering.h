@@ -22,7 +22,8 @@ class ClockSteering {
 
  private:
   // Returns the wall clocks' time minus log time, as far as a majority of them agree. Nullopt if too few have reported.
-  [[nodiscard]] std::optional<Nanoseconds> find_error_ns() const;
+  // With `continues_slowdown`, it uses the time that a majority has reached, which a missing report cannot raise.
+  [[nodiscard]] std::optional<Nanoseconds> find_error_ns(bool continues_slowdown) const;
 
   RaftContext& context_;
   const MemberReports& reports_;

@@ -198,6 +198,19 @@ TEST_F(LogTimeScenario, UpgradeWithoutANamespaceKeepsALongDowntime) {
   EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
 }
 
+TEST_F(LogTimeScenario, MissingReportDoesNotShortenASlowdown) {
+  jump_wall_clocks({1, 2, 3}, -6 * kSecond);
+  jump_wall_clocks({4}, -2 * kSecond);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  crash_nodes({2});
+  advance_time(kSecond);
+  crash_nodes({3});
+  advance_time(kSecond);
+  start_nodes({2, 3});
+  advance_time(15 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), -6 * kSecond, kToleranceNs);
+}
+
 TEST_F(LogTimeScenario, UpgradeInANamespaceContinuesASlowdown) {
   restart_in_namespace(-kMillisecond);
   jump_wall_clocks(all_ids_, -10 * kSecond);
