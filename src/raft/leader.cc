@@ -131,7 +131,7 @@ Leader::Verdict Leader::run_timers() {
   next_timer_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
   clock_steering_.run_timer();
   if (context_.get_log_time_ns() - context_.log.get_last_timestamp_ns() >= kMaxIdleIntervalNs && can_serve() &&
-      !context_.disk.is_log_full && has_room_for(0)) {
+      !context_.disk.is_log_full && has_quorum_log_space_ && has_room_for(0)) {
     context_.append_entry(EntryType::kNoOp);
   }
   replicator_.record_local_progress(read_round_);

@@ -63,6 +63,7 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
     }
     queue->release_records();
   }
+  if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
   return request_count + drain_overdue_timers();
 }
 

@@ -62,6 +62,8 @@ class Admission {
   Index close_session(Session& session);
   void expire_sessions();
   void advance_log_time();
+  // Appends the no-op that the first deferred query needs, or refuses that query if no entry fits.
+  void append_awaited_entry();
   std::size_t drain_overdue_timers();
   // Returns whether a new session's id must come from the SessionCounter. May request a poll of the observers.
   bool check_session_counter();

@@ -11,7 +11,8 @@ void Admission::run_timers() {
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
-  check_session_counter();  // So that a registration finds a recent poll.
+  check_session_counter();                         // So that a registration finds a recent poll.
+  if (check_space(0, 0) != Reason::kNone) return;  // The followers' reserve is for elections too.
   expire_sessions();
   advance_log_time();
 }
@@ -63,6 +64,11 @@ void Admission::advance_log_time() {
   const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
   if (is_idle && deadline_ns <= raft_.get_log_time_ns() && raft_.has_room_for(0)) raft_.append_entry(EntryType::kNoOp);
   timer_last_index_ = log_.get_last_index();
+}
+
+void Admission::append_awaited_entry() {
+  if (const Reason reason = check_space(0, 0); reason != Reason::kNone) return replies_.refuse_first_query(reason);
+  if (log_.get_last_timestamp_ns() < replies_.get_awaited_time_ns()) raft_.append_entry(EntryType::kNoOp);
 }
 
 // Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.

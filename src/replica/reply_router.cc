@@ -99,7 +99,7 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
     // Executing the copies of slow queries would delay the replies, which causes more copies.
     if (number > channel->max_popped_number && number <= channel->max_deferred_number) return true;
   }
-  if (!queries_.push_record(DeferredQuery{round, index, requester}, query)) return false;
+  if (!queries_.push_record(DeferredQuery{round, index, raft_.get_log_time_ns(), requester}, query)) return false;
   queries_.publish_records();
   if (channel != nullptr) channel->max_deferred_number = std::max(channel->max_deferred_number, number);
   return true;
@@ -109,7 +109,14 @@ ReplyRouter::ChannelQueries& ReplyRouter::get_channel_queries(const Requester& r
   return channel_queries_[DatagramChannelTable::get_slot_index(requester.connection_token)];
 }
 
+void ReplyRouter::refuse_first_query(Reason reason) {
+  const Requester requester = load_struct<DeferredQuery>(queries_.peek_record()).requester;
+  send_reply(requester, Status::kBusy, reason);
+  pop_query(requester);
+}
+
 void ReplyRouter::pop_query(const Requester& requester) {
+  awaited_time_ns_ = 0;
   queries_.pop_record();
   if (!requester.is_datagram()) return;
   ChannelQueries& channel = get_channel_queries(requester);
@@ -163,11 +170,16 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock
     const auto query = load_struct<DeferredQuery>(record);
     // It would delay all later queries until commits resume.
     if (query.index > commit_index && !raft_.has_quorum_log_space()) {
-      send_reply(query.requester, Status::kBusy, Reason::kLogFull);
-      pop_query(query.requester);
+      refuse_first_query(Reason::kLogFull);
       continue;
     }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
+    // An entry that was applied after the query's admission may have set a deadline before that admission.
+    if (state_.get_timestamp_ns() < query.admission_time_ns &&
+        state_.get_state_machine().get_query_deadline(record.subspan(sizeof(query))) <= query.admission_time_ns) {
+      awaited_time_ns_ = query.admission_time_ns;
+      break;
+    }
     if (raft_.get_options().is_embedded) {
       const Nanoseconds now_ns = clock.get_monotonic_ns();
       if (!start_ns) start_ns = now_ns;

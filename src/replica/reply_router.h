@@ -40,6 +40,10 @@ class ReplyRouter {
   // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait. Drops a further
   // copy of a datagram query that still waits.
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
+  // Returns the log time that an entry must have for the first deferred query to be answered, or 0 if it needs none.
+  [[nodiscard]] Nanoseconds get_awaited_time_ns() const { return awaited_time_ns_; }
+  // Answers the first deferred query, which must exist, with kBusy and `reason`.
+  void refuse_first_query(Reason reason);
 
   // Call on a leader, after it has advanced the commit index and before it applies entries. Returns the count sent.
   std::size_t release_held_replies();
@@ -66,6 +70,7 @@ class ReplyRouter {
   struct DeferredQuery {
     std::uint64_t round = 0;
     Index index = 0;
+    Nanoseconds admission_time_ns = 0;  // In log time.
     Requester requester;
   };
 
@@ -93,6 +98,7 @@ class ReplyRouter {
   RecordQueue queries_;
   std::span<ChannelQueries> channel_queries_;  // By slot of the DatagramChannelTable.
   HeldReplies held_;
+  Nanoseconds awaited_time_ns_ = 0;
   ReplicaId awaited_voter_id_ = 0;
   Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.
   LatencyCounters commit_latency_;

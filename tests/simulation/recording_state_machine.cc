@@ -38,6 +38,12 @@ class RecordingStateMachine final : public StateMachine {
     return timer_interval_ns_ == 0 ? kNoDeadline : state_.timestamp_ns + timer_interval_ns_;
   }
 
+  [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const override {
+    if (query.size() != sizeof(TimerQuery)) return get_next_deadline();
+    const auto timer = load_struct<TimerQuery>(query);
+    return state_.digest.command_count == timer.command_count ? timer.deadline_ns : get_next_deadline();
+  }
+
   void save_snapshot(SnapshotOutput& output) const override {
     output.write_bytes(view_bytes(state_));
     output.write_bytes(create_padding());

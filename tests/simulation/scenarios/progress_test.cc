@@ -1,5 +1,6 @@
 // A leader that cannot commit refuses commands, and steps down if other voters could commit.
 #include "simulation/raw_client.h"
+#include "simulation/recording_state_machine.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"
 
@@ -292,6 +293,49 @@ TEST_F(ProgressScenario, QueryThatNeedsANewEntryIsRefusedInAStall) {
   stall_disks({2, 3}, kHangDurationNs);
   advance_time(55 * kMillisecond);
   EXPECT_EQ(get_query_status(1), Status::kBusy);
+}
+
+TEST_F(ProgressScenario, QueryAfterTheDeadlineOfAnUncommittedCommandNeedsALaterEntry) {
+  for (const bool has_stall : {false, true}) {
+    start_cluster({.replica_count = 3});
+    RawClient client(get_cluster(), 1, 310);
+    const SessionId session_id = client.register_session();
+    const TimerQuery query{get_history().get_applied_commands().size() + 1,
+                           get_history().get_log_time_ns() + (5 * kMillisecond)};
+    for (const ReplicaId id : {2, 3}) get_network().set_host_delay(id, 15 * kMillisecond);
+    client.send_command(session_id, 1, get_history().create_command(64));
+    advance_time(10 * kMillisecond);
+    client.send_request(RequestType::kQuery, {}, view_bytes(query));
+    ASSERT_EQ(client.receive_reply().header.sequence, 1);
+    ASSERT_LT(get_history().get_log_time_ns(), query.deadline_ns);
+    if (has_stall) stall_disks({2, 3}, kHangDurationNs);
+    EXPECT_EQ(client.receive_reply().header.status, has_stall ? Status::kBusy : Status::kOk);
+    EXPECT_EQ(get_history().get_log_time_ns() < query.deadline_ns, has_stall);
+    EXPECT_EQ(get_query_status(1), Status::kOk);
+  }
+}
+
+TEST_F(ProgressScenario, TimersLeaveTheElectionReserveOfFollowersFree) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.state_machine_options["timer_interval_ns"] = 50 * kMillisecond;
+  options.config.session_timeout_ns = 5 * kSecond;
+  start_cluster(options);
+  for (const ReplicaId id : {2, 3}) get_node(id).get_disk().set_snapshot_volume_full(true);
+  RawClient client(get_cluster(), 1, 310);
+  const SessionId session_id = client.register_session();
+  Reason reason = Reason::kNone;
+  for (Sequence sequence = 1; sequence <= 400 && reason == Reason::kNone; ++sequence) {
+    reason = client.execute_command(session_id, sequence, get_history().create_command(1000), sequence).reason;
+    advance_time(20 * kMillisecond);  // The reserve of this log is smaller than a heartbeat interval at the full rate.
+  }
+  ASSERT_EQ(reason, Reason::kLogFull);
+  advance_time(100 * kMillisecond);
+  const Index last_index = get_status(1).last_index;
+  advance_time(62 * kSecond);  // Exceeds the session timeout and the interval of an idle leader's no-ops.
+  ASSERT_EQ(get_status(1).last_index, last_index);
+  crash_nodes({1});
+  start_nodes({1});
+  wait_for_leader();
 }
 
 TEST_F(ProgressScenario, LeaderWithADeletedFileAndADeadLinkIsReplaced) {
