@@ -24,7 +24,15 @@ It first measures each source, for 6 election timeouts or more. It also takes th
 connection, so at 8,500 commands/s and 3% loss its lag stayed at 30,000 entries. A minimum retransmission timeout of 12 ms on the
 stream's connections made no clear difference.
 
+**An attempt that failed: an earlier parallel fetch.** The lag was sampled each second in the tester's case. Measuring four sources, at
+1.3 to 1.7 MB/s each, took 16 s. The parallel fetch took 4 s, and the leader's connection then gained only 2,000 entries/s. With
+eight connections for the first trial of another follower, the lag fell after 6 s instead of 21, but the case passed only 2 of 6 runs
+that no late snapshot decided. At load averages of 40 to 66 the leader's connection gained nothing, so the lag stayed at 14,000 to 30,000
+entries after the fetch. A follower that starts less than 1/16 of the ring behind does not fetch at all, and stayed about 40,000 behind. For that
+reason, four runs of a parallel fetch that continues until the leader's entries overtake it also failed. Neither change was kept. A fix needs
+thresholds for the start and the end of a fetch that depend on the lag's duration.
+
 **Cost.** Up to 17 MiB of buffers while it lasts.
 
-**Tests.** `FailoverTest.FollowerCatchesUpAlthoughEachConnectionIsSlowerThanTheLog`, and the expected failure
-`KnownIssueFollowerMeasuresEverySourceBeforeAParallelFetch`.
+**Tests.** `FailoverTest.FollowerCatchesUpAlthoughEachConnectionIsSlowerThanTheLog`, and the expected failures
+`KnownIssueLastingLagBelowTheFetchThresholdStartsNoFetch` and `KnownIssueFollowerMeasuresEverySourceBeforeAParallelFetch`.

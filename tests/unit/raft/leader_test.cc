@@ -87,6 +87,20 @@ TEST_F(ReplicationTest, FollowerFarBehindIsToldToFetch) {
   EXPECT_EQ(get_append_request(2).is_fetch_needed, 0);
 }
 
+// Packet loss can limit the leader's connection to the log's rate, and only a fetch uses several connections.
+TEST_F(ReplicationTest, KnownIssueLastingLagBelowTheFetchThresholdStartsNoFetch) {
+  start_serving_leader({.entry_count = 100});
+  AppendResponse rejection = make_acknowledgement(2, 0);
+  rejection.status = AppendStatus::kMismatch;
+  deliver_frame(2, view_bytes(rejection));
+  advance_time(30 * kSecond, [&] {
+    acknowledge_log({3});
+    deliver_frame(2, view_bytes(make_acknowledgement(2, 1)));
+  });
+  ASSERT_TRUE(get_raft().is_leader());
+  check_known_issue(get_append_request(2).is_fetch_needed == 1, "a follower that is 30 s behind does not fetch");
+}
+
 TEST_F(ReplicationTest, UncommittedEntriesFitInTheSmallestRing) {
   start_serving_leader();
   EXPECT_TRUE(get_raft().has_room_for(0, 32 * kKibibyte));
