@@ -39,8 +39,24 @@ lowered without regard to pauses. Three runs each on real processes, with the lo
 | 45 | 61 to 83 | 1,169 to 2,111 | 82,000 to 94,000 |
 | 10 | 39 to 43 | 651 to 1,133 | 54,000 to 105,000 |
 
-The first refusal came sooner, but the p99 and the throughput were worse, so the threshold stays. Detection is not the main delay. The
-sessions' move from datagrams to TCP may be, which was not measured.
+The first refusal came sooner, but the p99 and the throughput were worse, so the threshold stays. Detection is not the main delay.
 
-**Tests.** `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
+**A second cause: the replies waited in the client's sockets.** The tester's case still failed, and scheduler statistics showed that the
+client's thread was saturated too, mostly by one `send` per request. Once behind, it submitted up to 10,000 requests between two polls, and a poll
+read only 32 of its 500 connections. Now a poll reads further, in proportion to the submits since the last one, for as long as each step reaches
+its limit. And for 500 ms after an overload refusal, a session that awaits a reply over TCP sends at the next poll, in one write.
+
+| Variant, at load averages of 28 to 66 on 32 cores | Runs | `busy` p99 after the first 1.5 s, ms |
+|---|---|---|
+| Before | 7 | 691 to 1,967, median 1,435 |
+| Further reads, and no limit of completions per poll | 1 | 118 |
+| Further reads and deferred sends (kept) | 19 | 37 to 903, median 95 |
+| The same, with up to 16,384 completions per poll instead of 1,024 | 4 | 43 to 290 |
+
+Nine of the 19 runs still exceeded the case's 100 ms. In the first 1.5 s, while the sessions move from datagrams to TCP, the p99 is 0.4 to 1.8 s,
+against 1.3 to 3.3 s before. More requests now reach the leader to be refused, so in four alternating pairs it committed a third fewer during the
+overload. The C library defers and flushes its sends itself, as before.
+
+**Tests.** `ClientSessionTest.PollReadsAsManyRepliesAsRequestsWereSubmitted`, `SessionThatAwaitsAnOverloadedLeaderSendsAtTheNextPoll`,
+`ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
 and `SocketBacklogScenario`.

@@ -68,6 +68,7 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void flush_requests() override {
+    is_flush_due_ = false;
     if (deferred_sessions_.is_empty()) return;
     check_process();
     // The retransmission timeout starts at the send, which may be long after the last submit.
@@ -77,6 +78,7 @@ class PollingEventLoop final : public EventLoop {
 
   std::span<const Completion> poll(Nanoseconds timeout_ns) override {
     run_until([this] { return !context_.finished_requests.is_empty(); }, compute_deadline(read_clock(), timeout_ns));
+    read_backlog();
     std::size_t count = 0;
     while (count < completions_.size() && !context_.finished_requests.is_empty()) {
       Request& request = *context_.finished_requests.pop_front();
@@ -89,7 +91,7 @@ class PollingEventLoop final : public EventLoop {
   [[nodiscard]] int get_wait_descriptor() const override { return context_.poller->get_wait_descriptor(); }
 
   [[nodiscard]] Nanoseconds get_wait_timeout_ns() const override {
-    if (!context_.finished_requests.is_empty()) return 0;
+    if (is_flush_due_ || !context_.finished_requests.is_empty()) return 0;
     return std::max<Nanoseconds>(get_next_deadline() - clock_.get_monotonic_ns(), 0);
   }
 
@@ -172,9 +174,11 @@ class PollingEventLoop final : public EventLoop {
     ClientSession& session = get_open_session(handle);
     read_clock();
     const SubmitResult result = session.queue_request(type, payload, options);
-    if (!options.defers_send) {
+    ++submit_count_;
+    if (!options.defers_send && !session.is_awaiting_overloaded_leader()) {
       session.send_requests();
     } else {
+      is_flush_due_ |= !options.defers_send;
       session.buffer_requests();
       if (!session.is_linked()) deferred_sessions_.push_back(session);
     }
@@ -203,6 +207,17 @@ class PollingEventLoop final : public EventLoop {
       run_step(condition() ? 0 : deadline_ns);
       if (condition()) return true;
       if (context_.now_ns >= deadline_ns || read_clock() >= deadline_ns) return false;
+    }
+  }
+
+  // With one step per poll, a caller that submits more requests per poll than a step reads would leave the replies in
+  // its sockets for seconds. See journal/bug-slow-busy-on-compact-thread.md.
+  void read_backlog() {
+    const std::size_t max_step_count =
+        std::min<std::size_t>(std::exchange(submit_count_, 0) / DatagramEndpoint::kBatchSize, kMaxCatchUpStepCount);
+    for (std::size_t count = 0; count < max_step_count && has_read_backlog_; ++count) {
+      read_clock();
+      run_step(0);
     }
   }
 
@@ -243,6 +258,7 @@ class PollingEventLoop final : public EventLoop {
     const std::size_t token_count = context_.poller->wait_readable(tokens_, timeout_ns);
     if (timeout_ns > 0) read_clock();
     has_unread_datagrams_ = false;
+    has_read_backlog_ = token_count == tokens_.size();
     for (const std::uint64_t token : std::span(tokens_).first(token_count)) {
       const auto [slot_index, session_number] = std::bit_cast<PollerToken>(token);
       if (session_number == PollerToken::kDatagramSockets) {
@@ -258,6 +274,7 @@ class PollingEventLoop final : public EventLoop {
 
   void read_datagrams(DatagramEndpoint::Socket socket) {
     const std::span<const Datagram> datagrams = context_.datagrams.receive_packets(socket);
+    has_read_backlog_ |= datagrams.size() == DatagramEndpoint::kBatchSize;
     has_unread_datagrams_ |= datagrams.size() == DatagramEndpoint::kBatchSize &&
                              datagrams.back().arrival_time_ns < context_.datagram_timers.get_next_deadline();
     for (const Datagram& datagram : datagrams) {
@@ -295,6 +312,9 @@ class PollingEventLoop final : public EventLoop {
   std::vector<std::unique_ptr<ClientSession>> sessions_;  // A closed session stays until its index is reused.
   std::array<std::uint64_t, kMaxReadsPerStep> tokens_{};
   std::vector<Completion> completions_;
+  std::size_t submit_count_ = 0;       // Since the last poll.
+  bool is_flush_due_ = false;          // A request without defers_send waits in deferred_sessions_.
+  bool has_read_backlog_ = false;      // The last step reached a limit of its reads.
   bool has_unread_datagrams_ = false;  // That may have arrived before the next retransmission was due.
 };
 

@@ -119,6 +119,37 @@ TEST_F(ClientSessionTest, BusyIsFinalAndItsNumberIsNotReused) {
   EXPECT_THAT(log_.commands, ElementsAre("accepted"));
 }
 
+TEST_F(ClientSessionTest, PollReadsAsManyRepliesAsRequestsWereSubmitted) {
+  constexpr std::size_t kSessionCount = 100;
+  std::vector<SessionHandle> sessions(kSessionCount);
+  for (SessionHandle& session : sessions) session = open_ready_session();
+  collect_completions(kSecond);
+  for (const SessionHandle session : sessions) {
+    session_ = session;
+    submit_command("command");
+  }
+  clock_.sleep_for(100 * kMillisecond);
+  EXPECT_EQ(loop_->poll(0).size(), kSessionCount);
+}
+
+TEST_F(ClientSessionTest, SessionThatAwaitsAnOverloadedLeaderSendsAtTheNextPoll) {
+  open_ready_session();
+  const auto count_immediate_sends = [this] {
+    const std::size_t previous_count = get_commands(1).size();
+    for (int count = 0; count < 3; ++count) submit_command("command");
+    clock_.sleep_for(10 * kMillisecond);
+    return get_commands(1).size() - previous_count;
+  };
+  script_command(1, {Status::kBusy, Reason::kQueueFull});
+  submit_command("refused");
+  ASSERT_EQ(wait_for_completion().status, Status::kBusy);
+  EXPECT_EQ(count_immediate_sends(), 1);
+  EXPECT_EQ(loop_->get_wait_timeout_ns(), 0);
+  EXPECT_THAT(get_statuses(collect_completions(kSecond)), ElementsAre(Status::kOk, Status::kOk, Status::kOk));
+  EXPECT_GT(loop_->get_wait_timeout_ns(), 0);
+  EXPECT_EQ(count_immediate_sends(), 3);
+}
+
 TEST_F(ClientSessionTest, RefusalByAnOverloadedLeaderLimitsTheUnfinishedRequestsUntilTheyFinish) {
   open_ready_session();
   script_command(1, {});
