@@ -70,6 +70,11 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
     if (node.is_observer) observer_ids_.insert(node.id);
     if (is_pinned() && !node.is_observer) witnesses_.push_back({node.id, node.address});
   }
+  // A snapshot replaces the log that an observer's consumers read, and no quorum depends on an observer.
+  if (options_.is_fetcher && observer_ids_.contains(options_.local_id)) {
+    options_.retention_timeout_ns = timing_.probe_interval_ns;
+    options_.skips_full_nodes = true;
+  }
   if (options_.merges_frames) merged_entries_.reserve(kMergeLimitBytes + options_.max_batch_bytes);
   seek_to_index(options_.first_index);
 }

@@ -94,7 +94,7 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
     // A timeout before the first answer may be due to the reader's own partition.
     had_answer = has_answer;
     if (!has_answer) start_time_ns = now_ns;
-    if ((is_decided || options_.retention_timeout_ns == 0) && has_answer) return std::nullopt;
+    if ((is_decided || options_.is_fetcher || options_.retention_timeout_ns == 0) && has_answer) return std::nullopt;
     // Each call restarts retention_timeout_ns, so a shorter unavailable_timeout_ns must not interrupt that wait.
     const bool awaits_only_silent_nodes = has_answer && !has_refusal;
     if ((!awaits_only_silent_nodes && now_ns - *failure_time_ns >= options_.unavailable_timeout_ns) ||

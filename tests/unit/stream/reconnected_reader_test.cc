@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "stream_cluster.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -68,7 +67,7 @@ TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryAnswerFollowsATimeout) {
   EXPECT_THROW(open_subscriber().read_entries(30 * kSecond), IndexNotRetained);
 }
 
-TEST_F(ReconnectedReaderTest, KnownIssueObserverDoesNotWaitForItsParent) {
+TEST_F(ReconnectedReaderTest, ObserverWaitsForItsParentBeforeItInstallsASnapshot) {
   commit_entries(1);
   add_observers({{3}});
   scheduler.sleep_for(kSecond);
@@ -77,7 +76,12 @@ TEST_F(ReconnectedReaderTest, KnownIssueObserverDoesNotWaitForItsParent) {
   scheduler.sleep_for(kSecond);
   network.unblock_all_links();
   ASSERT_TRUE(scheduler.wait_until([&] { return nodes[4]->ring.get_last_id() == ids.back(); }, 5 * kSecond));
-  check_known_issue(nodes[4]->storage.snapshot_info.last_id.index == 0, "observer 4 installs a snapshot");
+  EXPECT_EQ(nodes[4]->storage.snapshot_info.last_id.index, 0);
+
+  block_only_replicas({3}, 4);
+  commit_entries(1000);
+  for (const ReplicaId id : {1, 2}) nodes[id]->storage.compact_log(ids[1500], ByteVector(100));
+  EXPECT_TRUE(scheduler.wait_until([&] { return nodes[4]->ring.get_last_id() == ids.back(); }, 5 * kSecond));
 }
 
 TEST_F(ReconnectedReaderTest, SnapshotSearchRepeatsTheAttemptsBeforeTheFirstAnswer) {
