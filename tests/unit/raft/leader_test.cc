@@ -1,3 +1,4 @@
+#include "../../support/known_issue.h"
 #include "raft_fixture.h"
 
 namespace flatlog {
