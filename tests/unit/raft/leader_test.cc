@@ -364,6 +364,19 @@ TEST_F(ApplyBacklogTest, StoppingLeaderAppliesItsBacklogForOnlyOneDiskStallTimeo
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
+TEST_F(ApplyBacklogTest, StoppingLeaderRepliesIfTheThirdVoterHasABacklog) {
+  delays_ms_ = {{1, 5000}, {2, 1000}};
+  get_raft().report_awaiting_results(true);
+  run_load(300 * kMillisecond);
+  get_raft().stop_campaigning();
+  run_load(500 * kMillisecond);
+  ASSERT_TRUE(get_raft().is_transferring());
+  ASSERT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
+  get_raft().report_awaiting_results(false);
+  run_load(10 * kMillisecond);
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
+}
+
 TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
   run_load(10 * kMillisecond);  // The leader measures the target's apply delay.
   delays_ms_ = {{1, 1500}, {2, 1500}, {3, 1500}};
