@@ -70,6 +70,7 @@ class RingSizeScenario : public Scenario {
     get_node(1).set_ring_size_factor(1);
     start_nodes({1});
     advance_time(kSecond);
+    EXPECT_GT(get_status(1).last_index, converted_commit_index_);
     EXPECT_LE(get_status(1).commit_index, converted_commit_index_);
     crash_nodes({1});
     EXPECT_TRUE(get_node(1).get_disk().copy_image() == image);
@@ -158,6 +159,15 @@ TEST_F(RingSizeScenario, StartAsAnObserverDoesNotProveTheEntriesOfAReplica) {
   // Versions before 0.3 write neither file.
   for (const char* name : {kRingFileName, kObserverFileName}) get_node(1).get_disk().delete_file(name);
   expect_read_only_start_with_small_ring();
+}
+
+TEST_F(RingSizeScenario, ReplicaDoesNotOmitEntriesAfterAStartAsAnObserver) {
+  convert_leader_to_observer();
+  start_nodes({1});
+  advance_time(kSecond);
+  crash_nodes({1});
+  get_cluster().get_config().nodes.front().is_observer = false;
+  expect_refusal_with_small_ring();
 }
 
 TEST_F(RingSizeScenario, UpgradedObserverFetchesUnprovenEntriesThatExceedItsRing) {
