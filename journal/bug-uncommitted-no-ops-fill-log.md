@@ -19,7 +19,9 @@ rule changes, and a full ring could already postpone a round for any time.
 after a restart. Reusing the cancelled blocks lowers the durable position, which the marker takes for an old disk. Refusing no-ops near
 the end of the log would prevent the election that a full log needs.
 
-**Still open** without a stalled disk. While [a command is pending and a majority has deleted files](bug-pending-command-blocks-rejoin.md),
+This did not cover [disks that stall in each write](bug-slow-disks-replace-rounds.md), beside which rounds still repeated.
+
+**Still open.** While [a command is pending and a majority has deleted files](bug-pending-command-blocks-rejoin.md),
 rounds complete without a commit, and each rejoin needs them. Once they have filled the logs, no voter can be rebuilt. The reserve of a
 default log has 24,576 blocks of 4 KiB. Rounds also repeat while a member that the recovery set needs restarts without its marker, each
 time within an election timeout and before the set has waited.

@@ -61,7 +61,8 @@ void RecoveryQuorum::start_round() {
     const bool is_still_pending =
         previous.pending_since_ns != 0 && previous.incarnation_id == peer.header.incarnation_id;
     members[context_.peers.get_slot_index(peer)] = {belongs_in_set(peer), peer.header.incarnation_id,
-                                                    is_still_pending ? previous.pending_since_ns : context_.now_ns};
+                                                    is_still_pending ? previous.pending_since_ns : context_.now_ns,
+                                                    is_available(peer)};
   };
   record_member(context_.peers.get_local());
   for (const Peer* peer : context_.peers.get_others()) record_member(*peer);
@@ -80,6 +81,13 @@ bool RecoveryQuorum::has_set_changed() const {
   }) > 0;
 }
 
+bool RecoveryQuorum::has_availability_changed() const {
+  return context_.peers.count_voters([&](const Peer& peer) {
+    return get_member(peer).is_available != is_available(peer) ||
+           get_recorded_incarnation_id(peer) != peer.header.incarnation_id;
+  }) > 0;
+}
+
 bool RecoveryQuorum::is_overdue(const Peer& peer) const {
   const RoundMember& member = get_member(peer);
   return !context_.is_local(peer) && member.pending_since_ns != 0 &&
@@ -93,8 +101,7 @@ bool RecoveryQuorum::is_overdue(const Peer& peer) const {
 bool RecoveryQuorum::belongs_in_set(const Peer& peer) const {
   if (!is_eligible(peer)) return false;
   const auto is_required = [&](const Peer& voter) {
-    if (context_.is_local(voter)) return is_eligible(voter) && !context_.disk.is_stalled;
-    return is_eligible(voter) && !is_overdue(voter) && (get_flags(voter) & kIsolatedFlag) == 0;
+    return is_available(voter) && !(context_.is_local(voter) ? context_.disk.is_stalled : is_overdue(voter));
   };
   return is_required(peer) || !is_sufficient(select_voters(is_required));
 }

@@ -41,6 +41,8 @@ class RecoveryQuorum {
   [[nodiscard]] std::uint64_t get_recorded_incarnation_id(const Peer& peer) const;
   // Returns whether a round that started now would have another set. The set of a round never changes.
   [[nodiscard]] bool has_set_changed() const;
+  // Returns whether a voter's availability or incarnation id has changed since the round started.
+  [[nodiscard]] bool has_availability_changed() const;
 
   // Returns whether the round's set is a quorum, and all its members satisfy `has_responded`.
   template <typename Predicate>
@@ -77,6 +79,7 @@ class RecoveryQuorum {
     bool is_in_set = false;
     std::uint64_t incarnation_id = 0;
     Nanoseconds pending_since_ns = 0;  // The start of the first round since it last completed one, or 0.
+    bool is_available = false;
   };
 
   RoundMember& get_member(const Peer& peer) { return members_[context_.peers.get_slot_index(peer)]; }
@@ -93,6 +96,9 @@ class RecoveryQuorum {
   void update_flags();
   [[nodiscard]] std::uint16_t get_flags(const Peer& peer, std::uint16_t assumed_flags = 0) const;
   [[nodiscard]] bool is_eligible(const Peer& peer) const { return !peer.is_damaged() && context_.is_answering(peer); }
+  [[nodiscard]] bool is_available(const Peer& peer) const {
+    return is_eligible(peer) && (context_.is_local(peer) || (get_flags(peer) & kIsolatedFlag) == 0);
+  }
   [[nodiscard]] bool is_overdue(const Peer& peer) const;
   [[nodiscard]] bool belongs_in_set(const Peer& peer) const;
   [[nodiscard]] bool has_returned(const Peer& peer) const;

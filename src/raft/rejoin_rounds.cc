@@ -17,6 +17,7 @@ void RejoinRounds::start_round() {
   // The ids are recorded first, so the no-op is younger than each of those incarnations.
   recovery_.start_round();
   rejoin_index_ = context_.append_entry(EntryType::kNoOp);
+  round_start_ns_ = context_.now_ns;
   next_round_ns_ = context_.now_ns + context_.options.election_timeout_ns / kRoundIntervalDivisor;
 }
 
@@ -31,12 +32,26 @@ void RejoinRounds::run_timer() {
     has_recorded_move_ = false;
     context_.append_entry(EntryType::kNoOp);
   }
-  if (is_round_pending() && recovery_.has_set_changed()) is_round_needed_ = true;
+  if (is_round_pending() && !is_round_needed_) replace_outdated_round();
   if (needs_first_record() || needs_record(context_.peers.get_local()) ||
       std::ranges::any_of(context_.peers.get_others(), [&](const Peer* peer) { return needs_record(*peer); })) {
     is_round_needed_ = true;
     if (!is_round_pending()) next_round_ns_ = context_.now_ns;
   }
+  if (!is_round_pending() && !is_round_needed_) replacement_backoff_ns_ = 0;
+}
+
+// A voter with a slow disk can leave and reenter the set with each write, and each new round causes another write.
+// The exponential backoff lets a round outlast those writes. A postponed replacement is not remembered, because it
+// would replace a complete round before the members learn of its commit.
+void RejoinRounds::replace_outdated_round() {
+  if (context_.now_ns < next_round_ns_ || !recovery_.has_set_changed() || recovery_.is_blocked_by_stalled_disk())
+    return;
+  if (!recovery_.has_availability_changed()) {
+    if (context_.now_ns - round_start_ns_ < replacement_backoff_ns_) return;
+    replacement_backoff_ns_ = std::max(2 * replacement_backoff_ns_, context_.options.disk_stall_timeout_ns);
+  }
+  start_round();
 }
 
 // A later incarnation may have forgotten a vote that the recorded one gave after the round started.

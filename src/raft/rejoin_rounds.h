@@ -33,6 +33,7 @@ class RejoinRounds {
   [[nodiscard]] Index get_committed_index() const { return is_round_pending() ? 0 : rejoin_index_; }
 
  private:
+  void replace_outdated_round();
   [[nodiscard]] bool has_stored_round(const Peer& peer) const;
   [[nodiscard]] bool needs_first_record() const;
   [[nodiscard]] bool needs_record(const Peer& peer) const;
@@ -46,6 +47,8 @@ class RejoinRounds {
   bool is_round_needed_ = false;
   bool has_recorded_move_ = false;  // No entry says yet that the record is committed.
   Nanoseconds next_round_ns_ = 0;
+  Nanoseconds round_start_ns_ = 0;
+  Nanoseconds replacement_backoff_ns_ = 0;  // The minimum age of a round that is replaced because of a slow voter.
 };
 
 }  // namespace flatlog
