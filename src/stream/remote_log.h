@@ -36,6 +36,8 @@ class RemoteLog {
 
   // Returns only the commit_index and the staleness_ns of `node`. Throws StreamFailure.
   LogEnd query_node(const NodeConfig& node);
+  // Adds the log end of `node`, or the cause of the failure, to `result`.
+  void read_node(const NodeConfig& node, LogEndSet& result);
 
   // Returns a timeout for reading a committed entry that lets a stream first try each silent or lagging node.
   [[nodiscard]] Nanoseconds get_entry_timeout_ns() const {
@@ -69,7 +71,6 @@ class RemoteLog {
 
  private:
   StreamConnection connect_to_node(const NodeConfig& node, StreamConnectionOptions options);
-  void read_node(const NodeConfig& node, LogEndSet& result);
   void read_logged_memberships(LogEndSet& result);
 
   Config config_;

@@ -3,9 +3,11 @@
 
 #include <csignal>
 #include <fstream>
+#include <list>
 
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
+#include "support/known_issue.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -32,12 +34,43 @@ CommandResult run_recover(const std::string& config_path, const std::string& sur
                       "--directory", directory.get_path() / "new", "--replicas", "1", "--base-port", "0"});
 }
 
+void transfer_leadership(const TestCluster& cluster, ReplicaId id) {
+  wait_until("the transfer", [&] {
+    return cluster.run_command({"admin", "transfer-leadership", "--replica", fmt::to_string(id)}).exit_status == 0;
+  });
+}
+
+void stall_disk(const TestCluster& cluster, ReplicaId id) {
+  cluster.run_request({"admin", "inject-fault", "--replica", fmt::to_string(id), "--disk-delay-us", "600000000"});
+}
+
+// Starts `cluster`, and leaves replica 3 unable to save the term of the serving leader.
+void stall_term_write(TestCluster& cluster) {
+  cluster.start_cluster();
+  transfer_leadership(cluster, 1);
+  cluster.wait_for_convergence();
+  stall_disk(cluster, 3);
+  const Index index = cluster.deposit_amount(1, 7).at("index");
+  wait_until("the deposit's entry", [&] { return cluster.get_node_status(3).at("last_index") >= index; });
+  transfer_leadership(cluster, 2);
+  wait_until("the new term", [&] { return cluster.get_node_status(3).at("leader_id").is_null(); });
+}
+
+// Starts `cluster`, and kills node `id`. After its next start, it downloads a snapshot for several seconds.
+void prepare_slow_snapshot_download(TestCluster& cluster, ReplicaId id) {
+  cluster.set_key("max_accounts", "500000");
+  cluster.start_cluster();
+  const Index index = cluster.deposit_amount(1, 1).at("index");
+  wait_until("the deposit's write", [&] { return cluster.get_node_status(id).at("durable_index") >= index; });
+  cluster.get_nodes().kill_node(id);
+  run_deposits(cluster, 3 * kLogWrapDepositCount);
+}
+
 TEST(OperatorCommandTest, RecoverRefusesWhileASurvivorFollowsAnUnreachableLeader) {
   TestCluster cluster({.init_arguments = {"--observers", "1"}});
   const TestCluster stopped_cluster;
   cluster.start_cluster();
-  wait_until("the transfer",
-             [&] { return cluster.run_command({"admin", "transfer-leadership", "--replica", "1"}).exit_status == 0; });
+  transfer_leadership(cluster, 1);
   cluster.deposit_amount(1, 1);
   cluster.wait_for_convergence();
   EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2"),
@@ -47,6 +80,133 @@ TEST(OperatorCommandTest, RecoverRefusesWhileASurvivorFollowsAnUnreachableLeader
   for (const ReplicaId id : {1, 2}) cluster.get_nodes().kill_node(id);
   wait_until("the survivor not to lead", [&] { return cluster.get_node_status(3).at("role") != "leader"; });
   EXPECT_THAT(run_recover(cluster.get_config_path(), "3,4", "1,2"), Succeeds());
+}
+
+// Starts `cluster`, and leaves its last node, which is an observer, fetching entries for several seconds.
+void start_slow_catch_up(TestCluster& cluster, ReplicaId observer_id) {
+  cluster.start_cluster();
+  cluster.get_nodes().kill_node(observer_id);
+  // The catch-up rate increases with the rate at which the entries were appended.
+  for (ReplicaId id = 1; id < observer_id; ++id)
+    cluster.run_request({"admin", "inject-fault", "--replica", fmt::to_string(id), "--disk-delay-us", "8000"});
+  run_deposits(cluster, 30'000);
+  cluster.set_key("catch_up_mib_per_s", "1");
+  cluster.get_nodes().start_node(observer_id);
+  wait_until("the observer's fetch", [&] { return cluster.get_node_status(observer_id).at("commit_index") > 1000; });
+}
+
+TestClusterOptions make_catch_up_options(std::size_t replica_count) {
+  return {.replica_count = replica_count,
+          .overrides = {"segment_count=128", "catch_up_mib_per_s=200"},
+          .init_arguments = {"--observers", "1"}};
+}
+
+TEST(OperatorCommandTest, RecoverRefusesWhileAnObserverCatchesUp) {
+  TestCluster cluster(make_catch_up_options(1));
+  const TestCluster stopped_cluster;
+  start_slow_catch_up(cluster, 2);
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1}, stopped_cluster), "2", "1"), FailsWith("check the network"));
+}
+
+TEST(OperatorCommandTest, KnownIssueRecoverMissesTheSourceOfAnObserverBehindAnotherSurvivor) {
+  TestCluster cluster(make_catch_up_options(3));
+  const TestCluster stopped_cluster;
+  start_slow_catch_up(cluster, 4);
+  cluster.get_nodes().signal_node(4, SIGSTOP);
+  cluster.run_request({"admin", "inject-fault", "--replica", "3", "--partition"});
+  wait_until("the election timeout", [&] { return cluster.get_node_status(3).at("leader_id").is_null(); });
+  cluster.get_nodes().signal_node(4, SIGCONT);
+  check_known_issue(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3,4", "1,2").exit_status != 0,
+                    "recover copies a cluster from which a lagging observer fetches");
+}
+
+TEST(OperatorCommandTest, RecoverRefusesWhileAnEmptyReplicaFollowsALeader) {
+  TestCluster cluster({.overrides = {"catch_up_mib_per_s=1"}});
+  const TestCluster stopped_cluster;
+  prepare_slow_snapshot_download(cluster, 3);
+  fs::remove_all(cluster.get_node(3).data_directory);
+  cluster.get_nodes().start_node(3);
+  wait_until("the leader's message", [&] { return !cluster.get_node_status(3).at("leader_id").is_null(); });
+  // Only the command reads this value, so that its check ends before the download.
+  cluster.set_key("election_timeout_ms", "100");
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2"),
+              FailsWith("node 3 still follows a leader"));
+}
+
+TEST(OperatorCommandTest, RecoverRefusesAStalledReplicaThatBackupCanCopy) {
+  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=3000"}});
+  TestCluster new_cluster;
+  stall_term_write(cluster);
+  wait_until("the disk stall", [&] { return cluster.get_node_status(3).at("disk_stalled") == true; });
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, new_cluster), "3", "1,2"), FailsWith("its disk is stalled"));
+
+  for (const ReplicaId id : {1, 2}) cluster.get_nodes().kill_node(id);
+  const fs::path backup_directory = cluster.get_directory() / "backup";
+  ASSERT_THAT(cluster.run_command({"backup", "--lost-replicas", "1,2", "--directory", backup_directory}), Succeeds());
+  ASSERT_THAT(new_cluster.run_command({"restore", "--from", backup_directory}), Succeeds());
+  for (const ReplicaId id : {1, 2, 3}) new_cluster.get_nodes().start_node(id);
+  EXPECT_EQ(new_cluster.read_balance(1), 7);
+}
+
+TEST(OperatorCommandTest, KnownIssueRecoverMissesAStallBelowTheDiskStallTimeout) {
+  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=600000"}});
+  const TestCluster stopped_cluster;
+  stall_term_write(cluster);
+  check_known_issue(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2").exit_status != 0,
+                    "recover copies a serving cluster while the survivor saves its term");
+}
+
+TEST(OperatorCommandTest, RecoverRefusesAStalledObserverThatBackupCanCopy) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"segment_count=128"}, .init_arguments = {"--observers", "1"}});
+  const TestCluster stopped_cluster;
+  cluster.start_cluster();
+  cluster.wait_for_convergence();
+  stall_disk(cluster, 2);
+  run_deposits(cluster, 3 * kLogWrapDepositCount);  // More than the observer's ring holds.
+  cluster.set_key("election_timeout_ms", "100");    // Only the commands read this value.
+  const std::string config_path = hide_nodes(cluster, {1}, stopped_cluster);
+  CommandResult result;
+  wait_until("the observer's last fetch", [&] {
+    result = run_recover(config_path, "2", "1");
+    return !testing::Value(result, FailsWith("check the network"));
+  });
+  EXPECT_THAT(result, FailsWith("its disk is stalled"));
+
+  cluster.get_nodes().kill_node(1);
+  result = cluster.run_command({"backup", "--lost-replicas", "1", "--directory", cluster.get_directory() / "backup"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json().at("last_index"), cluster.get_node_status(2).at("last_index"));
+}
+
+TEST(OperatorCommandTest, RecoverIgnoresACancelledRemoval) {
+  constexpr Index kSessionCount = 24;
+  TestCluster cluster({.replica_count = 4});
+  cluster.start_cluster();
+  transfer_leadership(cluster, 1);
+  cluster.deposit_amount(1, 1);
+  cluster.wait_for_convergence();
+  for (const ReplicaId id : {2, 3, 4}) stall_disk(cluster, id);
+  {
+    // The sessions' entries occupy the followers' write slots, so only replica 1 stores most of them and the removal.
+    const std::string config_path = cluster.get_config_path();
+    std::list<FlatlogProcess> commands;
+    for (Index count = 0; count < kSessionCount; ++count) {
+      const Index index = cluster.get_node_status(1).at("last_index");
+      commands.emplace_back(Arguments{"ledger", "deposit", "--account", "2", "--amount", "1", "--config", config_path});
+      wait_until("a session's entry", [&] { return cluster.get_node_status(1).at("durable_index") > index; });
+    }
+    commands.emplace_back(Arguments{"admin", "remove", "--replica", "4", "--config", config_path});
+    wait_until("the removal's entry", [&] { return cluster.get_status().value("voters", Json()).size() == 3; });
+    const Index index = cluster.get_node_status(1).at("last_index");
+    wait_until("the removal's write", [&] { return cluster.get_node_status(1).at("durable_index") >= index; });
+  }
+  restart_only(cluster, {2, 3, 4});
+  cluster.deposit_amount(1, 1);
+  cluster.wait_for_convergence();
+  restart_only(cluster, {1, 2});
+  for (const ReplicaId id : {1, 2})
+    wait_until("a survivor to read its log", [&] { return cluster.get_node_status(id).at("last_index") > 0; });
+  EXPECT_THAT(run_recover(cluster.get_config_path(), "1,2", "3,4"), Succeeds());
 }
 
 TEST(OperatorCommandTest, RecoverUsesTheMembershipAfterARemoval) {
