@@ -11,3 +11,6 @@ Log time then ran at full speed, still 1 h ahead.
 of an odd number of voters, both are equal. Cost: while the reports disagree, a slowdown can run for its whole initial amount.
 
 **Test.** `LogTimeScenario.MissingReportDoesNotShortenASlowdown`.
+
+A second tester found that `admin adopt-wall-clocks` in that state ended the slowdown, and reported that log time had reached the wall clocks.
+It is now refused, until the voter runs or the wrong clock is corrected: `AdoptionIsRefusedIfItDependsOnAMissingReport`.

@@ -12,3 +12,6 @@ waits for an entry with that time, or gets `busy` if none fits. Cost: a second c
 query. In this case, the query and those behind it wait for one more commit.
 
 **Test.** `ProgressScenario.QueryAfterTheDeadlineOfAnUncommittedCommandNeedsALaterEntry`.
+
+A second tester found that one such query appended up to 2,375 no-ops in a slowdown, which steps the leader's clock back at each heartbeat.
+The leader now waits until log time has reached the query's: `LogTimeScenario.QueryInASlowdownAppendsOneNoOp`.

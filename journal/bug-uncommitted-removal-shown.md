@@ -11,3 +11,5 @@ could have erased a log that the cluster still needed.
 learned of the commit, as in a partition or with version 0.2.0, keeps the role that it reports itself.
 
 **Test.** `MembershipTest.RoleIsRemovedOnlyAfterTheCommitOfTheRemoval`.
+
+A second tester found that the metrics showed a removed follower as a follower, because its own log lacks the removal. The same test covers that.

@@ -145,10 +145,11 @@ inline bool has_stalled_disk(const ReplicaStatus& status) {
 // Returns the node's role under `membership`. Prefer the leader's, because a replica may never receive its removal.
 inline Role get_member_role(const ReplicaStatus& status, const Membership& membership) {
   if (status.role == Role::kObserver || status.role == Role::kLeader) return status.role;
+  if (status.wait_reason == WaitReason::kRemoved) return Role::kRemoved;  // Its own log may lack the removal.
   const Member* member = membership.find_member(status.id);
   if (member == nullptr && status.id > membership.highest_used_id) return Role::kJoining;
   // A later leader can revert an uncommitted removal, and may then need this replica's log.
-  if (member == nullptr) return status.wait_reason == WaitReason::kRemoved ? Role::kRemoved : status.role;
+  if (member == nullptr) return status.role;
   return status.role == Role::kLearner && member->is_voter != 0 ? Role::kFollower : status.role;
 }
 

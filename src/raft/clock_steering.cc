@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "protocol/status_details.h"
 
 namespace flatlog {
 namespace {
@@ -98,6 +99,9 @@ void ClockSteering::send_notices() {
 Reason ClockSteering::adopt_wall_clocks(bool is_cancellation) {
   const std::optional<Nanoseconds> error_ns = is_cancellation ? 0 : find_error_ns(/*continues_slowdown=*/false);
   if (!error_ns) return Reason::kReplicaNotCaughtUp;
+  // The two bounds differ if reports are missing or evenly split, and then no majority decides the correction.
+  if (!is_cancellation && *error_ns - find_error_ns(/*continues_slowdown=*/true).value_or(0) > kMaxWallClockOffsetNs)
+    return Reason::kReplicaNotCaughtUp;
   log_message(LogLevel::kWarning, "replica {} corrects log time by {} ms on an operator's command", context_.options.id,
               *error_ns / kMillisecond);
   context_.log_clock.remove_error(*error_ns);

@@ -36,6 +36,15 @@ Reason Leader::append_membership(const Membership& membership) {
       })) {
     return Reason::kReplicaNotCaughtUp;
   }
+  // A full log stores the change in its reserve, but commands need a majority with space.
+  const auto has_space = [&](const Peer& peer) {
+    if (context_.is_local(peer)) return !context_.disk.is_log_full;
+    return peer.header.is_log_full == 0 && !peer.is_damaged() && monitor_.is_reachable(peer);
+  };
+  if (has_working_majority(context_, context_.log.get_membership(), has_space) &&
+      !has_working_majority(context_, membership, has_space)) {
+    return Reason::kReplicaNotCaughtUp;
+  }
   context_.append_entry(EntryType::kMembership, view_bytes(membership));
   context_.peers.set_membership(membership);
   needs_commit_check_ = true;

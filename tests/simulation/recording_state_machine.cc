@@ -41,7 +41,8 @@ class RecordingStateMachine final : public StateMachine {
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const override {
     if (query.size() != sizeof(TimerQuery)) return get_next_deadline();
     const auto timer = load_struct<TimerQuery>(query);
-    return state_.digest.command_count == timer.command_count ? timer.deadline_ns : get_next_deadline();
+    if (state_.digest.command_count != timer.command_count) return get_next_deadline();
+    return timer.deadline_ns == 0 ? state_.timestamp_ns + 1 : timer.deadline_ns;
   }
 
   void save_snapshot(SnapshotOutput& output) const override {

@@ -8,7 +8,7 @@ namespace flatlog {
 // A query whose deadline exists once the state has `command_count` commands, as if the last one had set a timer.
 struct TimerQuery {
   std::uint64_t command_count = 0;
-  Nanoseconds deadline_ns = 0;
+  Nanoseconds deadline_ns = 0;  // 0 is just after the last entry's timestamp.
 };
 
 // Returns a state machine that reports to `history`, and whose results are StateDigests. Its options

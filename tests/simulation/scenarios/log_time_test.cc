@@ -1,5 +1,7 @@
 // Log time under wrong wall clocks, restarts and reboots.
 #include "raft/log_clock.h"
+#include "simulation/raw_client.h"
+#include "simulation/recording_state_machine.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"
 
@@ -196,6 +198,40 @@ TEST_F(LogTimeScenario, UpgradeWithoutANamespaceKeepsALongDowntime) {
   advance_time(10 * kSecond);
   start_nodes(all_ids_);
   EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, AdoptionIsRefusedIfItDependsOnAMissingReport) {
+  jump_wall_clocks({1, 2, 3}, -20 * kSecond);
+  crash_nodes({3});
+  advance_time(kSecond);
+  EXPECT_EQ(adopt_wall_clocks().header.reason, Reason::kReplicaNotCaughtUp);
+  start_nodes({3});
+  advance_time(kSecond);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  crash_nodes({3});
+  advance_time(kSecond);
+  EXPECT_EQ(adopt_wall_clocks().header.reason, Reason::kReplicaNotCaughtUp);
+  advance_time(45 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), -20 * kSecond, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, QueryInASlowdownAppendsOneNoOp) {
+  jump_wall_clocks({1, 2, 3, 4, 5}, -kHour);
+  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  RawClient client(get_cluster(), 1, 310);
+  const SessionId session_id = client.register_session();
+  for (const ReplicaId id : {2, 3, 4, 5}) get_network().set_host_delay(id, kMillisecond / 2);
+  for (Sequence sequence = 1; sequence <= 200; ++sequence) {
+    const Index last_index = get_status(1).last_index;
+    const TimerQuery query{get_history().get_applied_commands().size() + 1};
+    client.send_command(session_id, sequence, get_history().create_command(64), sequence);
+    advance_time(kMillisecond);
+    client.send_request(RequestType::kQuery, {}, view_bytes(query));
+    for (int reply = 0; reply < 2; ++reply) ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+    advance_time(11 * kMillisecond);
+    // The command and the no-op, and at most one timer and one result record.
+    ASSERT_LE(get_status(1).last_index - last_index, 4) << "sequence=" << sequence;
+  }
 }
 
 TEST_F(LogTimeScenario, MissingReportDoesNotShortenASlowdown) {

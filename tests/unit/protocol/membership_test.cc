@@ -19,6 +19,8 @@ TEST(MembershipTest, RoleIsRemovedOnlyAfterTheCommitOfTheRemoval) {
   EXPECT_EQ(get_member_role(status, membership), Role::kFollower);
   status.wait_reason = WaitReason::kRemoved;
   EXPECT_EQ(get_member_role(status, membership), Role::kRemoved);
+  status.id = 1;  // Its own log lacks its removal.
+  EXPECT_EQ(get_member_role(status, membership), Role::kRemoved);
 }
 
 TEST(MembershipTest, AgreesWithAMapAndLeavesUnusedMembersZero) {

@@ -564,9 +564,20 @@ TEST_F(MembershipChangeTest, VoterOfAnEarlierVersionWithAFullLogDoesNotCount) {
   get_peer(2).is_log_full = 1;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
+  get_disk().is_log_full = true;
+  acknowledge_log({2});
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
   get_peer(2).feature_level = kFeatureLevel;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kNone);
+}
+
+TEST_F(MembershipChangeTest, RemovalThatLosesTheMajorityWithLogSpaceIsRefused) {
+  get_peer(2).feature_level = kFeatureLevel;
+  get_peer(2).is_log_full = 1;
+  acknowledge_log({2});
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(get_raft().remove_member(2), Reason::kNone);
 }
 
 TEST_F(MembershipChangeTest, OnlyOneIsUncommitted) {
