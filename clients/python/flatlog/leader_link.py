@@ -189,6 +189,9 @@ class LeaderLink:
             handshake_deadline_s = self._dial_time_s + handshake_timeout_s
             dial_node = functools.partial(self._connector.connect, self._node, handshake_deadline_s)
             start_time_s, dial = self._background_dials.pop(self._node, (0.0, None))
+            if dial is not None and isinstance(dial.get_error(), HandshakeError):
+                # The certificate may have been replaced since. The replica has answered, so the new dial is awaited.
+                dial, self._dial_wait_deadline_s = None, math.inf
             if dial is not None and self._dial_time_s - start_time_s < _MAX_BACKGROUND_DIAL_AGE_S:
                 self._dial_time_s, self._pending_dial = start_time_s, dial
             elif handshake_deadline_s <= deadline_s and not is_doubled:

@@ -3,14 +3,17 @@
 import contextlib
 import dataclasses
 import itertools
+import queue
+import select
 import socket
 import struct
+import threading
 import time
 
 import pytest
 from scripted_node import build_notice, build_reply, make_config, parse_request, serve_node
 
-from flatlog import Client, Node, OutcomeUnknownError, RefusedError, Status
+from flatlog import Client, HandshakeError, Node, OutcomeUnknownError, RefusedError, Status
 from flatlog.connection import Connector
 from flatlog.errors import TransportTimeoutError
 from flatlog.leader_link import LeaderLink
@@ -132,6 +135,45 @@ def test_silent_replicas_do_not_delay_the_end_of_a_long_outage(handshake_delay_s
         deadline_s = time.monotonic() + 15
         while link.connect(deadline_s) is None:
             assert time.monotonic() < deadline_s
+
+
+def test_unanswered_connect_is_repeated_within_one_dial():
+    """The dial times out before the kernel's first SYN retransmission. Under load, it may miss even the repeats."""
+    for _ in range(5):
+        with socket.create_server(("127.0.0.1", 0), backlog=0) as server:
+            node = Node(1, *server.getsockname())
+            connector = Connector(make_config(node), Channel.CLIENT, "client")
+            with socket.create_connection(server.getsockname()):  # Fills the backlog, so that SYNs are dropped.
+                accept_timer = threading.Timer(0.1, lambda: server.accept()[0].close())
+                accept_timer.start()
+                with pytest.raises(TransportTimeoutError):
+                    connector.connect(node, time.monotonic() + 0.9)
+                accept_timer.join()
+            if select.select([server], [], [], 0)[0]:
+                return
+    pytest.fail("no connect was repeated in 5 dials")
+
+
+def test_rejection_of_a_background_dial_is_not_reported_later(monkeypatch):
+    with serve_node(ScriptedLeader(OK)) as node:
+        connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")
+        link = LeaderLink(connector, {node.id: node})
+        for _ in range(10):
+            link.report_failure(TransportTimeoutError("no reply"))
+        partition_end, dial_threads = threading.Event(), queue.SimpleQueue()
+
+        def reject_after_partition(*_):
+            dial_threads.put(threading.current_thread())
+            partition_end.wait(60)
+            raise HandshakeError("the previous certificate is rejected")
+
+        with monkeypatch.context() as patch:
+            patch.setattr(connector, "connect", reject_after_partition)
+            assert link.connect(time.monotonic() + 60) is None
+        partition_end.set()
+        dial_threads.get(timeout=60).join()
+        assert any(link.connect(time.monotonic() + 60) for _ in range(3))
+        link.disconnect()
 
 
 def test_timeout_of_a_query_is_a_refusal():
