@@ -8,7 +8,7 @@
 
 **Fix.** A rejection counts for 2 s from the last time that its dial was seen pending. That also covers a rejection that arrived between calls.
 
-**Cost.** An event loop that is polled less often than every 2 s does not set `is_rejected`; `describe_replicas` still has the cause.
+**Cost.** It caused [a regression](bug-periodic-client-misses-rejection.md), whose fix reports an older rejection at the call's timeout.
 A call within 2 s of a rejection may still report it.
 
 **Test.** `RejectedBlockingClientTest.OutdatedRejectionIsNotReported`.

@@ -8,6 +8,7 @@
 
 **Fix.** A dial on the client channel repeats an unanswered connect every 200 ms on a second socket. The first socket stays open, so a
 longer round trip still connects. A timeout must still cover the outage, up to 200 ms, a handshake and the retry.
+The 200 ms hold only below a round trip of 200 ms, because each repeat closes the previous one.
 
 **Cost.** A second descriptor and five SYNs per second for each dial to a silent address, with at most 16 dials for each address.
 

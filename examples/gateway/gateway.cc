@@ -143,7 +143,7 @@ class Gateway {
     if (state.is_rejected) {
       cause = "the replicas reject this client's certificate or cluster id";
     } else if (state.leader_id != 0) {
-      cause = "the leader has not granted a session; check max_connections, max_sessions and max_window_slots";
+      cause = "the leader has not granted a session; unless it refused one, check the network and max_connections";
     }
     throw std::runtime_error(cause + ": " + loop_->describe_replicas());
   }

@@ -100,7 +100,8 @@ struct Completion {
 struct ClusterState {
   ReplicaId leader_id = 0;  // 0 while no replica is known to serve.
   Term term = 0;
-  bool is_rejected = false;  // No replica accepts this client, and some refuse its certificate or cluster id.
+  bool is_rejected = false;          // No replica accepts this client, and some refuse its certificate or cluster id.
+  bool is_rejection_recent = false;  // As is_rejected, but counts only the rejections of the last 2 s.
 };
 
 // Drives any number of sessions on one thread; it is not thread-safe. Retries, timeouts and keep-alives
@@ -142,7 +143,7 @@ class EventLoop {
   virtual bool close_all_sessions(Nanoseconds timeout_ns) = 0;
 
   [[nodiscard]] virtual ClusterState get_cluster_state() const = 0;
-  // Returns the address and the state or last error of each replica, for error messages.
+  // Returns the address and the state or last error of each replica, and any kSessionsFull refusal, for error messages.
   [[nodiscard]] virtual std::string describe_replicas() const = 0;
 
   // For load tests. Sends an unfinished command once more with the same sequence number, and completes

@@ -112,7 +112,7 @@ void SharedSession::describe_cluster(flatlog_error* error) {
   if (state.is_rejected) {
     summary = "the replicas reject this client's certificate or cluster id";
   } else if (state.leader_id != 0 && loop_->get_session_state(session_) == SessionState::kConnecting) {
-    summary = "the leader has not granted a session; check max_connections, max_sessions and max_window_slots";
+    summary = "the leader has not granted a session; unless it refused one, check the network and max_connections";
   } else if (state.leader_id != 0) {
     summary = "a leader is reachable now";
   }

@@ -47,8 +47,11 @@ Completion BlockingClient::execute_request(SubmitMethod submit, Bytes payload, N
   if (payload.size() > kMaxCommandBytes) return {.status = Status::kInvalidRequest, .reason = Reason::kCommandTooLarge};
   const Nanoseconds deadline_ns = compute_deadline(read_monotonic_ns(), timeout_ns);
   while (!loop_->wait_until_ready(std::min(timeout_ns, kRejectionCheckIntervalNs))) {
-    if (loop_->get_cluster_state().is_rejected) throw_rejection(loop_->describe_replicas());
-    if (timeout_ns <= kRejectionCheckIntervalNs) return {.status = Status::kNotLeader};
+    const ClusterState state = loop_->get_cluster_state();
+    const bool has_timed_out = timeout_ns <= kRejectionCheckIntervalNs || read_monotonic_ns() >= deadline_ns;
+    // The cause of an older rejection may have been corrected, so the new dials get the whole timeout.
+    if (has_timed_out ? state.is_rejected : state.is_rejection_recent) throw_rejection(loop_->describe_replicas());
+    if (has_timed_out) return {.status = Status::kNotLeader};
     timeout_ns -= kRejectionCheckIntervalNs;
   }
   const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();

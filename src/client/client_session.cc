@@ -364,6 +364,7 @@ void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payloa
 
 bool ClientSession::handle_registration_reply(const ReplyHeader& header, Bytes payload) {
   if (session_id_ != 0) return false;
+  is_session_table_full_ = header.reason == Reason::kSessionsFull;
   if (needs_other_leader(header.status)) return true;
   if (header.status == Status::kOk) {
     if (payload.size() != sizeof(RegisterResult)) return false;

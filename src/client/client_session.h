@@ -17,6 +17,7 @@ class ClientSession : public ListNode, public TimerNode {
   [[nodiscard]] SessionState get_state() const;
   [[nodiscard]] bool is_open() const { return lifecycle_ == Lifecycle::kOpen; }
   [[nodiscard]] bool has_all_standby_connections() const { return transport_.has_all_standby_connections(); }
+  [[nodiscard]] bool is_session_table_full() const { return is_session_table_full_; }
 
   // These four take effect at the next send_requests. `type` is kCommand or kQuery.
   SubmitResult queue_request(RequestType type, Bytes payload, const RequestOptions& options);
@@ -84,8 +85,9 @@ class ClientSession : public ListNode, public TimerNode {
   Lifecycle lifecycle_ = Lifecycle::kOpen;
   SessionTransport transport_;
 
-  SessionId session_id_ = 0;          // 0 until registered, and again after expiry.
-  std::uint32_t rollback_count_ = 0;  // The tracker's, at the last change of the connection.
+  SessionId session_id_ = 0;            // 0 until registered, and again after expiry.
+  std::uint32_t rollback_count_ = 0;    // The tracker's, at the last change of the connection.
+  bool is_session_table_full_ = false;  // According to the last registration reply.
   // Registration, keep-alives and closing use one request at a time.
   bool is_control_request_pending_ = false;
   bool is_probe_pending_ = false;

@@ -112,7 +112,12 @@ class PollingEventLoop final : public EventLoop {
   }
 
   [[nodiscard]] ClusterState get_cluster_state() const override { return context_.tracker.get_cluster_state(); }
-  [[nodiscard]] std::string describe_replicas() const override { return context_.tracker.describe_replicas(); }
+  [[nodiscard]] std::string describe_replicas() const override {
+    const bool is_session_table_full = std::ranges::any_of(
+        sessions_, [](const auto& session) { return session->is_open() && session->is_session_table_full(); });
+    return context_.tracker.describe_replicas() +
+           (is_session_table_full ? "; the leader refused a session: max_sessions or max_window_slots is reached" : "");
+  }
 
   bool duplicate_command(SessionHandle handle, Sequence sequence) override {
     ClientSession& session = get_open_session(handle);

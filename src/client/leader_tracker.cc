@@ -20,9 +20,14 @@ ClusterState LeaderTracker::get_cluster_state() const {
         watches_, [&](const ReplicaWatch& watch) { return watch.get_id() != 0 && watch.get_dial_status() == status; });
   };
   // A paused replica never finishes its first dial, so the rejections need only outnumber those dials.
-  const bool is_rejected =
-      count_dials(DialStatus::kConnected) == 0 && count_dials(DialStatus::kRejected) > count_dials(DialStatus::kIdle);
-  return {.leader_id = leader_ ? leader_->id : 0, .term = leader_term_, .is_rejected = is_rejected};
+  const auto rejected_count = count_dials(DialStatus::kRejected);
+  const auto idle_count = count_dials(DialStatus::kIdle);
+  const auto outdated_count = std::ranges::count_if(watches_, &ReplicaWatch::is_rejection_outdated);
+  const bool is_rejected = count_dials(DialStatus::kConnected) == 0 && rejected_count > idle_count;
+  return {.leader_id = leader_ ? leader_->id : 0,
+          .term = leader_term_,
+          .is_rejected = is_rejected,
+          .is_rejection_recent = is_rejected && rejected_count - outdated_count > idle_count + outdated_count};
 }
 
 std::string LeaderTracker::describe_replicas() const {

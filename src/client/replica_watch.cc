@@ -34,6 +34,7 @@ void ReplicaWatch::assign_replica(ReplicaId id, const Address& address) {
   id_ = id;
   address_ = address;
   dial_status_ = DialStatus::kIdle;
+  is_rejection_outdated_ = false;
   skip_redial_delay();
 }
 
@@ -49,10 +50,8 @@ std::string ReplicaWatch::describe_state() const {
 
 Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (dial_.is_pending()) finish_dial(now_ns);
-  if (dial_status_ == DialStatus::kRejected && now_ns - rejection_time_ns_ > kMaxRejectionAgeNs) {
-    dial_status_ = DialStatus::kIdle;
-    skip_redial_delay();
-  }
+  is_rejection_outdated_ = dial_status_ == DialStatus::kRejected && now_ns - rejection_time_ns_ > kMaxRejectionAgeNs;
+  if (is_rejection_outdated_) skip_redial_delay();
   if (connection_.is_open() && now_ns >= silence_deadline_ns_) {
     if (is_awaiting_notice_) {
       close_connection("no answer within retransmission_timeout_ns", now_ns);

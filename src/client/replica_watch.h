@@ -29,8 +29,9 @@ class ReplicaWatch {
   [[nodiscard]] const Address& get_address() const { return address_; }
   // Null unless the current connection has delivered one, or the previous one while its first replacement is made.
   [[nodiscard]] const LeaderNotice* get_notice() const { return has_notice_ ? &notice_ : nullptr; }
-  // The result of the last finished dial, or kIdle if there is none or it is an outdated rejection.
+  // The result of the last finished dial, or kIdle.
   [[nodiscard]] DialStatus get_dial_status() const { return dial_status_; }
+  [[nodiscard]] bool is_rejection_outdated() const { return is_rejection_outdated_; }
   [[nodiscard]] std::string describe_state() const;
 
   // Dials, probes and detects silence. Returns the time of the next call.
@@ -62,6 +63,7 @@ class ReplicaWatch {
   DialStatus dial_status_ = DialStatus::kIdle;
   Nanoseconds dial_poll_time_ns_ = 0;
   Nanoseconds rejection_time_ns_ = 0;  // A lower bound: when the rejected dial was last seen pending.
+  bool is_rejection_outdated_ = false;
   Nanoseconds next_dial_time_ns_ = 0;
   FrameConnection connection_;
   bool is_connection_outdated_ = false;

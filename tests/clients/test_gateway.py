@@ -5,9 +5,11 @@ import subprocess
 import time
 
 import pytest
-from local_cluster import TIMEOUT_S
+from local_cluster import TIMEOUT_S, run_flatlog
+from scripted_node import build_notice, parse_request, serve_node
 
-from flatlog import Client, Ledger
+from flatlog import Client, Ledger, load_config
+from flatlog.protocol import RequestType
 
 ACCOUNT_IDS = range(1, 21)
 EMPTY_ACCOUNT_ID = 99
@@ -139,3 +141,19 @@ def test_start_error_at_a_full_session_table_names_the_limit(gateway_command, st
                 time.sleep(0.05)
             assert process.returncode == 1
             assert "max_sessions" in process.stderr.read()
+
+
+def test_start_error_after_an_unanswered_registration_names_no_session_limit(gateway_command, tmp_path):
+    def answer_frame(frame):
+        request = parse_request(frame)
+        return build_notice(request, leader_id=1, members=[node]) if request.type == RequestType.WATCH_LEADER else b""
+
+    (tmp_path / "payments").write_text("2 100\n")
+    with serve_node(answer_frame) as node:
+        run_flatlog("init", "--directory", tmp_path / "cluster", "--replicas=1", f"--base-port={node.port}")
+        config_path = tmp_path / "cluster/cluster.toml"
+        assert list(load_config(config_path).replicas) == [node]
+        result = subprocess.run([*gateway_command, config_path, tmp_path / "payments", tmp_path / "journal"],
+                                capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 1
+    assert "has not granted a session" in result.stderr and "max_sessions" not in result.stderr

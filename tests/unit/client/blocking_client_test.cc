@@ -34,8 +34,12 @@ TEST_F(BlockingClientTest, QueryRegistersNoSession) {
 TEST_F(BlockingClientTest, TimeoutWithoutALeaderIsNotLeader) {
   elect_leader(0);
   const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  const auto real_deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(130);
   EXPECT_EQ(client_->execute_command({}, 130 * kMillisecond).status, Status::kNotLeader);
-  EXPECT_EQ((clock_.get_monotonic_ns() - start_ns) / kMillisecond, 130);
+  const Nanoseconds elapsed_ns = clock_.get_monotonic_ns() - start_ns;
+  EXPECT_LT(elapsed_ns, 131 * kMillisecond);
+  // If the process is descheduled, the deadline passes on the real clock first.
+  EXPECT_TRUE(elapsed_ns >= 130 * kMillisecond || std::chrono::steady_clock::now() >= real_deadline) << elapsed_ns;
   elect_leader(2);
   EXPECT_EQ(client_->execute_command({}).status, Status::kOk);
 }
@@ -91,6 +95,26 @@ TEST_F(BlockingClientTest, RejectedHandshakeThrowsWithTheCause) {
   for (ReplicaId id = 1; id <= 3; ++id) start_replica(id, 42);
   EXPECT_THAT([&] { client_->execute_command({}, 100 * kMillisecond); },
               testing::ThrowsMessage<Error>(HasSubstr("replica 1 at node-1:7000: cluster_id differs")));
+}
+
+TEST_F(BlockingClientTest, InfrequentCallsShorterThanAHandshakeReportTheRejection) {
+  network_.get_conditions().min_delay_ns = network_.get_conditions().max_delay_ns = 30 * kMillisecond;
+  for (ReplicaId id = 1; id <= 3; ++id) start_replica(id, 42);
+  EXPECT_EQ(client_->execute_command({}, kMillisecond).status, Status::kNotLeader);
+  for (int call_count = 0; call_count < 3; ++call_count) {
+    scheduler_.sleep_for(3 * kSecond);
+    EXPECT_THROW(client_->execute_command({}, kMillisecond), Error);
+  }
+}
+
+// The pause advances only the real clock, so any further wait shows on the simulated one.
+TEST_F(BlockingClientTest, WaitForALeaderEndsAfterAPauseBeyondTheDeadline) {
+  elect_leader(0);
+  const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  Timer pause_timer(scheduler_, [] { std::this_thread::sleep_for(std::chrono::milliseconds(200)); });
+  pause_timer.schedule_at(start_ns + 1);
+  EXPECT_EQ(client_->execute_command({}, 200 * kMillisecond).status, Status::kNotLeader);
+  EXPECT_LT(clock_.get_monotonic_ns() - start_ns, 40 * kMillisecond);
 }
 
 // The parameter is the first call's timeout. With the short one, the rejections arrive after that call.
