@@ -44,19 +44,23 @@ The first refusal came sooner, but the p99 and the throughput were worse, so the
 **A second cause: the replies waited in the client's sockets.** The tester's case still failed, and scheduler statistics showed that the
 client's thread was saturated too, mostly by one `send` per request. Once behind, it submitted up to 10,000 requests between two polls, and a poll
 read only 32 of its 500 connections. Now a poll reads further, in proportion to the submits since the last one, for as long as each step reaches
-its limit. And for 500 ms after an overload refusal, a session that awaits a reply over TCP sends at the next poll, in one write.
+its limit. The first version also deferred sends to the next poll for 500 ms after an overload refusal.
 
 | Variant, at load averages of 28 to 66 on 32 cores | Runs | `busy` p99 after the first 1.5 s, ms |
 |---|---|---|
 | Before | 7 | 691 to 1,967, median 1,435 |
 | Further reads, and no limit of completions per poll | 1 | 118 |
-| Further reads and deferred sends (kept) | 19 | 37 to 903, median 95 |
+| Further reads and deferred sends | 19 | 37 to 903, median 95 |
 | The same, with up to 16,384 completions per poll instead of 1,024 | 4 | 43 to 290 |
 
 Nine of the 19 runs still exceeded the case's 100 ms. In the first 1.5 s, while the sessions move from datagrams to TCP, the p99 is 0.4 to 1.8 s,
 against 1.3 to 3.3 s before. More requests now reach the leader to be refused, so in four alternating pairs it committed a third fewer during the
-overload. The C library defers and flushes its sends itself, as before.
+overload.
 
-**Tests.** `ClientSessionTest.PollReadsAsManyRepliesAsRequestsWereSubmitted`, `SessionThatAwaitsAnOverloadedLeaderSendsAtTheNextPoll`,
+An independent model tester found two regressions. Deferred requests expired in a program that polled late, so the deferral is removed. And
+completions beyond 1,024 per poll stayed in the pool until it was full, so a poll now returns up to 16,384 and then stops reading. In four
+alternating pairs at load averages of 4 to 16, the p99 was 44 to 134 ms before these changes and 47 to 100 after them.
+
+**Tests.** `ClientSessionTest.PollReadsAsManyRepliesAsRequestsWereSubmitted`, `PollReturnsEveryCompletionThatItRead`, `SubmitSendsAtOnceAfterAnOverloadRefusal`,
 `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
 and `SocketBacklogScenario`.

@@ -30,10 +30,6 @@ class ClientSession : public ListNode, public TimerNode {
   void send_requests();
   // Does the part of send_requests that needs no system call, while the payloads are still in the cache.
   void buffer_requests();
-  // If true, new requests wait for the next poll: one write for each would use the time in which both ends should read.
-  [[nodiscard]] bool is_awaiting_overloaded_leader() const {
-    return connection_attempt_count_ > 0 && datagrams_.is_leader_overloaded();
-  }
 
   void handle_readable(std::size_t slot_index);
   void handle_datagram(const Datagram& datagram, DatagramEndpoint::Socket socket);

@@ -27,9 +27,10 @@ class DatagramChannel : public TimerNode {
   [[nodiscard]] bool is_exhausted() const {
     return std::max<std::uint64_t>(next_number_, packet_number_) >= context_.channel_number_limit;
   }
-  [[nodiscard]] bool is_leader_overloaded() const { return context_.now_ns < overload_end_ns_; }
   // Whether it takes new attempts, once they fit in its window.
-  [[nodiscard]] bool is_ready() const { return is_validated_ && !is_exhausted() && !is_leader_overloaded(); }
+  [[nodiscard]] bool is_ready() const {
+    return is_validated_ && !is_exhausted() && context_.now_ns >= overload_end_ns_;
+  }
   [[nodiscard]] static bool fits_in_packet(const Request& request) {
     return get_frame_size(request) <= kMaxPacketBodyBytes;
   }

@@ -14,7 +14,8 @@ constexpr int kMaxCatchUpStepCount = 256;  // The input of a busy loop never end
 // The bounds on the work of one poll.
 constexpr std::size_t kMaxReadsPerStep = 32;
 constexpr std::size_t kMaxSessionTimersPerStep = 16;
-constexpr std::size_t kMaxCompletionsPerPoll = 1024;
+constexpr std::size_t kMaxRequestTimersPerStep = 1024;
+constexpr std::size_t kMaxCompletionsPerPoll = 16'384;
 
 void validate_options(const EventLoopOptions& options) {
   if (options.max_requests == 0) throw_error("max_requests=0 must be at least 1");
@@ -68,7 +69,6 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void flush_requests() override {
-    is_flush_due_ = false;
     if (deferred_sessions_.is_empty()) return;
     check_process();
     // The retransmission timeout starts at the send, which may be long after the last submit.
@@ -85,13 +85,14 @@ class PollingEventLoop final : public EventLoop {
       completions_[count++] = request.completion;
       context_.pool.free_request(request);
     }
+    context_.finished_request_count -= count;
     return std::span(completions_).first(count);
   }
 
   [[nodiscard]] int get_wait_descriptor() const override { return context_.poller->get_wait_descriptor(); }
 
   [[nodiscard]] Nanoseconds get_wait_timeout_ns() const override {
-    if (is_flush_due_ || !context_.finished_requests.is_empty()) return 0;
+    if (!context_.finished_requests.is_empty()) return 0;
     return std::max<Nanoseconds>(get_next_deadline() - clock_.get_monotonic_ns(), 0);
   }
 
@@ -180,10 +181,9 @@ class PollingEventLoop final : public EventLoop {
     read_clock();
     const SubmitResult result = session.queue_request(type, payload, options);
     ++submit_count_;
-    if (!options.defers_send && !session.is_awaiting_overloaded_leader()) {
+    if (!options.defers_send) {
       session.send_requests();
     } else {
-      is_flush_due_ |= !options.defers_send;
       session.buffer_requests();
       if (!session.is_linked()) deferred_sessions_.push_back(session);
     }
@@ -221,6 +221,8 @@ class PollingEventLoop final : public EventLoop {
     const std::size_t max_step_count =
         std::min<std::size_t>(std::exchange(submit_count_, 0) / DatagramEndpoint::kBatchSize, kMaxCatchUpStepCount);
     for (std::size_t count = 0; count < max_step_count && has_read_backlog_; ++count) {
+      // A completion that this poll cannot return would free its window slot but stay in the pool.
+      if (context_.finished_request_count >= completions_.size()) return;
       read_clock();
       run_step(0);
     }
@@ -291,7 +293,7 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void run_timers() {
-    for (std::size_t count = 0; count < kMaxCompletionsPerPoll; ++count) {
+    for (std::size_t count = 0; count < kMaxRequestTimersPerStep; ++count) {
       Request* request = context_.request_timers.pop_expired(context_.now_ns);
       if (request == nullptr) break;
       request->session->handle_request_timeout(*request);
@@ -318,7 +320,6 @@ class PollingEventLoop final : public EventLoop {
   std::array<std::uint64_t, kMaxReadsPerStep> tokens_{};
   std::vector<Completion> completions_;
   std::size_t submit_count_ = 0;       // Since the last poll.
-  bool is_flush_due_ = false;          // A request without defers_send waits in deferred_sessions_.
   bool has_read_backlog_ = false;      // The last step reached a limit of its reads.
   bool has_unread_datagrams_ = false;  // That may have arrived before the next retransmission was due.
 };

@@ -132,22 +132,30 @@ TEST_F(ClientSessionTest, PollReadsAsManyRepliesAsRequestsWereSubmitted) {
   EXPECT_EQ(loop_->poll(0).size(), kSessionCount);
 }
 
-TEST_F(ClientSessionTest, SessionThatAwaitsAnOverloadedLeaderSendsAtTheNextPoll) {
+TEST_F(ClientSessionTest, PollReturnsEveryCompletionThatItRead) {
+  constexpr std::size_t kSessionCount = 100;
+  constexpr std::size_t kWindowSize = 16;
+  create_loop({.max_requests = 2 * kSessionCount * kWindowSize});
+  std::vector<SessionHandle> sessions(kSessionCount);
+  for (SessionHandle& session : sessions) session = open_ready_session({.window_size = kWindowSize});
+  collect_completions(kSecond);
+  for (const SessionHandle session : sessions) {
+    session_ = session;
+    for (std::size_t count = 0; count < kWindowSize; ++count) submit_command("command");
+  }
+  clock_.sleep_for(100 * kMillisecond);
+  EXPECT_EQ(loop_->poll(0).size(), kSessionCount * kWindowSize);
+}
+
+TEST_F(ClientSessionTest, SubmitSendsAtOnceAfterAnOverloadRefusal) {
   open_ready_session();
-  const auto count_immediate_sends = [this] {
-    const std::size_t previous_count = get_commands(1).size();
-    for (int count = 0; count < 3; ++count) submit_command("command");
-    clock_.sleep_for(10 * kMillisecond);
-    return get_commands(1).size() - previous_count;
-  };
   script_command(1, {Status::kBusy, Reason::kQueueFull});
   submit_command("refused");
   ASSERT_EQ(wait_for_completion().status, Status::kBusy);
-  EXPECT_EQ(count_immediate_sends(), 1);
-  EXPECT_EQ(loop_->get_wait_timeout_ns(), 0);
-  EXPECT_THAT(get_statuses(collect_completions(kSecond)), ElementsAre(Status::kOk, Status::kOk, Status::kOk));
-  EXPECT_GT(loop_->get_wait_timeout_ns(), 0);
-  EXPECT_EQ(count_immediate_sends(), 3);
+  const std::size_t previous_count = get_commands(1).size();
+  for (int count = 0; count < 3; ++count) submit_command("command");
+  clock_.sleep_for(10 * kMillisecond);
+  EXPECT_EQ(get_commands(1).size() - previous_count, 3);
 }
 
 TEST_F(ClientSessionTest, RefusalByAnOverloadedLeaderLimitsTheUnfinishedRequestsUntilTheyFinish) {
