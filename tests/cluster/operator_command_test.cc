@@ -230,7 +230,7 @@ TEST(OperatorCommandTest, RecoverUsesTheMembershipAfterARemoval) {
     wait_until("a survivor to read its log", [&] { return cluster.get_node_status(id).at("last_index") > 0; });
   }
   EXPECT_THAT(run_recover(cluster.get_config_path(), fmt::format("{},{}", follower_ids[0], follower_ids[1]),
-                          fmt::format("{},{},{}", leader_id, follower_ids[2], follower_ids[3])),
+                          fmt::format("{},{}", leader_id, follower_ids[2])),
               Succeeds());
 }
 
