@@ -216,21 +216,30 @@ TEST_F(LogTimeScenario, AdoptionIsRefusedIfItDependsOnAMissingReport) {
 }
 
 TEST_F(LogTimeScenario, QueryInASlowdownAppendsOneNoOp) {
+  ClusterOptions options;
+  options.config.heartbeat_interval_ns = 30 * kMillisecond;  // The clock steps back by more than a commit takes.
+  options.config.election_timeout_ns = 300 * kMillisecond;
+  start_cluster(options);
+  get_history().allow_log_time_jumps();
   jump_wall_clocks({1, 2, 3, 4, 5}, -kHour);
   ASSERT_TRUE(adopt_wall_clocks().is_ok());
   RawClient client(get_cluster(), 1, 310);
   const SessionId session_id = client.register_session();
-  for (const ReplicaId id : {2, 3, 4, 5}) get_network().set_host_delay(id, kMillisecond / 2);
+  for (const ReplicaId id : {2, 3, 4, 5}) get_network().set_host_delay(id, 4 * kMillisecond);
   for (Sequence sequence = 1; sequence <= 200; ++sequence) {
     const Index last_index = get_status(1).last_index;
     const TimerQuery query{get_history().get_applied_commands().size() + 1};
     client.send_command(session_id, sequence, get_history().create_command(64), sequence);
     advance_time(kMillisecond);
-    client.send_request(RequestType::kQuery, {}, view_bytes(query));
-    for (int reply = 0; reply < 2; ++reply) ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+    // Each further query wakes the sequencer, which polls on a real host.
+    for (int count = 0; count < 40; ++count) {
+      client.send_request(RequestType::kQuery, {}, count == 0 ? view_bytes(query) : Bytes());
+      advance_time(100 * kMicrosecond);
+    }
+    for (int reply = 0; reply <= 40; ++reply) ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
     advance_time(11 * kMillisecond);
-    // The command and the no-op, and at most one timer and one result record.
-    ASSERT_LE(get_status(1).last_index - last_index, 4) << "sequence=" << sequence;
+    // The status changes once per heartbeat interval: at most three commands, their no-ops and two periodic entries.
+    ASSERT_LE(get_status(1).last_index - last_index, 8) << "sequence=" << sequence;
   }
 }
 
