@@ -6,7 +6,9 @@
 namespace flatlog {
 
 void SilentNodes::add_connection(std::unique_ptr<StreamConnection> connection, Nanoseconds now_ns) {
-  Node& node = nodes_.try_emplace(connection->get_source().id, Node{.first_timeout_ns = now_ns}).first->second;
+  const auto [iterator, is_new] = nodes_.try_emplace(connection->get_source().id, Node{.first_timeout_ns = now_ns});
+  Node& node = iterator->second;
+  node.has_attempt_timed_out = is_new;
   node.attempt_time_ns = now_ns;
   node.poll_count = 0;
   node.poll_times_ns[0] = now_ns;
@@ -38,8 +40,9 @@ std::unique_ptr<StreamConnection> SilentNodes::take_ready_connection(Nanoseconds
     } catch (const StreamFailure&) {
       node.connection.reset();
       node.last_failure_time_ns = std::max(node.last_failure_time_ns, node.attempt_time_ns);
-      // A prompt failure is an answer, which the next pass reports. A late one may be the handshake's timeout.
-      if (age_ns < timing_.silence_timeout_ns) nodes_.erase(current);
+      // A prompt failure is an answer, which the next pass reports. A late one may be the timeout of the handshake
+      // or of ARP, and that pass would time out again before it.
+      if (!node.has_attempt_timed_out && age_ns < timing_.silence_timeout_ns) nodes_.erase(current);
     }
   }
   return nullptr;

@@ -49,7 +49,8 @@ class SilentNodes {
 
   struct Node {
     Nanoseconds first_timeout_ns = 0;
-    Nanoseconds attempt_time_ns = 0;  // When `connection` was added.
+    Nanoseconds attempt_time_ns = 0;     // When `connection` was added.
+    bool has_attempt_timed_out = false;  // Before attempt_time_ns.
     Nanoseconds first_failure_time_ns = first_timeout_ns;
     Nanoseconds last_failure_time_ns = first_timeout_ns;
     std::size_t poll_count = 0;                                // Of `connection`. Polls in quick succession count once.

@@ -67,6 +67,13 @@ TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryAnswerFollowsATimeout) {
   EXPECT_THROW(open_subscriber().read_entries(30 * kSecond), IndexNotRetained);
 }
 
+TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryDialFailsSoonAfterItsTimeout) {
+  wrap_logs();
+  block_only_replicas({3});
+  network.get_conditions().handshake_timeout_ns = 310 * kMillisecond;
+  EXPECT_THROW(open_stream({2, 3}, {.is_subscriber = true}).read_entries(7 * kSecond), IndexNotRetained);
+}
+
 TEST_F(ReconnectedReaderTest, ObserverWaitsForItsParentBeforeItInstallsASnapshot) {
   commit_entries(1);
   add_observers({{3}});
