@@ -135,6 +135,10 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
       handle_failure(failure);
       if (options_.retention_timeout_ns > 0 && silent_nodes_.record_failure(failure, clock_.get_monotonic_ns())) {
         failure_times_ns_.clear();
+        // The longer timeout restarts too, so that it does not preempt the report of a gap.
+        if (options_.retention_timeout_ns < options_.unavailable_timeout_ns) {
+          outage_.start_time_ns = clock_.get_monotonic_ns();
+        }
       }
     }
   }

@@ -74,6 +74,16 @@ TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryDialFailsSoonAfterItsTim
   EXPECT_THROW(open_stream({2, 3}, {.is_subscriber = true}).read_entries(7 * kSecond), IndexNotRetained);
 }
 
+TEST_F(ReconnectedReaderTest, UnavailableTimeoutDoesNotPreemptTheGapOfADistantSubscriber) {
+  wrap_logs();
+  block_only_replicas({3});
+  for (Nanoseconds delay_ms = 100; delay_ms <= 1200; delay_ms += 50) {
+    for (const HostId id : {1, 2}) network.set_host_delay(id, delay_ms * kMillisecond);
+    EXPECT_THROW(open_stream({1, 2, 3}, {.is_subscriber = true}).read_entries(30 * kSecond), IndexNotRetained)
+        << "delay_ms=" << delay_ms;
+  }
+}
+
 TEST_F(ReconnectedReaderTest, ObserverWaitsForItsParentBeforeItInstallsASnapshot) {
   commit_entries(1);
   add_observers({{3}});

@@ -1,0 +1,12 @@
+# A distant subscriber got `ClusterUnavailable` instead of `IndexNotRetained`
+
+Found by an independent model tester of the gap reports, with a silent observer and a round trip of 300 ms to the replicas.
+
+**Cause.** Distant nodes time out before each answer, which [restarts the wait](bug-reconnected-reader-false-gap.md) for the silent node.
+`unavailable_timeout_ns` did not restart, and expired first.
+
+**Fix.** It restarts with that wait, if it is the longer of the two.
+
+**Cost.** Each restart delays `ClusterUnavailable`. The threshold for a restart doubles each time.
+
+**Test.** `ReconnectedReaderTest.UnavailableTimeoutDoesNotPreemptTheGapOfADistantSubscriber`.
