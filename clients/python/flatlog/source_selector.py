@@ -72,6 +72,8 @@ class _Outage:
     conflicts: list[ChecksumError] = field(default_factory=list)  # The latest ones, of current nodes.
     behind_time_s: float = math.inf  # Of the first NodeBehindError.
     failures: dict[Node, Exception] = field(default_factory=dict)  # Of this pass.
+    # When the first_available_index of each not_retained answer of this pass expires. A second answer does not.
+    expiry_times_s: dict[Node, float] = field(default_factory=dict)
 
 
 class _GapAnswer(NamedTuple):
@@ -121,6 +123,7 @@ class SourceSelector:
         # Since when _report_gap has awaited a node.
         self._failure_times_s, self._gap_answer = _get_inherited_wait(config.cluster_id, first_index)
         self._first_timeouts_s = dict(self._failure_times_s)  # Of the nodes that have been silent since.
+        self._follows_gap = self._gap_answer is not None
         self._attempt_time_s = 0.0
         # When each node was last known to fail. The caller may read a failure much later, and the node may be back.
         self._last_failure_times_s: dict[Node, float] = {}
@@ -156,6 +159,8 @@ class SourceSelector:
         if not self._candidates and any(isinstance(error, StreamEndedError) and error.reason in _GAP_REASONS
                                         for error in self._outage.failures.values()):
             self._restore_former_members()
+        if not self._candidates and self._follows_gap:
+            self._refresh_lowest_index()
         if not self._candidates:
             self._finish_pass(next_index)
         self._attempt_time_s = time.monotonic()
@@ -211,6 +216,8 @@ class SourceSelector:
                 self._outage.lacking_nodes.discard(node)
             if isinstance(error, StreamEndedError) and reason is ErrorReason.NOT_RETAINED:
                 self._outage.has_current_node |= error.is_current
+                lifetime_s = math.inf if node in self._outage.expiry_times_s else self.min_silence_timeout_s
+                self._outage.expiry_times_s[node] = time.monotonic() + lifetime_s
                 self._record_not_retained(node)
             if isinstance(error, NodeBehindError):
                 self._outage.behind_time_s = min(self._outage.behind_time_s, time.monotonic())
@@ -236,6 +243,16 @@ class SourceSelector:
         else:
             min_interruption_s = previous.min_interruption_s
         self._gap_answer = _GapAnswer(node, now_s, min_interruption_s)
+
+    def _refresh_lowest_index(self) -> None:
+        """Asks its node again if the answer has expired, because the log may wrap during a distant node's attempt."""
+        if any(isinstance(error, TransportTimeoutError) for error in self._outage.failures.values()):
+            return  # Another pass follows.
+        indexes = {node: error.first_available_index for node, error in self._outage.failures.items()
+                   if isinstance(error, StreamEndedError) and error.reason is ErrorReason.NOT_RETAINED}
+        node = min(indexes, key=indexes.__getitem__, default=None)
+        if node is not None and self._outage.expiry_times_s[node] < time.monotonic():
+            self._candidates.append(Attempt(node, avoids_leader=False))
 
     def _record_not_retained(self, node: Node) -> None:
         """Asks the other lacking nodes again, because they may have fetched the entry before `node` recycled it."""
@@ -274,6 +291,7 @@ class SourceSelector:
     def _finish_pass(self, next_index: int) -> None:
         outage = self._outage
         failures, outage.failures = outage.failures, {}
+        outage.expiry_times_s.clear()
         outage.pass_count += 1
         self._candidates.extend(self._list_attempts())
         errors = list(failures.values())

@@ -376,3 +376,27 @@ def test_gap_is_reported_although_the_reader_is_partitioned_repeatedly(monkeypat
     reader = SimulatedReader(monkeypatch)
     with pytest.raises(NotRetainedError):
         reader.read_from_observer(lambda is_observer: math.inf if is_observer or reader.time_s % 6 > 2 else 0.01)
+
+
+def test_reader_that_accepts_gaps_gets_entries_although_the_log_wraps_during_a_distant_attempt(monkeypatch):
+    reader = SimulatedReader(monkeypatch)
+    config = make_config(Node(1, "node", 1), observers=(reader.observer,), election_timeout_s=0.1)
+
+    def read_entry(index):
+        selector = source_selector.SourceSelector(config, index)
+        while reader.time_s < 30:
+            is_observer = selector.select_node(index).node == reader.observer
+            reader.advance_time(0.001 if is_observer else 1.3)
+            first_available_index = 5 + int(reader.time_s)
+            if index >= first_available_index:
+                return
+            selector.report_failure(
+                source_selector.StreamEndedError(ErrorReason.NOT_RETAINED, first_available_index, True))
+        pytest.fail("expected entries or NotRetainedError within 30 s")
+
+    next_index = 1
+    for _ in range(2):
+        with pytest.raises(NotRetainedError) as error:
+            read_entry(next_index)
+        next_index = error.value.first_available_index
+    read_entry(next_index)
