@@ -9,3 +9,6 @@ was accepted. Commands then got `busy`.
 
 **Test.** `MembershipChangeTest.RemovalThatLosesTheMajorityWithLogSpaceIsRefused`. `VoterOfAnEarlierVersionWithAFullLogDoesNotCount` expected
 that removal to be accepted, and now compares the two versions in a cluster that is already full.
+
+A second tester found that full logs and stalled disks were counted separately, so that one of each passed both checks. They are now also
+counted together: `RaftTest.RemovalThatNeedsAFullLogOrAStalledDiskIsRefused`.

@@ -58,8 +58,8 @@ against 1.3 to 3.3 s before. More requests now reach the leader to be refused, s
 overload.
 
 An independent model tester found two regressions. Deferred requests expired in a program that polled late, so the deferral is removed. And
-completions beyond 1,024 per poll stayed in the pool until it was full, so a poll now returns up to 16,384 and then stops reading. In four
-alternating pairs at load averages of 4 to 16, the p99 was 44 to 134 ms before these changes and 47 to 100 after them.
+completions beyond 1,024 per poll stayed in the pool until it was full, so a poll now returns all of them; a limit of 16,384 had the same fault. In four
+alternating pairs at load averages of 4 to 16, the p99 was 44 to 134 ms before these changes and 47 to 100 with that limit. At 37 to 53, three runs had 129 to 972.
 
 **Tests.** `ClientSessionTest.PollReadsAsManyRepliesAsRequestsWereSubmitted`, `PollReturnsEveryCompletionThatItRead`, `SubmitSendsAtOnceAfterAnOverloadRefusal`,
 `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`

@@ -93,7 +93,9 @@ void check_majority_is_lost(const NodeStatuses& nodes, RemoteLog& log) {
 // A replica handles no message until it has saved a new term, and an observer fetches nothing while its ring is full.
 [[noreturn]] void throw_stalled_disk(ReplicaId id) {
   throw_error(
-      "node {} cannot report whether there is a leader, because its disk is stalled; retry after its write completes. "
+      "node {} cannot report whether there is a leader, because its disk is stalled or its log is full; retry after "
+      "its "
+      "write completes or its volume has space. "
       "If the other replicas are certain to be lost, use `flatlog backup --lost-replicas`, `flatlog init` and `flatlog "
       "restore` instead",
       id);

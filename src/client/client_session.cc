@@ -442,7 +442,6 @@ void ClientSession::finish_request(Request& request) {
   context_.request_timers.cancel_timer(request);
   request.unlink();
   context_.finished_requests.push_back(request);
-  ++context_.finished_request_count;
 }
 
 // ---- Timers ----

@@ -15,7 +15,6 @@ constexpr int kMaxCatchUpStepCount = 256;  // The input of a busy loop never end
 constexpr std::size_t kMaxReadsPerStep = 32;
 constexpr std::size_t kMaxSessionTimersPerStep = 16;
 constexpr std::size_t kMaxRequestTimersPerStep = 1024;
-constexpr std::size_t kMaxCompletionsPerPoll = 16'384;
 
 void validate_options(const EventLoopOptions& options) {
   if (options.max_requests == 0) throw_error("max_requests=0 must be at least 1");
@@ -36,7 +35,7 @@ class PollingEventLoop final : public EventLoop {
         cluster_id_(config.cluster_id),
         config_reloader_(std::move(config_reloader)),
         context_(config, network, options, channel_number_limit),
-        completions_(std::min(options.max_requests, kMaxCompletionsPerPoll)) {}
+        completions_(options.max_requests) {}
 
   SessionHandle open_session(const SessionOptions& options) override {
     if (options.window_size < 1 || options.window_size > kMaxWindowSize) {
@@ -85,7 +84,6 @@ class PollingEventLoop final : public EventLoop {
       completions_[count++] = request.completion;
       context_.pool.free_request(request);
     }
-    context_.finished_request_count -= count;
     return std::span(completions_).first(count);
   }
 
@@ -221,8 +219,6 @@ class PollingEventLoop final : public EventLoop {
     const std::size_t max_step_count =
         std::min<std::size_t>(std::exchange(submit_count_, 0) / DatagramEndpoint::kBatchSize, kMaxCatchUpStepCount);
     for (std::size_t count = 0; count < max_step_count && has_read_backlog_; ++count) {
-      // A completion that this poll cannot return would free its window slot but stay in the pool.
-      if (context_.finished_request_count >= completions_.size()) return;
       read_clock();
       run_step(0);
     }
@@ -318,6 +314,7 @@ class PollingEventLoop final : public EventLoop {
   IntrusiveList<ClientSession> deferred_sessions_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;  // A closed session stays until its index is reused.
   std::array<std::uint64_t, kMaxReadsPerStep> tokens_{};
+  // Has max_requests elements: an unreturned completion would free its window slot but stay in the pool.
   std::vector<Completion> completions_;
   std::size_t submit_count_ = 0;       // Since the last poll.
   bool has_read_backlog_ = false;      // The last step reached a limit of its reads.

@@ -43,7 +43,6 @@ struct LoopContext {
   DatagramEndpoint datagrams;
   RequestPool pool;
   IntrusiveList<Request> finished_requests;
-  std::size_t finished_request_count = 0;
   TimerHeap<Request> request_timers;
   TimerHeap<ClientSession> session_timers;
   TimerHeap<DatagramChannel> datagram_timers;

@@ -41,10 +41,12 @@ Reason Leader::append_membership(const Membership& membership) {
     if (context_.is_local(peer)) return !context_.disk.is_log_full;
     return peer.header.is_log_full == 0 && !peer.is_damaged() && monitor_.is_reachable(peer);
   };
-  if (has_working_majority(context_, context_.log.get_membership(), has_space) &&
-      !has_working_majority(context_, membership, has_space)) {
-    return Reason::kReplicaNotCaughtUp;
-  }
+  const auto can_store_commands = [&](const Peer& peer) { return has_space(peer) && !context_.is_disk_stalled(peer); };
+  const auto loses_majority = [&](const auto& predicate) {
+    return has_working_majority(context_, context_.log.get_membership(), predicate) &&
+           !has_working_majority(context_, membership, predicate);
+  };
+  if (loses_majority(has_space) || loses_majority(can_store_commands)) return Reason::kReplicaNotCaughtUp;
   context_.append_entry(EntryType::kMembership, view_bytes(membership));
   context_.peers.set_membership(membership);
   needs_commit_check_ = true;

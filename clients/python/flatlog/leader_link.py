@@ -65,6 +65,7 @@ class LeaderLink:
         self._pending_dial: BackgroundCall[Connection] | None = None
         self._dial_wait_deadline_s = math.inf  # When the next replica is tried while `_pending_dial` continues.
         self._background_dials: dict[Node, tuple[float, BackgroundCall[Connection]]] = {}  # With their start times.
+        self._redialed_nodes: set[Node] = set()  # After a rejected background dial, since the last success.
         self._silence_deadline_s: float | None = None  # From the start of a wait until the next input.
         self._is_probing = False
         self._registration_time_s = 0.0  # When the last registration was sent.
@@ -146,6 +147,7 @@ class LeaderLink:
 
     def report_success(self) -> None:
         self._move_count = self._timeout_count = 0
+        self._redialed_nodes.clear()
         self._background_dials.clear()
 
     def report_failure(self, error: Exception) -> None:
@@ -190,8 +192,12 @@ class LeaderLink:
             dial_node = functools.partial(self._connector.connect, self._node, handshake_deadline_s)
             start_time_s, dial = self._background_dials.pop(self._node, (0.0, None))
             if dial is not None and isinstance(dial.get_error(), HandshakeError):
-                # The certificate may have been replaced since. The replica has answered, so the new dial is awaited.
-                dial, self._dial_wait_deadline_s = None, math.inf
+                # The certificate may have been replaced since. The replica may be silent by now, so only the second
+                # repeat is awaited, which reports a rejection that takes longer than `wait_timeout_s`.
+                dial = None
+                if self._node in self._redialed_nodes:
+                    self._dial_wait_deadline_s = math.inf
+                self._redialed_nodes.add(self._node)
             if dial is not None and self._dial_time_s - start_time_s < _MAX_BACKGROUND_DIAL_AGE_S:
                 self._dial_time_s, self._pending_dial = start_time_s, dial
             elif handshake_deadline_s <= deadline_s and not is_doubled:

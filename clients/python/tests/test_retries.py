@@ -154,6 +154,29 @@ def test_unanswered_connect_is_repeated_within_one_dial():
     pytest.fail("no connect was repeated in 5 dials")
 
 
+def test_repeat_of_a_rejected_dial_is_not_awaited(monkeypatch):
+    with serve_node(ScriptedLeader(OK)) as node:
+        connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")
+        link = LeaderLink(connector, {node.id: node})
+        for _ in range(10):
+            link.report_failure(TransportTimeoutError("no reply"))
+        answers, dial_threads = threading.Semaphore(0), queue.SimpleQueue()
+
+        def reject_on_release(*_):
+            dial_threads.put(threading.current_thread())
+            answers.acquire(timeout=20)
+            raise HandshakeError("the previous certificate is rejected")
+
+        monkeypatch.setattr(connector, "connect", reject_on_release)
+        for _ in range(2):
+            assert link.connect(time.monotonic() + 60) is None
+            dial_thread = dial_threads.get(timeout=60)
+            dial_thread.join(0.1)
+            assert dial_thread.is_alive()
+            answers.release()
+            dial_thread.join()
+
+
 def test_rejection_of_a_background_dial_is_not_reported_later(monkeypatch):
     with serve_node(ScriptedLeader(OK)) as node:
         connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")

@@ -134,7 +134,7 @@ TEST_F(ClientSessionTest, PollReadsAsManyRepliesAsRequestsWereSubmitted) {
 
 TEST_F(ClientSessionTest, PollReturnsEveryCompletionThatItRead) {
   constexpr std::size_t kSessionCount = 100;
-  constexpr std::size_t kWindowSize = 16;
+  constexpr std::size_t kWindowSize = 170;
   create_loop({.max_requests = 2 * kSessionCount * kWindowSize});
   std::vector<SessionHandle> sessions(kSessionCount);
   for (SessionHandle& session : sessions) session = open_ready_session({.window_size = kWindowSize});

@@ -580,6 +580,16 @@ TEST_F(MembershipChangeTest, RemovalThatLosesTheMajorityWithLogSpaceIsRefused) {
   EXPECT_EQ(get_raft().remove_member(2), Reason::kNone);
 }
 
+TEST_F(RaftTest, RemovalThatNeedsAFullLogOrAStalledDiskIsRefused) {
+  start_serving_leader({.voter_count = 5});
+  get_peer(2).feature_level = kFeatureLevel;
+  get_peer(2).is_log_full = 1;
+  get_peer(3).is_disk_stalled = 1;
+  acknowledge_log({2, 3, 4, 5});
+  EXPECT_EQ(get_raft().remove_member(5), Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(get_raft().remove_member(3), Reason::kNone);
+}
+
 TEST_F(MembershipChangeTest, OnlyOneIsUncommitted) {
   ASSERT_EQ(get_raft().promote_learner(4), Reason::kNone);
   EXPECT_EQ(get_raft().remove_member(3), Reason::kChangeInProgress);
