@@ -16,6 +16,16 @@ that it missed the slowdown of an idle cluster, which appends no entry for a min
 2. A slowdown lost 6 s, the outage took no time, and the wall clocks stepped 6 s ahead in it. Log time must not advance.
 
 The logs, markers and clocks are equal, because the reboots erased every record of the slowdown. A fix needs such a record on disk, in the log or
-beside the vote. That is a format change which a return to 0.2.0 must tolerate, and it was not tried.
+beside the vote. That is a format change which a return to 0.2.0 must tolerate.
+
+**A second attempt that failed.** In a prototype, marked no-ops recorded each half-speed interval and the last forward step. An election subtracted
+the loss that its anchor had missed, down to the wall clocks. Both expected failures passed, and 0.2.0 accepted the entries. But:
+
+- An independent model tester found a new fault. A leader of 0.2.0 records no forward step, so an exact anchor was lowered, and log time lost 4 s.
+- Log time still stepped ahead if the wall clocks were ahead, a snapshot had just covered the record, a leader had restarted or ran 0.2.0, or the
+  voter had also missed a forward step. Two of 22 random rounds without 0.2.0 did so.
+- One mixed cluster had no leader for 30 s. That did not recur in 67 rounds, and its cause is unknown.
+
+The prototype was discarded.
 
 **Tests.** `LogTimeScenario.KnownIssueOnlyAnchorUndoesTheSlowdownThatItMissed` and `KnownIssueOnlyAnchorUndoesTheSlowdownOfAnIdleCluster`.
