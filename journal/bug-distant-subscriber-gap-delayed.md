@@ -10,3 +10,6 @@ Found by an independent model tester of the gap reports, with a silent observer 
 **Cost.** Each restart delays `ClusterUnavailable`. The threshold for a restart doubles each time.
 
 **Test.** `ReconnectedReaderTest.UnavailableTimeoutDoesNotPreemptTheGapOfADistantSubscriber`.
+
+**What remains.** At round trips of 320 and 400 ms, a second tester still got `ClusterUnavailable` in 23 of 24 readers. Each attempt probably times
+out before its answer, so that no pass has all answers.

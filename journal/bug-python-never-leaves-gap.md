@@ -9,3 +9,6 @@ Found by an independent model tester of the gap reports, with a round trip of 12
 **Cost.** At most one more attempt per node and pass. The first report can still name a recycled index.
 
 **Test.** `test_reader_that_accepts_gaps_gets_entries_although_the_log_wraps_during_a_distant_attempt`.
+
+**What remains.** A second tester got no entries for 35 s with all three replicas 120 ms away. Asking the other nodes again probably outdates the new
+answer too. The expected failure is `test_reader_that_accepts_gaps_gets_entries_from_distant_replicas`.

@@ -400,3 +400,29 @@ def test_reader_that_accepts_gaps_gets_entries_although_the_log_wraps_during_a_d
             read_entry(next_index)
         next_index = error.value.first_available_index
     read_entry(next_index)
+
+
+@pytest.mark.xfail(raises=NotRetainedError, reason="the log wraps again while the other distant nodes are asked")
+def test_reader_that_accepts_gaps_gets_entries_from_distant_replicas(monkeypatch):
+    reader = SimulatedReader(monkeypatch)
+    config = make_config(*(Node(node_id, "node", node_id) for node_id in (1, 2, 3)), election_timeout_s=0.1)
+
+    def read_entry(index):
+        selector = source_selector.SourceSelector(config, index)
+        for _ in range(100):
+            selector.select_node(index)
+            reader.advance_time(0.5)
+            first_available_index = 5 + int(reader.time_s)
+            if index >= first_available_index:
+                return
+            selector.report_failure(
+                source_selector.StreamEndedError(ErrorReason.NOT_RETAINED, first_available_index, True))
+        pytest.fail("expected entries or NotRetainedError within 100 attempts")
+
+    next_index = 1
+    for _ in range(5):
+        try:
+            return read_entry(next_index)
+        except NotRetainedError as error:
+            next_index = error.first_available_index
+    read_entry(next_index)
