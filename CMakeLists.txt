@@ -16,7 +16,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
 
 # A module can include only the modules that it lists, and their dependencies. Those after PRIVATE are not
-# passed on, which keeps the Linux back ends out of `replica`.
+# passed on, which keeps the Linux back ends out of `node`.
 flatlog_add_module(base)
 flatlog_add_module(protocol base)
 flatlog_add_module(io protocol)
@@ -47,8 +47,8 @@ add_custom_target(flatlog_installable DEPENDS flatlog_shared)
 if(FLATLOG_BUILD_SERVER)
   flatlog_add_module(raft protocol)
   flatlog_add_module(disk os)
-  flatlog_add_module(replica raft stream)
-  flatlog_add_module(provision replica disk tls)
+  flatlog_add_module(node raft stream)
+  flatlog_add_module(provision node disk tls)
   flatlog_add_module(runtime provision client)
   flatlog_add_module(bench provision client ledger)
   flatlog_add_module(backup archive provision client)

@@ -17,7 +17,7 @@
 #include "os/thread_stall.h"
 #include "provision/cluster_init.h"
 #include "provision/rebuild_record_files.h"
-#include "storage/snapshot_slots.h"
+#include "storage/snapshot/snapshot_slots.h"
 
 namespace flatlog::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "config/config.h"
-#include "storage/metadata_file.h"
+#include "storage/identity/metadata_file.h"
 
 namespace flatlog {
 

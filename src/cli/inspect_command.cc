@@ -7,8 +7,8 @@
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
 #include "disk/linux_disk.h"
+#include "node/replica.h"
 #include "provision/directory_record_file.h"
-#include "replica/replica.h"
 #include "storage/inspect.h"
 
 namespace flatlog {

@@ -5,7 +5,7 @@
 
 #include "config/config.h"
 #include "provision/rebuild_record_files.h"
-#include "storage/directory_record.h"
+#include "storage/identity/directory_record.h"
 
 namespace flatlog {
 

@@ -7,7 +7,7 @@
 #include "disk/volatile_storage.h"
 #include "os/file_descriptor.h"
 #include "provision/directory_record_file.h"
-#include "storage/marker.h"
+#include "storage/identity/marker.h"
 
 namespace flatlog {
 namespace {

@@ -3,12 +3,12 @@
 #include <random>
 
 #include "disk/linux_disk.h"
+#include "node/replica.h"
 #include "provision/directory_record_file.h"
 #include "provision/format_note.h"
 #include "provision/format_record.h"
 #include "provision/removal_record.h"
-#include "replica/replica.h"
-#include "storage/marker.h"
+#include "storage/identity/marker.h"
 
 namespace flatlog {
 

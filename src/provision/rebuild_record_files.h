@@ -5,7 +5,7 @@
 #include <string>
 
 #include "config/config.h"
-#include "storage/directory_record.h"
+#include "storage/identity/directory_record.h"
 
 namespace flatlog {
 

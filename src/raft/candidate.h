@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "raft/raft_context.h"
-#include "raft/recovery_quorum.h"
+#include "raft/recovery/recovery_quorum.h"
 
 namespace flatlog {
 

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "raft/availability/leadership_transfer.h"
+#include "raft/availability/progress_monitor.h"
 #include "raft/candidate.h"
-#include "raft/clock_steering.h"
-#include "raft/leadership_transfer.h"
+#include "raft/clock/clock_steering.h"
 #include "raft/member_reports.h"
-#include "raft/progress_monitor.h"
-#include "raft/rejoin_rounds.h"
+#include "raft/recovery/rejoin_rounds.h"
 #include "raft/replicator.h"
 
 namespace flatlog {

@@ -3,7 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
-#include "raft/read_only_follower.h"
+#include "raft/recovery/read_only_follower.h"
 #include "raft/sender_authority.h"
 
 namespace flatlog {

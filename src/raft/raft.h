@@ -10,11 +10,11 @@
 #include <variant>
 
 #include "protocol/admin_messages.h"
+#include "raft/availability/election_timer.h"
 #include "raft/candidate.h"
-#include "raft/commit_notices.h"
-#include "raft/election_timer.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
+#include "raft/recovery/commit_notices.h"
 
 namespace flatlog {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "raft/raft_context.h"
-#include "raft/recovery_quorum.h"
+#include "raft/recovery/recovery_quorum.h"
 
 namespace flatlog {
 

@@ -6,7 +6,7 @@
 
 #include "config/config.h"
 #include "flatlog/state_machine.h"
-#include "replica/replica.h"
+#include "node/replica.h"
 
 namespace flatlog {
 

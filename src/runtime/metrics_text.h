@@ -3,7 +3,7 @@
 #include <string>
 
 #include "flatlog/state_machine.h"
-#include "replica/replica.h"
+#include "node/replica.h"
 
 namespace flatlog {
 

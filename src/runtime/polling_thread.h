@@ -10,8 +10,8 @@
 
 #include "base/agent.h"
 #include "config/config.h"
+#include "node/replica.h"
 #include "os/file_descriptor.h"
-#include "replica/replica.h"
 #include "runtime/shared_agent.h"
 
 namespace flatlog {

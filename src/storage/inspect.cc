@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "storage/directory.h"
-#include "storage/directory_verdict.h"
-#include "storage/segment_log_reader.h"
-#include "storage/snapshot_slots.h"
+#include "storage/identity/directory.h"
+#include "storage/identity/directory_verdict.h"
+#include "storage/log/segment_log_reader.h"
+#include "storage/snapshot/snapshot_slots.h"
 
 namespace flatlog {
 namespace {

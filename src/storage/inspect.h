@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/marker.h"
+#include "storage/identity/marker.h"
 #include "storage/storage.h"
 
 namespace flatlog {

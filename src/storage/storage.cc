@@ -6,17 +6,17 @@
 
 #include "base/logging.h"
 #include "protocol/incarnation_table.h"
-#include "storage/archive_record.h"
-#include "storage/directory.h"
-#include "storage/directory_verdict.h"
 #include "storage/files.h"
-#include "storage/host_record.h"
-#include "storage/observer_record.h"
-#include "storage/ring_record.h"
-#include "storage/salvage_reader.h"
-#include "storage/segment_log_reader.h"
-#include "storage/segment_log_writer.h"
-#include "storage/snapshot_slots.h"
+#include "storage/identity/archive_record.h"
+#include "storage/identity/directory.h"
+#include "storage/identity/directory_verdict.h"
+#include "storage/identity/host_record.h"
+#include "storage/identity/observer_record.h"
+#include "storage/identity/ring_record.h"
+#include "storage/log/salvage_reader.h"
+#include "storage/log/segment_log_reader.h"
+#include "storage/log/segment_log_writer.h"
+#include "storage/snapshot/snapshot_slots.h"
 
 namespace flatlog {
 namespace {

@@ -8,7 +8,7 @@
 #include "cluster/test_cluster.h"
 #include "flatlog/audit.h"
 #include "flatlog/subscriber.h"
-#include "storage/archive_record.h"
+#include "storage/identity/archive_record.h"
 
 namespace flatlog::cluster_test {
 namespace {

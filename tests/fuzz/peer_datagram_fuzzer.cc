@@ -1,7 +1,7 @@
 // Feeds edited plaintext packets to a PeerDatagramPath. It must yield only whole frames, and keep sending valid
 // packets.
 #include "frame_edits.h"
-#include "replica/peer_datagram_path.h"
+#include "node/peer/peer_datagram_path.h"
 #include "support/memory_connection.h"
 
 namespace flatlog {

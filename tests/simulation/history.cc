@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "raft/log_clock.h"
+#include "raft/clock/log_clock.h"
 
 namespace flatlog {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/logging.h"
 #include "session/replicated_state.h"
 #include "simulation/preemptible_agent.h"
-#include "storage/marker.h"
+#include "storage/identity/marker.h"
 #include "stream/restored_index.h"
 #include "support/fiber.h"
 

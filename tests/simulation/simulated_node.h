@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "replica/replica.h"
+#include "node/replica.h"
 #include "simulation/history.h"
 #include "support/simulated_clock.h"
 #include "support/simulated_disk.h"

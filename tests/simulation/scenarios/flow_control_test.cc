@@ -1,6 +1,6 @@
 // The limits on unanswered requests.
+#include "node/frontend/socket_backlog.h"
 #include "protocol/datagram_messages.h"
-#include "replica/socket_backlog.h"
 #include "simulation/raw_datagram_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"

@@ -1,5 +1,5 @@
 // Log time under wrong wall clocks, restarts and reboots.
-#include "raft/log_clock.h"
+#include "raft/clock/log_clock.h"
 #include "simulation/raw_client.h"
 #include "simulation/recording_state_machine.h"
 #include "simulation/scenarios/scenario.h"

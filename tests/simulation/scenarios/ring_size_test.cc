@@ -1,8 +1,8 @@
 // Replica 3 has a much smaller ring than the others.
 #include "simulation/scenarios/scenario.h"
-#include "storage/metadata_file.h"
-#include "storage/observer_record.h"
-#include "storage/ring_record.h"
+#include "storage/identity/metadata_file.h"
+#include "storage/identity/observer_record.h"
+#include "storage/identity/ring_record.h"
 #include "support/known_issue.h"
 
 namespace flatlog {

@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
-#include "storage/observer_record.h"
+#include "storage/identity/observer_record.h"
 #include "stream/entry_stream.h"
 #include "support/known_issue.h"
 

@@ -1,4 +1,4 @@
-#include "raft/log_clock.h"
+#include "raft/clock/log_clock.h"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "protocol/incarnation_table.h"
+#include "storage/identity/metadata_file.h"
 #include "storage/inspect.h"
-#include "storage/metadata_file.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "storage/identity/metadata_file.h"
 #include "storage/inspect.h"
-#include "storage/metadata_file.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {

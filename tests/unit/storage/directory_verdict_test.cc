@@ -1,7 +1,7 @@
 // Directories that look intact, but are not the ones on which the replica last ran.
 #include <gmock/gmock.h>
 
-#include "storage/directory_record.h"
+#include "storage/identity/directory_record.h"
 #include "storage/inspect.h"
 #include "support/storage_harness.h"
 

@@ -5,7 +5,7 @@
 
 #include "protocol/incarnation_table.h"
 #include "storage/files.h"
-#include "storage/marker.h"
+#include "storage/identity/marker.h"
 #include "support/known_issue.h"
 #include "support/storage_harness.h"
 

@@ -1,7 +1,7 @@
 // Blocks that the device cannot read.
 #include <gtest/gtest.h>
 
-#include "storage/metadata_file.h"
+#include "storage/identity/metadata_file.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {

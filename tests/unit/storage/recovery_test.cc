@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "storage/metadata_file.h"
+#include "storage/identity/metadata_file.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {

@@ -1,4 +1,4 @@
-#include "replica/consumer.h"
+#include "node/stream_server/consumer.h"
 
 #include <gtest/gtest.h>
 

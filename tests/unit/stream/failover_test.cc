@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "replica/committed_entry_reader.h"
+#include "node/stream_server/committed_entry_reader.h"
 #include "stream_cluster.h"
 #include "support/known_issue.h"
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "entry_encoding.h"
-#include "replica/fetcher.h"
-#include "replica/stream_server.h"
+#include "node/catch_up/fetcher.h"
+#include "node/stream_server/stream_server.h"
 #include "support/fiber.h"
 #include "support/simulated_clock.h"
 #include "support/simulated_network.h"

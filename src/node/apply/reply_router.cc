@@ -1,0 +1,212 @@
+#include "node/apply/reply_router.h"
+
+#include "node/frontend/datagram_channel_table.h"
+
+namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxQueriesPerCall = 64;
+
+}  // namespace
+
+ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state,
+                         const Config& config, Arena& arena)
+    : channels_(queues.channels),
+      datagram_replies_(queues.datagram_replies),
+      max_outstanding_(channels_.front()->get_max_outstanding()),
+      raft_(raft),
+      state_(state),
+      session_timeout_ns_(config.session_timeout_ns),
+      deferred_(arena, (channels_.size() + 1) * max_outstanding_),
+      queries_(arena, 4 * config.queue_size_bytes),
+      channel_queries_(arena.allocate_array<ChannelQueries>(queues.channel_slot_count)),
+      held_(raft, state, config.election_timeout_ns, (channels_.size() + 1) * max_outstanding_, arena) {}
+
+void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
+  if (!requester.is_datagram()) {
+    auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
+    CHECK(record != nullptr);
+    record->connection_token = requester.connection_token;
+    record->header = {.index = index, .status = status, .reason = reason};
+    return fill_header(record->header, requester, payload.size());
+  }
+  // These two refusals come before the search for the first copy, so they say nothing about it.
+  if (requester.is_repeat != 0 && (status == Status::kNotLeader || status == Status::kSessionExpired)) {
+    status = Status::kOutcomeUnknown;
+  }
+  DatagramReply reply{
+      requester.connection_token, requester.remote_port, {.index = index, .status = status, .reason = reason}, {}};
+  fill_header(reply.header, requester, payload.size());
+  copy_bytes(reply.payload, payload);
+  datagram_replies_.push_reply(reply);
+}
+
+void ReplyRouter::fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes) {
+  header.frame = make_frame_header(requester.type, sizeof(ReplyHeader) + payload_size_bytes);
+  header.session_id = requester.session_id;
+  header.sequence = requester.sequence;
+  header.read_time_ns = requester.read_time_ns;
+  header.append_delay_ns = requester.append_delay_ns;
+  header.leader_id = raft_.get_leader_id();
+  header.request_number = requester.request_number;
+  if (commit_time_ns_ == 0 || requester.append_delay_ns == 0) return;
+  header.commit_delay_ns = get_delay_ns(requester.read_time_ns, commit_time_ns_);
+  commit_latency_.record_latency(header.commit_delay_ns);
+}
+
+void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot) {
+  if (slot.outcome.payload_checksum != requester.payload_checksum) {
+    return send_reply(requester, Status::kInvalidRequest, Reason::kSequenceReused);
+  }
+  send_or_hold_reply(requester, slot.outcome.index, slot.get_result());
+}
+
+void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, Bytes payload) {
+  if (!held_.is_holding(index)) [[likely]] {
+    return send_reply(requester, Status::kOk, Reason::kNone, index, payload);
+  }
+  // Queries and retries in datagrams have passed no limit, and must not take the room of the other requests.
+  const bool has_room = !requester.is_datagram() || commit_time_ns_ != 0 || has_room_for_datagram();
+  if (has_room && held_.push_reply(requester, index, commit_time_ns_, payload)) return;
+  if (requester.type == RequestType::kQuery) return send_reply(requester, Status::kBusy, Reason::kQueueFull);
+  // A datagram without a reply is retransmitted.
+  if (!requester.is_datagram()) send_reply(requester, Status::kOutcomeUnknown);
+}
+
+std::size_t ReplyRouter::release_held_replies() {
+  held_.update_agreed_index();
+  std::size_t count = 0;
+  for (; held_.has_agreed_reply(); ++count) {
+    const HeldReply reply = held_.release_reply();
+    commit_time_ns_ = reply.commit_time_ns;
+    send_reply(reply.requester, Status::kOk, Reason::kNone, reply.index,
+               Bytes(reply.payload).first(reply.payload_size_bytes));
+  }
+  commit_time_ns_ = 0;
+  return count;
+}
+
+void ReplyRouter::publish_replies() {
+  for (ClientChannel* channel : channels_) channel->replies.publish_records();
+  datagram_replies_.publish_replies();
+}
+
+bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index) {
+  ChannelQueries* channel = requester.is_datagram() ? &get_channel_queries(requester) : nullptr;
+  const std::uint32_t number = requester.request_number;
+  if (channel != nullptr) {
+    if (channel->channel_id != requester.connection_token) *channel = {requester.connection_token};
+    // Executing the copies of slow queries would delay the replies, which causes more copies.
+    if (number > channel->max_popped_number && number <= channel->max_deferred_number) return true;
+  }
+  if (!queries_.push_record(DeferredQuery{round, index, raft_.get_log_time_ns(), requester}, query)) return false;
+  queries_.publish_records();
+  if (channel != nullptr) channel->max_deferred_number = std::max(channel->max_deferred_number, number);
+  return true;
+}
+
+ReplyRouter::ChannelQueries& ReplyRouter::get_channel_queries(const Requester& requester) const {
+  return channel_queries_[DatagramChannelTable::get_slot_index(requester.connection_token)];
+}
+
+void ReplyRouter::refuse_first_query(Reason reason) {
+  const Requester requester = load_struct<DeferredQuery>(queries_.peek_record()).requester;
+  send_reply(requester, Status::kBusy, reason);
+  pop_query(requester);
+}
+
+void ReplyRouter::pop_query(const Requester& requester) {
+  awaited_time_ns_ = 0;
+  queries_.pop_record();
+  if (!requester.is_datagram()) return;
+  ChannelQueries& channel = get_channel_queries(requester);
+  if (channel.channel_id != requester.connection_token) return;
+  channel.max_popped_number = std::max(channel.max_popped_number, requester.request_number);
+}
+
+[[gnu::flatten]] void ReplyRouter::complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns) {
+  commit_time_ns_ = commit_time_ns;
+  for (; !deferred_.empty() && deferred_.front().index <= state_.get_applied_id().index; deferred_.pop()) {
+    const Deferred& deferred = deferred_.front();
+    if (deferred.requester.type == RequestType::kCommand && deferred.requester.append_delay_ns != 0) {
+      CHECK(state_.get_last_result().outcome.index == deferred.index);
+      send_result(deferred.requester, state_.get_last_result());
+    } else {
+      complete_other_request(deferred, registered_id);
+    }
+  }
+  commit_time_ns_ = 0;
+}
+
+// Answers any request but a command that appended the entry.
+[[gnu::noinline]] void ReplyRouter::complete_other_request(const Deferred& deferred, SessionId registered_id) {
+  const Requester& requester = deferred.requester;
+  const SessionTable& sessions = state_.get_sessions();
+  if (requester.type == RequestType::kCommand) {
+    const Session* session = sessions.find_session(requester.session_id);
+    if (session == nullptr) return send_reply(requester, Status::kSessionExpired);
+    const WindowSlot* slot = sessions.find_result(*session, requester.sequence);
+    if (slot == nullptr) return send_reply(requester, Status::kResultDiscarded);
+    send_result(requester, *slot);
+  } else if (requester.type == RequestType::kRegisterSession) {
+    Session* session = sessions.find_session(registered_id);
+    CHECK(session != nullptr);
+    session->connection_tokens = {requester.connection_token};
+    const RegisterResult result{registered_id, session->replicated.window_size, session_timeout_ns_};
+    send_reply(requester, Status::kOk, Reason::kNone, deferred.index, view_bytes(result));
+  } else if (requester.type == RequestType::kCloseSession) {
+    send_or_hold_reply(requester, deferred.index, {});  // It follows the session's results.
+  } else {
+    send_reply(requester, Status::kOk, Reason::kNone, deferred.index);
+  }
+}
+
+std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns) {
+  const Index applied_index = state_.get_applied_id().index;
+  std::size_t count = 0;
+  for (std::optional<Nanoseconds> start_ns; count < kMaxQueriesPerCall; ++count) {
+    const Bytes record = queries_.peek_record();
+    if (record.empty()) break;
+    const auto query = load_struct<DeferredQuery>(record);
+    // It would delay all later queries until commits resume.
+    if (query.index > commit_index && !raft_.has_quorum_log_space()) {
+      refuse_first_query(Reason::kLogFull);
+      continue;
+    }
+    if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
+    // An entry that was applied after the query's admission may have set a deadline before that admission.
+    if (state_.get_timestamp_ns() < query.admission_time_ns &&
+        state_.get_state_machine().get_query_deadline(record.subspan(sizeof(query))) <= query.admission_time_ns) {
+      awaited_time_ns_ = query.admission_time_ns;
+      break;
+    }
+    if (raft_.get_options().is_embedded) {
+      const Nanoseconds now_ns = clock.get_monotonic_ns();
+      if (!start_ns) start_ns = now_ns;
+      if (now_ns - *start_ns > max_duration_ns) break;
+    }
+    std::array<std::byte, kMaxResultBytes> result{};
+    const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
+    CHECK(size_bytes <= kMaxResultBytes);
+    send_or_hold_reply(query.requester, applied_index, std::span(result).first(size_bytes));
+    pop_query(query.requester);
+  }
+  queries_.release_records();
+  return count;
+}
+
+void ReplyRouter::abort_deferred() {
+  while (held_.get_count() > 0) {
+    const Requester requester = held_.pop_reply().requester;
+    send_reply(requester, requester.type == RequestType::kQuery ? Status::kNotLeader : Status::kOutcomeUnknown);
+  }
+  while (!deferred_.empty()) send_reply(deferred_.pop().requester, Status::kOutcomeUnknown);
+  for (Bytes record; !(record = queries_.peek_record()).empty();) {
+    const Requester requester = load_struct<DeferredQuery>(record).requester;
+    send_reply(requester, Status::kNotLeader);
+    pop_query(requester);
+  }
+  queries_.release_records();
+}
+
+}  // namespace flatlog

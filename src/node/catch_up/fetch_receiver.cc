@@ -1,0 +1,82 @@
+#include "node/catch_up/fetch_receiver.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+
+namespace {
+
+using Stage = FetchChannel::InstallStage;
+
+// A granted install cannot be abandoned, so DiskFull must not reach the caller that retries.
+void publish_granted_snapshot(SnapshotWriter& writer) {
+  try {
+    writer.publish_snapshot();
+  } catch (const DiskFull& error) {
+    throw Error(error.what());
+  }
+}
+
+}  // namespace
+
+void FetchReceiver::sleep_poll_interval() { replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns / 10); }
+
+EntryId FetchReceiver::wait_for_committed_id() {
+  while (channel_.entries.has_records()) sleep_poll_interval();
+  channel_.has_rejected_entries = false;
+  const Index commit_index = replica_.published.commit_index;
+  while (replica_.published.freshness.load().committed_id.index < commit_index) sleep_poll_interval();
+  return replica_.published.freshness.load().committed_id;
+}
+
+std::size_t FetchReceiver::get_max_submit_bytes() const {
+  return std::min(channel_.entries.get_max_record_bytes() - sizeof(Term), kMaxPeerFrameBytes);
+}
+
+bool FetchReceiver::submit_entries(Term term, Bytes entries) {
+  while (!entries.empty() && !channel_.entries.push_record(term, entries)) sleep_poll_interval();
+  channel_.entries.publish_records();
+  return !channel_.has_rejected_entries;
+}
+
+Stage FetchReceiver::exchange_stage(Stage stage) {
+  channel_.install_stage = stage;
+  while (channel_.install_stage == stage) sleep_poll_interval();
+  return channel_.install_stage;
+}
+
+bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info, const TermStarts& term_starts,
+                                     const std::function<void(SnapshotOutput&)>& download) {
+  if (info.last_id.index <= wait_for_committed_id().index) return true;
+  // The unwritten entries may need log space, which only the snapshotter can free.
+  while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index())
+    sleep_poll_interval();
+  SnapshotStore& store = replica_.storage.get_snapshot_store();
+  std::unique_ptr<SnapshotReader> reader;
+  {
+    const Snapshotter::WriterLock lock(snapshotter_);
+    const std::unique_ptr<SnapshotWriter> writer = store.create_writer([](std::size_t /*size_bytes*/) {});
+    writer->write_term_starts(term_starts);
+    download(*writer);
+    const SnapshotInfo stored = writer->finish_content(info.last_id);
+    if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;
+    if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
+      log_message(LogLevel::kWarning, "replica {} discards its downloaded snapshot: {}", replica_.id, damage);
+      return false;
+    }
+    channel_.install_term = term;
+    channel_.install_id = info.last_id;
+    if (exchange_stage(Stage::kRequested) != Stage::kGranted) return true;
+    publish_granted_snapshot(*writer);
+    reader = store.open_newest();
+  }
+  // The snapshotter loads its own instance meanwhile.
+  serving_state_.load_snapshot(*reader, term_starts);
+  CHECK(serving_state_.get_applied_id() == info.last_id);
+  exchange_stage(Stage::kLoaded);
+  log_message(LogLevel::kInfo, "replica {} installed a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,
+              info.last_id.index);
+  return true;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,166 @@
+#include "node/frontend/datagram_worker.h"
+
+namespace flatlog {
+namespace {
+
+// A socket whose datagrams have waited this long has a backlog.
+constexpr Nanoseconds kBacklogAgeNs = 30 * kMicrosecond;
+// In an overload, a request that has waited this long is refused, which moves its session to TCP.
+constexpr Nanoseconds kMaxRequestAgeNs = 2 * kMillisecond;
+// Any worker reads a socket that has not been read for this long, which is about the time of one send. Polling the
+// other sockets all the time would contend for their locks and reference counts in the kernel.
+constexpr Nanoseconds kSocketTimeoutNs = 6 * kMicrosecond;
+// Replies have a backlog when each worker has this many waiting.
+constexpr std::size_t kBacklogReplyCount = 2;
+constexpr std::size_t kMaxRepliesPerPoll = 128;
+constexpr unsigned kWorkerIndexShift = 56;
+
+}  // namespace
+
+DatagramWorker::DatagramWorker(const ReplicaView& replica, const DatagramService& service, std::size_t worker_index,
+                               Arena& arena)
+    : clock_(replica.clock),
+      service_(service),
+      index_(worker_index),
+      cipher_(replica.network.create_packet_cipher()),
+      requests_(arena, replica.config.queue_size_bytes),
+      input_buffers_(arena.allocate_array<PacketBuffer>(kMaxDatagramBatch)),
+      output_buffers_(arena.allocate_array<PacketBuffer>(kMaxDatagramBatch)),
+      replies_(arena.allocate_array<DatagramReply>(kMaxRepliesPerPoll)),
+      packet_number_(std::uint64_t{worker_index} << kWorkerIndexShift) {}
+
+std::size_t DatagramWorker::poll(Nanoseconds now_ns) {
+  std::size_t work_count = receive_requests(index_, now_ns);
+  work_count += send_replies();
+  return work_count + receive_from_neglected_socket(now_ns);
+}
+
+std::size_t DatagramWorker::receive_from_neglected_socket(Nanoseconds now_ns) {
+  const std::size_t socket_count = service_.read_times.size();
+  for (std::size_t step = 1; step < socket_count; ++step) {
+    const std::size_t socket_index = (index_ + step) % socket_count;
+    if (now_ns - service_.read_times[socket_index].time_ns.load(std::memory_order_relaxed) <= kSocketTimeoutNs)
+      continue;
+    if (const std::size_t count = receive_requests(socket_index, now_ns); count > 0) return count;
+  }
+  return 0;
+}
+
+std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanoseconds now_ns) {
+  std::atomic<Nanoseconds>& read_time_ns = service_.read_times[socket_index].time_ns;
+  if (now_ns - read_time_ns.load(std::memory_order_relaxed) > kSocketTimeoutNs / 3) {
+    read_time_ns.store(now_ns, std::memory_order_relaxed);
+  }
+  const std::span<Datagram> batch = std::span(input_).first(receive_batch_size_);
+  for (std::size_t index = 0; index < batch.size(); ++index) batch[index] = {input_buffers_[index]};
+  const std::size_t count = service_.sockets.receive_datagrams(socket_index, batch);
+  for (Datagram& datagram : batch.first(count)) {
+    if (datagram.arrival_time_ns == 0) datagram.arrival_time_ns = now_ns;
+    handle_packet(datagram);
+  }
+  requests_.publish_records();
+  flush_packets();
+  if (socket_index == index_) {
+    backlog_.record_poll(now_ns,
+                         count == kMaxDatagramBatch && now_ns - batch.back().arrival_time_ns > kMaxRequestAgeNs);
+  }
+  const bool has_backlog = count == batch.size() && now_ns - batch.back().arrival_time_ns > kBacklogAgeNs;
+  receive_batch_size_ = has_backlog ? std::min(2 * count, kMaxDatagramBatch) : 1;
+  if (has_backlog) read_time_ns.store(0, std::memory_order_relaxed);  // The other workers help at once.
+  return count;
+}
+
+// Nothing answers a datagram that is not authentic, is a replay, or comes from another host than its connection.
+void DatagramWorker::handle_packet(const Datagram& datagram) {
+  const std::optional<PacketHeader> header = peek_packet_header(datagram.bytes);
+  if (!header || header->min_request_number == 0 || header->min_request_number >= kChannelNumberLimit) return;
+  const std::optional<DatagramChannelInfo> channel = service_.channels.find_channel(header->channel_id);
+  if (!channel || channel->remote_host != datagram.remote.host) return;
+  std::optional<Bytes> body = open_packet(cipher_.get(), channel->keys.receiving, datagram.bytes);
+  if (!body || !service_.channels.accept_packet_number(header->channel_id, header->packet_number)) return;
+  Bytes frame = take_packet_frame(*body, sizeof(RequestHeader), kMaxRequestBytes);
+  if (frame.empty()) return queue_packet(*channel, datagram.remote.port, 0);
+  for (; !frame.empty(); frame = take_packet_frame(*body, sizeof(RequestHeader), kMaxRequestBytes)) {
+    forward_request(*channel, *header, datagram, frame);
+  }
+}
+
+// Only the sequencer refuses a request, because only it knows whether another copy was appended. A request that does
+// not fit in the queue is therefore dropped, and its client sends it again.
+void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const PacketHeader& header,
+                                     const Datagram& datagram, Bytes frame) {
+  const auto request = load_struct<RequestHeader>(frame);
+  const RequestType type{request.frame.type};
+  if ((type != RequestType::kCommand && type != RequestType::kQuery) || request.frame.reserved >= kMaxRequestSpan) {
+    return;
+  }
+  request_count_.add();
+  const Bytes payload = frame.subspan(sizeof(RequestHeader));
+  auto* record = requests_.emplace_record<RequestRecord>(payload);
+  if (record == nullptr) return;
+  *record = {{.connection_token = channel.channel_id,
+              .session_id = request.session_id,
+              .sequence = request.sequence,
+              .read_time_ns = datagram.arrival_time_ns,
+              .payload_checksum = compute_payload_checksum(payload),
+              .request_number = header.min_request_number + request.frame.reserved,
+              .request_number_offset = request.frame.reserved,
+              .remote_port = datagram.remote.port,
+              .type = type,
+              .is_late = static_cast<std::uint8_t>(backlog_.is_overloaded())},
+             channel.identity,
+             request.mark,
+             channel.connection_token};
+}
+
+std::size_t DatagramWorker::send_replies() {
+  const std::size_t count = service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size());
+  if (count == 0) return 0;
+  std::span<DatagramReply> replies = replies_.first(count);
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  while (!replies.empty()) replies = replies.subspan(queue_replies(replies, now_ns));
+  flush_packets();
+  return count;
+}
+
+std::size_t DatagramWorker::queue_replies(std::span<DatagramReply> replies, Nanoseconds now_ns) {
+  const DatagramReply& first = replies.front();
+  const MutableBytes body = get_packet_body(output_buffers_[output_count_]);
+  std::size_t count = 0;
+  std::size_t size_bytes = 0;
+  for (DatagramReply& reply : replies) {
+    ReplyHeader& header = reply.header;
+    if (reply.channel_id != first.channel_id || reply.remote_port != first.remote_port ||
+        size_bytes + header.frame.size_bytes > body.size()) {
+      break;
+    }
+    header.send_delay_ns = get_delay_ns(header.read_time_ns, now_ns);
+    reply_counters_.count_reply(header);
+    copy_bytes(body.subspan(size_bytes), reply.get_frame());
+    size_bytes += header.frame.size_bytes;
+    ++count;
+  }
+  if (const std::optional<DatagramChannelInfo> channel = service_.channels.find_channel(first.channel_id)) {
+    queue_packet(*channel, first.remote_port, size_bytes);
+  }
+  return count;
+}
+
+void DatagramWorker::queue_packet(const DatagramChannelInfo& channel, std::uint16_t remote_port,
+                                  std::size_t body_size_bytes) {
+  const PacketHeader header{.channel_id = channel.channel_id,
+                            .packet_number = ++packet_number_,
+                            .client_token = static_cast<std::uint32_t>(channel.client_token)};
+  output_[output_count_] = {
+      seal_packet(cipher_.get(), channel.keys.sending, header, output_buffers_[output_count_], body_size_bytes),
+      {channel.remote_host, remote_port},
+      channel.local_host};
+  if (++output_count_ == output_.size()) flush_packets();
+}
+
+void DatagramWorker::flush_packets() {
+  if (output_count_ == 0) return;
+  service_.sockets.send_datagrams(index_, std::span(output_).first(std::exchange(output_count_, 0)));
+}
+
+}  // namespace flatlog

@@ -1,0 +1,1 @@
+target_compile_definitions(flatlog_node PRIVATE FLATLOG_VERSION="${PROJECT_VERSION}")

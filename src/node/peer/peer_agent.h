@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/agent.h"
+#include "base/random.h"
+#include "node/channels.h"
+#include "node/peer/peer_datagram_path.h"
+#include "node/replica_view.h"
+#include "protocol/peer_checksum.h"
+#include "protocol/process_notice.h"
+
+namespace flatlog {
+
+// Moves frames between the sequencer and some of the peers. It keeps their connections up, copies
+// entries out of the ring, and drops whatever cannot be delivered.
+//
+// Of two processes with one replica id, it hears the one at the member's address, which is the one that it has dialed.
+class PeerAgent final : public Agent {
+ public:
+  // With `is_spinning`, it reads its sockets directly, which is faster than a Poller, has no wait descriptor,
+  // and sends datagrams too.
+  PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> channels, bool is_spinning,
+            std::uint64_t random_seed, Arena& arena);
+  ~PeerAgent() override;
+  PeerAgent(const PeerAgent&) = delete;
+  PeerAgent& operator=(const PeerAgent&) = delete;
+
+  std::size_t poll(Nanoseconds now_ns) override;
+  [[nodiscard]] int get_wait_descriptor() const override {
+    return poller_ == nullptr ? -1 : poller_->get_wait_descriptor();
+  }
+
+  // InboundRecords for the sequencer.
+  [[nodiscard]] RecordQueue& get_inbound_queue() { return inbound_; }
+
+ private:
+  // One connection, and the queue of frames to send on it.
+  struct Stream {
+    RecordQueue* queue = nullptr;
+    PeerDatagramPath* datagrams = nullptr;
+    ConnectionPointer connection;
+    MutableBytes input;
+    MutableBytes output;
+    std::size_t input_size_bytes = 0;
+    Bytes unsent;
+    bool has_undelivered_input = false;
+    bool may_have_datagrams = false;      // That were sent before the bytes in `input`.
+    Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
+    Nanoseconds next_read_ns = 0;         // Without a Poller.
+    Index read_commit_index = 0;          // At the last read of an idle stream.
+    Nanoseconds active_until_ns = 0;
+    Nanoseconds next_connection_read_ns = 0;
+    std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
+    std::uint64_t remote_process_id = 0;    // 0 until a ProcessNotice arrives.
+    bool is_notice_due = false;
+    PeerChecksumVerifier verifier;
+  };
+
+  // An accepted connection that is not known to come from the dialed process. Only its first bytes are read.
+  struct PendingConnection {
+    ConnectionPointer connection;
+    std::array<std::byte, sizeof(ProcessNotice)> input{};
+    std::size_t input_size_bytes = 0;
+  };
+
+  struct Link {
+    PeerChannel* channel = nullptr;
+    PeerTarget target;
+    std::uint64_t target_version = 0;
+    std::unique_ptr<Dialer> dialer;
+    ReplicaId dialed_id = 0;  // Of the pending attempt, or 0.
+    Nanoseconds next_dial_ns = 0;
+    Nanoseconds dial_interval_ns = 0;
+    DialStatus last_dial_status = DialStatus::kIdle;
+    Stream dialed;    // Sends requests.
+    Stream accepted;  // Sends responses.
+    PendingConnection pending;
+    Nanoseconds next_warning_ns = 0;
+  };
+
+  std::size_t maintain_link(Link& link);
+  std::size_t finish_dial(Link& link);
+  std::size_t check_pending_connection(Link& link);
+  void send_process_notice(Link& link, Stream& stream);
+  void handle_process_notice(Link& link, Stream& stream, const ProcessNotice& notice) const;
+  void attach_connection(Link& link, Stream& stream, ConnectionPointer connection);
+  void report_event(const Link& link, InboundRecord::Event event);
+  void close_stream(Link& link, Stream& stream) const;
+  void handle_remote_close(Link& link, Stream& stream);
+  static Stream& select_connected_stream(Link& link, Stream& stream);
+  std::size_t send_frames(Link& link, RecordQueue& queue, Stream& stream);
+  // Sets `size_bytes` if it starts a batch.
+  std::size_t send_batch(Link& link, RecordQueue& queue, Stream& stream, std::size_t& size_bytes);
+  // The batch is the first `size_bytes` of stream.output, of which `checksum_bytes` are reserved. Returns true if it
+  // was sent in datagrams, and otherwise leaves it in stream.unsent.
+  bool start_batch(Stream& stream, std::size_t size_bytes, std::size_t checksum_bytes) const;
+  // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.
+  std::size_t encode_record(Bytes record, MutableBytes output);
+  std::size_t read_ready_streams();
+  std::size_t read_due_streams();
+  std::size_t receive_frames(Link& link, Stream& stream);
+  FrameResult peek_verified_frame(const Link& link, Stream& stream, Bytes input) const;
+  std::size_t deliver_frames(Link& link, Stream& stream);
+  // Returns false if the inbound queue is full.
+  bool deliver_datagram_frames(Link& link, Stream& stream, std::size_t& frame_count);
+  bool deliver_frame(Link& link, Stream& stream, Bytes frame);
+
+  ReplicaView replica_;
+  RecordQueue inbound_;
+  std::unique_ptr<Poller> poller_;  // Null if the agent spins.
+  std::unique_ptr<PacketCipher> cipher_;
+  bool sends_checksums_;  // TLS has its own, and loopback corrupts nothing.
+  std::deque<PeerDatagramPath> datagram_paths_;
+  std::vector<Link> links_;
+  Random random_;
+  std::uint64_t process_id_ = random_() | 1U;
+  FaultSettings faults_;
+  std::uint64_t faults_version_ = 0;
+  Nanoseconds now_ns_ = 0;
+};
+
+}  // namespace flatlog

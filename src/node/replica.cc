@@ -1,0 +1,206 @@
+#include "node/replica.h"
+
+#include "base/random.h"
+#include "node/catch_up/fetch_receiver.h"
+#include "node/catch_up/fetcher.h"
+#include "node/control/observer_monitor.h"
+#include "node/frontend/client_service.h"
+#include "node/peer/peer_agent.h"
+#include "node/sequencer/sequencer.h"
+#include "node/stream_server/stream_server.h"
+#include "node/write_priority.h"
+#include "protocol/type_names.h"
+
+namespace flatlog {
+namespace {
+
+Arena& select_category(Arena& arena, const char* name) {
+  arena.set_category(name);
+  return arena;
+}
+
+}  // namespace
+
+StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed) {
+  return {.cluster_id = config.cluster_id,
+          .replica_id = id,
+          .segment_size_bytes = config.segment_size_bytes,
+          .segment_count = config.segment_count,
+          .max_write_bytes = config.max_write_bytes,
+          .write_depth = config.write_depth,
+          .min_write_interval_ns = config.min_write_interval_ns,
+          .transfer_size_bytes = config.transfer_size_bytes,
+          .random_seed = random_seed,
+          .is_observer = config.get_node(id).is_observer};
+}
+
+namespace {
+
+// Covers the options too, except those that take effect through the log. It is never 0.
+std::uint64_t compute_build_id(const Config& config, const StateMachineType& type, std::uint64_t executable_id) {
+  std::uint64_t build_id = executable_id;
+  for (const auto& [key, value] : config.state_machine_options) {
+    if (std::ranges::count(type.capacity_names, key) + std::ranges::count(type.parameter_names, key) > 0) continue;
+    build_id = compute_checksum(view_bytes(value), compute_checksum(std::as_bytes(std::span(key)), build_id));
+  }
+  return std::max<std::uint64_t>(compute_checksum(view_bytes(build_id)), 1);
+}
+
+// A replica that may share its disk with the majority creates segments at the catch-up rate.
+StorageOptions get_paced_storage_options(const Config& config, ReplicaId id, std::uint64_t random_seed,
+                                         const ReplicaEnvironment& environment) {
+  StorageOptions options = get_storage_options(config, id, random_seed);
+  options.get_yield_timeout_ns = [&config, id, &published = environment.published](Index middle_index) {
+    return get_yield_timeout_ns(config, id, published, middle_index);
+  };
+  options.may_share_disk = !environment.is_alone_on_host;
+  if (environment.is_alone_on_host) {
+    // The sleep lets a shutdown interrupt the repair.
+    options.pace_preparation = [&clock = environment.devices.clock](std::size_t /*size_bytes*/) { clock.sleep_for(0); };
+    return options;
+  }
+  options.pace_preparation = [&config, &clock = environment.devices.clock,
+                              last_ns = Nanoseconds{0}](std::size_t size_bytes) mutable {
+    const auto interval_ns = static_cast<Nanoseconds>(size_bytes * kSecond / config.catch_up_bytes_per_s);
+    const Nanoseconds remaining_ns = last_ns + interval_ns - clock.get_monotonic_ns();
+    if (remaining_ns > 0) clock.sleep_for(remaining_ns);
+    last_ns = clock.get_monotonic_ns();
+  };
+  return options;
+}
+
+}  // namespace
+
+struct Replica::Parts final : StatusSource {
+  Parts(const Config& config, ReplicaId id, const StateMachineType& type, const ReplicaEnvironment& environment)
+      : process(environment.process),
+        names(encode_names(type)),
+        random(environment.random_seed),
+        ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
+        storage(create_storage(get_paced_storage_options(config, id, random(), environment), environment.devices, ring,
+                               select_category(environment.arena, "log writer"))),
+        view{config, id, environment.published, ring, *storage, environment.network, environment.devices.clock},
+        serving_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
+                      select_category(environment.arena, "state and sessions")),
+        background_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
+                         environment.arena),
+        peer_router(view, select_category(environment.arena, "connections and queues")),
+        fetch_channel(environment.arena, config.queue_size_bytes),
+        snapshotter(view, background_state, environment.is_embedded),
+        fetch_receiver(view, fetch_channel, snapshotter, serving_state),
+        fetcher(view, fetch_receiver, environment.load_changed_config),
+        stream_server(view, fetcher.get_offers()),
+        clients(view, *this, environment.client_agent_count, random(), environment.arena) {
+    agents.client_agents = clients.get_client_agents();
+    agents.datagram_workers = clients.get_datagram_workers();
+    create_peer_agents(environment);
+    sequencer = std::make_unique<Sequencer>(
+        SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
+                       fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker,
+                       compute_build_id(config, type, environment.executable_id), environment.is_embedded},
+        random(), environment.arena);
+    agents.sequencer = sequencer.get();
+    agents.log_writer = &storage->get_log_writer();
+    agents.tasks = {{"snapshotter", &snapshotter, true},
+                    {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
+    for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
+    environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
+    if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
+  }
+
+  void create_peer_agents(const ReplicaEnvironment& environment) {
+    const auto& all_channels = peer_router.get_channels();
+    for (std::size_t index = 0; index < environment.peer_agent_count; ++index) {
+      std::vector<PeerChannel*> channels;
+      for (std::size_t slot = index; slot < all_channels.size(); slot += environment.peer_agent_count) {
+        channels.push_back(all_channels[slot].get());
+      }
+      peer_agents.push_back(
+          std::make_unique<PeerAgent>(view, channels, environment.is_spinning, random(), environment.arena));
+      peer_router.add_inbound_queue(peer_agents.back()->get_inbound_queue());
+      agents.peer_agents.push_back(peer_agents.back().get());
+    }
+  }
+
+  [[nodiscard]] ReplicaStatus get_status() const override { return status.load(); }
+
+  // Adds the values of the other threads to the sequencer's, so that the sequencer does not load them.
+  [[nodiscard]] StatusDetails get_details() const override {
+    StatusDetails result = details.load();
+    const Config& config = view.config;
+    const Nanoseconds now_ns = view.clock.get_monotonic_ns();
+    result.version = {FLATLOG_VERSION};
+    result.names = names;
+    result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
+                            config.election_timeout_ns};
+    result.result_counts = snapshotter.get_result_counter().get_counts(result.log_time_ns, now_ns);
+    stream_server.fill_details(result, now_ns);
+    result.host = process.host.load();
+    result.log_written_bytes = storage->get_statistics().written_bytes.get();
+    result.snapshot_written_bytes = snapshotter.get_written_bytes();
+    result.has_deleted_file = snapshotter.has_deleted_file() ? 1 : 0;
+    result.is_read_only = storage->is_read_only() ? 1 : 0;
+    result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
+    return result;
+  }
+
+  const ProcessStatistics& process;
+  const EncodedNames names;
+  Random random;
+  EntryRing ring;
+  std::unique_ptr<Storage> storage;
+  ReplicaView view;
+  Seqlock<ReplicaStatus> status;
+  Seqlock<StatusDetails> details;
+  ReplicatedState serving_state;
+  ReplicatedState background_state;
+  PeerRouter peer_router;
+  FetchChannel fetch_channel;
+  Snapshotter snapshotter;
+  FetchReceiver fetch_receiver;
+  Fetcher fetcher;
+  StreamServer stream_server;
+  ObserverMonitor observer_monitor{view};
+  ClientService clients;
+  std::vector<std::unique_ptr<PeerAgent>> peer_agents;
+  std::unique_ptr<Sequencer> sequencer;
+  ReplicaAgents agents;
+};
+
+Replica::Replica(const Config& config, ReplicaId id, const StateMachineType& type,
+                 const ReplicaEnvironment& environment)
+    : parts_(std::make_unique<Parts>(config, id, type, environment)) {}
+
+Replica::~Replica() = default;
+
+void Replica::recover() {
+  parts_->sequencer->recover();
+  parts_->view.network.start_listening();
+}
+
+const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
+
+bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
+
+bool Replica::is_loaded_follower() const { return parts_->sequencer->is_loaded_follower(); }
+
+ReplicaStatus Replica::get_status() const { return parts_->get_status(); }
+
+StatusDetails Replica::get_details() const { return parts_->get_details(); }
+
+ReplicaMetrics Replica::get_metrics() const {
+  return {.status = get_status(),
+          .details = get_details(),
+          .commit_latency = &parts_->sequencer->get_commit_latency(),
+          .storage = &parts_->storage->get_statistics(),
+          .request_counts = parts_->clients.count_requests(),
+          .reply_counts = parts_->clients.count_replies(),
+          .connection_count = parts_->clients.count_connections(),
+          .subscriber_count = parts_->stream_server.get_subscriber_count()};
+}
+
+void Replica::request_shutdown() { parts_->sequencer->request_shutdown(); }
+
+bool Replica::is_ready_to_exit() const { return parts_->sequencer->is_ready_to_exit(); }
+
+}  // namespace flatlog

@@ -1,0 +1,301 @@
+#include "node/sequencer/admission.h"
+
+#include "node/snapshot/snapshot_schedule.h"
+
+namespace flatlog {
+
+Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const ClientQueues& queues, Raft& raft,
+                     const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena)
+    : replica_(replica),
+      faults_(faults),
+      queues_(queues.requests),
+      groups_per_channel_(std::max<std::size_t>(kMaxRequestsPerCycle / kGroupSize / queues.channels.size(), 1)),
+      raft_(raft),
+      log_(log),
+      state_(state),
+      replies_(replies),
+      storage_statistics_(replica.storage.get_statistics()),
+      orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes, queues.repeat_count),
+      connections_(queues.connections),
+      evictor_(state.get_sessions(), connections_, 2 * replica.config.election_timeout_ns,
+               replica.config.session_timeout_ns) {}
+
+bool Admission::has_applied_term_start() const {
+  return raft_.can_serve() && state_.get_applied_id().index >= raft_.get_term_start_index();
+}
+
+bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
+
+// A log with a deleted file has no durable space.
+bool Admission::is_log_full(std::size_t unwritten_bytes) const {
+  const std::size_t reserve_bytes = get_log_reserve_bytes(storage_statistics_.capacity_bytes.load());
+  return has_deleted_file_ || storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
+}
+
+// No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
+// they filled its log, it could never store the no-op that commits them.
+bool Admission::is_uncommitted_tail_too_long(std::size_t added_entry_count) const {
+  const Index commit_index = log_.get_commit_index();
+  const std::size_t padding_bytes =
+      (log_.get_last_index() + added_entry_count - commit_index) * storage_statistics_.block_size_bytes.load();
+  return replica_.ring.get_bytes_after(commit_index) + added_entry_count * kMaxEntryBytes + padding_bytes >
+         storage_statistics_.capacity_bytes.load() / 2;
+}
+
+// Returns why an entry does not fit after `preceding_count` more entries of any size, or kNone.
+Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const {
+  const std::size_t preceding_bytes = preceding_count * kMaxEntryBytes;
+  if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
+  const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
+                       is_uncommitted_tail_too_long(preceding_count) || !raft_.has_quorum_log_space();
+  return is_full ? Reason::kLogFull : Reason::kNone;
+}
+
+std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
+  now_ns_ = now_ns;
+  durable_index_ = durable_index;
+  std::size_t request_count = 0;
+  for (RecordQueue* queue : queues_) {
+    for (std::size_t round = 0; round < groups_per_channel_; ++round) {
+      const std::size_t count = admit_group(*queue);
+      request_count += count;
+      if (count < kGroupSize) break;
+    }
+    queue->release_records();
+  }
+  if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
+  return request_count + drain_overdue_timers();
+}
+
+std::size_t Admission::admit_group(RecordQueue& queue) {
+  if (queue.peek_record().empty()) return 0;
+  std::size_t count = 0;
+  for (; count < kGroupSize && !(group_[count] = queue.peek_record()).empty(); ++count) {
+    queue.pop_record();
+    const Requester& requester = RecordQueue::get_header<RequestRecord>(group_[count]).requester;
+    if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
+    if (requester.is_datagram()) orderer_.prefetch_channel(requester);
+  }
+  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
+  admits_commands_ = is_serving();
+  std::size_t admitted_bytes = 0;
+  for (const Bytes bytes : std::span(group_).first(count)) {
+    // The next group's cache misses overlap with this one's work.
+    queue.prefetch_records(admitted_bytes += bytes.size());
+    const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
+    if (record.requester.is_datagram()) {
+      admit_datagram_request(bytes);
+    } else {
+      admit_record(record, bytes.subspan(sizeof(RequestRecord)));
+    }
+  }
+  return count;
+}
+
+void Admission::admit_datagram_request(Bytes record) {
+  const auto& header = RecordQueue::get_header<RequestRecord>(record);
+  const RequestOrderer::Position position = orderer_.order_request(record);
+  if (position == RequestOrderer::Position::kNext) {
+    admit_record(header, record.subspan(sizeof(header)));
+  } else if (position == RequestOrderer::Position::kRepeat) {
+    RequestRecord repeat = header;
+    repeat.requester.is_late = 0;
+    repeat.requester.is_repeat = header.requester.type == RequestType::kCommand ? 1 : 0;
+    admit_record(repeat, record.subspan(sizeof(header)));
+  }
+  for (Bytes held; !(held = orderer_.take_successor(header.requester)).empty();) {
+    has_group_space_ = false;  // It was checked without the held requests.
+    admit_record(RecordQueue::get_header<RequestRecord>(held), held.subspan(sizeof(header)));
+  }
+}
+
+void Admission::admit_record(const RequestRecord& record, Bytes payload) {
+  if (record.requester.is_late != 0 && admits_commands_) {
+    return replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
+  }
+  if (admits_commands_ && record.requester.type == RequestType::kCommand) return admit_session_request(record, payload);
+  admit_request(record, payload);
+  admits_commands_ = is_serving();
+}
+
+void Admission::admit_request(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
+  if (requester.type == RequestType::kAllowBareMajority || requester.type == RequestType::kAllowMovedReplicas ||
+      requester.type == RequestType::kSetFaults) {
+    return admit_local_request(requester, payload);
+  }
+  if (!is_serving()) return replies_.send_reply(requester, Status::kNotLeader);
+  switch (requester.type) {
+    case RequestType::kCommand:
+    case RequestType::kKeepAlive:
+    case RequestType::kCloseSession:
+      return admit_session_request(record, payload);
+    case RequestType::kQuery:
+      return admit_query(requester, payload);
+    case RequestType::kRegisterSession:
+      return admit_registration(requester, record.identity, load_struct<RegisterRequest>(payload));
+    case RequestType::kCheckpoint:
+      if (!reserve_space(requester, payload.size())) return;
+      return defer_appended(requester, raft_.append_entry(EntryType::kCheckpoint, payload));
+    case RequestType::kAdoptWallClocks:
+      return admit_wall_clock_request(requester, load_struct<WallClockRequest>(payload));
+    default:
+      return admit_member_request(requester, load_struct<MemberRequest>(payload));
+  }
+}
+
+void Admission::admit_query(const Requester& requester, Bytes payload) {
+  if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
+  Index index = log_.get_commit_index();
+  // A query sees the time of the last applied entry. So after a deadline, it waits for an entry with the present time.
+  if (const Nanoseconds time_ns = raft_.get_log_time_ns();
+      state_.get_state_machine().get_query_deadline(payload) <= time_ns) {
+    if (log_.get_last_timestamp_ns() < time_ns) {
+      if (!reserve_space(requester, 0)) return;
+      raft_.append_entry(EntryType::kNoOp);
+    }
+    index = log_.get_last_index();
+  }
+  if (!replies_.defer_query(requester, payload, raft_.request_read_round(), index)) {
+    replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
+  }
+}
+
+void Admission::adopt_session(Session& session) const {
+  const Term term = raft_.get_vote_state().term;
+  if (session.admission_term == term) return;
+  session.admission_term = term;
+  session.admitted_mark = session.replicated.mark;
+  session.last_request_ns = raft_.get_running_time_ns();
+}
+
+void Admission::adopt_idle_session(Session& session) {
+  if (session.admission_term == raft_.get_vote_state().term) return;
+  adopt_session(session);
+  if (session.replicated.registration_index > raft_.get_term_start_index()) return;
+  session.last_request_ns = evictor_.get_not_serving_time();
+}
+
+[[gnu::flatten]] void Admission::admit_session_request(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
+  Session* session = state_.get_sessions().find_session(requester.session_id);
+  if (session != nullptr) adopt_session(*session);
+  if (session == nullptr || session->admitted_mark == Session::kClosingMark) {
+    return replies_.send_reply(requester, Status::kSessionExpired);
+  }
+  if (session->replicated.identity != record.identity) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kSessionOfOtherIdentity);
+  }
+  session->last_request_ns = raft_.get_running_time_ns();
+  evictor_.record_connection(*session, record.connection_token);
+  if (requester.type == RequestType::kCommand) {
+    admit_command(requester, *session, record.mark, payload);
+  } else if (requester.type == RequestType::kKeepAlive) {
+    replies_.send_reply(requester, Status::kOk);
+  } else if (reserve_space(requester, 0)) {
+    defer_appended(requester, close_session(*session));
+  }
+}
+
+void Admission::admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload) {
+  const Sequence sequence = requester.sequence;
+  if (mark == 0 || mark > sequence || sequence >= Session::kClosingMark - kMaxWindowSize) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
+  }
+  mark = std::max(mark, session.admitted_mark);
+  if (sequence < mark) return replies_.send_reply(requester, Status::kResultDiscarded);
+  if (sequence - mark >= session.replicated.window_size) {
+    return replies_.send_reply(requester, Status::kBusy, Reason::kWindowFull);
+  }
+  const SessionTable& sessions = state_.get_sessions();
+  WindowSlot& slot = sessions.get_window_slot(session, sequence);
+  if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
+  const bool is_appended = is_in_flight(requester, slot.admitted_index);
+  if (requester.is_datagram() && (requester.is_repeat != 0 || !replies_.has_room_for_datagram())) {
+    // A repeat that is not in the log was refused the first time, and stays refused. One that is gets the first's
+    // reply.
+    if (!is_appended) replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
+    return;
+  }
+  if (is_appended) return replies_.defer_reply(requester, log_.get_last_index());
+  if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
+  if (!reserve_space(requester, payload.size())) return;
+  session.admitted_mark = mark;
+  slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
+                                            .sequence = sequence,
+                                            .payload_checksum = requester.payload_checksum,
+                                            .mark_distance = static_cast<std::uint16_t>(sequence - mark),
+                                            .type = EntryType::kCommand},
+                                           payload);
+  defer_appended(requester, slot.admitted_index);
+}
+
+// Returns whether the entry at `index` is the requester's command, and not yet applied.
+bool Admission::is_in_flight(const Requester& requester, Index index) const {
+  if (index <= state_.get_applied_id().index || index > log_.get_last_index()) return false;
+  const EntryHeader header = replica_.ring.get_entry(index).header;
+  return header.session_id == requester.session_id && header.sequence == requester.sequence;
+}
+
+void Admission::admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request) {
+  const ClusterSettings& settings = state_.get_settings();
+  if (request.window_size == 0 || request.window_size > kMaxWindowSize ||
+      SessionTable::round_window_size(request.window_size) > settings.max_window_slots) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kWindowSizeOutOfRange);
+  }
+  refresh_registrations();
+  const SessionRegistration registration{
+      identity, static_cast<std::uint32_t>(SessionTable::round_window_size(request.window_size)),
+      check_session_counter() ? 1U : 0U};
+  while (registrations_.session_count >= settings.max_sessions ||
+         registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
+    if (!evict_session()) return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
+  }
+  if (!reserve_space(requester, sizeof(registration))) return;
+  registrations_.last_index = raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
+  ++registrations_.session_count;
+  registrations_.window_slot_count += registration.window_size;
+  defer_appended(requester, registrations_.last_index);
+}
+
+bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
+  const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes, 0);
+  if (reason != Reason::kNone) replies_.send_reply(requester, Status::kBusy, reason);
+  return reason == Reason::kNone;
+}
+
+void Admission::defer_appended(const Requester& requester, Index index) {
+  replies_.defer_reply(requester, index, get_delay_ns(requester.read_time_ns, now_ns_));
+}
+
+bool Admission::evict_session() {
+  has_group_space_ = false;  // It was checked for one entry per request.
+  if (check_space(0, 0) != Reason::kNone) return false;
+  Session* session = evictor_.find_abandoned_session(raft_.get_running_time_ns(),
+                                                     [this](Session& other) { adopt_idle_session(other); });
+  if (session == nullptr) return false;
+  close_session(*session);
+  return true;
+}
+
+// Reads the table's occupancy, unless an entry in flight will change it.
+void Admission::refresh_registrations() {
+  const Term term = raft_.get_vote_state().term;
+  if (registrations_.term == term && registrations_.last_index > state_.get_applied_id().index) return;
+  const SessionTable& sessions = state_.get_sessions();
+  registrations_ = {term, 0, sessions.get_session_count(), sessions.get_window_slot_count()};
+}
+
+Index Admission::close_session(Session& session) {
+  refresh_registrations();
+  --registrations_.session_count;
+  registrations_.window_slot_count -= session.replicated.window_size;
+  session.admitted_mark = Session::kClosingMark;
+  registrations_.last_index = raft_.append_entry({.session_id = session.replicated.id,
+                                                  .payload_checksum = compute_payload_checksum({}),
+                                                  .type = EntryType::kCloseSession},
+                                                 {});
+  return registrations_.last_index;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "node/apply/reply_router.h"
+#include "node/replica_view.h"
+#include "node/sequencer/request_orderer.h"
+#include "node/sequencer/session_evictor.h"
+#include "node/sequencer/timer_pacer.h"
+#include "raft/raft.h"
+
+namespace flatlog {
+
+// Decides which entries a leader appends: those that clients and operators request, and those that
+// expire sessions, change settings and advance log time. It judges a request against the applied state
+// plus the entries in flight, so the log never holds one (session, sequence) twice.
+class Admission {
+ public:
+  // A cycle has a fixed cost of several microseconds, in cache lines that other threads write.
+  static constexpr std::size_t kMaxRequestsPerCycle = 512;
+
+  Admission(const ReplicaView& replica, InjectedFaults& faults, const ClientQueues& queues, Raft& raft,
+            const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena);
+
+  [[nodiscard]] bool is_serving() const;
+  // Returns whether the log has so little free space that commands are refused.
+  [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
+
+  std::size_t admit_requests(Nanoseconds now_ns, Index durable_index);
+  // Appends the leader's own entries. Call about once per heartbeat interval.
+  void run_timers();
+  // Appends a settings entry if one is due.
+  void update_settings();
+
+ private:
+  static constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
+
+  std::size_t admit_group(RecordQueue& queue);
+  void admit_datagram_request(Bytes record);
+  void admit_record(const RequestRecord& record, Bytes payload);
+  void admit_request(const RequestRecord& record, Bytes payload);
+  void admit_query(const Requester& requester, Bytes payload);
+  void admit_session_request(const RequestRecord& record, Bytes payload);
+  void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
+  [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
+  void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
+  void admit_member_request(const Requester& requester, const MemberRequest& request);
+  void admit_wall_clock_request(const Requester& requester, const WallClockRequest& request);
+  void admit_local_request(const Requester& requester, Bytes payload);
+  // Returns false, after answering busy, if an entry of this size does not fit.
+  bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
+  void defer_appended(const Requester& requester, Index index);
+
+  // Starts this leader's view of `session`, which includes a full timeout after an election.
+  void adopt_session(Session& session) const;
+  // As adopt_session, without a request. A session of an earlier term counts as silent since the election.
+  void adopt_idle_session(Session& session);
+  // Closes one abandoned session to make room for a registration. Returns false if there is none.
+  bool evict_session();
+  void refresh_registrations();
+  Index close_session(Session& session);
+  void expire_sessions();
+  void advance_log_time();
+  // Appends the no-op that the first deferred query needs, or refuses that query if no entry fits.
+  void append_awaited_entry();
+  std::size_t drain_overdue_timers();
+  // Returns whether a new session's id must come from the SessionCounter. May request a poll of the observers.
+  bool check_session_counter();
+  [[nodiscard]] bool has_applied_term_start() const;
+  [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
+  [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;
+
+  ReplicaView replica_;
+  InjectedFaults& faults_;
+  std::vector<RecordQueue*> queues_;
+  const std::size_t groups_per_channel_;  // In one cycle.
+  Raft& raft_;
+  const ReplicatedLog& log_;
+  ReplicatedState& state_;
+  ReplyRouter& replies_;
+  const StorageStatistics& storage_statistics_;
+  RequestOrderer orderer_;
+  ConnectionTable& connections_;
+  SessionEvictor evictor_;
+  std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
+  Nanoseconds now_ns_ = 0;
+  Index durable_index_ = 0;
+  bool has_deleted_file_ = false;  // A copy, so that admitting a command loads no further shared cache line.
+  bool admits_commands_ = false;   // is_serving, which only a request other than a command can end within a group.
+  bool has_group_space_ = false;   // Every request of the current group may append an entry.
+
+  // The session table's occupancy once the registrations and closes up to last_index are applied.
+  struct Registrations {
+    Term term = 0;
+    Index last_index = 0;
+    std::size_t session_count = 0;
+    std::size_t window_slot_count = 0;
+  } registrations_;
+  EntryId settings_id_;  // Of the last settings entry appended, without its checksum.
+  Index timer_last_index_ = 0;
+  TimerPacer timer_pacer_;
+  std::size_t expiry_cursor_ = 0;
+};
+
+}  // namespace flatlog

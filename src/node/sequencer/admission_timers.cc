@@ -1,0 +1,94 @@
+// The entries that a leader appends without a request.
+#include "node/control/observer_monitor.h"
+#include "node/sequencer/admission.h"
+
+namespace flatlog {
+
+void Admission::run_timers() {
+  has_deleted_file_ = replica_.published.has_deleted_file;
+  connections_.set_time(raft_.get_running_time_ns() + replica_.config.heartbeat_interval_ns);  // Of the next call.
+  if (!is_serving()) evictor_.record_not_serving(raft_.get_running_time_ns());
+  if (is_log_full(0)) return;
+  update_settings();
+  if (!is_serving()) return;
+  check_session_counter();                         // So that a registration finds a recent poll.
+  if (check_space(0, 0) != Reason::kNone) return;  // The followers' reserve is for elections too.
+  expire_sessions();
+  advance_log_time();
+}
+
+bool Admission::check_session_counter() {
+  constexpr std::uint8_t kMinFeatureLevel = 2;
+  if (state_.has_session_counter()) return true;
+  return log_.get_last_index() >= kSessionCounterStartIndex && raft_.has_cluster_feature_level(kMinFeatureLevel) &&
+         ObserverMonitor::request_limits(replica_, now_ns_).value_or(NodeLimits()).feature_level >= kMinFeatureLevel;
+}
+
+void Admission::update_settings() {
+  const Term term = raft_.get_vote_state().term;
+  if (!has_applied_term_start() || !raft_.has_room_for(sizeof(ClusterSettings)) ||
+      (settings_id_.term == term && settings_id_.index > state_.get_applied_id().index)) {
+    return;
+  }
+  const ClusterSettings& current = state_.get_settings();
+  ClusterSettings settings = raft_.find_new_settings(current).value_or(current);
+  if (settings != current && current.state_machine_id != 0) {
+    const std::optional<NodeLimits> limits = ObserverMonitor::request_limits(replica_, now_ns_);
+    settings = limits ? limit_settings(settings, current, *limits) : current;
+  }
+  if (settings != current) settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(settings)), term};
+}
+
+// Visits the whole table about eight times per timeout.
+void Admission::expire_sessions() {
+  const Config& config = replica_.config;
+  const std::span<Session> table = state_.get_sessions().get_table_slots();
+  const std::size_t visit_count =
+      std::min(table.size(), 1 + table.size() * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
+  for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
+    Session& session = table[expiry_cursor_++ % table.size()];
+    if (session.replicated.id == 0) continue;
+    adopt_idle_session(session);
+    // A leader that does not serve, as in a dispute, refuses keep-alives.
+    const Nanoseconds idle_start_ns = std::max(session.last_request_ns, evictor_.get_not_serving_time());
+    if (session.admitted_mark != Session::kClosingMark &&
+        raft_.get_running_time_ns() - idle_start_ns > config.session_timeout_ns) {
+      close_session(session);
+    }
+  }
+}
+
+// Commands advance log time too, so no-ops are appended only after a heartbeat interval without any.
+void Admission::advance_log_time() {
+  const bool is_idle = timer_last_index_ == log_.get_last_index() && timer_last_index_ == state_.get_applied_id().index;
+  const Nanoseconds deadline_ns = state_.get_state_machine().get_next_deadline();
+  if (is_idle && deadline_ns <= raft_.get_log_time_ns() && raft_.has_room_for(0)) raft_.append_entry(EntryType::kNoOp);
+  timer_last_index_ = log_.get_last_index();
+}
+
+void Admission::append_awaited_entry() {
+  if (const Reason reason = check_space(0, 0); reason != Reason::kNone) return replies_.refuse_first_query(reason);
+  const Nanoseconds time_ns = replies_.get_awaited_time_ns();
+  if (raft_.get_log_time_ns() < time_ns) return;  // A slowdown steps the clock back at each heartbeat.
+  if (log_.get_last_timestamp_ns() < time_ns) raft_.append_entry(EntryType::kNoOp);
+}
+
+// Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.
+std::size_t Admission::drain_overdue_timers() {
+  if (!is_serving() || state_.get_state_machine().get_next_deadline() > state_.get_timestamp_ns()) {
+    timer_pacer_.stop_pacing();
+    return 0;
+  }
+  const std::size_t count =
+      timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  // No-ops leave most of the limit on uncommitted entries to commands, which would otherwise get kLogFull.
+  const auto has_room = [this] {
+    return check_space(0, 0) == Reason::kNone &&
+           !is_uncommitted_tail_too_long(log_.get_last_index() - log_.get_commit_index());
+  };
+  std::size_t appended_count = 0;
+  for (; appended_count < count && has_room(); ++appended_count) raft_.append_entry(EntryType::kNoOp);
+  return appended_count;
+}
+
+}  // namespace flatlog

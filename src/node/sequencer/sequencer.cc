@@ -1,0 +1,373 @@
+#include "node/sequencer/sequencer.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
+// Lines that are prefetched further ahead of the apply cursor would be evicted again.
+constexpr Index kMaxPrefetchLead = 128;
+// The dependent misses of one entry cost as much as those of several.
+constexpr Index kMinPrefetchCount = 4;
+// More than an acknowledgement commits at 300,000 commands/s.
+constexpr std::size_t kPreloadedEntryCount = 8;
+// A poll applies this fraction of the committed entries, so that the first replies of a large commit, and a
+// follower's next frames, do not wait for all of it.
+constexpr Index kApplyDivisor = 8;
+constexpr Index kMinAppliesPerPoll = 16;
+// But it leaves at most this many, because entries that wait longer leave the cache.
+constexpr Index kMaxPostponedCount = 256;
+constexpr Index kAppliesPerClockRead = 32;
+// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
+// pause of 2.5 times its duration, up to this. See journal/median-and-serial-step.md.
+constexpr Nanoseconds kMaxPollPauseNs = 8 * kMicrosecond;
+// A leader without input is polled this often, for its timers and for everything that has_work does not check.
+constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
+
+RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
+  const Config& config = parts.replica.config;
+  return {.id = parts.replica.id,
+          .is_observer = config.get_node(parts.replica.id).is_observer,
+          .heartbeat_interval_ns = config.heartbeat_interval_ns,
+          .election_timeout_ns = config.election_timeout_ns,
+          .recovery_timeout_ns = config.recovery_timeout_ns,
+          .disk_stall_timeout_ns = config.disk_stall_timeout_ns,
+          .max_append_bytes =
+              std::clamp(config.queue_size_bytes / 8, kMaxEntryBytes, kMaxPeerFrameBytes - sizeof(AppendRequest)),
+          .local_settings = parts.state.get_local_settings(),
+          .random_seed = random_seed,
+          .min_state_machine_version = parts.state.get_type().min_version,
+          .max_state_machine_version = parts.state.get_type().max_version,
+          .build_id = parts.build_id,
+          .is_embedded = parts.is_embedded};
+}
+
+VoteState get_vote_state(const HardState& state) {
+  return {state.term, state.voted_for, state.recovery_state, state.new_incarnation_id};
+}
+
+SnapshotBase get_snapshot_base(const ReplicatedState& state) {
+  return {state.get_applied_id(), state.get_timestamp_ns(), state.get_membership(), state.get_incarnations()};
+}
+
+Nanoseconds get_pause_end_ns(Nanoseconds poll_start_ns, Nanoseconds poll_end_ns) {
+  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 5 / 2, kMaxPollPauseNs);
+}
+
+// Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first few needs.
+bool preload_requests(const ClientQueues& clients, const SessionTable& sessions) {
+  return RecordQueue::preload_queues<Requester>(clients.requests, [&](const std::byte* requester) {
+    sessions.preload_window_slot(load_optimistically<SessionId>(requester + offsetof(Requester, session_id)),
+                                 load_optimistically<Sequence>(requester + offsetof(Requester, sequence)));
+  });
+}
+
+// Leaves the cache line shared with its readers if the value is unchanged. Loading `variable` would be a cache miss.
+template <typename T>
+bool publish_if_changed(std::atomic<T>& variable, T& published_value, T value) {
+  if (std::exchange(published_value, value) == value) return false;
+  variable.store(value, std::memory_order_release);
+  return true;
+}
+
+}  // namespace
+
+Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Arena& arena)
+    : parts_(parts),
+      config_(parts.replica.config),
+      is_observer_(config_.get_node(parts.replica.id).is_observer),
+      writer_(parts.replica.storage.get_log_writer()),
+      log_(parts.ring),
+      raft_(make_raft_options(parts, random_seed), log_, *this),
+      replies_(parts.clients, raft_, parts.state, config_, arena),
+      admission_(parts.replica, parts.published.faults, parts.clients, raft_, log_, parts.state, replies_, arena),
+      auditor_(parts.replica, raft_, log_, parts.state, replies_),
+      clock_keeper_(parts.replica, parts.marker) {}
+
+void Sequencer::recover() {
+  raft_.restore_clock_anchor(clock_keeper_.recover_anchor());
+  const RecoveredState recovered = parts_.replica.storage.recover(*this);
+  details_.local_settings = parts_.state.get_local_settings();
+  hard_state_ = recovered.hard_state;
+  hard_state_.new_incarnation_id = recovered.incarnation_id;
+  log_start_index_ = hard_state_.log_start_index;
+  disk_.is_read_only = parts_.replica.storage.is_read_only();
+  log_.set_founding_membership(recovered.founding_membership);
+  log_.advance_commit(recovered.observer_commit_index);
+  parts_.published.restored_index = recovered.restored_id.index;
+  raft_.restore_min_ring_size(recovered.min_ring_size_bytes);
+  raft_.start(get_vote_state(hard_state_), recovered.restored_id);
+  check_recovered_results();
+  freshness_.reset_term_starts(parts_.state.get_term_starts());
+  if (recovered.has_format_marker) raft_.record_format_marker();
+  const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();
+  raft_.begin_cycle(now_ns, read_disk_state(now_ns));
+  publish_log();
+  publish_notice();
+  publish_status(now_ns);
+  log_message(LogLevel::kInfo, "replica {} starts {} in term {}, with entries up to index {}", parts_.replica.id,
+              is_observer_ ? "as an observer" : get_name(hard_state_.recovery_state), hard_state_.term,
+              log_.get_last_index());
+}
+
+// The last result record is known to be committed only after an election. A snapshot before that would replace what a
+// correct executable needs.
+void Sequencer::check_recovered_results() {
+  while (applied_index_ < log_.get_commit_index()) apply_entries();
+  for (Index index = applied_index_ + 1; index <= log_.get_last_index(); ++index) {
+    parts_.state.check_unapplied_entry(parts_.ring.get_entry(index).header);
+  }
+  auditor_.check_applied_entries();
+}
+
+void Sequencer::load_snapshot(SnapshotReader& reader) {
+  ReplicatedState& state = parts_.state;
+  state.load_snapshot(reader, reader.read_term_starts());
+  applied_index_ = state.get_applied_id().index;
+  log_.reset_to_snapshot(get_snapshot_base(state));
+}
+
+bool Sequencer::try_free_ring_space(const Entry& entry) {
+  // Applying in groups lets the prefetches work.
+  const std::size_t size_bytes = get_entry_size(entry.payload.size());
+  if (log_.get_commit_index() >= applied_index_ + kMaxAppliesPerPoll || parts_.ring.get_free_bytes() < size_bytes) {
+    while (apply_entries() > 0) parts_.ring.release_entries(applied_index_);
+  }
+  // No leader limits the commit distance of fetched entries to this ring.
+  while (applied_index_ < overflow_commit_limit_ && parts_.ring.get_free_bytes() < size_bytes) {
+    log_.advance_commit(applied_index_ + 1);
+    apply_entries();
+    parts_.ring.release_entries(applied_index_);
+  }
+  return parts_.ring.get_free_bytes() >= size_bytes;
+}
+
+void Sequencer::replay_entry(const Entry& entry) {
+  if (!try_free_ring_space(entry)) {
+    throw_error(
+        "the uncommitted entries at index {} do not fit in a ring of {} bytes; restore the previous ring size, "
+        "or, if it has not changed, set ring_size_mib to that of the other replicas",
+        entry.header.index, config_.ring_size_bytes);
+  }
+  log_.append_entry(entry.header, entry.payload);
+  parts_.ring.publish_entries();
+}
+
+std::size_t Sequencer::poll(Nanoseconds now_ns) {
+  const Index previous_last_index = log_.get_last_index();
+  std::size_t work_count = synchronize_hard_state();
+  raft_.begin_cycle(now_ns, read_disk_state(now_ns));
+  work_count += parts_.peers.receive_frames(raft_, now_ns);
+  work_count += receive_fetched_entries();
+  work_count += advance_install();
+  track_leadership();
+  work_count += admission_.admit_requests(now_ns, disk_.durable_index);
+  if (now_ns >= next_timer_ns_) run_timers(now_ns);
+  raft_.end_cycle();
+  track_leadership();
+  publish_log();
+  freshness_.publish_freshness(now_ns);
+  work_count += parts_.peers.publish_frames(raft_, log_.get_membership());
+  parts_.fetch.entries.release_records();
+
+  std::size_t query_count = 0;
+  // A follower's thread also runs the log writer, so it lets the write of new entries start first.
+  const bool yields_to_writer = leader_term_ == 0 && log_.get_last_index() > previous_last_index &&
+                                log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
+  const bool applies_entries = !is_installing_ && !yields_to_writer;
+  if (applies_entries) {
+    if (leader_term_ != 0) work_count += replies_.release_held_replies();
+    work_count += apply_entries();
+    raft_.report_applied_results(parts_.state.get_applied_results());
+    auditor_.check_applied_entries();
+    query_count =
+        replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock, config_.heartbeat_interval_ns);
+  }
+  raft_.report_awaiting_results(replies_.awaits_results());
+  replies_.publish_replies();
+  work_count += publish_notice();
+  // The cache misses of uncommitted entries overlap with their replication.
+  if (applies_entries && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
+  work_count += synchronize_hard_state();
+  const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
+                       query_count == 0;
+  latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
+  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(now_ns, parts_.replica.clock.get_monotonic_ns()) : 0,
+                          std::memory_order_relaxed);
+  polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
+  polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
+  return work_count + query_count;
+}
+
+bool Sequencer::has_work(Nanoseconds now_ns) const {
+  if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
+  // No test is skipped, so that the cache misses of the next poll happen before it takes the lock.
+  const bool has_frames = parts_.peers.has_frames();
+  const bool has_requests = preload_requests(parts_.clients, parts_.state.get_sessions());
+  if (has_frames)
+    parts_.ring.preload_entries(polled_applied_index_.load(std::memory_order_relaxed) + 1, kPreloadedEntryCount);
+  return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
+         has_requests || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
+}
+
+DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
+  if (disk_.is_read_only) {
+    if (raft_.is_repair_allowed()) parts_.published.is_repair_allowed = true;
+    disk_.is_read_only = parts_.replica.storage.is_read_only();
+  }
+  disk_.durable_index = writer_.get_durable_index();
+  disk_.has_deleted_file = writer_.has_deleted_file() || parts_.published.has_deleted_file;
+  parts_.ring.release_entries(std::min(applied_index_, disk_.durable_index));
+  if (now_ns >= next_timer_ns_) {
+    const Nanoseconds write_time_ns = writer_.get_oldest_write_time_ns();
+    disk_.is_stalled = write_time_ns != 0 && now_ns - write_time_ns > config_.disk_stall_timeout_ns;
+    disk_.is_log_full = admission_.is_log_full(0);
+  }
+  return disk_;
+}
+
+std::size_t Sequencer::synchronize_hard_state() {
+  if (is_saving_hard_state_) {
+    if (writer_.is_hard_state_pending()) return 0;
+    is_saving_hard_state_ = false;
+    raft_.handle_state_saved(get_vote_state(hard_state_));
+    return 1;
+  }
+  const VoteState& vote = raft_.get_vote_state();
+  if (vote == get_vote_state(hard_state_) && log_start_index_ == hard_state_.log_start_index) return 0;
+  hard_state_ = {vote.term, vote.voted_for, log_start_index_, vote.recovery_state, {}, vote.incarnation_id};
+  writer_.save_hard_state(hard_state_);
+  is_saving_hard_state_ = true;
+  return 1;
+}
+
+void Sequencer::track_leadership() {
+  const Term term = raft_.is_leader() ? raft_.get_vote_state().term : 0;
+  if (term == leader_term_) return;
+  leader_term_ = term;
+  replies_.abort_deferred();
+  is_leader_.store(term != 0, std::memory_order_relaxed);
+}
+
+std::size_t Sequencer::receive_fetched_entries() {
+  FetchChannel& fetch = parts_.fetch;
+  publish_if_changed(fetch.is_fetch_needed, published_.is_fetch_needed, raft_.is_fetch_needed());
+  const Bytes record = fetch.entries.peek_record();
+  if (record.empty()) return 0;
+  const InputStatus status = raft_.handle_committed_entries(load_struct<Term>(record), record.subspan(sizeof(Term)));
+  if (status == InputStatus::kRetry) return 0;
+  if (status == InputStatus::kRejected) fetch.has_rejected_entries = true;
+  fetch.entries.pop_record();
+  return 1;
+}
+
+std::size_t Sequencer::advance_install() {
+  using Stage = FetchChannel::InstallStage;
+  FetchChannel& fetch = parts_.fetch;
+  const Stage stage = fetch.install_stage.load(std::memory_order_acquire);
+  if (stage == Stage::kRequested) {
+    const InputStatus status = raft_.begin_install(fetch.install_term, fetch.install_id);
+    if (status == InputStatus::kRetry) return 0;
+    is_installing_ = status == InputStatus::kDone;
+    publish_log();
+    fetch.install_stage = is_installing_ ? Stage::kGranted : Stage::kIdle;
+    return 1;
+  }
+  if (stage != Stage::kLoaded) return 0;
+  // The metadata write also advances the marker, so a disk from before the install is known to be old.
+  log_start_index_ = fetch.install_id.index + 1;
+  if (is_saving_hard_state_ || hard_state_.log_start_index != log_start_index_) return 0;
+  const ReplicatedState& state = parts_.state;
+  raft_.finish_install(get_snapshot_base(state));
+  freshness_.reset_term_starts(state.get_term_starts());
+  applied_index_ = state.get_applied_id().index;
+  is_installing_ = false;
+  publish_log();
+  fetch.install_stage = Stage::kIdle;
+  return 1;
+}
+
+std::size_t Sequencer::apply_entries() {
+  const Index backlog_count = log_.get_commit_index() - applied_index_;
+  if (backlog_count == 0) return 0;
+  // A transferring leader must answer its committed commands before it steps down.
+  const Index max_postponed_count = raft_.is_transferring() ? 0 : kMaxPostponedCount;
+  const Index due_count =
+      std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, max_postponed_count));
+  const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));
+  const Index previous_index = applied_index_;
+  const Index last_index = applied_index_ + entry_count;
+  const Clock& clock = parts_.replica.clock;
+  const bool is_embedded = raft_.get_options().is_embedded;  // Its commands can take any time.
+  const Nanoseconds start_ns =
+      leader_term_ != 0 || is_embedded || entry_count > kAppliesPerClockRead ? clock.get_monotonic_ns() : 0;
+  ReplicatedState& state = parts_.state;
+  while (applied_index_ < last_index) {
+    if (prefetched_index_ <= applied_index_) prefetch_entries();
+    parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
+    const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
+    if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
+    // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
+    if ((is_embedded || applied_index_ % kAppliesPerClockRead == 0) && start_ns != 0 &&
+        clock.get_monotonic_ns() - start_ns > config_.heartbeat_interval_ns) {
+      break;
+    }
+  }
+  if (leader_term_ != 0 && state.get_settings().state_machine_id == 0) admission_.update_settings();
+  return applied_index_ - previous_index;
+}
+
+// Prefetches one group, unless kMaxPrefetchLead prefetched entries already wait.
+void Sequencer::prefetch_entries() {
+  const Index last_index = log_.get_last_index();
+  prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
+  if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxPrefetchLead) return;
+  // Other cores have copied these entries, which can remove them from this core's cache.
+  parts_.ring.preload_entries(prefetched_index_ + 1, std::min<std::size_t>(ReplicatedState::kPrefetchGroupSize,
+                                                                           last_index - prefetched_index_));
+  Bytes entries = parts_.ring.get_entries(prefetched_index_ + 1);
+  prefetched_index_ += parts_.state.prefetch_entries(entries);
+}
+
+void Sequencer::publish_log() {
+  parts_.ring.publish_entries();
+  publish_if_changed(parts_.published.term, published_.term, raft_.get_saved_state().term);
+  if (publish_if_changed(parts_.published.commit_index, published_.commit_index, log_.get_commit_index()) &&
+      is_observer_) {
+    parts_.published.commit_signal.notify_waiter();
+  }
+}
+
+void Sequencer::run_timers(Nanoseconds now_ns) {
+  next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
+  const bool is_rate_high = rate_detector_.record_progress(now_ns, log_.get_last_index());
+  const bool is_loaded = is_rate_high && !raft_.is_leader() && !raft_.is_fetch_needed();
+  if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
+  admission_.run_timers();
+  if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
+  publish_status(now_ns);
+  freshness_.publish_fetching_members(status_);
+  log_wait_reason(now_ns);
+  if (!is_shutdown_requested_) return;
+  raft_.stop_campaigning();
+  // The delay lets the client agents send the last replies.
+  if (raft_.is_leader() || exit_time_ns_ == 0) exit_time_ns_ = now_ns + 3 * config_.heartbeat_interval_ns;
+  if (now_ns >= exit_time_ns_) is_ready_to_exit_ = true;
+}
+
+void Sequencer::send_frame(const Peer& peer, Bytes frame) {
+  parts_.peers.queue_frame(raft_.get_peers().get_slot_index(peer), peer.id, frame, 0);
+}
+
+bool Sequencer::send_append(const Peer& peer, const AppendRequest& request, Index last_index) {
+  return parts_.peers.queue_frame(raft_.get_peers().get_slot_index(peer), peer.id, view_bytes(request),
+                                  last_index > request.previous_id.index ? last_index : 0);
+}
+
+void Sequencer::restart_writer(Index index) {
+  writer_.restart_after(index);
+  disk_.durable_index = index;
+}
+
+}  // namespace flatlog

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/agent.h"
+#include "node/apply/reply_router.h"
+#include "node/apply/result_auditor.h"
+#include "node/high_rate_detector.h"
+#include "node/peer/peer_router.h"
+#include "node/replica.h"
+#include "node/sequencer/admission.h"
+#include "node/sequencer/clock_keeper.h"
+#include "node/sequencer/freshness_publisher.h"
+#include "node/snapshot/snapshotter.h"
+#include "raft/raft.h"
+
+namespace flatlog {
+
+// The objects that the sequencer works with, all of which outlive it.
+struct SequencerParts {
+  ReplicaView replica;
+  PublishedState& published;
+  EntryRing& ring;
+  ReplicatedState& state;
+  const ClientQueues& clients;
+  PeerRouter& peers;
+  FetchChannel& fetch;
+  const Snapshotter& snapshotter;
+  const ProcessStatistics& process;
+  Seqlock<ReplicaStatus>& status;
+  Seqlock<StatusDetails>& details;  // The fields that only the sequencer knows.
+  MarkerPage& marker;
+  std::uint64_t build_id = 0;
+  bool is_embedded = false;
+};
+
+// The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
+class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
+ public:
+  Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Arena& arena);
+
+  // Blocks while it replays the disk.
+  void recover();
+  std::size_t poll(Nanoseconds now_ns) override;
+
+  // ---- Any thread ----
+  [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
+  [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_loaded_follower() const { return is_loaded_follower_.load(std::memory_order_relaxed); }
+  [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
+  void request_shutdown() { is_shutdown_requested_ = true; }
+  [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
+
+ private:
+  void send_frame(const Peer& peer, Bytes frame) override;
+  bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
+  void restart_writer(Index index) override;
+  [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
+  [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
+  void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
+  void set_overflow_commit_limit(Index index) override { overflow_commit_limit_ = index; }
+  void load_snapshot(SnapshotReader& reader) override;
+  bool try_free_ring_space(const Entry& entry) override;
+  void replay_entry(const Entry& entry) override;
+
+  void check_recovered_results();
+  DiskState read_disk_state(Nanoseconds now_ns);
+  std::size_t synchronize_hard_state();
+  void track_leadership();
+  std::size_t receive_fetched_entries();
+  std::size_t advance_install();
+  std::size_t apply_entries();
+  void prefetch_entries();
+  void publish_log();
+  std::size_t publish_notice();
+  void run_timers(Nanoseconds now_ns);
+  void synchronize_removals();
+  void publish_status(Nanoseconds now_ns);
+  void log_wait_reason(Nanoseconds now_ns);
+
+  SequencerParts parts_;
+  const Config& config_;
+  const bool is_observer_;
+  LogWriter& writer_;
+  ReplicatedLog log_;
+  Raft raft_;
+  ReplyRouter replies_;
+  Admission admission_;
+  ResultAuditor auditor_;
+  ClockKeeper clock_keeper_;
+  HighRateDetector rate_detector_;
+  FreshnessPublisher freshness_{config_, raft_, log_, parts_.published};
+
+  DiskState disk_;
+  HardState hard_state_;  // Saved, or being saved.
+  Index log_start_index_ = 1;
+  Index overflow_commit_limit_ = 0;
+  bool is_saving_hard_state_ = false;
+  bool is_installing_ = false;  // The fetcher owns the serving state.
+  Index applied_index_ = 0;
+  Index prefetched_index_ = 0;
+  Term leader_term_ = 0;  // 0 unless this replica leads.
+  struct {
+    Term term = 0;
+    Index commit_index = 0;
+    bool is_fetch_needed = false;
+  } published_;
+  Membership published_membership_;  // The committed one.
+  LeaderNotice notice_;
+  std::uint64_t notice_membership_version_ = 0;
+  ReplicaStatus status_;
+  StatusDetails details_;
+  Nanoseconds next_timer_ns_ = 0;
+  Nanoseconds next_wait_message_ns_ = 0;
+  Nanoseconds exit_time_ns_ = 0;
+
+  alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
+  std::atomic<bool> is_loaded_follower_ = false;
+  std::atomic<bool> is_shutdown_requested_ = false;
+  std::atomic<bool> is_ready_to_exit_ = false;
+  // What has_work needs. Other threads read it only while this one's thread is stalled.
+  alignas(kCacheLineBytes) std::atomic<Nanoseconds> latest_poll_ns_ = 0;
+  std::atomic<Nanoseconds> earliest_poll_ns_ = 0;
+  std::atomic<Index> polled_durable_index_ = 0;
+  std::atomic<Index> polled_applied_index_ = 0;
+};
+
+}  // namespace flatlog

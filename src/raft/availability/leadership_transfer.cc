@@ -1,0 +1,109 @@
+#include "raft/availability/leadership_transfer.h"
+
+#include "base/logging.h"
+
+namespace flatlog {
+
+bool LeadershipTransfer::has_just_failed() const {
+  return !is_active() && context_.now_ns <= deadline_ns_ + 2 * context_.options.heartbeat_interval_ns;
+}
+
+const Peer* LeadershipTransfer::find_target(ReplicaId target_id) const {
+  const auto get_rank = [&](const Peer& peer) {
+    const Progress& progress = replicator_.get_progress(peer);
+    return std::tuple(replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2),
+                      progress.match_index, progress.last_response_ns);
+  };
+  const Peer* target = nullptr;
+  for (const Peer* peer : context_.peers.get_voters()) {
+    const bool is_eligible =
+        target_id == 0 ? !context_.is_local(*peer) && peer->header.is_log_full == 0 : peer->id == target_id;
+    if (!is_eligible || !replicator_.is_caught_up(*peer) || peer->has_diverged()) continue;
+    if (target == nullptr || get_rank(*peer) > get_rank(*target)) target = peer;
+  }
+  return target;
+}
+
+Reason LeadershipTransfer::start_transfer(ReplicaId target_id, Nanoseconds max_apply_delay_ns) {
+  if (is_active()) return Reason::kChangeInProgress;
+  if (target_id != 0 && !context_.log.get_membership().has_voter(target_id)) return Reason::kUnknownReplica;
+  if (target_id == context_.options.id) return Reason::kNone;
+  const Peer* target = find_target(target_id);
+  // A new leader serves nothing until it has applied its backlog.
+  if (target == nullptr || !replicator_.is_applying_within(*target, max_apply_delay_ns))
+    return Reason::kReplicaNotCaughtUp;
+  log_message(LogLevel::kInfo, "replica {} transfers leadership to replica {}", context_.options.id, target->id);
+  target_id_ = target->id;
+  start_ns_ = context_.now_ns;
+  deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
+  next_request_ns_ = 0;
+  skips_replies_ = false;
+  return Reason::kNone;
+}
+
+// The timeout does not run while the target responds, and writes or the followers' results are slow but not stalled.
+void LeadershipTransfer::extend_deadline(const Peer& target) {
+  // This replica's own backlog only shrinks meanwhile, and would grow again between two attempts.
+  const bool is_applying =
+      context_.is_awaiting_results && context_.applied_results.index < context_.log.get_commit_index();
+  if (!is_applying && (next_request_ns_ != 0 || context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns))
+    return;
+  if (replicator_.is_keeping_up(target))
+    deadline_ns_ = std::max(deadline_ns_, context_.now_ns + context_.options.election_timeout_ns);
+}
+
+// A new leader may hold its replies until a majority has applied its first entry. The backlog of a voter that reports
+// no results, as before version 0.3, is unknown.
+bool LeadershipTransfer::can_reply_without_leader(const Peer& target) const {
+  const auto has_no_backlog = [&](const Peer& peer) {
+    return !context_.is_local(peer) && !peer.has_diverged() && replicator_.is_keeping_up(peer) &&
+           replicator_.get_progress(peer).reports_results &&
+           replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2);
+  };
+  return has_no_backlog(target) && context_.peers.count_voters(has_no_backlog) >= context_.peers.get_quorum_size();
+}
+
+void LeadershipTransfer::run_cycle() {
+  if (context_.now_ns >= deadline_ns_) {
+    log_message(LogLevel::kWarning, "replica {} abandons the transfer to replica {}", context_.options.id, target_id_);
+    target_id_ = 0;
+    return;
+  }
+  // Waiting for the commit as well lets this leader answer every command that it appended.
+  const Peer& target = context_.peers.get_or_add_peer(target_id_);
+  const Progress& progress = replicator_.get_progress(target);
+  const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
+  // The target answers the clients' retries sooner than this replica could apply its backlog.
+  skips_replies_ |= replicator_.has_local_apply_backlog() && can_reply_without_leader(target);
+  if (ready_index < context_.log.get_last_index() || (context_.is_awaiting_results && !skips_replies_))
+    return extend_deadline(target);
+  // A target that reaches no majority without this replica campaigns only after the replies.
+  if (context_.is_awaiting_results) extend_deadline(target);
+  if (context_.now_ns < next_request_ns_) return;
+  // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
+  // candidacy would depose it but could not win.
+  const Nanoseconds max_write_ns = context_.options.disk_stall_timeout_ns + context_.options.election_timeout_ns;
+  const Nanoseconds write_ns = std::min(context_.now_ns - start_ns_, max_write_ns);
+  if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * write_ns);
+  send_timeout_now(target, context_.is_awaiting_results ? kBacklogFlag : 0);
+  next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+}
+
+// No reply waits for a voter that fetches, which may take minutes.
+bool LeadershipTransfer::check_reply_progress() {
+  Index sum = context_.applied_results.index;
+  for (const Peer* peer : context_.peers.get_voters()) {
+    const Progress& progress = replicator_.get_progress(*peer);
+    if (!progress.is_fetching) sum += progress.applied.index;
+  }
+  if (std::exchange(applied_index_sum_, sum) != sum) last_apply_ns_ = context_.now_ns;
+  return context_.is_awaiting_results && context_.now_ns - last_apply_ns_ < context_.options.disk_stall_timeout_ns;
+}
+
+void LeadershipTransfer::send_timeout_now(const Peer& target, std::uint16_t flags) {
+  PeerHeader header = context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader));
+  header.frame.reserved |= flags;
+  context_.host.send_frame(target, view_bytes(header));
+}
+
+}  // namespace flatlog

@@ -1,0 +1,52 @@
+#include "raft/recovery/commit_notices.h"
+
+#include "raft/sender_authority.h"
+
+namespace flatlog {
+namespace {
+
+// Of the recovery timeout. The first notice after the recipient's reboot only resets the connection.
+constexpr int kNoticeIntervalDivisor = 8;
+
+}  // namespace
+
+void CommitNotices::run_timer(ReplicaId leader_id) {
+  next_notice_ns_ = context_.now_ns + (context_.options.recovery_timeout_ns / kNoticeIntervalDivisor);
+  const Peer* leader = context_.peers.find_peer(leader_id);
+  if (leader == nullptr || !leader->header.has_flag(kSilentVoterFlag) || context_.disk.is_read_only) return;
+  send_notices(*leader);
+}
+
+void CommitNotices::send_notices(const Peer& leader) {
+  const CommitNotice notice{context_.make_header(PeerMessageType::kCommitNotice, sizeof(CommitNotice)),
+                            context_.log.get_ring().get_entry_id(context_.log.get_commit_index())};
+  for (const Peer* peer : context_.peers.get_voters()) {
+    if (peer != &leader && !context_.is_local(*peer)) context_.host.send_frame(*peer, view_bytes(notice));
+  }
+}
+
+void CommitNotices::record_response(ReplicaId sender_id) {
+  if (const Peer* peer = context_.peers.find_peer(sender_id))
+    response_times_ns_[context_.peers.get_slot_index(*peer)] = context_.now_ns;
+}
+
+bool CommitNotices::probe_majority_without(const Peer& leader) {
+  send_notices(leader);
+  const PeerTable& peers = context_.peers;
+  const auto is_reachable = [&](const Peer& peer) {
+    const Nanoseconds age_ns = context_.now_ns - response_times_ns_[peers.get_slot_index(peer)];
+    return context_.is_local(peer) || (&peer != &leader && age_ns < context_.options.election_timeout_ns);
+  };
+  return peers.count_voters(is_reachable) >= peers.get_quorum_size();
+}
+
+InputStatus CommitNotices::handle_notice(ReplicaId sender_id, Bytes frame) {
+  if (!is_sender_authorized(context_, sender_id, frame, 0)) return InputStatus::kRejected;
+  Peer& peer = context_.peers.get_or_add_peer(sender_id);
+  context_.record_announcement(peer, load_struct<CommitNotice>(frame).committed_id);
+  const PeerHeader response = context_.make_header(PeerMessageType::kCommitNoticeResponse, sizeof(PeerHeader));
+  context_.host.send_frame(peer, view_bytes(response));
+  return InputStatus::kDone;
+}
+
+}  // namespace flatlog

@@ -1,1 +1,0 @@
-target_compile_definitions(flatlog_replica PRIVATE FLATLOG_VERSION="${PROJECT_VERSION}")

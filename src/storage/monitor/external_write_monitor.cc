@@ -1,0 +1,261 @@
+#include "storage/monitor/external_write_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "storage/identity/host_record.h"
+#include "storage/log/batch_reader.h"
+#include "storage/log/log_scan.h"
+
+namespace flatlog {
+namespace {
+
+using enum FileEvent::Type;
+
+// A close is usually a `touch`, and repeated ones must not keep the Task reading.
+constexpr std::size_t kChecksPerCloseCheck = 60;
+
+bool is_event_of_file(const FileEvent& event, std::string_view name) {
+  return event.name.empty() || event.name == name;
+}
+
+}  // namespace
+
+ExternalWriteMonitor::ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices,
+                                           const SnapshotSlots& snapshots, StorageStatistics& statistics)
+    : log_disk_(devices.log_disk),
+      transfer_size_bytes_(options.transfer_size_bytes),
+      snapshots_(snapshots),
+      statistics_(statistics) {
+  for (Disk* disk : {&devices.log_disk, &devices.snapshot_disk}) {
+    auto* detector = dynamic_cast<ExternalWriteDetector*>(disk);
+    if (detector != nullptr && std::ranges::count(detectors_, detector) == 0) detectors_.push_back(detector);
+  }
+}
+
+void ExternalWriteMonitor::start_watching() {
+  for (ExternalWriteDetector* detector : detectors_) detector->start_watching();
+}
+
+void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const SegmentSet& segments,
+                                            LogPosition durable_position) {
+  metadata_ = &metadata;
+  segments_ = &segments;
+  segment_states_ = std::vector<FileState>(segments.get_segments().size());
+  durable_position_ = durable_position;
+  snapshot_sequence_ = snapshots_.get_newest_sequence();
+  for (ExternalWriteDetector* detector : detectors_) {
+    while (const std::optional<FileEvent> event = detector->poll_file_event()) record_startup_event(*event);
+  }
+}
+
+// So far, this process has written only the metadata and free segments.
+void ExternalWriteMonitor::record_startup_event(const FileEvent& event) {
+  const bool is_unattributed = event.type == kUnattributedWrite;
+  record_snapshot_event(event, true);
+  if (is_event_of_file(event, kHostFileName)) has_host_file_event_ = true;
+  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
+    FileState& state = segment_states_[number++];
+    if (is_unattributed && segment.sequence == kNoSequence) continue;
+    if (is_event_of_file(event, segment.name)) record_event(state, event.type);
+  }
+  if (!is_unattributed && is_event_of_file(event, kMetadataFileName)) record_event(metadata_state_, event.type);
+}
+
+void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition submitted_position) {
+  const std::uint64_t snapshot_sequence = snapshots_.get_newest_sequence();
+  const bool is_newest_complete = std::exchange(snapshot_sequence_, snapshot_sequence) == snapshot_sequence;
+  for (ExternalWriteDetector* detector : detectors_) {
+    while (std::optional<FileEvent> event = detector->poll_file_event()) {
+      record_snapshot_event(*event, is_newest_complete);
+      if (is_event_of_file(*event, kHostFileName)) has_host_file_event_ = true;
+      if (event->type == kUnattributedWrite && !has_own_events_.value_or(true)) event->type = kExternalWrite;
+      record_segment_event(*event, submitted_position);
+      if (event->type != kUnattributedWrite && is_event_of_file(*event, kMetadataFileName)) {
+        record_event(metadata_state_, event->type);
+      }
+    }
+  }
+  if (durable_position_ < std::min(durable_position, unverified_end_position_)) {
+    record_segment_event({kExternalWrite, segments_->find_segment(durable_position - 1)->name}, 0);
+  }
+  // A write's event precedes its completion.
+  if (durable_position > durable_position_ && !has_own_events_) has_own_events_ = false;
+  durable_position_ = durable_position;
+  if (unverified_snapshot_sequence_ != 0 && snapshots_.get_newest_sequence() >= unverified_snapshot_sequence_) {
+    unverified_snapshot_sequence_ = 0;
+    record_event(snapshot_states_.at(snapshots_.get_newest_slot()), kExternalWrite);
+  }
+}
+
+void ExternalWriteMonitor::record_event(FileState& file, FileEvent::Type type) {
+  if (type == kExternalClose) {
+    file.is_closed = true;
+  } else {
+    file.is_written = true;
+    ++write_count_;
+  }
+}
+
+void ExternalWriteMonitor::record_segment_event(const FileEvent& event, LogPosition submitted_position) {
+  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
+    FileState& state = segment_states_[number++];
+    if (!is_event_of_file(event, segment.name)) continue;
+    const std::uint64_t sequence = segment.sequence;
+    const bool is_active =
+        sequence != kNoSequence && sequence >= durable_position_ / segments_->get_segment_size_bytes();
+    if (is_active && event.type == kUnattributedWrite) {
+      has_own_events_ = true;
+      continue;
+    }
+    if (is_active && event.type == kExternalWrite) {
+      unverified_end_position_ = std::max(unverified_end_position_, submitted_position);
+    }
+    record_event(state, event.type);
+  }
+}
+
+// `is_newest_complete` means that an earlier poll has consumed this process's writes to the newest snapshot.
+void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event, bool is_newest_complete) {
+  const std::size_t newest_slot = snapshots_.get_newest_slot();
+  const bool is_unattributed = event.type == kUnattributedWrite;
+  if (is_event_of_file(event, snapshot_names_.at(newest_slot)) &&
+      (!is_unattributed || (is_newest_complete && snapshots_.get_newest_sequence() == snapshot_sequence_))) {
+    record_event(snapshot_states_.at(newest_slot), event.type);
+  }
+  if (!is_event_of_file(event, snapshot_names_.at(1 - newest_slot))) return;
+  FileState& older_state = snapshot_states_.at(1 - newest_slot);
+  if (snapshots_.get_last_sequence() <= snapshot_sequence_) {
+    if (!is_unattributed || is_newest_complete) record_event(older_state, event.type);
+  } else if (!is_unattributed) {
+    // The save replaces the header, so no batch waits. The periodic check covers a save that fails.
+    record_event(older_state, kExternalClose);
+    if (event.type == kExternalWrite) unverified_snapshot_sequence_ = snapshots_.get_last_sequence();
+  }
+}
+
+std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableExtent()>& get_extent) {
+  const bool checks_closed_files = close_check_countdown_ == 0;
+  if (!checks_closed_files) --close_check_countdown_;
+  const auto is_corrupt = [&](FileState& file, const auto& is_readable) {
+    const bool is_closed = checks_closed_files && file.is_closed.exchange(false);
+    if (is_closed) close_check_countdown_ = kChecksPerCloseCheck;
+    if ((!file.is_written.exchange(false) && !is_closed) || is_readable()) return false;
+    file.is_written = true;
+    return true;
+  };
+  if (is_corrupt(metadata_state_, [&] { return is_metadata_readable(get_extent().metadata_sequence); })) {
+    return fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName);
+  }
+  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
+    FileState& state = segment_states_[number++];
+    const auto check_segment = [&] {
+      state.is_header_unchecked = true;
+      return is_segment_usable(segment, get_extent);
+    };
+    if (is_corrupt(state, check_segment)) {
+      // Another snapshot of the same index would cover no more.
+      if (get_snapshot_index() < get_extent().last_index) ++statistics_.corrupt_read_count;
+      return fmt::format("{}/{}", log_disk_.get_path(), segment.name);
+    }
+    if (state.is_header_unchecked) restore_first_header(segment, state, get_extent().end_position);
+  }
+  for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
+    if (is_corrupt(snapshot_states_.at(slot), [&] { return snapshots_.verify_file(slot); })) {
+      ++statistics_.corrupt_read_count;
+      return snapshots_.get_path(slot);
+    }
+  }
+  return {};
+}
+
+// The block needs space if another process deallocated it. The segment is usable meanwhile, so the next check retries.
+void ExternalWriteMonitor::restore_first_header(const Segment& segment, FileState& state,
+                                                LogPosition durable_position) const {
+  try {
+    state.is_header_unchecked = !segments_->try_restore_first_header(segment, durable_position);
+    state.has_logged_full_volume = false;
+  } catch (const DiskFull& error) {
+    if (std::exchange(state.has_logged_full_volume, true)) return;
+    log_message(LogLevel::kWarning, "cannot rewrite the first header of {} until there is space: {}", segment.name,
+                error.what());
+  }
+}
+
+// Recovery finds a segment by the sequence in its file. So a needed segment must still have its own, even if the
+// snapshot covers all that it holds so far, and no other file may have a needed one.
+bool ExternalWriteMonitor::is_segment_usable(const Segment& segment,
+                                             const std::function<DurableExtent()>& get_extent) const {
+  const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
+  const std::uint64_t sequence = segment.sequence;
+  const DurableExtent extent = get_extent();
+  const bool is_live = sequence != kNoSequence;
+  // Its first batch is in flight. That batch replaces the header, or poll_events has the file verified again.
+  if (is_live && sequence * segment_size_bytes >= extent.end_position) return true;
+  const std::uint64_t end_offset =
+      is_live ? std::min(segment_size_bytes, extent.end_position - (sequence * segment_size_bytes))
+              : segment_size_bytes;
+  const std::uint64_t found_sequence = segments_->read_sequence(segment, end_offset).value_or(sequence);
+  if (segment.sequence != sequence) return true;  // Recycled during the read.
+  if (found_sequence != sequence)
+    return !is_segment_needed(sequence, extent) && !is_segment_needed(found_sequence, extent);
+  return !is_segment_needed(sequence, extent) || is_segment_readable(sequence, extent);
+}
+
+// The snapshot is loaded anew, because a newer one lets the writer recycle the segment during a read.
+bool ExternalWriteMonitor::is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const {
+  return sequence != kNoSequence &&
+         sequence >= segments_->find_first_needed_sequence(get_snapshot_index(), extent.end_position);
+}
+
+// As in recovery, a corrupt range does not matter if the next intact batch starts at or below the snapshot's index + 1,
+// but an intact batch that does not chain to the previous one ends the log.
+bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const DurableExtent& extent) const {
+  const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
+  const LogPosition end_position = std::min((sequence + 1) * segment_size_bytes, extent.end_position);
+  const Segment* next_segment = end_position < extent.end_position ? segments_->find_segment(end_position) : nullptr;
+  const Index end_index = next_segment != nullptr ? next_segment->first_index.load() : extent.last_index + 1;
+  const auto is_covered = [&](Index index) { return index <= get_snapshot_index() + 1; };
+  BatchReader reader(*segments_, transfer_size_bytes_);
+  reader.set_end_position(end_position);
+  std::optional<std::uint64_t> previous_checksum;
+  const Segment* segment = segments_->find_segment(sequence * segment_size_bytes);
+  bool can_skip = segment != nullptr && is_covered(segment->first_index);
+  for (LogPosition position = sequence * segment_size_bytes; position < end_position;) {
+    if (const std::optional<Batch> batch = reader.read_batch(position)) {
+      if (previous_checksum && batch->header.previous_checksum != *previous_checksum) return false;
+      previous_checksum = batch->header.prefix.checksum;
+      can_skip = can_skip_corruption(batch->header, get_snapshot_index());
+      position = batch->header.get_end_position();
+      continue;
+    }
+    const auto header = reader.find_header(position + segments_->get_block_size_bytes(), end_position);
+    if (!can_skip || !is_covered(header ? header->first_index : end_index)) return !is_segment_needed(sequence, extent);
+    if (!header) return true;
+    previous_checksum.reset();
+    position = header->position;
+  }
+  return true;
+}
+
+// Recovery takes any intact identity, and needs both records unless it has a marker.
+bool ExternalWriteMonitor::is_metadata_readable(std::uint64_t min_sequence) const {
+  const AlignedBuffer buffer(metadata_->get_size_bytes());
+  const Bytes bytes = buffer.read_file(metadata_->get_file(), 0);
+  if (bytes.size() < metadata_->get_size_bytes()) return false;
+  const std::uint64_t salt = metadata_->get_identity().salt;
+  bool has_identity = false;
+  MetadataRecord newest_record;
+  for (const std::uint64_t copy : {0, 1}) {
+    const auto identity = decode_record<DirectoryIdentity>(bytes.subspan(copy * get_slot_size_bytes(log_disk_)), 0);
+    const auto record = decode_record<MetadataRecord>(bytes.subspan(metadata_->get_record_offset(copy)), salt);
+    if (!record || (identity && identity->salt != salt)) return false;
+    has_identity = has_identity || identity.has_value();
+    if (record->sequence >= newest_record.sequence) newest_record = *record;
+  }
+  return has_identity && newest_record.sequence >= min_sequence &&
+         newest_record.write_generation == metadata_->get_record().write_generation;
+}
+
+}  // namespace flatlog

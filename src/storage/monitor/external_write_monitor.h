@@ -1,0 +1,94 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/external_write_detector.h"
+#include "storage/identity/metadata_file.h"
+#include "storage/log/segment_set.h"
+#include "storage/snapshot/snapshot_slots.h"
+
+namespace flatlog {
+
+// What the next start must be able to read.
+struct DurableExtent {
+  LogPosition end_position = 0;
+  Index last_index = 0;
+  std::uint64_t metadata_sequence = 0;
+};
+
+// Tracks which files other processes have written, and verifies their content.
+class ExternalWriteMonitor {
+ public:
+  ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots,
+                       StorageStatistics& statistics);
+
+  // Precedes the first read of recovery.
+  void start_watching();
+  // Precedes the calls below but get_write_count. Precondition: all files are open.
+  void start_monitoring(const MetadataFile& metadata, const SegmentSet& segments, LogPosition durable_position);
+
+  // The disk thread. The log is durable up to `durable_position`, and submitted up to `submitted_position`. Does not
+  // allocate.
+  void poll_events(LogPosition durable_position, LogPosition submitted_position);
+
+  // Any thread. It grows when a file needs find_corrupt_file.
+  [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
+
+  // One Task. Reads the files that were written, and returns the path of one from which the next start could not read
+  // what it needs, or an empty string. It then requests a snapshot, and reads that file again at the next call.
+  // It restores the first header of a segment that is otherwise usable. `get_extent` must return the current state.
+  // Blocks.
+  std::string find_corrupt_file(const std::function<DurableExtent()>& get_extent);
+  // Returns whether the host record's file has had an event since the previous call.
+  bool take_host_file_event() { return has_host_file_event_.exchange(false); }
+
+ private:
+  struct FileState {
+    std::atomic<bool> is_written = false;
+    std::atomic<bool> is_closed = false;
+    bool is_header_unchecked = false;     // Of a segment; for the Task.
+    bool has_logged_full_volume = false;  // Likewise.
+  };
+
+  void record_event(FileState& file, FileEvent::Type type);
+  void record_startup_event(const FileEvent& event);
+  void record_segment_event(const FileEvent& event, LogPosition submitted_position);
+  void record_snapshot_event(const FileEvent& event, bool is_newest_complete);
+  void restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position) const;
+  [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }
+  [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent) const;
+  [[nodiscard]] bool is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const;
+  [[nodiscard]] bool is_segment_readable(std::uint64_t sequence, const DurableExtent& extent) const;
+  [[nodiscard]] bool is_metadata_readable(std::uint64_t min_sequence) const;
+
+  const Disk& log_disk_;
+  std::vector<ExternalWriteDetector*> detectors_;
+  std::size_t transfer_size_bytes_;
+  const SnapshotSlots& snapshots_;
+  StorageStatistics& statistics_;
+  const std::array<std::string, kSnapshotSlotCount> snapshot_names_{get_snapshot_name(0), get_snapshot_name(1)};
+  const MetadataFile* metadata_ = nullptr;
+  const SegmentSet* segments_ = nullptr;
+  std::vector<FileState> segment_states_;  // By file number.
+  FileState metadata_state_;
+  std::array<FileState, kSnapshotSlotCount> snapshot_states_;
+  std::atomic<bool> has_host_file_event_ = false;
+  std::atomic<std::uint64_t> write_count_ = 0;
+  std::size_t close_check_countdown_ = 0;  // Calls of find_corrupt_file until it reads closed files again.
+
+  // ---- The disk thread ----
+  LogPosition durable_position_ = 0;     // At the previous poll_events.
+  std::uint64_t snapshot_sequence_ = 0;  // Of the newest snapshot, at the previous poll_events.
+  // Whether an event may be of this process's log writes, which AIO does not report. Unknown until the first is
+  // durable.
+  std::optional<bool> has_own_events_;
+  // An external write can hit a batch or a snapshot that is still being written, which is verified once it is durable.
+  LogPosition unverified_end_position_ = 0;
+  std::uint64_t unverified_snapshot_sequence_ = 0;  // 0 if there is none.
+};
+
+}  // namespace flatlog
