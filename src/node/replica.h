@@ -37,6 +37,7 @@ struct ReplicaEnvironment {
   StorageDevices devices;
   Network& network;
   PublishedState& published;  // Newly constructed. The disk reads its injected faults.
+  TaskState& tasks;
   const ProcessStatistics& process;
   std::uint64_t random_seed = 0;
   std::size_t client_agent_count = 1;

@@ -1,4 +1,4 @@
-// What the stream server and the fetcher need from the replica that runs them.
+// The state and the services that the agents and tasks of one node share.
 #pragma once
 
 #include <cstdint>
@@ -60,28 +60,44 @@ struct PublishedState {
 
   // Refreshed with the status.
   Seqlock<KnownMemberships> memberships;
-  // Set for good, at the start or by the RemovalMonitor, once this replica's removal is known to be committed.
-  mutable std::atomic<bool> is_removed = false;
+};
 
-  // The sequencer requests a poll, and the ObserverMonitor stores it.
-  mutable std::atomic<bool> is_observer_poll_requested = false;
-  mutable Seqlock<ObserverPoll> observer_poll;
+// The fetcher stores these; any thread loads them.
+struct FetcherState {
+  std::atomic<bool> is_fetching = false;
+  std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.
+};
 
+// The task that checks the files stores this; any thread loads it.
+struct FileCheckState {
+  // A file was deleted while open, so what the replica writes is lost when it stops.
+  std::atomic<bool> has_deleted_file = false;
+};
+
+// The sequencer requests a poll, and the ObserverMonitor stores its result.
+struct ObserverPollState {
+  std::atomic<bool> is_requested = false;
+  Seqlock<ObserverPoll> result;
+};
+
+// Any thread may set one of these, and none is ever cleared.
+struct NodeLatches {
+  // This replica's removal is known to be committed.
+  std::atomic<bool> is_removed = false;
+  // The precondition of Storage::begin_repair holds.
+  std::atomic<bool> is_repair_allowed = false;
+  // The serving or the background instance has other results than the cluster.
+  std::atomic<bool> has_diverged = false;
+};
+
+// The state that the tasks modify, grouped by the thread that writes it.
+struct TaskState {
+  FetcherState fetcher;
+  FileCheckState files;
+  ObserverPollState observer_poll;
+  NodeLatches latches;
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.
-  mutable WakeSignal commit_signal;
-
-  // The precondition of Storage::begin_repair holds. On an observer, the fetcher stores it.
-  mutable std::atomic<bool> is_repair_allowed = false;
-
-  // Set for good once the serving or the background instance has other results than the cluster.
-  mutable std::atomic<bool> has_diverged = false;
-
-  // The snapshotter stores this: a file was deleted while open, so what the replica writes is lost when it stops.
-  mutable std::atomic<bool> has_deleted_file = false;
-
-  // The fetcher stores these.
-  mutable std::atomic<bool> is_fetching = false;
-  mutable std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.
+  WakeSignal commit_signal;
 };
 
 // Returns the content of the node's cluster.toml if it has changed. It may be empty.
@@ -91,6 +107,7 @@ struct ReplicaView {
   const Config& config;
   ReplicaId id;
   const PublishedState& published;
+  TaskState& tasks;
   const EntryRing& ring;
   Storage& storage;
   Network& network;

@@ -100,6 +100,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   if (config.fault_injection) install_thread_stall_handler();
 
   const auto published = std::make_unique<PublishedState>();
+  TaskState tasks;
   const bool may_share_disk = !is_alone_on_host(config, node) && !config.allow_volatile_storage;
   const LinuxDiskOptions disk_options{
       .backend = config.disk_backend,
@@ -121,7 +122,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   take_format_note(config_path, config, id, *marker);
   const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
   RemovalRecord removal_record(config_path, config.cluster_id, id);
-  published->is_removed = removal_record.load_record();
+  tasks.latches.is_removed = removal_record.load_record();
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -136,6 +137,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
                                read_host_identity(node.data_directory, config.marker_directory), record_store.get()},
                    .network = *network,
                    .published = *published,
+                   .tasks = tasks,
                    .process = statistics,
                    .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
                    .client_agent_count = counts.client_agent_count,
@@ -161,7 +163,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
-    if (published->is_removed) removal_record.save_record(clock.get_monotonic_ns());
+    if (tasks.latches.is_removed) removal_record.save_record(clock.get_monotonic_ns());
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
 }

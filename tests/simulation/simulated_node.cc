@@ -38,6 +38,7 @@ struct SimulatedNode::Process {
                  .devices = {node.disk_, node.disk_, node.marker_, node.clock_, node.host_identity_},
                  .network = endpoint,
                  .published = published,
+                 .tasks = tasks,
                  .process = statistics,
                  .random_seed = node.scheduler_.get_random()(),
                  .client_agent_count = node.environment_.options.client_agent_count,
@@ -50,6 +51,7 @@ struct SimulatedNode::Process {
                  .is_embedded = node.environment_.options.is_embedded}) {}
 
   PublishedState published;
+  TaskState tasks;
   Config config;
   Arena arena{kAddressSpaceBytes};
   SimulatedEndpoint endpoint;

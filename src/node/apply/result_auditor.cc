@@ -31,7 +31,7 @@ void ResultAuditor::handle_divergence() {
 
 void ResultAuditor::change_state(ResultState state) {
   raft_.set_result_state(state);
-  if (state >= ResultState::kOutvoted) replica_.published.has_diverged = true;
+  if (state >= ResultState::kOutvoted) replica_.tasks.latches.has_diverged = true;
   if (state != ResultState::kConsistent) replies_.abort_deferred();
 }
 
@@ -70,7 +70,7 @@ ReplicaId ResultAuditor::find_awaited_voter() const {
 
 void ResultAuditor::run_timers(bool has_log_space) {
   check_applied_entries();
-  if (replica_.published.has_diverged && raft_.get_result_state() < ResultState::kOutvoted) {
+  if (replica_.tasks.latches.has_diverged && raft_.get_result_state() < ResultState::kOutvoted) {
     log_message(LogLevel::kError,
                 "replica {} has diverged: its background instance has other results than the cluster recorded; {}",
                 replica_.id, kConsequence);

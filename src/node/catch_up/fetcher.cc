@@ -44,12 +44,12 @@ Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader l
       target_(target),
       is_observer_(replica.config.get_node(replica.id).is_observer),
       load_changed_config_(std::move(load_changed_config)) {
-  replica_.published.is_fetching = is_observer_;
+  replica_.tasks.fetcher.is_fetching = is_observer_;
 }
 
 void Fetcher::run_step() {
   const bool is_needed = target_.is_fetch_needed();
-  replica_.published.is_fetching.store(is_needed, std::memory_order_relaxed);
+  replica_.tasks.fetcher.is_fetching.store(is_needed, std::memory_order_relaxed);
   if (!is_needed) snapshot_attempt_count_ = 0;
   if (!is_needed && stream_) offers_.discard_connection();
   if (is_needed && !is_partitioned()) {
@@ -158,7 +158,7 @@ void Fetcher::probe_sources() {
   stream_->read_entries(kPollIntervalNs);
   if (stream_->get_up_to_date_time_ns() > open_time_ns_ + StreamTiming(replica_.config).max_staleness_ns &&
       stream_->is_source_current()) {
-    replica_.published.is_repair_allowed = true;
+    replica_.tasks.latches.is_repair_allowed = true;
   }
 }
 
@@ -233,7 +233,8 @@ void Fetcher::publish_up_to_date_time() {
   const bool is_parallel = parallel_fetch_ && parallel_fetch_->get_commit_time_ns() != 0;
   const Index index = is_parallel ? parallel_fetch_->get_commit_index() : stream_->get_next_index() - 1;
   const Nanoseconds time_ns = is_parallel ? parallel_fetch_->get_commit_time_ns() : stream_->get_up_to_date_time_ns();
-  replica_.published.up_to_date_time_ns = freshness_.update_time_ns(index, time_ns, replica_.published.commit_index);
+  replica_.tasks.fetcher.up_to_date_time_ns =
+      freshness_.update_time_ns(index, time_ns, replica_.published.commit_index);
 }
 
 void Fetcher::fetch_snapshot() {

@@ -27,16 +27,16 @@ bool ObserverMonitor::is_needed(const ReplicaView& replica) {
 std::optional<NodeLimits> ObserverMonitor::request_limits(const ReplicaView& replica, Nanoseconds now_ns) {
   if (!is_needed(replica)) return replica.published.local_limits;
   // The task stores a poll only while one is requested, so the load does not wait for it.
-  if (replica.published.is_observer_poll_requested) return std::nullopt;
-  const ObserverPoll poll = replica.published.observer_poll.load();
+  if (replica.tasks.observer_poll.is_requested) return std::nullopt;
+  const ObserverPoll poll = replica.tasks.observer_poll.result.load();
   if (poll.time_ns != 0 && now_ns - poll.time_ns < kPollLifetimeNs) return poll.limits;
-  replica.published.is_observer_poll_requested = true;
+  replica.tasks.observer_poll.is_requested = true;
   return std::nullopt;
 }
 
 void ObserverMonitor::run_step() {
   const PublishedState& published = replica_.published;
-  if (!published.is_observer_poll_requested) return replica_.clock.sleep_for(replica_.config.election_timeout_ns);
+  if (!replica_.tasks.observer_poll.is_requested) return replica_.clock.sleep_for(replica_.config.election_timeout_ns);
   NodeLimits lowest = published.local_limits;
   for (const NodeConfig& node : replica_.config.nodes) {
     if (!node.is_observer) continue;
@@ -54,8 +54,8 @@ void ObserverMonitor::run_step() {
     }
     if (limits == NodeLimits()) break;  // No other answer can lower the result.
   }
-  published.observer_poll.store({lowest, replica_.clock.get_monotonic_ns()});
-  published.is_observer_poll_requested = false;
+  replica_.tasks.observer_poll.result.store({lowest, replica_.clock.get_monotonic_ns()});
+  replica_.tasks.observer_poll.is_requested = false;
 }
 
 NodeLimits ObserverMonitor::fetch_limits(const NodeConfig& observer) const {

@@ -32,7 +32,8 @@ void RemovalMonitor::poll_requests(const StreamRound& round) {
   }
   if (round.now_ns < check_time_ns_) return;
   check_time_ns_ = round.now_ns + (replica_.config.recovery_timeout_ns / kRequestIntervalDivisor);
-  if (!round.is_partitioned && !replica_.published.is_removed && !is_observer(replica_.id)) start_due_requests(round);
+  if (!round.is_partitioned && !replica_.tasks.latches.is_removed && !is_observer(replica_.id))
+    start_due_requests(round);
 }
 
 void RemovalMonitor::start_due_requests(const StreamRound& round) {
@@ -120,7 +121,7 @@ void RemovalMonitor::handle_report(const StreamRound& round, ReplicaId source_id
 }
 
 void RemovalMonitor::record_removal(ReplicaId source_id) const {
-  if (replica_.published.is_removed.exchange(true)) return;
+  if (replica_.tasks.latches.is_removed.exchange(true)) return;
   log_message(LogLevel::kWarning, "replica {} leaves the cluster: its removal is committed in the log of replica {}",
               replica_.id, source_id);
 }

@@ -213,11 +213,11 @@ bool Sequencer::has_work(Nanoseconds now_ns) const {
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
   if (disk_.is_read_only) {
-    if (raft_.is_repair_allowed()) parts_.published.is_repair_allowed = true;
+    if (raft_.is_repair_allowed()) parts_.replica.tasks.latches.is_repair_allowed = true;
     disk_.is_read_only = parts_.replica.storage.is_read_only();
   }
   disk_.durable_index = writer_.get_durable_index();
-  disk_.has_deleted_file = writer_.has_deleted_file() || parts_.published.has_deleted_file;
+  disk_.has_deleted_file = writer_.has_deleted_file() || parts_.replica.tasks.files.has_deleted_file;
   parts_.ring.release_entries(std::min(applied_index_, disk_.durable_index));
   if (now_ns >= next_timer_ns_) {
     const Nanoseconds write_time_ns = writer_.get_oldest_write_time_ns();
@@ -335,7 +335,7 @@ void Sequencer::publish_log() {
   publish_if_changed(parts_.published.term, published_.term, raft_.get_saved_state().term);
   if (publish_if_changed(parts_.published.commit_index, published_.commit_index, log_.get_commit_index()) &&
       is_observer_) {
-    parts_.published.commit_signal.notify_waiter();
+    parts_.replica.tasks.commit_signal.notify_waiter();
   }
 }
 

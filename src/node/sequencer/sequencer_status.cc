@@ -24,7 +24,7 @@ std::size_t Sequencer::publish_notice() {
 }
 
 void Sequencer::synchronize_removals() {
-  if (parts_.published.is_removed) raft_.handle_removal();
+  if (parts_.replica.tasks.latches.is_removed) raft_.handle_removal();
   // Before the first commit, the membership comes from a cluster.toml, which proves no removal.
   if (log_.get_commit_index() == 0 || published_membership_ == log_.get_committed_membership()) return;
   published_membership_ = log_.get_committed_membership();

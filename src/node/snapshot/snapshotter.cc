@@ -38,14 +38,14 @@ void Snapshotter::run_step() {
   if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion()) check_for_deleted_files();
   save_min_ring_size();
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
-  if (replica_.published.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  if (replica_.tasks.latches.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
   if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > applied_index) {
     return run_as_owner(&Snapshotter::load_snapshot);
   }
   schedule_.record_log_progress(replica_.clock.get_monotonic_ns(),
                                 replica_.storage.get_statistics().written_bytes.get(),
-                                replica_.published.is_fetching && !is_observer_);
+                                replica_.tasks.fetcher.is_fetching && !is_observer_);
   const Index last_index = get_last_applicable_index();
   const bool has_applied = !is_snapshot_requested_ && last_index > applied_index && apply_entries(last_index);
   const bool is_caught_up = state_.get_applied_id().index >= last_index;
@@ -63,7 +63,7 @@ Index Snapshotter::get_last_applicable_index() const {
 }
 
 void Snapshotter::begin_repair_if_allowed() {
-  if (!replica_.published.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  if (!replica_.tasks.latches.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   log_message(LogLevel::kInfo, "replica {} begins the repair of its directory", replica_.id);
   replica_.storage.begin_repair();
 }
@@ -112,7 +112,7 @@ void Snapshotter::report_deleted_file(const std::string& path) {
                 "stops; run `flatlog backup`, and then follow the advice of `flatlog status`",
                 path, replica_.id);
   }
-  replica_.published.has_deleted_file = !path.empty();
+  replica_.tasks.files.has_deleted_file = !path.empty();
 }
 
 void Snapshotter::restore_snapshot_files() {
@@ -157,7 +157,7 @@ bool Snapshotter::apply_entries(Index last_index) {
     CHECK(entry.has_value());
     state_.apply_entry(*entry);
     if (state_.get_result_checker().get_divergence()) {
-      replica_.published.has_diverged = true;
+      replica_.tasks.latches.has_diverged = true;
       break;
     }
     applied_bytes_ += get_entry_size(entry->payload.size());
@@ -240,7 +240,7 @@ void Snapshotter::write_snapshot() {
     is_snapshot_requested_ = true;
     return;
   }
-  if (replica_.published.has_diverged) return;
+  if (replica_.tasks.latches.has_diverged) return;
   writer->publish_snapshot();
   snapshot_result_checksum_ = result_checksum;
   applied_bytes_ -= covered_bytes;
@@ -256,7 +256,7 @@ void Snapshotter::wait_for_result_record() {
   const ResultChecker& checker = state_.get_result_checker();
   const StorageStatistics& statistics = replica_.storage.get_statistics();
   while (checker.get_last_matching_index() < saved.index && checker.get_recorded_checksum() != saved.checksum &&
-         !replica_.published.has_diverged) {
+         !replica_.tasks.latches.has_diverged) {
     if (is_writer_requested_) throw SaveAborted();
     // write_snapshot reports a deleted file without restoring it.
     if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion() || has_deleted_file()) {

@@ -39,7 +39,7 @@ class Snapshotter final : public Task {
   void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
   // Of all saves, aborted ones included.
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_.get(); }
-  [[nodiscard]] bool has_deleted_file() const { return replica_.published.has_deleted_file; }
+  [[nodiscard]] bool has_deleted_file() const { return replica_.tasks.files.has_deleted_file; }
   [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:

@@ -195,7 +195,7 @@ bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
 void FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consumer) {
   ConsumerCursor& cursor = consumer.get_cursor();
   // Equal results do not prove an equal state, so even a snapshot from before the first differing result is suspect.
-  if (replica_.published.has_diverged) return consumer.finish_with_error(round, DisconnectReason::kUnreadable);
+  if (replica_.tasks.latches.has_diverged) return consumer.finish_with_error(round, DisconnectReason::kUnreadable);
   try {
     if (!cursor.snapshot_reader) {
       open_snapshot(round, consumer);

@@ -128,8 +128,8 @@ class ConsumerTask : public Task {
     StreamRound round{.now_ns = replica_.clock.get_monotonic_ns()};
     // The times are loaded first, so that commit_index is at least as recent as they are.
     const LogFreshness freshness = published.freshness.load();
-    const Nanoseconds known_time_ns =
-        std::max({freshness.confirmed_time_ns, freshness.follower_time_ns, published.up_to_date_time_ns.load()});
+    const Nanoseconds known_time_ns = std::max(
+        {freshness.confirmed_time_ns, freshness.follower_time_ns, replica_.tasks.fetcher.up_to_date_time_ns.load()});
     round.commit_index = published.commit_index.load(std::memory_order_acquire);
     round.term = published.term.load(std::memory_order_acquire);
     // A node that just started is not current, but its consumers do not leave it at once.
@@ -295,7 +295,7 @@ class LiveTask final : public ConsumerTask {
   }
 
   void wait_for_next_round(Nanoseconds interval_ns) override {
-    get_replica().clock.sleep_until_notified(get_replica().published.commit_signal, interval_ns);
+    get_replica().clock.sleep_until_notified(get_replica().tasks.commit_signal, interval_ns);
   }
 
   SharedState& shared_;

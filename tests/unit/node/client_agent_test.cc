@@ -31,7 +31,7 @@ class ClientAgentTest : public testing::Test {
     config_.queue_size_bytes = 256 * kKibibyte;
     harness_.start_verified();
     published_.leader_notice.store({.term = 1, .leader_id = 1, .is_serving = 1});
-    const ReplicaView view{config_, 1, published_, *harness_.ring, *harness_.storage, server_, clock_};
+    const ReplicaView view{config_, 1, published_, tasks_, *harness_.ring, *harness_.storage, server_, clock_};
     for (std::uint32_t index = 0; index < 2; ++index) {
       agents_.emplace_back(view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_},
                            limits, index, arena_);
@@ -134,6 +134,7 @@ class ClientAgentTest : public testing::Test {
   SimulatedEndpoint server_{network_, {.host_id = 1, .replica_id = 1, .address = address_}};
   SimulatedEndpoint client_{network_, {.host_id = 100}};
   PublishedState published_;
+  TaskState tasks_;
   EmptyStatusSource status_;
   std::atomic<std::size_t> admitted_count_ = 0;
   std::atomic<std::size_t> active_count_ = 0;

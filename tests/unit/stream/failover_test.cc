@@ -244,7 +244,7 @@ TEST_F(FailoverTest, ObserverIsRepairedOnlyUnderALeaderThatLasts) {
   nodes[4]->storage.is_damaged = true;
   scheduler.sleep_for(config.election_timeout_ns);
   for (const ReplicaId id : {1, 2, 3}) nodes[id]->set_leader(0);
-  const auto is_repair_allowed = [&] { return nodes[4]->published.is_repair_allowed.load(); };
+  const auto is_repair_allowed = [&] { return nodes[4]->tasks.latches.is_repair_allowed.load(); };
   EXPECT_FALSE(scheduler.wait_until(is_repair_allowed, 5 * kSecond));
   for (const ReplicaId id : {1, 2, 3}) nodes[id]->set_leader(1);
   EXPECT_TRUE(scheduler.wait_until(is_repair_allowed, kSecond));
@@ -415,7 +415,7 @@ TEST_F(FailoverTest, FreshnessAdvancesDuringAParallelFetch) {
   scheduler.sleep_for(kSecond);
   commit_entries(60'000);
   ASSERT_TRUE(scheduler.wait_until([&] { return nodes[3]->ring.get_last_index() > 70'000; }, 30 * kSecond));
-  EXPECT_GE(nodes[3]->published.up_to_date_time_ns.load(), start_time_ns);
+  EXPECT_GE(nodes[3]->tasks.fetcher.up_to_date_time_ns.load(), start_time_ns);
 }
 
 TEST_F(FailoverTest, IneffectiveParallelFetchFinishesItsRanges) {

@@ -122,14 +122,14 @@ struct StreamNode final : FetchTarget {
       : ring(arena, config.ring_size_bytes),
         storage(clock),
         endpoint(network, {.host_id = id, .replica_id = id, .address = config.get_node(id).address}),
-        view{config, id, published, ring, storage, endpoint, clock},
+        view{config, id, published, tasks, ring, storage, endpoint, clock},
         fetcher(view, *this),
         server(view, fetcher.get_offers()),
         needs_fetch(config.get_node(id).is_observer) {
     endpoint.start_listening();
-    auto tasks = server.get_tasks();
-    tasks.emplace_back("fetcher", &fetcher);
-    for (const auto& pair : tasks) {
+    auto named_tasks = server.get_tasks();
+    named_tasks.emplace_back("fetcher", &fetcher);
+    for (const auto& pair : named_tasks) {
       fibers.push_back(std::make_unique<Fiber>(network.get_scheduler(), [this, task = pair.second] {
         for (;;) {
           publish_freshness();
@@ -195,6 +195,7 @@ struct StreamNode final : FetchTarget {
   }
 
   PublishedState published;
+  TaskState tasks;
   Arena arena{kMebibyte * 16};
   EntryRing ring;
   MemoryStorage storage;
