@@ -35,8 +35,8 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
   return static_cast<PeerMessageType>(static_cast<std::uint16_t>(request_type) + 1);
 }
 
-// Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2, 2 for 0.3.
-inline constexpr std::uint8_t kFeatureLevel = 2;
+// Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2, 2 for 0.3, 3 for 0.4.
+inline constexpr std::uint8_t kFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved, from feature level 2. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;    // An operator asserts that its disk is not old.
