@@ -4,19 +4,11 @@
 #include <cerrno>
 #include <cstddef>
 
+#include "base/thread_allocations.h"
+
 namespace flatlog {
-namespace {
 
-// The initial-exec model never allocates on access, unlike the dynamic ones.
-[[gnu::tls_model("initial-exec")]] thread_local std::atomic<std::uint64_t>* thread_counter = nullptr;
-
-void record_allocation() {
-  if (thread_counter != nullptr) thread_counter->fetch_add(1, std::memory_order_relaxed);
-}
-
-}  // namespace
-
-void count_thread_allocations(std::atomic<std::uint64_t>* counter) { thread_counter = counter; }
+void count_thread_allocations(std::atomic<std::uint64_t>* counter) { thread_allocation_counter = counter; }
 
 }  // namespace flatlog
 

@@ -14,8 +14,8 @@
 
 namespace flatlog {
 
-// From now on, each call of the malloc family or of operator new on this thread increments
-// `counter`; free does not. Null stops the counting. `counter` must stay valid until then.
+// From now on, each call of the malloc family or of operator new, and each allocation from an Arena, on this thread
+// increments `counter`; free does not. Null stops the counting. `counter` must stay valid until then.
 void count_thread_allocations(std::atomic<std::uint64_t>* counter);
 
 }  // namespace flatlog

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/thread_allocations.h"
 
 namespace flatlog {
 namespace {
@@ -63,6 +64,7 @@ bool Arena::commit_memory() {
 }
 
 void* Arena::do_allocate(std::size_t size_bytes, std::size_t alignment) {
+  record_allocation();
   const std::scoped_lock lock(allocation_mutex_);
   const std::size_t offset = round_up(used_bytes_, alignment);
   if (offset > address_space_bytes_ || size_bytes > address_space_bytes_ - offset) {

@@ -8,6 +8,8 @@
 #include <new>
 #include <thread>
 
+#include "base/arena.h"
+
 namespace flatlog {
 namespace {
 
@@ -71,6 +73,16 @@ TEST(AllocationCounterTest, IgnoresOtherThreadsAndStopsOnNull) {
   count_thread_allocations(nullptr);
   allocate_block();
   EXPECT_EQ(counter.load(), 0);
+}
+
+TEST(AllocationCounterTest, CountsAllocationsFromAnArena) {
+  Arena arena(kGibibyte);
+  arena.allocate_array<int>(1);  // The first allocation of a category also uses the heap.
+  EXPECT_EQ(count_allocations([&] {
+              arena.allocate_array<int>(1);
+              return nullptr;
+            }),
+            1);
 }
 
 }  // namespace
