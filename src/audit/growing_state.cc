@@ -1,7 +1,8 @@
 #include "audit/growing_state.h"
 
 #include <algorithm>
-#include <vector>
+
+#include "session/snapshot_buffer.h"
 
 namespace flatlog {
 namespace {
@@ -11,30 +12,13 @@ constexpr ClusterSettings kInitialCapacities{.max_sessions = 1, .max_window_slot
 // A snapshot's settings are within this many bytes of its start.
 constexpr std::size_t kMaxRecordedBytes = 64 * kKibibyte;
 
-class MemorySnapshot final : public SnapshotOutput, public SnapshotInput {
- public:
-  void write_bytes(Bytes bytes) override { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
-
-  void read_bytes(MutableBytes bytes) override {
-    CHECK(bytes.size() <= get_unread_bytes());
-    copy_bytes(bytes, Bytes(bytes_).subspan(offset_, bytes.size()));
-    offset_ += bytes.size();
-  }
-
-  [[nodiscard]] std::size_t get_unread_bytes() const { return bytes_.size() - offset_; }
-
- private:
-  std::vector<std::byte> bytes_;
-  std::size_t offset_ = 0;
-};
-
 // Lets the start of a snapshot be read a second time.
 class RewindableInput final : public SnapshotInput {
  public:
   explicit RewindableInput(SnapshotInput& input) : input_(input) {}
 
   void read_bytes(MutableBytes bytes) override {
-    const std::size_t replayed_bytes = is_rewound_ ? std::min(bytes.size(), start_.get_unread_bytes()) : 0;
+    const std::size_t replayed_bytes = is_rewound_ ? std::min<std::size_t>(bytes.size(), start_.get_unread_bytes()) : 0;
     start_.read_bytes(bytes.first(replayed_bytes));
     if (replayed_bytes < bytes.size()) input_.read_bytes(bytes.subspan(replayed_bytes));
     read_bytes_ += bytes.size();
@@ -48,7 +32,7 @@ class RewindableInput final : public SnapshotInput {
 
  private:
   SnapshotInput& input_;
-  MemorySnapshot start_;
+  SnapshotBuffer start_;
   std::size_t read_bytes_ = 0;
   bool is_rewound_ = false;
 };
@@ -102,7 +86,7 @@ void GrowingState::apply_entry(const Entry& entry) {
   if (entry.header.type == EntryType::kSettings) {
     const auto settings = load_struct<ClusterSettings>(entry.payload);
     if (!has_capacity_for(instance_->state, settings)) {
-      MemorySnapshot snapshot;
+      SnapshotBuffer snapshot;
       instance_->state.save_snapshot(snapshot);
       instance_ = std::make_unique<Instance>(type_, settings);
       instance_->state.load_snapshot(snapshot);

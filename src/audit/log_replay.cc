@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/config_file.h"
+#include "session/snapshot_buffer.h"
 #include "stream/restored_index.h"
 
 namespace flatlog {
@@ -135,8 +136,9 @@ bool LogReplay::wait_for_task(Nanoseconds timeout_ns) {
 
 void LogReplay::load_snapshot() {
   const auto load_content = [&](SnapshotInput& content) { state_.load_snapshot(content); };
-  const auto load_download = [&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& content) {
-    load_content(content);
+  const auto load_download = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
+    SnapshotBuffer buffer(content, info.size_bytes);
+    load_content(buffer);
   };
   EntryStreamOptions options{.first_index = min_snapshot_index_, .last_index = start_index_};
   // While the replay may start at index 1, no full or silent node is awaited.

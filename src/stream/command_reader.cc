@@ -1,5 +1,7 @@
 #include "stream/command_reader.h"
 
+#include "session/snapshot_buffer.h"
+
 namespace flatlog {
 
 CommandReader::CommandReader(EntryStream stream, const Config& config, const StateMachineType* type)
@@ -41,9 +43,10 @@ void CommandReader::seek_to_index(Index index) {
 
 Index CommandReader::load_snapshot() {
   if (!local_state_) throw_error("load_snapshot needs SubscriberOptions::state_machine_type");
-  const auto info = stream_.download_snapshot([&](Term /*term*/, const SnapshotInfo& /*info*/, SnapshotInput& input) {
+  const auto info = stream_.download_snapshot([&](Term /*term*/, const SnapshotInfo& snapshot, SnapshotInput& input) {
     is_state_incomplete_ = true;
-    local_state_->state.load_snapshot(input);
+    SnapshotBuffer buffer(input, snapshot.size_bytes);
+    local_state_->state.load_snapshot(buffer);
     is_state_incomplete_ = false;
   });
   if (!info) {

@@ -11,7 +11,7 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-class ByteCounter final : public StateMachine {
+class ByteCounter : public StateMachine {
  public:
   std::size_t apply_command(const CommandContext& /*context*/, Bytes command, ResultBuffer /*result*/) override {
     byte_count_ += command.size();
@@ -82,6 +82,41 @@ TEST_F(CommandReaderTest, StateMachineContinuesFromSnapshot) {
   while (const std::size_t count = reader.read_commands(kSecond).size()) command_count += count;
   EXPECT_EQ(command_count, 500);
   EXPECT_EQ(reader.get_state_machine().get_occupancy()[0], 150'000);
+}
+
+// Computes for longer than subscriber_timeout_ms between the two parts of its snapshot.
+class SlowLoader final : public ByteCounter {
+ public:
+  static constexpr std::size_t kSecondPartBytes = 40 * kMebibyte;
+
+  SlowLoader(Clock& clock, Nanoseconds delay_ns) : clock_(clock), delay_ns_(delay_ns) {}
+
+  void load_snapshot(SnapshotInput& input) override {
+    ByteCounter::load_snapshot(input);
+    clock_.sleep_for(delay_ns_);
+    ByteVector second_part(kSecondPartBytes);
+    input.read_bytes(second_part);
+    EXPECT_EQ(second_part.back(), std::byte{7});
+  }
+
+ private:
+  Clock& clock_;
+  Nanoseconds delay_ns_;
+};
+
+TEST_F(CommandReaderTest, SlowLoadDoesNotTimeOutTheDownload) {
+  commit_commands(10);
+  VectorOutput snapshot;
+  origin->state.save_snapshot(snapshot);
+  snapshot.content.resize(snapshot.content.size() + SlowLoader::kSecondPartBytes, std::byte{7});
+  nodes[2]->storage.compact_log(ids.back(), snapshot.content);
+  StateMachineType slow_type = type;
+  slow_type.create = [&](const auto&, auto&) {
+    return std::make_unique<SlowLoader>(clock, 2 * config.subscriber_timeout_ns);
+  };
+  CommandReader reader(open_stream({2}), config, &slow_type);
+  EXPECT_EQ(reader.load_snapshot(), ids.back().index);
+  EXPECT_EQ(reader.get_state_machine().get_occupancy()[0], 1000);
 }
 
 TEST_F(CommandReaderTest, StateMachineIsUnusableAfterFailedLoad) {
