@@ -79,11 +79,9 @@ struct GeneratorPlacement {
 GeneratorPlacement place_threads(const Workload& workload, const Config& config) {
   const HostCpus host = detect_host_cpus();
   const CpuList& allowed = host.allowed;
-  const auto is_allowed = [&](int cpu) { return std::ranges::binary_search(allowed, cpu); };
   const ThreadConfig& threads = config.threads;
   if (threads.mode != ThreadMode::kCompact && !threads.generator_cpus.empty() &&
-      std::ranges::all_of(threads.generator_cpus, is_allowed) &&
-      std::ranges::all_of(threads.background_cpus, is_allowed)) {
+      host.can_select_cpus(threads.generator_cpus) && host.can_select_cpus(threads.background_cpus)) {
     CpuList background_cpus = threads.background_cpus;
     take_disk_cpus(config, host, background_cpus);
     set_thread_affinity(background_cpus);

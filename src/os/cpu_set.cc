@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <numeric>
 #include <system_error>
 
 #include "base/check.h"
@@ -30,6 +31,16 @@ std::vector<int> get_thread_affinity() {
     if (CPU_ISSET(cpu, &cpu_set)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+std::vector<int> find_selectable_cpus() {
+  const std::vector<int> inherited_cpus = get_thread_affinity();
+  std::vector<int> all_cpus(CPU_SETSIZE);
+  std::iota(all_cpus.begin(), all_cpus.end(), 0);
+  set_thread_affinity(all_cpus);
+  std::vector<int> selectable_cpus = get_thread_affinity();
+  set_thread_affinity(inherited_cpus);
+  return selectable_cpus;
 }
 
 void move_thread(pid_t thread_id, std::span<const int> cpus) {

@@ -21,6 +21,10 @@ void set_thread_affinity(std::span<const int> cpus);
 // Returns the CPUs that the calling thread may use, in ascending order.
 std::vector<int> get_thread_affinity();
 
+// Returns the CPUs that a thread may select with set_thread_affinity, in ascending order: those of the process's
+// cpuset. They include the CPUs that `isolcpus` or a service manager has removed from the inherited mask.
+std::vector<int> find_selectable_cpus();
+
 // Restricts a thread of this process to `cpus`, or does nothing if it has exited. `thread_id` 0 is the caller.
 void move_thread(pid_t thread_id, std::span<const int> cpus);
 

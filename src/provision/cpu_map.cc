@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/logging.h"
 #include "config/config_file.h"
 #include "os/cpu_set.h"
 #include "os/host_resources.h"
@@ -81,11 +82,13 @@ bool is_admin_queue(std::string_view line) {
   return line.find("nvme") != std::string_view::npos && line.ends_with("q0");
 }
 
-bool is_subset(const CpuList& cpus, const CpuList& allowed) {
-  return std::ranges::all_of(cpus, [&](int cpu) { return std::ranges::binary_search(allowed, cpu); });
-}
-
 }  // namespace
+
+bool HostCpus::can_select_cpus(const CpuList& cpus) const {
+  return std::ranges::all_of(cpus, [&](int cpu) {
+    return std::ranges::binary_search(allowed, cpu) || std::ranges::binary_search(isolated, cpu);
+  });
+}
 
 bool is_alone_on_host(const Config& config, const NodeConfig& node) {
   return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host) == 1;
@@ -93,6 +96,7 @@ bool is_alone_on_host(const Config& config, const NodeConfig& node) {
 
 HostCpus detect_host_cpus() {
   HostCpus host{.allowed = get_thread_affinity()};
+  std::ranges::set_difference(find_selectable_cpus(), host.allowed, std::back_inserter(host.isolated));
   std::ostringstream interrupts;
   interrupts << std::ifstream("/proc/interrupts").rdbuf();
   host.disk_interrupt = find_disk_interrupt_cpus(interrupts.str());
@@ -162,17 +166,27 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
   if (threads.mode == ThreadMode::kCompact || (threads.mode == ThreadMode::kAuto && host.is_throttled)) return {};
   if (node.is_observer && node.cpus.empty()) {
     // On a host that it shares with replicas, it must stay off their CPUs.
-    CpuMap map{.background_cpus =
-                   is_subset(threads.background_cpus, host.allowed) ? threads.background_cpus : CpuList{}};
+    CpuMap map{.background_cpus = host.can_select_cpus(threads.background_cpus) ? threads.background_cpus : CpuList{}};
     take_disk_cpus(config, host, map.background_cpus);
     return map;
   }
 
-  if (!node.cpus.empty() && is_subset(node.cpus, host.allowed) && is_subset(threads.leader_cpus, host.allowed) &&
-      is_subset(threads.background_cpus, host.allowed)) {
-    CpuMap map{true, node.cpus, threads.leader_cpus, threads.background_cpus};
-    map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
-    return map;
+  if (!node.cpus.empty()) {
+    if (host.can_select_cpus(node.cpus) && host.can_select_cpus(threads.leader_cpus) &&
+        host.can_select_cpus(threads.background_cpus)) {
+      CpuMap map{true, node.cpus, threads.leader_cpus, threads.background_cpus};
+      map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
+      return map;
+    }
+    CpuList selectable_cpus;
+    std::ranges::merge(host.allowed, host.isolated, std::back_inserter(selectable_cpus));
+    const std::string cause = fmt::format(
+        "replica {} cannot use cpus = [{}], leader_cpus = [{}] and background_cpus = [{}], because its process may "
+        "select only the CPUs [{}]; correct the lists",
+        id, fmt::join(node.cpus, ", "), fmt::join(threads.leader_cpus, ", "), fmt::join(threads.background_cpus, ", "),
+        fmt::join(selectable_cpus, ", "));
+    if (threads.mode == ThreadMode::kDedicated) throw_error("{}, or set thread_mode = \"auto\"", cause);
+    log_message(LogLevel::kWarning, "{}. It ignores them", cause);
   }
   if (is_alone_on_host(config, node) && host.allowed.size() >= kMinDedicatedHostCpuCount) {
     CpuPool pool(host);
@@ -184,11 +198,10 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
   }
   if (threads.mode == ThreadMode::kAuto) return {};
   throw_error(
-      "thread_mode = \"dedicated\" needs cpus = [{}], leader_cpus = [{}] and background_cpus = [{}] of replica {} to "
-      "be non-empty and among the allowed CPUs [{}], or a host of its own with {} CPUs; correct the lists, or set "
-      "thread_mode = \"auto\"",
-      fmt::join(node.cpus, ", "), fmt::join(threads.leader_cpus, ", "), fmt::join(threads.background_cpus, ", "), id,
-      fmt::join(host.allowed, ", "), kMinDedicatedHostCpuCount);
+      "thread_mode = \"dedicated\" needs cpus, leader_cpus and background_cpus for replica {}, or a host of its own "
+      "with "
+      "{} CPUs, and the affinity mask has [{}]; list the CPUs, or set thread_mode = \"auto\"",
+      id, kMinDedicatedHostCpuCount, fmt::join(host.allowed, ", "));
 }
 
 }  // namespace flatlog

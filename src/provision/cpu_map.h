@@ -16,6 +16,10 @@ struct HostCpus {
   CpuList allowed;            // The calling thread's affinity mask, ascending.
   CpuList disk_interrupt;     // CPUs of single-queue disks with over a quarter of all disk interrupts, busiest first.
   bool is_throttled = false;  // A CPU quota is below `allowed`, so spinning threads would use it up and be paused.
+  CpuList isolated;           // CPUs outside `allowed` that a thread may still select, as with isolcpus; ascending.
+
+  // Returns whether threads can be pinned to each of `cpus`.
+  [[nodiscard]] bool can_select_cpus(const CpuList& cpus) const;
 };
 
 HostCpus detect_host_cpus();
@@ -45,10 +49,10 @@ struct CpuMap {
 // them. Every write completes through them, so background work there delays commits.
 CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& background_cpus);
 
-// Uses the configured lists if the process may run on all their CPUs. If not, derives a
-// map for a replica that is alone on a host with at least 8 CPUs. Otherwise returns compact mode, or
-// throws Error with ThreadMode::kDedicated. An observer without configured CPUs is always compact,
-// and so is a throttled host with ThreadMode::kAuto.
+// Uses the configured lists if the process can select all their CPUs. If it cannot, throws Error with
+// ThreadMode::kDedicated, and logs a warning otherwise. Without usable lists, derives a map for a replica that is alone
+// on a host with at least 8 CPUs. Otherwise returns compact mode, or throws Error with ThreadMode::kDedicated. An
+// observer without configured CPUs is always compact, and so is a throttled host with ThreadMode::kAuto.
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host = detect_host_cpus());
 
 // Returns whether no other node of `config` has the host of `node`.

@@ -4,6 +4,9 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <thread>
+
+#include "os/cpu_set.h"
 
 namespace flatlog {
 namespace {
@@ -72,6 +75,32 @@ TEST(CpuMapTest, ConfiguredListsApplyOnlyIfAllTheirCpusAreAllowed) {
   config.threads.mode = ThreadMode::kDedicated;
   EXPECT_THAT([&] { resolve_cpu_map(config, 1, make_host(15)); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("[4, 15]")));
+}
+
+TEST(CpuMapTest, ConfiguredListsMayNameIsolatedCpus) {
+  Config config = make_config({"a.example"});
+  config.nodes[0].cpus = {8, 9};
+  config.threads = {.leader_cpus = {10, 11}, .background_cpus = {0}};
+  HostCpus host = make_host(8);
+  host.isolated = {8, 9, 10, 11};
+  EXPECT_THAT(resolve_cpu_map(config, 1, host).own_cpus, ElementsAre(8, 9));
+
+  // A derived map must not silently replace lists that do not fit.
+  host.isolated.pop_back();
+  config.threads.mode = ThreadMode::kDedicated;
+  EXPECT_THAT([&] { resolve_cpu_map(config, 1, host); }, testing::ThrowsMessage<Error>(testing::HasSubstr("[10, 11]")));
+}
+
+TEST(CpuMapTest, CpusOutsideTheInheritedMaskAreDetectedAsIsolated) {
+  const CpuList cpus = get_thread_affinity();
+  std::jthread([&] {
+    set_thread_affinity(std::span(cpus).first(1));
+    const HostCpus host = detect_host_cpus();
+    EXPECT_THAT(host.allowed, ElementsAre(cpus[0]));
+    EXPECT_TRUE(host.can_select_cpus(cpus));
+    EXPECT_FALSE(host.can_select_cpus({CPU_SETSIZE - 1}));
+    EXPECT_EQ(get_thread_affinity(), host.allowed);
+  }).join();
 }
 
 TEST(CpuMapTest, ReplicaAloneOnItsHostDerivesAMapFromEightCpus) {
