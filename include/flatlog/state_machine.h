@@ -66,7 +66,7 @@ class StateMachine {
   // Returns the number of bytes written to `result`. `command` is any bytes that a client sent.
   virtual std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) = 0;
 
-  // Answers a linearizable read. Returns the number of bytes written to `result`.
+  // Answers a linearizable read. Returns the number of bytes written to `result`. An exception fails only this query.
   [[nodiscard]] virtual std::size_t execute_query(Bytes query, ResultBuffer result) const = 0;
 
   // Called before each entry is applied. Does a bounded amount of timer work.

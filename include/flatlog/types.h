@@ -61,6 +61,7 @@ enum class Reason : std::uint8_t {
   kReplicaIdUsed = 25,
   kReplicaNotCaughtUp = 26,
   kMemberCountOutOfRange = 27,
+  kQueryFailed = 28,
 };
 
 // Return the snake_case names used in JSON and metrics, such as "not_leader" and "window_full".

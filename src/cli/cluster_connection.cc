@@ -23,6 +23,8 @@ const char* find_remedy(Status status, Reason reason) {
        "consider a larger segment_count"},
       {Reason::kChangeInProgress, "another membership change or transfer has not finished; retry"},
       {Reason::kCommandTooLarge, "a command has at most 4096 bytes"},
+      {Reason::kQueryFailed,
+       "the state machine threw an exception or returned too large a result; the leader's log has the cause"},
       {Reason::kPermissionDenied, "the certificate lacks the role; pass another with --certificate"},
       {Reason::kFaultInjectionDisabled, "set fault_injection = true and restart the replica"},
       {Reason::kUnknownReplica, "the replica is not a member in the required role; see `flatlog status`"},

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <exception>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -43,6 +44,22 @@ void check_capacity(std::string_view name, std::uint64_t logged_value, std::uint
               logged_value, local_value);
 }
 
+void check_result_size(std::size_t size_bytes) {
+  if (size_bytes <= kMaxResultBytes) [[likely]]
+    return;
+  throw_error("it returned a result size of {} bytes, above kMaxResultBytes={}", size_bytes, kMaxResultBytes);
+}
+
+std::string describe_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return error.what();
+  } catch (...) {
+    return "it threw an object that is not a std::exception";
+  }
+}
+
 }  // namespace
 
 ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachineOptions& options,
@@ -66,7 +83,11 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
   }
   progress_.applied_id = entry.get_id();
   progress_.timestamp_ns = header.timestamp_ns;
-  if (progress_.settings.state_machine_id != 0) state_machine_->advance_time(header.timestamp_ns);
+  try {
+    if (progress_.settings.state_machine_id != 0) state_machine_->advance_time(header.timestamp_ns);
+  } catch (...) {
+    throw_apply_failure(header, "advance_time");
+  }
   switch (header.type) {
     case EntryType::kCommand:
       apply_command(entry);
@@ -106,13 +127,49 @@ void ReplicatedState::apply_command(const Entry& entry) {
   WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
   session->replicated.mark = header.sequence - header.mark_distance;
 
-  const std::size_t result_size_bytes = state_machine_->apply_command(
-      {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
-  CHECK(result_size_bytes <= kMaxResultBytes);
+  std::size_t result_size_bytes = 0;
+  try {
+    result_size_bytes = state_machine_->apply_command(
+        {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
+    check_result_size(result_size_bytes);
+  } catch (...) {
+    throw_apply_failure(header, "apply_command");
+  }
   slot.outcome = {header.sequence, header.index, header.payload_checksum,
                   static_cast<std::uint32_t>(result_size_bytes)};
   progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
   last_result_slot_ = &slot;
+}
+
+// The state may be partly changed, and skipping a committed entry would fork the state, so the instance must stop.
+[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_apply_failure(const EntryHeader& header,
+                                                                       const char* method_name) const {
+  const std::string origin = header.type == EntryType::kCommand
+                                 ? fmt::format(" (session_id={} sequence={})", header.session_id, header.sequence)
+                                 : "";
+  std::throw_with_nested(
+      Error(fmt::format("{} of state machine \"{}\" failed at index {}{}: {}; the entry is committed, so run an "
+                        "executable that handles it",
+                        method_name, type_.name, header.index, origin, describe_current_exception())));
+}
+
+Nanoseconds ReplicatedState::get_query_deadline(Bytes query) const {
+  try {
+    return state_machine_->get_query_deadline(query);
+  } catch (...) {
+    return state_machine_->get_next_deadline();
+  }
+}
+
+Bytes ReplicatedState::execute_query(Bytes query, ResultBuffer buffer) const {
+  try {
+    const std::size_t size_bytes = state_machine_->execute_query(query, buffer);
+    check_result_size(size_bytes);
+    return buffer.first(size_bytes);
+  } catch (...) {
+    throw_error("execute_query of state machine \"{}\" failed at index {}: {}", type_.name, get_applied_id().index,
+                describe_current_exception());
+  }
 }
 
 // The entry selects the kind of id, so all versions that accept it compute the same one.

@@ -30,8 +30,14 @@ class ReplicatedState {
                   Arena& arena);
 
   // Applies the next committed entry. Returns the new session's id for a registration, and 0 otherwise.
-  // Throws Error if the entry sets a capacity or a version that this instance lacks, or names another state machine.
+  // Throws Error if the entry sets a capacity or a version that this instance lacks, or names another state machine,
+  // and if the state machine throws or exceeds its result buffer.
   SessionId apply_entry(const Entry& entry);
+
+  // Like the state machine's method, but an exception counts as the earliest deadline that any query can have.
+  [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const;
+  // Returns the part of `buffer` that holds the result. Throws Error if the state machine throws, or exceeds `buffer`.
+  [[nodiscard]] Bytes execute_query(Bytes query, ResultBuffer buffer) const;
 
   // Compares the results so far with a later entry, if that is a result record. It need not be committed: it states
   // what a majority computed for entries that are.
@@ -99,6 +105,8 @@ class ReplicatedState {
   };
 
   void apply_command(const Entry& entry);
+  // Precondition: an exception is being handled.
+  [[noreturn]] void throw_apply_failure(const EntryHeader& header, const char* method_name) const;
   SessionId apply_registration(const Entry& entry);
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <stdexcept>
 #include <thread>
 
 #include "base/bytes.h"
@@ -34,6 +35,9 @@ struct PaymentResult {
 class PaymentStateMachine final : public StateMachine {
  public:
   static constexpr std::uint64_t kLaterLimit = 1000;
+  // As a command or query, these break the rules for state machines.
+  static constexpr std::uint64_t kThrowingAmount = 0x6572'726f'7200'0001;
+  static constexpr std::uint64_t kOversizedResultAmount = kThrowingAmount + 1;
 
   // `build` outlives this instance, and a test may change it to inject a fault.
   explicit PaymentStateMachine(const PaymentBuild& build) : build_(build) {}
@@ -41,17 +45,23 @@ class PaymentStateMachine final : public StateMachine {
   std::size_t apply_command(const CommandContext& /*context*/, Bytes command, ResultBuffer result) override {
     std::this_thread::sleep_for(std::chrono::nanoseconds(build_.apply_delay_ns));
     const auto amount = load_extended_struct<std::uint64_t>(command);
+    if (has_oversized_result(command)) return kMaxResultBytes + 1;
     if (state_.total + amount <= (state_.version == 1 ? build_.version_1_limit : kLaterLimit)) state_.total += amount;
     store_struct(result, state_);
     return sizeof(state_);
   }
 
-  [[nodiscard]] std::size_t execute_query(Bytes /*query*/, ResultBuffer result) const override {
+  [[nodiscard]] std::size_t execute_query(Bytes query, ResultBuffer result) const override {
     std::this_thread::sleep_for(std::chrono::nanoseconds(build_.apply_delay_ns));
+    if (has_oversized_result(query)) return kMaxResultBytes + 1;
     PaymentResult state = state_;
     state.total += build_.query_error;
     store_struct(result, state);
     return sizeof(state_);
+  }
+
+  [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const override {
+    return has_oversized_result(query) ? kNoDeadline : get_next_deadline();
   }
 
   [[nodiscard]] StateMachineSettings get_local_settings() const override { return build_.settings; }
@@ -69,6 +79,13 @@ class PaymentStateMachine final : public StateMachine {
   }
 
  private:
+  // Throws for kThrowingAmount.
+  static bool has_oversized_result(Bytes request) {
+    const auto amount = load_extended_struct<std::uint64_t>(request);
+    if (amount == kThrowingAmount) throw std::out_of_range("no such payment");
+    return amount == kOversizedResultAmount;
+  }
+
   const PaymentBuild& build_;
   PaymentResult state_;
 };

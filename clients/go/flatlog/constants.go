@@ -42,6 +42,7 @@ const (
 	ReasonReplicaIDUsed          Reason = 25
 	ReasonReplicaNotCaughtUp     Reason = 26
 	ReasonMemberCountOutOfRange  Reason = 27
+	ReasonQueryFailed            Reason = 28
 )
 
 func (r Reason) String() string { return C.GoString(C.flatlog_get_reason_name(C.uint8_t(r))) }

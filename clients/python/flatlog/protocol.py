@@ -73,6 +73,7 @@ class Reason(IntEnum):
     WINDOW_SIZE_OUT_OF_RANGE = 20
     SESSION_OF_OTHER_IDENTITY = 21
     PERMISSION_DENIED = 22
+    QUERY_FAILED = 28
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:

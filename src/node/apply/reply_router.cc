@@ -1,5 +1,6 @@
 #include "node/apply/reply_router.h"
 
+#include "base/logging.h"
 #include "node/frontend/datagram_channel_table.h"
 
 namespace flatlog {
@@ -176,7 +177,7 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
     // An entry that was applied after the query's admission may have set a deadline before that admission.
     if (state_.get_timestamp_ns() < query.admission_time_ns &&
-        state_.get_state_machine().get_query_deadline(record.subspan(sizeof(query))) <= query.admission_time_ns) {
+        state_.get_query_deadline(record.subspan(sizeof(query))) <= query.admission_time_ns) {
       awaited_time_ns_ = query.admission_time_ns;
       break;
     }
@@ -185,14 +186,27 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock
       if (!start_ns) start_ns = now_ns;
       if (now_ns - *start_ns > max_duration_ns) break;
     }
-    std::array<std::byte, kMaxResultBytes> result{};
-    const std::size_t size_bytes = state_.get_state_machine().execute_query(record.subspan(sizeof(query)), result);
-    CHECK(size_bytes <= kMaxResultBytes);
-    send_or_hold_reply(query.requester, applied_index, std::span(result).first(size_bytes));
+    answer_query(query.requester, record.subspan(sizeof(query)), clock);
     pop_query(query.requester);
   }
   queries_.release_records();
   return count;
+}
+
+// A query changes no state, so its failure concerns only its client. An exit would stop each next leader at the retry.
+void ReplyRouter::answer_query(const Requester& requester, Bytes query, const Clock& clock) {
+  std::array<std::byte, kMaxResultBytes> buffer{};
+  Bytes result;
+  try {
+    result = state_.execute_query(query, buffer);
+  } catch (const Error& error) {
+    if (const Nanoseconds now_ns = clock.get_monotonic_ns(); now_ns >= next_failure_message_ns_) {
+      next_failure_message_ns_ = now_ns + kSecond;
+      log_message(LogLevel::kWarning, "{}; the client gets query_failed", error.what());
+    }
+    return send_reply(requester, Status::kInvalidRequest, Reason::kQueryFailed);
+  }
+  send_or_hold_reply(requester, state_.get_applied_id().index, result);
 }
 
 void ReplyRouter::abort_deferred() {

@@ -82,6 +82,7 @@ class ReplyRouter {
   };
 
   [[nodiscard]] ChannelQueries& get_channel_queries(const Requester& requester) const;
+  void answer_query(const Requester& requester, Bytes query, const Clock& clock);
   void pop_query(const Requester& requester);
   // Answers kOk, once enough voters agree with the results up to `index`.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
@@ -98,6 +99,7 @@ class ReplyRouter {
   RecordQueue queries_;
   std::span<ChannelQueries> channel_queries_;  // By slot of the DatagramChannelTable.
   HeldReplies held_;
+  Nanoseconds next_failure_message_ns_ = 0;
   Nanoseconds awaited_time_ns_ = 0;
   ReplicaId awaited_voter_id_ = 0;
   Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.

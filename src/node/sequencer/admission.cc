@@ -148,8 +148,7 @@ void Admission::admit_query(const Requester& requester, Bytes payload) {
   if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
   Index index = log_.get_commit_index();
   // A query sees the time of the last applied entry. So after a deadline, it waits for an entry with the present time.
-  if (const Nanoseconds time_ns = raft_.get_log_time_ns();
-      state_.get_state_machine().get_query_deadline(payload) <= time_ns) {
+  if (const Nanoseconds time_ns = raft_.get_log_time_ns(); state_.get_query_deadline(payload) <= time_ns) {
     if (log_.get_last_timestamp_ns() < time_ns) {
       if (!reserve_space(requester, 0)) return;
       raft_.append_entry(EntryType::kNoOp);
