@@ -71,12 +71,15 @@ void Ledger::apply_version(StateMachineVersion version) {
   version_ = version;
 }
 
-// Time-ordered holds use the rest of max_holds before their reserve. They count only once they reach the reserve,
-// so that each table is full exactly when it causes declines.
+// Time-ordered holds can use both max_holds and their reserve, so the total is divided in proportion to the two
+// capacities. Both tables then approach their capacity as the holds approach a decline.
 std::array<std::uint64_t, 6> Ledger::get_occupancy() const {
   const std::size_t total_count = holds_.get_permanent_count() + holds_.get_forgettable_open_count();
-  const std::size_t reserve_count = total_count - std::min(total_count, settings_.hold_capacities.max_holds);
-  return {accounts_.get_account_count(), holds_.get_permanent_count(), holds_.get_early_release_count(), reserve_count,
+  const HoldCapacities& capacities = settings_.hold_capacities;
+  const std::size_t total_capacity = std::max<std::size_t>(capacities.max_holds + capacities.reserved_time_ordered_holds, 1);
+  const std::size_t hold_count =
+      std::max(holds_.get_permanent_count(), total_count * capacities.max_holds / total_capacity);
+  return {accounts_.get_account_count(), hold_count, holds_.get_early_release_count(), total_count - hold_count,
           holds_.get_remembered_count()};
 }
 

@@ -220,7 +220,14 @@ TEST_F(LedgerIdsTest, MaxHoldsIsNotReportedFullWhileTheReserveHasSpace) {
   for (Nanoseconds offset_ns = 0; offset_ns < 25; ++offset_ns)
     ASSERT_EQ(apply_request(make_hold(make_id(offset_ns), 1, 1)), kOk);
   ASSERT_EQ(apply_request(make_hold(1, 1, 1)), kOk);
-  EXPECT_THAT(ledger_.get_machine().get_occupancy(), ElementsAre(1, 1, 0, 6, 0, 0));
+  EXPECT_THAT(ledger_.get_machine().get_occupancy(), ElementsAre(1, 13, 0, 13, 0, 0));
+}
+
+TEST_F(LedgerIdsTest, EveryTimeOrderedHoldCountsInATable) {
+  for (Nanoseconds hold_count = 1; hold_count <= 40; ++hold_count) {
+    ASSERT_EQ(apply_request(make_hold(make_id(hold_count), 1, 1)), kOk);
+    EXPECT_THAT(ledger_.get_machine().get_occupancy(), ElementsAre(1, hold_count / 2, 0, (hold_count + 1) / 2, 0, 0));
+  }
 }
 
 TEST_F(LedgerIdsTest, OtherIdsAreNeverForgottenAndLeaveTheReserveFree) {
