@@ -85,22 +85,33 @@ groups:
         annotations:
           summary: A hot thread allocated from the heap.
           description: Check an embedded state machine; otherwise report a bug.
+      # A node that catches up counts old commands, and an observer does not know their age.
       - alert: FlatlogCommandsDeclinedForSpace
-        expr: max by (job, result) (increase(flatlog_results_total{result=~".+_full"}[10m])) > 0
+        expr: >-
+          max by (job, result) (
+            increase(flatlog_results_total{result=~".+_full"}[10m])
+            unless on (job, instance, result) flatlog_result_age_seconds > 600
+            unless on (job, instance) flatlog_role{role="observer"} == 1
+          ) > 0
         labels: {severity: critical}
         annotations:
           summary: Commands are declined because a table is full.
           description: Raise the capacity of the table that the result label names.
       - alert: FlatlogCommandsDeclinedAsInvalid
-        expr: max by (job, result) (increase(flatlog_results_total{result=~"malformed_request|hold_mismatch|id_.+"}[10m])) > 0
+        expr: >-
+          max by (job, result) (
+            increase(flatlog_results_total{result=~"malformed_request|hold_mismatch|id_.+"}[10m])
+            unless on (job, instance, result) flatlog_result_age_seconds > 600
+            unless on (job, instance) flatlog_role{role="observer"} == 1
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: Commands are declined for a wrong field or id.
           description: Find their sessions with `flatlog tail --results`, and check those gateways and their clocks.
       - alert: FlatlogManyDeclines
         expr: >-
-          sum by (job) (rate(flatlog_results_total{outcome="declined"}[5m]))
-          > 0.25 * sum by (job) (rate(flatlog_results_total[5m]))
+          sum by (job) (rate(flatlog_results_total{outcome="declined"}[5m]) and on (job, instance) flatlog_serving == 1)
+          > 0.25 * sum by (job) (rate(flatlog_results_total[5m]) and on (job, instance) flatlog_serving == 1)
         for: 5m
         labels: {severity: warning}
         annotations:

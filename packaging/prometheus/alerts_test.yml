@@ -190,6 +190,7 @@ tests:
     input_series:
       - {series: 'flatlog_results_total{job="flatlog",instance="a",result="unknown_account",outcome="declined"}', values: 0+1x40 50+50x60}
       - {series: 'flatlog_results_total{job="flatlog",instance="a",result="ok",outcome="approved"}', values: 0+10x101}
+      - {series: 'flatlog_serving{job="flatlog",instance="a"}', values: 1x101}
     alert_rule_test:
       - {eval_time: 10m, alertname: FlatlogManyDeclines}
       - eval_time: 20m
@@ -199,6 +200,22 @@ tests:
             exp_annotations:
               summary: Over a quarter of the commands are declined.
               description: "`flatlog status` counts them by result."
+  # Replica b and observer c catch up on the declines of the previous day.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_serving{job="flatlog",instance="a"}', values: 1x44}
+      - {series: 'flatlog_results_total{job="flatlog",instance="a",result="ok",outcome="approved"}', values: 0+1x44}
+      - {series: 'flatlog_results_total{job="flatlog",instance="b",result="holds_full",outcome="declined"}', values: 0+9x44}
+      - {series: 'flatlog_results_total{job="flatlog",instance="b",result="id_too_old",outcome="declined"}', values: 0+9x44}
+      - {series: 'flatlog_result_age_seconds{job="flatlog",instance="b",result="holds_full"}', values: 86400x44}
+      - {series: 'flatlog_result_age_seconds{job="flatlog",instance="b",result="id_too_old"}', values: 86400x44}
+      - {series: 'flatlog_results_total{job="flatlog",instance="c",result="holds_full",outcome="declined"}', values: 0+9x44}
+      - {series: 'flatlog_results_total{job="flatlog",instance="c",result="id_too_old",outcome="declined"}', values: 0+9x44}
+      - {series: 'flatlog_role{job="flatlog",instance="c",role="observer"}', values: 1x44}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: FlatlogCommandsDeclinedForSpace}
+      - {eval_time: 10m, alertname: FlatlogCommandsDeclinedAsInvalid}
+      - {eval_time: 10m, alertname: FlatlogManyDeclines}
   - interval: 15s
     input_series:
       - {series: 'flatlog_certificate_expiry_timestamp_seconds{job="flatlog",instance="a",kind="client",name="gateway"}', values: 2592300x44}

@@ -181,6 +181,11 @@ void add_result_metrics(MetricsWriter& writer, const StatusDetails& details, con
                           format_label("outcome", result.is_decline ? "declined" : "approved"),
                       result.value.count);
   }
+  writer.start_family("result_age_seconds", "gauge", "The age of the last command that was counted with a result.");
+  for (const NamedResultCount& result : list_result_counts(details, type)) {
+    if (result.value.count == 0) continue;
+    writer.add_sample(format_label("result", result.name), convert_to_seconds(result.value.age_ns));
+  }
 }
 
 void add_version_metrics(MetricsWriter& writer, const StatusDetails& details) {
