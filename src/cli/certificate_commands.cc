@@ -28,7 +28,7 @@ void run_issue_certificate(const Config& config, const CertificateArguments& arg
     // Only its table tells whether the node is an observer.
     request.name = get_node_certificate_name(config.get_node(arguments.id).id);
     request.role = CertificateRole::kPeer;
-  } else if (request.name.starts_with("node-") &&
+  } else if (is_node_certificate_name(request.name) &&
              !std::filesystem::exists(get_tls_files(config.tls.directory, request.name).certificate_path) &&
              std::ranges::none_of(config.nodes, [&](const NodeConfig& node) {
                return get_node_certificate_name(node.id) == request.name;

@@ -76,7 +76,8 @@ void Ledger::apply_version(StateMachineVersion version) {
 std::array<std::uint64_t, 6> Ledger::get_occupancy() const {
   const std::size_t total_count = holds_.get_permanent_count() + holds_.get_forgettable_open_count();
   const HoldCapacities& capacities = settings_.hold_capacities;
-  const std::size_t total_capacity = std::max<std::size_t>(capacities.max_holds + capacities.reserved_time_ordered_holds, 1);
+  const std::size_t total_capacity =
+      std::max<std::size_t>(capacities.max_holds + capacities.reserved_time_ordered_holds, 1);
   const std::size_t hold_count =
       std::max(holds_.get_permanent_count(), total_count * capacities.max_holds / total_capacity);
   return {accounts_.get_account_count(), hold_count, holds_.get_early_release_count(), total_count - hold_count,

@@ -228,7 +228,10 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
   const bool is_sent = send_hello(connection, answer, cause);
   if (!cause.empty()) return reject_handshake(std::move(cause));
   if (!is_sent) return describe_closure(connection);
-  if (tls_) connection.get_tls()->set_certificate_use(state_.tls->record_client_certificate(tls_->get_ssl()));
+  // Other nodes report their own expiries.
+  if (tls_ && request.sender_id == 0) {
+    connection.get_tls()->set_certificate_use(state_.tls->record_client_certificate(tls_->get_ssl()));
+  }
   // The stream server has its own timeout, and must be able to tell a stalled consumer the reason.
   if (request.channel == Channel::kStream) allow_stalled_reader(connection.get_socket());
   connection.set_info(make_connection_info(request.channel, request.sender_id, subject));

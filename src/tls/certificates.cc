@@ -141,7 +141,7 @@ void validate_name(const CertificateRequest& request) {
     throw_error(R"(certificate name "{}" must be 1 to {} letters, digits, '-', '_' or '.', and not "ca")", name,
                 kMaxNameSize);
   }
-  if (request.role && name.starts_with("node-") != (request.role == CertificateRole::kPeer)) {
+  if (request.role && is_node_certificate_name(name) != (request.role == CertificateRole::kPeer)) {
     throw_error("certificate name \"{}\" does not fit role {}: role peer, and no other, has names of the form node-ID",
                 name, get_name(*request.role));
   }
@@ -174,7 +174,7 @@ Authority create_authority(ClusterId cluster_id, std::span<const CertificatePoin
 }
 
 CertificateRole get_implied_role(std::string_view name) {
-  if (name.starts_with("node-")) return CertificateRole::kPeer;
+  if (is_node_certificate_name(name)) return CertificateRole::kPeer;
   for (const CertificateRole role : {CertificateRole::kSubscriber, CertificateRole::kAdmin}) {
     if (name == get_name(role)) return role;
   }
@@ -208,6 +208,12 @@ TlsFiles get_tls_files(const std::filesystem::path& directory, std::string_view 
 }
 
 std::string get_node_certificate_name(ReplicaId id) { return fmt::format("node-{}", id); }
+
+bool is_node_certificate_name(std::string_view name) {
+  constexpr std::string_view kPrefix = "node-";
+  return name.starts_with(kPrefix) && name != kPrefix &&
+         name.find_first_not_of("0123456789", kPrefix.size()) == std::string_view::npos;
+}
 
 void create_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id) {
   create_private_directory(directory);

@@ -34,6 +34,9 @@ TlsFiles get_tls_files(const std::filesystem::path& directory, std::string_view 
 // Returns "node-<id>".
 std::string get_node_certificate_name(ReplicaId id);
 
+// Returns whether `name` is "node-" and a decimal number.
+bool is_node_certificate_name(std::string_view name);
+
 // Creates `directory` with mode 0700 if it is missing, and ca.pem and ca.key in it. Throws Error if
 // either file exists.
 void create_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id);

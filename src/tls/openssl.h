@@ -52,6 +52,8 @@ class CertificateSubject {
   [[nodiscard]] std::string check_role(ClusterId cluster_id, CertificateRole role) const;
   [[nodiscard]] std::string check_node(ClusterId cluster_id, ReplicaId node_id) const;
   [[nodiscard]] const std::vector<std::string>& get_roles() const { return roles_; }
+  // Returns the first CN, or the whole subject if it has none.
+  [[nodiscard]] const std::string& get_display_name() const { return names_.empty() ? text_ : names_.front(); }
   [[nodiscard]] bool is_observer() const;
   [[nodiscard]] bool has_cluster_id(ClusterId cluster_id) const;
   // Never 0. It depends only on the subject, so it survives renewal.

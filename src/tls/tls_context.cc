@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <ctime>
 #include <utility>
 
@@ -49,6 +48,8 @@ void configure_protocol(SSL_CTX* context) {
   check_openssl(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "configure TLS 1.3");
   TlsHandshake::configure_context(*context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // A CA in ca.pem need not be a root. Trusting its root would let every other CA below that one grant roles.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Without NO_AUTO_CHAIN, each handshake verifies the local chain, and sends a CA that the remote side must parse.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
@@ -95,12 +96,9 @@ void TlsContext::store_session(const SSL& ssl, ReplicaId recipient_id) {
 }
 
 std::shared_ptr<const void> TlsContext::record_client_certificate(const SSL& ssl) const {
+  if (expiries_ == nullptr) return nullptr;
   const X509& certificate = *SSL_get0_peer_certificate(&ssl);
-  std::array<char, 65> buffer{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, buffer.data(), buffer.size());
-  std::string name = buffer.data();
-  // Other nodes report their own expiries.
-  if (expiries_ == nullptr || name.starts_with("node-")) return nullptr;
+  std::string name = CertificateSubject(certificate).get_display_name();
   std::ranges::replace_if(name, [](char character) { return character < ' ' || character > '~'; }, '?');
   std::int64_t expiry_s = get_expiry_s(certificate);
   // A resumed session has no verified chain. An intermediate that has already expired was not part of it.

@@ -12,6 +12,7 @@ from datetime import datetime
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 from local_cluster import TIMEOUT_S, wait_until
 from scripted_node import Request, build_notice, build_reply, make_config, parse_request, serve_node
 from test_retries import DISCONNECT, OK, ScriptedLeader
@@ -250,6 +251,23 @@ def expire_certificate(path, ca_key_path):
                                       datetime(2020, 1, 1), datetime(2021, 1, 1), list(certificate.extensions))
     ca_key = serialization.load_pem_private_key(ca_key_path.read_bytes(), None)
     path.write_bytes(builder.sign(ca_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+
+
+def test_issuing_ca_is_trusted_without_its_root(start_cluster):
+    cluster = start_cluster(tls="true")
+    ca_path = load_config(cluster.config_path).tls_directory / "ca.pem"
+    ca = x509.load_pem_x509_certificate(ca_path.read_bytes())
+    root_name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "root")])
+    extensions = [item for item in ca.extensions if not isinstance(item.value, x509.AuthorityKeyIdentifier)]
+    builder = x509.CertificateBuilder(root_name, ca.subject, ca.public_key(), 1, datetime(2020, 1, 1),
+                                      datetime(2120, 1, 1), extensions)
+    root_key = ec.generate_private_key(ec.SECP256R1())
+    ca_path.write_bytes(builder.sign(root_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+    for replica_id in cluster.replica_ids:
+        cluster.kill_replica(replica_id)
+        cluster.start_replica(replica_id)
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        assert client.execute_queries([b"a"])[0].status is Status.OK
 
 
 def test_only_a_valid_certificate_replaces_the_current_one(start_cluster, caplog):

@@ -100,6 +100,17 @@ TEST_F(TlsTest, RenewalHidesNoCertificateThatIsStillInUse) {
   EXPECT_TRUE(wait_until([&] { return !expires_within_a_week(); }));
 }
 
+TEST_F(TlsTest, ExpiryIsReportedForAClientWithANodesPrefixAndNotForANode) {
+  static CertificateExpiries expiries;  // It must outlive the server.
+  server_options_.certificate_expiries = &expiries;
+  start_server();
+  const auto node_pair = connect_pair(add_network(make_dialer_options(Role::kPeer)), Channel::kPeer);
+  EXPECT_EQ(expiries.get_status(0).client_expiry_s, 0);
+  const auto client_pair =
+      connect_pair(add_network(make_options(issue_files({kClusterId, Role::kClient, "node-17.gateways.test"}))));
+  EXPECT_STREQ(expiries.get_status(0).client_name.data(), "node-17.gateways.test");
+}
+
 TEST_F(TlsTest, WrongRoleOrClusterIsNamedOnBothSides) {
   start_server();
   expect_rejection(make_dialer_options(), Channel::kAdmin, "OU=admin", "OU=admin");
