@@ -79,7 +79,7 @@ class DirectoryStorage final : public Storage {
     } else {
       log_damage(damage, scan);
     }
-    return {{record_.term, record_.voted_for, record_.log_start_index, state_},
+    return {{record_.term, record_.voted_for, record_.log_start_index, state_, {}, 0, metadata.get_clock_lag_ns()},
             record_.incarnation_id,
             metadata.get_identity().founding_membership,
             read_restored_id(devices_.log_disk, metadata.get_identity()),

@@ -49,6 +49,7 @@ struct HardState {
   RecoveryState recovery_state = RecoveryState::kUnverified;  // On disk only as "damaged or not"; in the marker whole.
   std::array<std::uint8_t, 7> reserved{};
   std::uint64_t new_incarnation_id = 0;  // Unless it is 0, replaces the id on disk and in the marker.
+  Nanoseconds clock_lag_ns = 0;          // How far this host's wall clock is ahead of log time.
 
   bool operator==(const HardState&) const = default;
 };

@@ -28,7 +28,7 @@ void HardStateWriter::submit_write(WriteQueue& queue, std::uint64_t token, Index
   record_.log_start_index = log_start_index;
   record_.is_damaged = get_damaged_flag(options_, requested_state_.recovery_state);
   const DirectoryIdentity& identity = metadata_->get_identity();
-  encode_record(record_, identity.salt, buffer_);
+  encode_metadata_block(record_, requested_state_.clock_lag_ns, identity.salt, buffer_);
   is_in_flight_ = true;
   submit_time_ns_ = now_ns;
   queue.submit_write(metadata_->get_file(), metadata_->get_record_offset(record_.sequence),

@@ -1,5 +1,6 @@
 #include "storage/identity/metadata_file.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "storage/files.h"
@@ -43,6 +44,12 @@ bool may_be_repair_record(const MetadataRecord& record, const MetadataRecord& pr
 
 }  // namespace
 
+void encode_metadata_block(MetadataRecord record, Nanoseconds clock_lag_ns, std::uint64_t salt, MutableBytes block) {
+  encode_record(record, salt, block);
+  ClockLagRecord lag_record{.lag_ns = clock_lag_ns};
+  encode_record(lag_record, salt, block.subspan(ClockLagRecord::kOffsetBytes));
+}
+
 std::optional<MetadataFile> MetadataFile::open_file(Disk& disk) {
   MetadataFile metadata(open_existing_file(disk, kMetadataFileName), get_slot_size_bytes(disk));
   if (!metadata.file_ || !metadata.load_identity(disk)) return std::nullopt;
@@ -65,7 +72,7 @@ void MetadataFile::create_file(Disk& disk) {
   repair_identity();
   for (std::uint64_t sequence = 0; sequence < kCopyCount; ++sequence) {
     record_.sequence = sequence;
-    write_record(*file_, get_record_offset(sequence), slot_size_bytes_, record_, identity_.salt);
+    write_current_record();
   }
   disk.rename_file(kTemporaryFileName, kMetadataFileName);
   disk.sync_directory();
@@ -77,7 +84,14 @@ void MetadataFile::save_record(const MetadataRecord& record) {
   const std::uint64_t sequence = record_.sequence + 1;
   record_ = record;
   record_.sequence = sequence;
-  write_record(*file_, get_record_offset(sequence), slot_size_bytes_, record_, identity_.salt);
+  write_current_record();
+}
+
+void MetadataFile::write_current_record() {
+  const AlignedBuffer buffer(slot_size_bytes_);
+  encode_metadata_block(record_, clock_lag_ns_, identity_.salt, buffer.get_bytes());
+  file_->write_at(get_record_offset(record_.sequence), buffer.get_bytes());
+  file_->sync_data();
 }
 
 void MetadataFile::repair_identity() {
@@ -103,12 +117,16 @@ void MetadataFile::load_record() {
   const AlignedBuffer buffer(slot_size_bytes_);
   MetadataRecord previous;
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
-    const auto record =
-        decode_record<MetadataRecord>(buffer.read_file(*file_, get_record_offset(copy)), identity_.salt);
+    const Bytes slot = buffer.read_file(*file_, get_record_offset(copy));
+    const auto record = decode_record<MetadataRecord>(slot, identity_.salt);
     if (!record) {
       has_corrupt_record_ = true;
+    } else if (record->sequence < record_.sequence) {
+      previous = *record;
     } else {
-      previous = record->sequence >= record_.sequence ? std::exchange(record_, *record) : *record;
+      previous = std::exchange(record_, *record);
+      const Bytes lag_bytes = slot.subspan(std::min(ClockLagRecord::kOffsetBytes, slot.size()));
+      clock_lag_ns_ = decode_record<ClockLagRecord>(lag_bytes, identity_.salt).value_or(ClockLagRecord()).lag_ns;
     }
   }
   is_observer_generation_ =

@@ -142,6 +142,18 @@ TEST(LogWriterTest, HardStateIsDurableBeforeLaterEntriesAndOvertakesEarlierOnes)
   EXPECT_EQ(harness.hard_state.voted_for, 77);
 }
 
+TEST(LogWriterTest, ClockLagSurvivesTheRecordsOfLaterStarts) {
+  StorageHarness harness(make_pipelined_options());
+  harness.start_verified();
+  harness.hard_state.clock_lag_ns = 3000 * kSecond;
+  harness.save_hard_state();
+  for (int count = 0; count < 3; ++count) {
+    harness.reboot_host(0);
+    harness.start_process();
+    EXPECT_EQ(harness.hard_state.clock_lag_ns, 3000 * kSecond);
+  }
+}
+
 TEST(LogWriterTest, WriteErrorStopsTheWriterWithoutReportingDurability) {
   StorageHarness harness;
   harness.start_verified();
