@@ -15,4 +15,4 @@ is larger, because a sample includes a round trip.
 needs a majority's results once. A voter of version 0.2 reports no applied index, and counts as before.
 
 **Tests.** `ApplyBacklogTest.VoterWithABacklogDoesNotCountAsWorking`, `LearnerIsPromotedOnlyAfterItsBacklogEnds` and
-`VoterCloseToASlowLeaderOrOfVersion02CountsAsWorking`.
+`VoterCloseToASlowLeaderCountsAsWorking`.

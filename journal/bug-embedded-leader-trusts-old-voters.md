@@ -32,6 +32,5 @@ upgrades, and 0.2.0 voters that are a majority would commit without them.
 | Poll the checksum in their status | It is the only complete remedy, but needs a client connection from the leader to each voter, and delays each reply of a correct program until a status refresh. |
 
 If the leader is upgraded last, the new executable answers beside voters of 0.1.x only after an unplanned election.
-`EmbeddedScenario.KnownIssueChangedLeaderAnswersBesideVersion01Voters` is the expected failure.
 
-**Tests.** `EmbeddedScenario.ChangedLeaderGivesNoWrongResultBesideVersion02Voters` and `Version02VotersConfirmResultsAlsoForAStoppingLeader`.
+**Removed in 0.4.0,** which refuses voters of 0.1.x and 0.2.0.

@@ -10,4 +10,4 @@ to have every acknowledged command.
 
 **Cost.** While a replica is down, the tools of 0.2.0 must reach the leader.
 
-**Test.** `StreamProtocolTest.QueryOfVersion02GetsZeroStalenessOnlyFromACurrentLeader`.
+**Removed in 0.4.0,** with all support for nodes and backup tools before 0.3.0.

@@ -25,9 +25,7 @@ uncommitted records. But a leader appends records only after a round has complet
 when a tenth arrives, the first is before a no-op that no later leader lacks, and every replica counts it as committed. A
 follower stops rather than truncate it (`EveryRebootDuringAPendingCommandIsVerified`).
 
-0.2.0 aborts on a tenth record, so a leader appends one only while all members run 0.3. With a stopped member, the limit of nine remains:
-the leader cannot know with which executable it returns. After a tenth record, a return to 0.2.0 needs a snapshot that covers it,
-as does the restart of an observer that still runs 0.2.0. An independent model tester of the core found both. The changelog's steps
-avoid them. The remaining limit is `KnownIssueTenthRebootIsNotVerifiedWhileAMemberIsStopped`.
+0.2.0 aborts on a tenth record, so a leader of 0.3.0 appended one only while all members ran 0.3, and a stopped member left a limit of
+nine. Since 0.4.0 refuses that version, there is no limit (`TenthRebootIsVerifiedWhileAMemberIsStopped`).
 
 **Tests.** `DeletedFileScenario`.

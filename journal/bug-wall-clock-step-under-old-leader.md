@@ -12,4 +12,4 @@ An independent model tester found that the first fix missed a restart within the
 **Cost.** A forward correction under that leader is ignored too, as under any later leader, if the voter has received no new entry.
 One such voter in a bare majority makes log time lag by the time between the last entry and that voter's start, until `admin adopt-wall-clocks`.
 
-**Tests.** `VoterTest.VoteOmitsAWallClockStepUnderALeaderOfVersion01`, and the three tests that follow it.
+**Removed in 0.4.0,** which refuses a leader of 0.1.x.

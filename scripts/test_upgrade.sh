@@ -3,7 +3,7 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-previous_commit=7496981f31013bbd3524de003e92fceaca4c6cee # 0.2.0
+previous_commit=3ab0515c9883740c472c612be96d9f79090364ae # 0.3.0
 source_directory=build/release_$previous_commit
 
 install_test_packages

@@ -31,8 +31,7 @@ void allow_bare_majority(AdminSession& session, const BareMajorityArguments& arg
   const BareMajorityRequest request{arguments.duration_ms * kMillisecond};
   ids = session.send_to_nodes(ids, RequestType::kAllowBareMajority, request);
   if (arguments.are_previous_hosts_erased) {
-    // Versions before 0.3 do not know this request, and need only the first one.
-    ids = session.send_to_nodes(ids, RequestType::kAllowMovedReplicas, request, Reason::kMalformedFrame);
+    ids = session.send_to_nodes(ids, RequestType::kAllowMovedReplicas, request);
   }
   session.print_result(
       {{"replicas", ids}, {"duration_ms", arguments.duration_ms}},

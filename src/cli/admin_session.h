@@ -41,17 +41,15 @@ class AdminSession {
     }
   }
 
-  // Returns the nodes that accepted the request. Throws Error if none answers, or if one refuses it with another reason
-  // than `ignored_reason`.
+  // Returns the nodes that accepted the request. Throws Error if none answers, or if one refuses it.
   std::vector<ReplicaId> send_to_nodes(std::span<const ReplicaId> ids, RequestType type,
-                                       const FixedLayout auto& payload, std::optional<Reason> ignored_reason = {}) {
+                                       const FixedLayout auto& payload) {
     const auto replies =
         connection_.get_client().send_to_nodes(ids, type, view_bytes(payload), arguments_.get_timeout_ns());
     std::vector<ReplicaId> accepted_ids;
     for (const NodeReply& reply : replies) {
       if (reply.reachability != Reachability::kAnswered) continue;
-      if (!reply.is_ok() && reply.header.reason != ignored_reason)
-        fail_request(reply.header.status, reply.header.reason);
+      if (!reply.is_ok()) fail_request(reply.header.status, reply.header.reason);
       accepted_ids.push_back(reply.id);
     }
     if (accepted_ids.empty()) throw_error("no replica answers ({}); see `flatlog status`", replies.front().error);

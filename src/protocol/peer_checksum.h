@@ -1,4 +1,4 @@
-// Checksums of plaintext peer connections. Their frames never reach Raft, and versions before 0.3 ignore them.
+// Checksums of plaintext peer connections. Their frames never reach Raft.
 #pragma once
 
 #include <algorithm>

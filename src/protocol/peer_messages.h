@@ -22,8 +22,7 @@ enum class PeerMessageType : std::uint16_t {
   kAppendResponse = 6,
   kTimeoutNow = 7,  // Only a PeerHeader.
   kSettingsReport = 8,
-  kClockNotice = 9,  // Only to a peer of feature level 1.
-  // Versions before 0.3 ignore both.
+  kClockNotice = 9,
   kCommitNotice = 13,
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
 };
@@ -37,8 +36,10 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
 
 // Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2, 2 for 0.3, 3 for 0.4.
 inline constexpr std::uint8_t kFeatureLevel = 3;
+// Frames of a lower level are refused.
+inline constexpr std::uint8_t kMinPeerFeatureLevel = 2;
 
-// The bits of FrameHeader::reserved, from feature level 2. Each describes the sending process.
+// The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;    // An operator asserts that its disk is not old.
 inline constexpr std::uint16_t kErasedHostsFlag = 2;    // An operator asserts that it cannot run on a previous host.
 inline constexpr std::uint16_t kIsolatedFlag = 4;       // It reaches at most a majority of undamaged voters.
@@ -62,7 +63,7 @@ struct PeerHeader {
   std::uint8_t is_log_full = 0;
   std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
   ResultState result_state = ResultState::kConsistent;
-  // Of the sender's entry ring in bytes; in an AppendRequest, of the smallest member's. 0 below feature level 1.
+  // Of the sender's entry ring in bytes; in an AppendRequest, of the smallest member's.
   std::uint8_t ring_size_log2 = 0;
   std::uint16_t restore_fingerprint = 0;  // A hash of the state that the sender was restored from. 0 if it was not.
 
@@ -86,7 +87,7 @@ struct VoteResponse {
   std::uint64_t candidate_incarnation_id = 0;
   Nanoseconds wall_time_ns = 0;
   std::uint64_t is_granted = 0;
-  ClockAnchor clock_anchor;  // Absent below feature level 1.
+  ClockAnchor clock_anchor;
 };
 
 // Followed by entries. Without any, it is a heartbeat.
@@ -116,7 +117,6 @@ struct AppendResponse {
   Index received_index = 0;  // The log matches the leader's up to here.
   Index match_index = 0;     // The durable part of that.
   AppendStatus status = AppendStatus::kAccepted;
-  // Both are absent before 0.3.
   std::uint64_t build_id = 0;  // Replicas with equal ids run the same state machine code.
   ResultProbe applied;         // At the last applied entry, whose result the checksum includes.
 };
@@ -124,7 +124,7 @@ struct AppendResponse {
 struct ClockNotice {
   PeerHeader header;
   ClockAnchor anchor;
-  // An upper bound of log time minus the recipient's monotonic clock, from its last report. Absent before 0.3.
+  // An upper bound of log time minus the recipient's monotonic clock, from its last report.
   Nanoseconds max_offset_ns = 0;
 };
 
@@ -139,7 +139,6 @@ struct MemberReport {
   ResultProbe probe;
   Nanoseconds wall_time_ns = 0;
   Term clock_term = 0;  // Of its ClockAnchor.
-  // Both are absent before 0.3.
   Nanoseconds monotonic_ns = 0;
   std::uint64_t heard_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
 };
@@ -148,7 +147,7 @@ struct MemberReport {
 struct SettingsReport {
   PeerHeader header;
   ClusterSettings settings;
-  MemberReport member;  // Absent below feature level 1.
+  MemberReport member;
 };
 
 // Starts a datagram that belongs to a peer connection. Frames follow, then any number of zeros, and with TLS a tag.

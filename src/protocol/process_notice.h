@@ -1,4 +1,4 @@
-// The first frame in each direction of a peer connection. It never reaches Raft, and versions before 0.3 ignore it.
+// The first frame in each direction of a peer connection. It never reaches Raft.
 #pragma once
 
 #include <array>

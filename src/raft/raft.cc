@@ -13,27 +13,28 @@ namespace {
 // follower without a backlog can span three gaps, and must stay below half of that timeout.
 constexpr int kApplyGapDivisor = 8;
 
-std::size_t get_fixed_size(PeerMessageType type) {
+// Returns the size at kMinPeerFeatureLevel. The fields that later levels append are read as zeros.
+std::size_t get_min_frame_size(PeerMessageType type) {
   switch (type) {
     case PeerMessageType::kPreVoteRequest:
     case PeerMessageType::kVoteRequest:
       return sizeof(VoteRequest);
     case PeerMessageType::kPreVoteResponse:
     case PeerMessageType::kVoteResponse:
-      return offsetof(VoteResponse, clock_anchor);
+      return 104;
     case PeerMessageType::kAppendRequest:
       return sizeof(AppendRequest);
     case PeerMessageType::kAppendResponse:
-      return offsetof(AppendResponse, build_id);
+      return 96;
     case PeerMessageType::kTimeoutNow:
     case PeerMessageType::kCommitNoticeResponse:
       return sizeof(PeerHeader);
     case PeerMessageType::kCommitNotice:
       return sizeof(CommitNotice);
     case PeerMessageType::kSettingsReport:
-      return offsetof(SettingsReport, member);
+      return 208;
     case PeerMessageType::kClockNotice:
-      return offsetof(ClockNotice, max_offset_ns);
+      return 80;
   }
   return kMaxPeerFrameBytes + 1;
 }
@@ -143,7 +144,11 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
     return InputStatus::kRejected;
   }
   const auto header = load_struct<PeerHeader>(frame);
-  if (frame.size() < get_fixed_size(PeerMessageType{header.frame.type}) || header.incarnation_id == 0 ||
+  if (header.feature_level < kMinPeerFeatureLevel) {
+    report_unsupported_version(sender_id, header);
+    return InputStatus::kRejected;
+  }
+  if (frame.size() < get_min_frame_size(PeerMessageType{header.frame.type}) || header.incarnation_id == 0 ||
       header.recovery_state > RecoveryState::kDamaged || header.term > kMaxTerm) {
     return InputStatus::kRejected;
   }
@@ -191,6 +196,18 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   return InputStatus::kDone;
 }
 
+bool Raft::record_refusal(ReplicaId sender_id, const PeerHeader& header) {
+  Peer& peer = context_.peers.get_or_add_peer(sender_id);
+  return std::exchange(peer.refused_incarnation_id, header.incarnation_id) != header.incarnation_id;
+}
+
+void Raft::report_unsupported_version(ReplicaId sender_id, const PeerHeader& header) {
+  if (!record_refusal(sender_id, header)) return;
+  log_message(LogLevel::kError,
+              "replica {} refuses replica {}, which runs version 0.{}; upgrade every node to 0.3.0 before this version",
+              context_.options.id, sender_id, header.feature_level + 1);
+}
+
 // The fingerprint has only 16 bits, but a first election needs every founder, and its requests carry the exact id.
 bool Raft::is_from_other_restore(const PeerHeader& header, Bytes frame) const {
   if (header.restore_fingerprint == 0 || context_.restore_fingerprint == 0) return false;
@@ -208,7 +225,7 @@ void Raft::report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header
         "with the same --from and --to. To keep a cluster that already has a leader, empty this replica's directories",
         context_.options.id, sender_id);
   }
-  if (std::exchange(mismatched_incarnation_id_, header.incarnation_id) == header.incarnation_id) return;
+  if (!record_refusal(sender_id, header)) return;
   log_message(LogLevel::kError, "replica {} ignores replica {}, because they were restored from different states",
               context_.options.id, sender_id);
 }

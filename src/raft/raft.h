@@ -149,6 +149,9 @@ class Raft {
   // raft.cc
   void synchronize_with_log();
   void retire_superseded_incarnation();
+  // Returns whether this is the first refusal of the sender's incarnation.
+  bool record_refusal(ReplicaId sender_id, const PeerHeader& header);
+  void report_unsupported_version(ReplicaId sender_id, const PeerHeader& header);
   [[nodiscard]] bool is_from_other_restore(const PeerHeader& header, Bytes frame) const;
   void report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header);
   [[nodiscard]] bool has_missed_first_election(const PeerHeader& header, Bytes frame) const;
@@ -187,7 +190,6 @@ class Raft {
   std::uint64_t election_count_ = 0;
   Term deferred_term_ = 0;                       // The last term in which this replica deferred to a pre-candidate.
   std::optional<Term> outdated_candidate_term_;  // The last term in which it refused a pre-vote for an outdated log.
-  std::uint64_t mismatched_incarnation_id_ = 0;  // Of the last sender that report_restore_mismatch logged.
   bool is_repair_allowed_ = false;
 };
 

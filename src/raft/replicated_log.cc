@@ -24,7 +24,8 @@ void ReplicatedLog::replace_membership(const Membership& membership) {
 
 void ReplicatedLog::add_incarnation_record(Index index, const IncarnationRecord& record) {
   std::size_t uncommitted_count = 0;
-  const Index final_index = can_append_incarnation_record() ? commit_index_ : recent_records_.front().index;
+  const bool is_full = recent_count_ == recent_records_.size();
+  const Index final_index = std::max(commit_index_, is_full ? recent_records_.front().index : 0);
   for (const RecentRecord& recent : get_recent_records()) {
     if (recent.index <= final_index) {
       incarnations_.store_record(recent.record, get_committed_membership());

@@ -56,10 +56,6 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t find_incarnation_id(ReplicaId id) const;
   [[nodiscard]] bool has_incarnation_records() const { return recent_count_ > 0 || !incarnations_.is_empty(); }
   [[nodiscard]] bool has_uncommitted_incarnation(ReplicaId id) const;
-  // False if the log would then have more uncommitted records than a version before 0.3 accepts.
-  [[nodiscard]] bool can_append_incarnation_record() const {
-    return recent_count_ < recent_records_.size() || recent_records_.front().index <= commit_index_;
-  }
   // Returns whether the latest committed record of `id`, or a later one, has another location id.
   [[nodiscard]] bool has_other_location(ReplicaId id, std::uint64_t incarnation_id) const;
   // No incarnation record follows this index.

@@ -77,8 +77,7 @@ void Replicator::record_results(Progress& progress, const AppendResponse& respon
                                             context_.apply_clock_ns);
   progress.relative_apply_delay.record_applied_index(progress.applied.index, context_.applied_results.index,
                                                      context_.now_ns);
-  progress.reports_results = response.build_id != 0;
-  progress.has_other_build = progress.reports_results && response.build_id != context_.options.build_id;
+  progress.has_other_build = response.build_id != context_.options.build_id;
   if (progress.has_other_build) {
     has_seen_other_build_ = true;
   } else {
@@ -88,7 +87,7 @@ void Replicator::record_results(Progress& progress, const AppendResponse& respon
 
 // Returns whether replies may wait for the member's results.
 bool Replicator::needs_results(const Progress& progress) const {
-  return progress.reports_results && !progress.is_fetching &&
+  return progress.last_response_ns != 0 && !progress.is_fetching &&
          (progress.has_other_build || progress.applied.index < term_start_index_);
 }
 
@@ -177,8 +176,7 @@ bool Replicator::is_keeping_up(const Peer& peer) const {
 }
 
 bool Replicator::is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const {
-  const Progress& progress = get_progress(peer);
-  return !progress.reports_results || context_.apply_clock_ns - progress.apply_delay.reached_target_ns < max_delay_ns;
+  return context_.apply_clock_ns - get_progress(peer).apply_delay.reached_target_ns < max_delay_ns;
 }
 
 // A sample includes a round trip, which only the election timeout bounds.
@@ -187,7 +185,7 @@ bool Replicator::is_working(const Peer& peer) const {
   const ApplyDelay& delay = progress.relative_apply_delay;
   const Nanoseconds sample_ns = std::max(context_.now_ns - delay.target_ns, delay.target_ns - delay.reached_target_ns);
   const Nanoseconds timeout_ns = std::max(context_.options.disk_stall_timeout_ns, context_.options.election_timeout_ns);
-  return is_keeping_up(peer) && (!progress.reports_results || (delay.reached_target_ns != 0 && sample_ns < timeout_ns));
+  return is_keeping_up(peer) && delay.reached_target_ns != 0 && sample_ns < timeout_ns;
 }
 
 bool Replicator::has_local_apply_backlog() const {

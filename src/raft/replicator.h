@@ -43,8 +43,7 @@ struct Progress {
   std::uint64_t verified_read_round = 0;
   Nanoseconds verified_response_ns = 0;
 
-  // ---- Results. A version before 0.3 reports none, and counts as this replica's build. ----
-  bool reports_results = false;
+  // ---- Results ----
   bool has_other_build = false;
   Index same_build_index = 0;  // What it has received while it ran this replica's build.
   ResultProbe applied;
@@ -81,8 +80,7 @@ class Replicator {
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   // Returns whether `peer` is verified and stores entries as fast as they commit, though perhaps with a delay.
   [[nodiscard]] bool is_keeping_up(const Peer& peer) const;
-  // Returns whether `peer` has applied what was committed `max_delay_ns` ago. A version before 0.3 does not report
-  // that, and acknowledges no entries while it has a long backlog.
+  // Returns whether `peer` has applied what was committed `max_delay_ns` ago.
   [[nodiscard]] bool is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const;
   // Returns whether `peer` keeps up and applies entries soon after this replica, so that replies can depend on it.
   [[nodiscard]] bool is_working(const Peer& peer) const;

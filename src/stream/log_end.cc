@@ -21,9 +21,11 @@ LogEnd read_log_end(StreamConnection& connection) {
   if (frame.payload.size() < sizeof(Index)) connection.throw_failure(DisconnectReason::kCorrupt, "invalid log end");
   const auto last_index = load_struct<Index>(frame.payload);
   LogEnd log_end{connection.get_source().id, frame.header.commit_index, frame.header.staleness_ns, frame.header.term};
-  if (const Bytes state = frame.payload.subspan(sizeof(Index)); state.size() >= sizeof(LogEndState)) {
-    log_end.state = load_struct<LogEndState>(state);
+  const Bytes state = frame.payload.subspan(sizeof(Index));
+  if (state.size() < sizeof(LogEndState)) {
+    connection.throw_failure(DisconnectReason::kRejected, "it runs a version before 0.3.0; upgrade it to 0.3.0 first");
   }
+  log_end.state = load_struct<LogEndState>(state);
   for (EntryId previous{.index = log_end.commit_index}; previous.index < last_index; log_end.last_id = previous) {
     Bytes entries = connection.wait_for_frame(StreamFrameType::kEntries).payload;
     log_end.entries.insert(log_end.entries.end(), entries.begin(), entries.end());

@@ -70,8 +70,7 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     """Returns the path of the history. Raises RuntimeError if the cluster did not recover from a fault."""
     init_options = [f"--replicas={5 if options.is_overloaded else 8}", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
     settings = SETTINGS | (OVERLOAD_SETTINGS if options.is_overloaded else SPARE_SETTINGS) | options.settings
-    if not options.previous_executable:  # 0.1.x does not know the key.
-        settings.setdefault("max_remembered_ids", 256)
+    settings.setdefault("max_remembered_ids", 256)
     first_executable = options.previous_executable or options.executable
     with PORT_SELECTION_LOCK:
         config_path = create_cluster(first_executable, directory, init_options, settings)

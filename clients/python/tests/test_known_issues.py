@@ -11,7 +11,8 @@ from local_cluster import TIMEOUT_S
 from flatlog import Client, RequestError, ledger
 
 
-@pytest.mark.xfail(reason="copies of a process image whose clocks do not step share the source of their ids")
+@pytest.mark.xfail(strict=True,
+                   reason="copies of a process image whose clocks do not step share the source of their ids")
 def test_copies_of_a_process_image_generate_different_ids(monkeypatch):
     ledger.generate_id()
     saved_generator, now_ns = ledger._ID_GENERATOR, time.time_ns()
@@ -31,7 +32,7 @@ def reboot_replicas(cluster):
     cluster.wait_for_leader()
 
 
-@pytest.mark.xfail(reason="the session id of a running client is granted again")
+@pytest.mark.xfail(strict=True, reason="the session id of a running client is granted again")
 def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cluster, tmp_path):
     cluster = start_cluster()
     directory = cluster.config_path.parent

@@ -402,7 +402,8 @@ def test_reader_that_accepts_gaps_gets_entries_although_the_log_wraps_during_a_d
     read_entry(next_index)
 
 
-@pytest.mark.xfail(raises=NotRetainedError, reason="the log wraps again while the other distant nodes are asked")
+@pytest.mark.xfail(strict=True, raises=NotRetainedError,
+                   reason="the log wraps again while the other distant nodes are asked")
 def test_reader_that_accepts_gaps_gets_entries_from_distant_replicas(monkeypatch):
     reader = SimulatedReader(monkeypatch)
     config = make_config(*(Node(node_id, "node", node_id) for node_id in (1, 2, 3)), election_timeout_s=0.1)

@@ -63,14 +63,8 @@ Index HeldReplies::compute_agreed_index() {
 }
 
 Index HeldReplies::find_confirmed_index(const Peer& peer) {
-  // Version 0.2 reports its checksum only at result records, and none follows one that covers the last command.
-  if (raft_.get_options().is_embedded && peer.header.feature_level == 1 &&
-      raft_.get_peers().can_majority_report_probes()) {
-    const bool is_recorded = state_.get_result_checksum() == state_.get_result_checker().get_recorded_checksum();
-    return is_recorded ? state_.get_applied_id().index : find_matching_index(raft_.get_report(peer).probe);
-  }
   const Progress& progress = raft_.get_replicator().get_progress(peer);
-  const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term || !progress.reports_results;
+  const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term;
   ProbeQueue& probes = probe_queues_[raft_.get_peers().get_slot_index(peer)];
   probes.record_probe(raft_.get_vote_state().term, peer.header.incarnation_id, progress.applied,
                       state_.get_applied_id().index);

@@ -106,8 +106,8 @@ void ResultAuditor::run_leader(bool has_log_space) {
   // A voter that lags by more than the probe's timeout would never report the current probe.
   const auto is_approaching_probe = [&](const Peer& peer) {
     const Progress& progress = raft_.get_replicator().get_progress(peer);
-    return progress.reports_results && progress.applied.index != 0 && progress.applied.index < probe.index &&
-           progress.match_index >= probe.index && now_ns - progress.last_response_ns < timeout_ns;
+    return progress.applied.index != 0 && progress.applied.index < probe.index && progress.match_index >= probe.index &&
+           now_ns - progress.last_response_ns < timeout_ns;
   };
   if (peers.count_voters(is_approaching_probe) > 0) lag_time_ns_ = now_ns;
   const bool has_timed_out = now_ns - std::max(wait_start_ns_, lag_time_ns_) >= kProbeTimeoutFactor * timeout_ns;
@@ -123,13 +123,9 @@ void ResultAuditor::run_leader(bool has_log_space) {
                                  probe.checksum != state_.get_result_checksum();
   const bool is_due = is_confirmed ? now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor
                                    : probe.index == 0 || (has_timed_out && can_replace_probe);
-  // A transfer waits for the held replies, which a voter of version 0.2 confirms only at a record.
-  const bool is_awaited = raft_.get_options().is_embedded && replies_.awaits_results() &&
-                          peers.count_voters([](const Peer& peer) { return peer.header.feature_level == 1; }) > 0;
   const EntryRing& ring = replica_.ring;
-  if (!is_due || !peers.can_majority_report_probes() || raft_.get_result_state() >= ResultState::kOutvoted ||
-      ring.get_free_bytes() < ring.get_capacity_bytes() / kRingReserveDivisor ||
-      (raft_.is_transferring() && !is_awaited)) {
+  if (!is_due || raft_.get_result_state() >= ResultState::kOutvoted ||
+      ring.get_free_bytes() < ring.get_capacity_bytes() / kRingReserveDivisor || raft_.is_transferring()) {
     return;
   }
   ResultRecord record;

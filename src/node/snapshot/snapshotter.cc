@@ -229,10 +229,7 @@ void Snapshotter::write_snapshot() {
   const SnapshotInfo info = writer->finish_content(state_.get_applied_id());
   const std::uint64_t result_checksum = state_.get_result_checksum();
   const std::uint64_t covered_bytes = applied_bytes_;
-  // Without incarnation records, a majority may run version 0.1, and then no result record follows.
-  if (is_embedded_ && result_checksum != snapshot_result_checksum_ && !state_.get_incarnations().is_empty()) {
-    wait_for_result_record();
-  }
+  if (is_embedded_ && result_checksum != snapshot_result_checksum_) wait_for_result_record();
   if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
     log_message(LogLevel::kWarning,
                 "replica {} saves its snapshot again, because another process or the device changed the file: {}",

@@ -6,7 +6,9 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "base/logging.h"
 #include "node/control/archive_monitor.h"
 #include "node/control/removal_monitor.h"
 #include "node/stream_server/frame_sender.h"
@@ -249,26 +251,27 @@ class LiveTask final : public ConsumerTask {
                                lacks_snapshot ? DisconnectReason::kNoSnapshot : DisconnectReason::kTooManySubscribers);
   }
 
+  void refuse_unsupported_node(const StreamRound& round, Consumer& consumer) {
+    if (refused_node_ids_.insert(consumer.get_node_id()).second) {
+      log_message(LogLevel::kError,
+                  "node {} refuses node {}, which runs a version before 0.3.0; upgrade every node to 0.3.0 before this "
+                  "version",
+                  get_replica().id, consumer.get_node_id());
+    }
+    consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
+  }
+
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return Outcome::kWaiting;
+    // From 0.3.0 on, a node sets includes_notices in each request other than an offer.
+    if (consumer.is_node() && !consumer.is_offer() && consumer.get_request().includes_notices == 0) {
+      refuse_unsupported_node(round, consumer);
+      return Outcome::kWaiting;
+    }
     if (!consumer.has_slot() && !consumer.reports_archive()) {
       refuse_request(round, consumer);
       return Outcome::kWaiting;
     }
-    const StreamRequest& request = consumer.get_request();
-    const bool is_version_0_2_query = request.first_index == kMaxIndex && request.includes_notices == 0;
-    if (!is_version_0_2_query || !round.is_leader ||
-        !StreamTiming(get_replica().config).is_current(round.staleness_ns)) {
-      return serve_request(round, consumer);
-    }
-    // `backup` and `archive` of version 0.2 detect a leader by staleness_ns=0. They trust a single such node to have
-    // every acknowledged command, so a follower never sends it.
-    StreamRound leader_round = round;
-    leader_round.staleness_ns = 0;
-    return serve_request(leader_round, consumer);
-  }
-
-  Outcome serve_request(const StreamRound& round, Consumer& consumer) {
     if (consumer.is_snapshot_download() || consumer.is_salvage()) return Outcome::kNeedsOtherTask;
     if (removal_monitor_.try_answer_request(round, consumer)) return Outcome::kWaiting;
     if (consumer.is_offer()) {
@@ -302,6 +305,7 @@ class LiveTask final : public ConsumerTask {
   OfferSender offer_sender_;
   RemovalMonitor removal_monitor_;
   Nanoseconds queue_check_time_ns_ = 0;
+  std::set<ReplicaId> refused_node_ids_;
   std::unique_ptr<Listener> listener_;
 };
 

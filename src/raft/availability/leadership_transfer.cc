@@ -52,12 +52,10 @@ void LeadershipTransfer::extend_deadline(const Peer& target) {
     deadline_ns_ = std::max(deadline_ns_, context_.now_ns + context_.options.election_timeout_ns);
 }
 
-// A new leader may hold its replies until a majority has applied its first entry. The backlog of a voter that reports
-// no results, as before version 0.3, is unknown.
+// A new leader may hold its replies until a majority has applied its first entry.
 bool LeadershipTransfer::can_reply_without_leader(const Peer& target) const {
   const auto has_no_backlog = [&](const Peer& peer) {
     return !context_.is_local(peer) && !peer.has_diverged() && replicator_.is_keeping_up(peer) &&
-           replicator_.get_progress(peer).reports_results &&
            replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2);
   };
   return has_no_backlog(target) && context_.peers.count_voters(has_no_backlog) >= context_.peers.get_quorum_size();

@@ -16,7 +16,6 @@ constexpr int kBackoffResetFactor = 4;
 constexpr int kElectionDurationFactor = 4;
 // After a slow commit, a stall causes refusals only after this many further disk stall timeouts.
 constexpr int kSlowDiskDelayFactor = 3;
-constexpr std::uint8_t kMinHeardMaskFeatureLevel = 2;
 
 // Returns whether the oldest uncommitted entry, or else the last entry, is recent.
 bool has_timely_commits(const RaftContext& context) {
@@ -166,8 +165,6 @@ bool ProgressMonitor::has_healthy_majority(const Peer& successor) const {
     // Late deliveries are attributed to this replica's links.
     if (context_.is_local(peer)) return is_quorum_stalled() && is_eligible(peer);
     if (get_silence_ns(peer) <= context_.options.election_timeout_ns) return is_eligible(peer);
-    // A version before 0.3 does not report that, and commits take precedence over this leader's reads.
-    if (successor.header.feature_level < kMinHeardMaskFeatureLevel) return !has_exited(peer);
     const auto index = std::ranges::find(voters, &peer) - voters.begin();
     return ((reports_.get_report(successor).member.heard_voter_mask >> index) & 1U) != 0;
   });

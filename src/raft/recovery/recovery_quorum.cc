@@ -5,10 +5,6 @@
 namespace flatlog {
 namespace {
 
-constexpr std::uint16_t kPermissionFlags = kCurrentDiskFlag | kErasedHostsFlag;
-
-// Below this level, a replica sends no flags and has no location id.
-constexpr std::uint8_t kMinFlagFeatureLevel = 2;
 // Of the recovery timeout. The commit notices that a silence causes must arrive before a recovery set has waited.
 constexpr int kSilenceDivisor = 8;
 
@@ -47,11 +43,7 @@ void RecoveryQuorum::update_flags() {
 }
 
 std::uint16_t RecoveryQuorum::get_flags(const Peer& peer, std::uint16_t assumed_flags) const {
-  const std::uint16_t own_flags = context_.header_flags | assumed_flags;
-  if (context_.is_local(peer)) return own_flags;
-  if (peer.header.feature_level >= kMinFlagFeatureLevel) return peer.header.frame.reserved | assumed_flags;
-  // An earlier version reports neither its permission nor a move, so only the assertion of both covers it.
-  return (own_flags & kErasedHostsFlag) != 0 ? kPermissionFlags : 0;
+  return (context_.is_local(peer) ? context_.header_flags : peer.header.frame.reserved) | assumed_flags;
 }
 
 void RecoveryQuorum::start_round() {
@@ -107,8 +99,7 @@ bool RecoveryQuorum::belongs_in_set(const Peer& peer) const {
 }
 
 bool RecoveryQuorum::has_moved(const Peer& peer) const {
-  if (peer.is_verified() || peer.header.feature_level < kMinFlagFeatureLevel) return false;
-  return context_.log.has_other_location(peer.id, peer.header.incarnation_id);
+  return !peer.is_verified() && context_.log.has_other_location(peer.id, peer.header.incarnation_id);
 }
 
 // Its directory has run on this host before, and the latest record names another location. So its disk is probably old.

@@ -74,14 +74,9 @@ void RejoinRounds::complete_round(Index stored_index) {
   context_.verify_incarnation(get_committed_index(), context_.state.incarnation_id, context_.disk.durable_index);
 }
 
-// The first incarnation record makes records mandatory, which every member must understand. A founder that the first
-// leader has never heard has not run an earlier version.
+// The first incarnation record makes records mandatory.
 bool RejoinRounds::needs_first_record() const {
-  if (context_.log.has_incarnation_records() || !context_.peers.get_local().is_member) return false;
-  if (context_.log.get_commit_index() > context_.restored_id.index) return context_.has_cluster_feature_level(1);
-  return std::ranges::all_of(context_.peers.get_others(), [&](const Peer* peer) {
-    return peer->header.incarnation_id == 0 || peer->header.feature_level >= 1;
-  });
+  return !context_.log.has_incarnation_records() && context_.peers.get_local().is_member;
 }
 
 // An incarnation is recorded only after it has stored a committed round's no-op. So neither a delayed message nor a
@@ -91,7 +86,6 @@ bool RejoinRounds::needs_record(const Peer& peer) const {
   // A verified member may have moved before records started. One that is superseded takes a new id first.
   if (peer.header.recovery_state == RecoveryState::kVerified && log.find_incarnation_id(peer.id) != 0) return false;
   return peer.is_member && rejoin_index_ != 0 &&
-         (log.can_append_incarnation_record() || context_.has_cluster_feature_level(2)) &&
          std::min(replicator_.get_progress(peer).match_index, completed_index_) >= rejoin_index_ &&
          log.has_incarnation_records() && log.find_incarnation_id(peer.id) != peer.header.incarnation_id;
 }

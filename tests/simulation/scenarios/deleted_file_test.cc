@@ -155,7 +155,7 @@ TEST_F(DeletedFileScenario, EveryRebootDuringAPendingCommandIsVerified) {
 }
 
 // See journal/bug-pending-command-blocks-rejoin.md.
-TEST_F(DeletedFileScenario, KnownIssueTenthRebootIsNotVerifiedWhileAMemberIsStopped) {
+TEST_F(DeletedFileScenario, TenthRebootIsVerifiedWhileAMemberIsStopped) {
   start_with_learner();
   crash_nodes({4});
   advance_time(10 * kSecond);
@@ -166,8 +166,7 @@ TEST_F(DeletedFileScenario, KnownIssueTenthRebootIsNotVerifiedWhileAMemberIsStop
   }
   power_off_nodes({3});
   start_nodes({3});
-  check_known_issue(get_cluster().wait_until([&] { return get_status(3).recovery_state == RecoveryState::kVerified; }),
-                    "replica 3 stays unverified");
+  EXPECT_TRUE(get_cluster().wait_until([&] { return get_status(3).recovery_state == RecoveryState::kVerified; }));
 }
 
 // See journal/bug-uncommitted-no-ops-fill-log.md.
@@ -185,20 +184,6 @@ TEST_F(DeletedFileScenario, KnownIssueRebootsDuringAPendingCommandFillTheLogs) {
   start_nodes({2});
   check_known_issue(get_cluster().wait_until([&] { return get_status(2).recovery_state == RecoveryState::kVerified; }),
                     "uncommitted rounds fill the logs, so replica 2 is not rebuilt");
-}
-
-// See journal/bug-tenth-record-stops-old-observer.md.
-TEST_F(DeletedFileScenario, KnownIssueTenthRecordIgnoresTheVersionOfAnObserver) {
-  start_cluster({.replica_count = 3, .observer_count = 1});
-  crash_nodes({4});
-  expect_no_acknowledgement(submit_after_deletion({1, 2}));
-  for (std::size_t count = 0; count <= kMaxMembers; ++count) {
-    power_off_nodes({3});
-    start_nodes({3});
-    advance_time(2 * kSecond);
-  }
-  const bool has_tenth_record = get_status(3).recovery_state == RecoveryState::kVerified;
-  check_known_issue(!has_tenth_record, "the leader appends a record at which an observer of 0.2.0 cannot restart");
 }
 
 TEST_F(DeletedFileScenario, PendingCommandDoesNotPreventTheRejoinOfTheOnlyIntactVoter) {

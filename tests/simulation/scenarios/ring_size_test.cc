@@ -334,17 +334,16 @@ TEST_F(RingSizeScenario, LaterEntryProvesABurstWithoutARingRecord) {
 }
 
 // Versions before 0.3 write no ring record.
-TEST_F(RingSizeScenario, KnownIssueMemberWithoutARingRecordExitsAfterFetchingABurst) {
+TEST_F(RingSizeScenario, MemberWithoutARingRecordStartsAfterFetchingABurst) {
   shrink_ring_of_stopped_replica_3();
   submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
   start_nodes({3});
   converge_cluster();
   crash_nodes({3});
   get_node(3).get_disk().delete_file(kRingFileName);
-  get_node(3).allow_error_exit("restore the previous ring size");
   start_nodes({3});
   advance_time(kSecond);
-  check_known_issue(get_node(3).is_running(), get_node(3).get_last_error());
+  EXPECT_TRUE(get_node(3).is_running());
 }
 
 TEST_F(RingSizeScenario, KnownIssueMemberWithDamageInsideAnEarlierBurstExits) {

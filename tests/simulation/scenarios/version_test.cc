@@ -663,26 +663,16 @@ class EmbeddedScenario : public PaymentScenario {
     ASSERT_TRUE(transfer_leadership(1));
   }
 
-  void emulate_version_02_voters() { emulate_earlier_voters(1); }
-
-  // Reduces the frames of replicas 2 and 3 to what a version with `feature_level` sends to a leader.
-  void emulate_earlier_voters(std::uint8_t feature_level) {
+  // Removes the applied index and checksum from the responses to replica 1.
+  void suppress_reported_results() {
     SimulatedNetwork& network = get_cluster().get_network();
-    network.set_frame_filter([&network, feature_level](HostId source, HostId destination, Bytes frame) {
-      auto header = load_struct<PeerHeader>(frame);
-      const PeerMessageType type{header.frame.type};
-      if (source == 1 || type > PeerMessageType::kClockNotice) return true;
-      std::vector<std::byte> bytes(frame.begin(), frame.end());
-      if (type == PeerMessageType::kAppendResponse) bytes.resize(offsetof(AppendResponse, build_id));
-      if (type == PeerMessageType::kSettingsReport && feature_level == 0)
-        bytes.resize(offsetof(SettingsReport, member));
-      header.frame.size_bytes = bytes.size();
-      header.feature_level = feature_level;
-      store_struct(bytes, header);
-      network.inject_frame(source, destination, bytes);
+    network.set_frame_filter([&network](HostId source, HostId destination, Bytes frame) {
+      if (PeerMessageType{load_struct<FrameHeader>(frame).type} != PeerMessageType::kAppendResponse) return true;
+      auto response = load_struct<AppendResponse>(frame);
+      response.applied = {};
+      network.inject_frame(source, destination, view_bytes(response));
       return false;
     });
-    get_cluster().advance_time(kSecond);
   }
 
   static void send_payment(RawClient& client, std::uint64_t amount) {
@@ -818,7 +808,6 @@ TEST_F(EmbeddedScenario, DivergedLearnerIsNotPromoted) {
 
 TEST_F(EmbeddedScenario, RetryWaitsOnlyForTheConfirmationOfItsOwnResult) {
   start_embedded_cluster(kVersion1);
-  emulate_version_02_voters();  // They confirm results late.
   RawClient client(get_cluster(), 1, 301);
   const SessionId session_id = client.register_session();
   const auto send_command = [&](Sequence sequence) {
@@ -828,6 +817,7 @@ TEST_F(EmbeddedScenario, RetryWaitsOnlyForTheConfirmationOfItsOwnResult) {
   };
   send_command(1);
   ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+  suppress_reported_results();
   send_command(2);
   get_cluster().advance_time(10 * kMillisecond);
   ASSERT_FALSE(client.try_receive_reply(kMillisecond));
@@ -835,6 +825,7 @@ TEST_F(EmbeddedScenario, RetryWaitsOnlyForTheConfirmationOfItsOwnResult) {
   send_command(1);
   EXPECT_EQ(client.receive_reply().header.sequence, 1);
   ASSERT_FALSE(client.try_receive_reply(kMillisecond));
+  get_cluster().get_network().set_frame_filter(nullptr);
   for (int count = 0; count < 2; ++count) EXPECT_EQ(client.receive_reply().header.sequence, 2);
 }
 
@@ -1010,41 +1001,6 @@ TEST_F(EmbeddedScenario, KnownIssueSnapshotKeepsAChangeThatNoCommandResultShows)
   restart_node(1, kVersion1);
   ASSERT_TRUE(transfer_leadership(1));
   check_known_issue(read_total() == 800, "the original executable answers a query from the changed state");
-}
-
-// See journal/bug-embedded-leader-trusts-old-voters.md.
-TEST_F(EmbeddedScenario, KnownIssueChangedLeaderAnswersBesideVersion01Voters) {
-  start_embedded_cluster(kUnversionedChange);
-  emulate_earlier_voters(0);
-  RawClient client(get_cluster(), 1);
-  send_payment(client, 800);
-  const std::optional<RawClient::Reply> reply = client.try_receive_reply(kSecond);
-  check_known_issue(!reply || reply->header.status != Status::kOk, "the leader returns an unconfirmed result");
-}
-
-TEST_F(EmbeddedScenario, ChangedLeaderGivesNoWrongResultBesideVersion02Voters) {
-  start_embedded_cluster(kUnversionedChange);
-  emulate_version_02_voters();
-  RawClient client(get_cluster(), 1);
-  send_payment(client, 800);
-  EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
-}
-
-TEST_F(EmbeddedScenario, Version02VotersConfirmResultsAlsoForAStoppingLeader) {
-  start_embedded_cluster(kVersion1);
-  emulate_version_02_voters();
-  EXPECT_EQ(pay_amount(800).total, 1600);
-  save_snapshots();
-  restart_nodes({2, 3}, kVersion1);  // They have no probe to report afterwards.
-  EXPECT_EQ(read_total(), 1600);
-  EXPECT_EQ(pay_amount(800).total, 2400);
-  RawClient client(get_cluster(), 1);
-  send_payment(client, 800);
-  ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
-  send_payment(client, 800);  // The next record is not due before the transfer starts.
-  get_cluster().advance_time(kMillisecond / 2);
-  get_node(1).request_shutdown();
-  EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
 }
 
 TEST_F(VersionScenario, PartitionedObserverHoldsTheVersionBack) {

@@ -23,7 +23,7 @@ class StatusHealthTest : public testing::Test {
       nodes_.push_back(
           {.id = id,
            .status = {.settings = settings},
-           .details = StatusDetails{.version = {"0.2.0"},
+           .details = StatusDetails{.version = {"0.3.0"},
                                     .local_settings = settings,
                                     .host = {.snapshot_disk = {3 * kGibibyte, 9 * kGibibyte},
                                              .certificates = {kNowS + 31 * kDayS, kNowS + 31 * kDayS}},
@@ -59,23 +59,11 @@ class StatusHealthTest : public testing::Test {
 
 TEST_F(StatusHealthTest, ValuesAtTheThresholdsAreHealthy) { EXPECT_THAT(get_warnings(), IsEmpty()); }
 
-TEST_F(StatusHealthTest, NodeWithoutDetailsShowsOnlyInTheVersions) {
+TEST_F(StatusHealthTest, ReplicasAndObserversOfRefusedVersionsAreNamed) {
   set_version_0_1(1);
-  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("0.1 on node 1; 0.2.0 on nodes 2, 3")));
-  set_version_0_1(2);
-  set_version_0_1(3);
-  EXPECT_THAT(get_warnings(), IsEmpty());
-}
-
-TEST_F(StatusHealthTest, OldObserverIsNamedOnlyWhileAnIncreaseIsPending) {
-  const auto names_observer = testing::Contains(HasSubstr("observer 3"));
-  EXPECT_THAT(get_warnings(3), IsEmpty());
-  for (const ReplicaId id : {1, 2, 3}) get_details(id).local_settings.max_sessions = 16;
-  EXPECT_THAT(get_warnings(3), names_observer);
-  get_details(3).version = {"0.3.0"};
-  EXPECT_THAT(get_warnings(3), testing::Not(names_observer));
-  set_version_0_1(3);
-  EXPECT_THAT(get_warnings(3), names_observer);
+  get_details(3).version = {"0.2.0"};
+  EXPECT_THAT(get_warnings(3),
+              testing::Contains(HasSubstr("refuse those before 0.3.0: 0.1 on node 1; 0.2.0 on node 3")));
 }
 
 TEST_F(StatusHealthTest, UnreachableObserverIsNamedOnlyWhileAnIncreaseIsPending) {

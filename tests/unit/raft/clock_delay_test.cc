@@ -37,11 +37,6 @@ class ClockDelayTest : public RaftTest {
     ASSERT_EQ(get_role(), Role::kCandidate);
   }
 
-  // As version 0.2 sends it.
-  void deliver_without_bound(const ClockNotice& notice) {
-    deliver_frame(2, view_bytes(notice).first(offsetof(ClockNotice, max_offset_ns)));
-  }
-
   void deliver_vote(const ClockAnchor& anchor) {
     VoteResponse vote = make_vote_response(2);
     vote.clock_anchor = anchor;
@@ -117,71 +112,6 @@ TEST_F(ClockDelayTest, KnownIssueAnchorOfAnEarlierTermKeepsTheTimeThatAnElection
   deliver_frame(2, view_bytes(make_notice_of_term_2(kOffsetNs + (2 * kSecond))));
   ASSERT_LE(get_error_ns(), kSecond);
   check_known_issue(get_error_ns() == 0, "the next election regains the second in one step");
-}
-
-TEST_F(ClockDelayTest, KnownIssueDelayedNoticeOfVersion02IsNotCorrected) {
-  start_replica({.peer_feature_level = 1});
-  deliver_without_bound(make_notice());
-  pause_replica(kElectionTimeoutNs);
-  const ClockNotice notice = make_notice();
-  pause_replica(kPauseNs);
-  deliver_without_bound(notice);
-  check_known_issue(get_error_ns() < kMillisecond, "the anchor is behind by the delay of the notice");
-}
-
-TEST_F(ClockDelayTest, NoticeOfVersion02LowersTheOffsetIfASlowdownIsPossible) {
-  constexpr Nanoseconds kLostNs = 50 * kMillisecond;
-  for (const auto& [interval_ns, slowdown_ns] : {std::pair(kElectionTimeoutNs, kSecond), {kPauseNs, 0}}) {
-    start_replica({.peer_feature_level = 1});
-    deliver_without_bound(make_notice());
-    pause_replica(interval_ns);
-    ClockNotice notice = make_notice();
-    notice.anchor.slowdown_ns = slowdown_ns;
-    pause_replica(kLostNs);
-    deliver_without_bound(notice);
-    EXPECT_EQ(get_error_ns(), kLostNs);
-  }
-}
-
-TEST_F(ClockDelayTest, NoticeOfVersion02ReplacesTheAnchorOfAnEarlierProcess) {
-  start_replica({.peer_feature_level = 1});
-  get_raft().restore_clock_anchor(import_anchor(export_true_anchor(), get_monotonic_ns() - kPauseNs));
-  pause_replica(kElectionTimeoutNs);
-  deliver_without_bound(make_notice());
-  EXPECT_EQ(get_error_ns(), 0);
-}
-
-TEST_F(ClockDelayTest, KnownIssueLateAnchorOfAVersion02VoterIsNotCorrected) {
-  start_replica({.peer_feature_level = 1});
-  deliver_frame(2, view_bytes(make_notice()));
-  pause_replica(kElectionTimeoutNs);
-  const ClockAnchor late_anchor = export_true_anchor();
-  pause_replica(kPauseNs);
-  start_candidacy();
-  deliver_vote(late_anchor);
-  ASSERT_EQ(get_role(), Role::kLeader);
-  check_known_issue(get_error_ns() < kMillisecond, "the leader continues from the voter's late anchor");
-}
-
-TEST_F(ClockDelayTest, KnownIssueVersion02CandidateSelectsItsLateAnchor) {
-  start_replica({.peer_feature_level = 1});
-  deliver_frame(2, view_bytes(make_notice()));
-  pause_replica(kElectionTimeoutNs);
-  const ClockAnchor late_anchor = export_true_anchor();
-  pause_replica(kPauseNs);
-  ASSERT_TRUE(request_vote(3, 2, get_log().get_last_id()));
-  const VoteResponse vote = get_vote_response(3);
-  check_known_issue(select_later_anchor(late_anchor, vote.clock_anchor).offset_ns == export_true_anchor().offset_ns,
-                    "the candidate continues from its late anchor");
-}
-
-TEST_F(ClockDelayTest, VoteForAVersion02CandidateHasTheOriginOfTheAnchor) {
-  start_replica({.peer_feature_level = 1});
-  const ClockNotice notice = make_notice();
-  deliver_without_bound(notice);
-  pause_replica(kPauseNs);
-  ASSERT_TRUE(request_vote(3, 2, get_log().get_last_id()));
-  EXPECT_EQ(get_vote_response(3).clock_anchor.origin_time_ns, notice.anchor.origin_time_ns);
 }
 
 TEST_F(ClockDelayTest, PausedCandidateThatMissedASlowdownDoesNotUndoIt) {

@@ -23,50 +23,6 @@ TEST_F(VoterTest, NewIncarnationOfTheCandidateIsAnotherCandidate) {
   EXPECT_FALSE(request_vote(2, 2, get_last_id()));
 }
 
-TEST_F(VoterTest, VoteOmitsAWallClockStepUnderALeaderOfVersion01) {
-  constexpr Nanoseconds kStepNs = 3600 * kSecond;
-  receive_heartbeat();
-  step_wall_clock(kStepNs);
-  ASSERT_TRUE(request_vote(3, 2, get_last_id(), 1));
-  EXPECT_EQ(get_vote_response(3).wall_time_ns, get_monotonic_ns());
-
-  // That leader has adopted the step in its election.
-  send_entries(3, 2, {.previous_id = get_last_id()});
-  ASSERT_TRUE(request_vote(2, 3, get_last_id(), 1));
-  EXPECT_EQ(get_vote_response(2).wall_time_ns, get_monotonic_ns() + kStepNs);
-}
-
-TEST_F(VoterTest, SuccessorOfALeaderOfVersion01IgnoresAWallClockStep) {
-  constexpr Nanoseconds kStepNs = 3600 * kSecond;
-  receive_heartbeat();
-  step_wall_clock(kStepNs);
-  wait_for_pre_vote();
-  grant_votes({3});
-  VoteResponse vote = make_vote_response(3);
-  vote.wall_time_ns += kStepNs;
-  deliver_frame(3, view_bytes(vote));
-  ASSERT_EQ(get_role(), Role::kLeader);
-  EXPECT_EQ(get_log().get_last_timestamp_ns(), get_monotonic_ns());
-}
-
-TEST_F(VoterTest, RestartedFollowerOfVersion01OmitsAWallClockStep) {
-  get_raft().restore_clock_anchor({ClockSource::kWallClocks, get_term()});
-  receive_heartbeat();
-  step_wall_clock(3600 * kSecond);
-  ASSERT_TRUE(request_vote(3, 2, get_last_id(), 1));
-  EXPECT_EQ(get_vote_response(3).wall_time_ns, get_monotonic_ns());
-}
-
-TEST_F(VoterTest, VoteKeepsAWallClockCorrectionThatAnEntryOfVersion01Confirms) {
-  constexpr Nanoseconds kStepNs = 3600 * kSecond;
-  const EntryHeader fields{.timestamp_ns = get_monotonic_ns() + kStepNs, .type = EntryType::kNoOp};
-  send_entries(2, 1, {.previous_id = get_last_id()}, {create_entry(get_last_id(), 1, fields)});
-  receive_heartbeat();
-  step_wall_clock(kStepNs);
-  ASSERT_TRUE(request_vote(3, 2, get_last_id(), 1));
-  EXPECT_EQ(get_vote_response(3).wall_time_ns, get_monotonic_ns() + kStepNs);
-}
-
 TEST_F(VoterTest, RefusesAnEarlierTerm) {
   send_entries(2, 3, {.previous_id = get_last_id()});
   EXPECT_FALSE(request_vote(3, 2, get_last_id(), 1));

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "raft_fixture.h"
 
 namespace flatlog {
@@ -5,25 +7,34 @@ namespace {
 
 using FeatureLevelTest = RaftTest;
 
-TEST_F(FeatureLevelTest, MemberThatIsStoppedForARollbackHoldsIncarnationRecordsBack) {
-  start_serving_leader();
+TEST_F(FeatureLevelTest, MemberThatIsStoppedForARollbackHoldsTheClusterLevelBack) {
+  start_serving_leader({.peer_feature_level = kMinPeerFeatureLevel});
   get_peer(2).feature_level = kFeatureLevel;
   acknowledge_log({2});
   advance_time(kMillisecond);
   get_peer(3).feature_level = kFeatureLevel;
-  advance_time(kSecond, [&] { acknowledge_log({3}); });
-  EXPECT_FALSE(get_log().has_incarnation_records());
-  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3}); });
-  EXPECT_TRUE(get_log().has_incarnation_records());
+  advance_time(kElectionTimeoutNs / 2, [&] { acknowledge_log({3}); });
+  EXPECT_FALSE(get_raft().has_cluster_feature_level(kFeatureLevel));
+  acknowledge_log({2});
+  EXPECT_TRUE(get_raft().has_cluster_feature_level(kFeatureLevel));
 }
 
-TEST_F(FeatureLevelTest, ResponseWithoutABuildIdCommits) {
+TEST_F(FeatureLevelTest, EarlierVersionsAreRefusedAndEachIsNamedOnce) {
+  static std::vector<std::string> messages;
   start_leader();
   sync_log();
-  const AppendResponse response = make_acknowledgement(2);
-  deliver_frame(2, view_bytes(response).first(offsetof(AppendResponse, build_id)));
+  messages.clear();
+  set_log_sink([](LogLevel /*level*/, std::string_view message) { messages.emplace_back(message); });
+  get_peer(2).feature_level = 0;
+  get_peer(3).feature_level = 1;
+  acknowledge_log({2, 3, 2, 3});
+  EXPECT_FALSE(request_vote(3, 9, get_log().get_last_id(), /*is_transfer=*/1));
+  EXPECT_EQ(get_log().get_commit_index(), 0);
+  EXPECT_THAT(messages, testing::ElementsAre(testing::HasSubstr("refuses replica 2, which runs version 0.1"),
+                                             testing::HasSubstr("refuses replica 3, which runs version 0.2")));
+  get_peer(3).feature_level = kMinPeerFeatureLevel;
+  acknowledge_log({3});
   EXPECT_TRUE(get_raft().can_serve());
-  EXPECT_FALSE(get_raft().get_replicator().has_seen_other_build());
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ TEST_F(CommitTest, LeaderCountsItselfOnlyAfterItsSync) {
 TEST_F(CommitTest, FollowersCommitWithoutTheLeadersDisk) {
   start_leader();
   acknowledge_log({2, 3});
-  EXPECT_EQ(get_log().get_commit_index(), 2);
+  EXPECT_EQ(get_log().get_commit_index(), get_log().get_last_index());
 }
 
 TEST_F(CommitTest, EntryOfAnEarlierTermIsNotCommittedByCounting) {
@@ -48,7 +48,7 @@ TEST_F(CommitTest, AcknowledgementIsNotUpgradedWhenItsSenderIsVerified) {
 TEST_F(CommitTest, NewIncarnationVoidsTheAcknowledgementsOfItsPredecessor) {
   start_leader();
   acknowledge_log({2});
-  get_peer(2) = {.incarnation_id = 7, .recovery_state = RecoveryState::kDamaged};
+  replace_incarnation(2, 7, RecoveryState::kDamaged);
   acknowledge_log({2}, 0);
   sync_log();
   EXPECT_EQ(get_log().get_commit_index(), 0);
@@ -60,7 +60,7 @@ TEST_F(CommitTest, AcknowledgementOfAnEarlierTermOrBeyondTheLogIsIgnored) {
   AppendResponse response = make_acknowledgement(2);
   response.header.term = 1;
   deliver_frame(2, view_bytes(response));
-  acknowledge_log({2}, 3);
+  acknowledge_log({2}, get_log().get_last_index() + 1);
   EXPECT_EQ(get_log().get_commit_index(), 0);
 }
 
@@ -158,8 +158,8 @@ TEST_F(ReadTest, ResponseToAnEarlierRoundConfirmsNothing) {
 
 TEST_F(ReadTest, UnverifiedReplicaConfirmsNothing) {
   start_serving_leader();
-  get_peer(2) = {.incarnation_id = 7, .recovery_state = RecoveryState::kUnverified};
-  get_peer(3) = {.incarnation_id = 8, .recovery_state = RecoveryState::kDamaged};
+  replace_incarnation(2, 7, RecoveryState::kUnverified);
+  replace_incarnation(3, 8, RecoveryState::kDamaged);
   request_read();
   acknowledge_log({2, 3});
   EXPECT_FALSE(is_read_confirmed());
@@ -233,7 +233,6 @@ class ApplyBacklogTest : public RaftTest {
       for (const ReplicaId id : follower_ids_) {
         AppendResponse response = make_acknowledgement(id);
         if (max_match_indexes_.contains(id)) response.match_index = max_match_indexes_[id];
-        response.build_id = id == version_02_id_ ? 0 : 1;
         response.applied.index = get_applied_index(id);
         deliver_frame(id, view_bytes(response));
       }
@@ -270,7 +269,6 @@ class ApplyBacklogTest : public RaftTest {
 
   std::vector<ReplicaId> follower_ids_{3, 2};  // Those that respond.
   std::vector<ReplicaId> unsynced_ids_;        // They do not sync the last entries before the transfer.
-  ReplicaId version_02_id_ = 0;
   std::map<ReplicaId, Index> max_match_indexes_;
   std::map<ReplicaId, std::size_t> delays_ms_;
   std::vector<Index> commit_indexes_;
@@ -291,8 +289,12 @@ TEST_F(ApplyBacklogTest, TransferToAFollowerWithABacklogIsRefused) {
 TEST_F(ApplyBacklogTest, VoterWithAnUnknownApplyDelayIsNeitherATargetNorWorking) {
   delays_ms_ = {{2, 1000}};
   run_load(2 * kSecond);
-  ++get_peer(2).incarnation_id;  // Resets its Progress, as a new term does.
-  ++get_peer(3).incarnation_id;
+  // A message of another incarnation resets the Progress, as a new term does.
+  for (const ReplicaId id : {2, 3}) {
+    PeerHeader header = make_header(id, PeerMessageType::kTimeoutNow, get_term());
+    ++header.incarnation_id;
+    deliver_frame(id, view_bytes(header));
+  }
   run_load(10 * kMillisecond);
   EXPECT_FALSE(is_reported_working(2));
   EXPECT_TRUE(is_reported_working(3));
@@ -322,9 +324,8 @@ TEST_F(ApplyBacklogTest, LearnerIsPromotedOnlyAfterItsBacklogEnds) {
   EXPECT_EQ(get_raft().promote_learner(4), Reason::kNone);
 }
 
-TEST_F(ApplyBacklogTest, VoterCloseToASlowLeaderOrOfVersion02CountsAsWorking) {
-  delays_ms_ = {{1, 400}, {2, 850}, {3, 5000}};
-  version_02_id_ = 3;
+TEST_F(ApplyBacklogTest, VoterCloseToASlowLeaderCountsAsWorking) {
+  delays_ms_ = {{1, 400}, {2, 850}, {3, 400}};
   run_load(kSecond);
   for (int count = 0; count < 300; ++count) {
     run_load(10 * kMillisecond);
@@ -436,12 +437,6 @@ TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsHalfATimeoutBehind) {
   EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
-TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterRunsVersion02) {
-  version_02_id_ = 2;
-  run_slow_leader_transfer();
-  EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
-}
-
 TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterHasDiverged) {
   get_peer(2).result_state = ResultState::kDiverged;
   run_slow_leader_transfer();
@@ -531,20 +526,6 @@ TEST_F(ApplyBacklogTest, SimilarBacklogsCauseNoTransfer) {
   }
 }
 
-using StepDownTest = RaftTest;
-
-// A version before 0.3 does not report which voters it hears.
-TEST_F(StepDownTest, SuccessorOfAnEarlierVersionMayReachASilentVoterUnlessThatHasExited) {
-  for (const bool has_exited : {false, true}) {
-    start_serving_leader({.peer_feature_level = 1});
-    if (has_exited) get_raft().handle_peer_exit(3);
-    get_raft().append_entry(EntryType::kNoOp);
-    get_disk().is_stalled = true;
-    advance_time(kSecond, [&] { acknowledge_log({2}); });
-    EXPECT_EQ(get_raft().is_leader(), has_exited);
-  }
-}
-
 class MembershipChangeTest : public RaftTest {
  protected:
   void SetUp() override { start_serving_leader({.learner_count = 1}); }
@@ -559,21 +540,19 @@ TEST_F(MembershipChangeTest, AppliesFromItsAppend) {
   EXPECT_FALSE(get_log().has_uncommitted_membership());
 }
 
-// A version before 0.3 reports a deleted file as a full log.
-TEST_F(MembershipChangeTest, VoterOfAnEarlierVersionWithAFullLogDoesNotCount) {
-  get_peer(2).is_log_full = 1;
+TEST_F(MembershipChangeTest, VoterWithADeletedFileDoesNotCount) {
+  get_peer(2).is_log_full = kLogHasDeletedFile;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
   get_disk().is_log_full = true;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
-  get_peer(2).feature_level = kFeatureLevel;
+  get_peer(2).is_log_full = 1;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kNone);
 }
 
 TEST_F(MembershipChangeTest, RemovalThatLosesTheMajorityWithLogSpaceIsRefused) {
-  get_peer(2).feature_level = kFeatureLevel;
   get_peer(2).is_log_full = 1;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
@@ -582,7 +561,6 @@ TEST_F(MembershipChangeTest, RemovalThatLosesTheMajorityWithLogSpaceIsRefused) {
 
 TEST_F(RaftTest, RemovalThatNeedsAFullLogOrAStalledDiskIsRefused) {
   start_serving_leader({.voter_count = 5});
-  get_peer(2).feature_level = kFeatureLevel;
   get_peer(2).is_log_full = 1;
   get_peer(3).is_disk_stalled = 1;
   acknowledge_log({2, 3, 4, 5});

@@ -19,8 +19,9 @@ void RaftTest::start_replica(const TestReplicaOptions& options) {
   ring_ = std::make_unique<EntryRing>(arena_, kMebibyte);
   log_ = std::make_unique<ReplicatedLog>(*ring_);
   Membership membership;
-  for (ReplicaId id = 1; id <= options.voter_count + options.learner_count; ++id) {
-    membership.add_member({id, id <= options.voter_count ? 1U : 0U, make_address("node", 7000)});
+  for (ReplicaId id = 1; id <= kMaxMembers; ++id) {
+    if (id <= options.voter_count + options.learner_count)
+      membership.add_member({id, id <= options.voter_count ? 1U : 0U, make_address("node", 7000)});
     get_peer(id) = {.incarnation_id = get_first_incarnation_id(id),
                     .recovery_state = options.recovery_state,
                     .feature_level = options.peer_feature_level};
@@ -34,7 +35,8 @@ void RaftTest::start_replica(const TestReplicaOptions& options) {
                                              .election_timeout_ns = kElectionTimeoutNs,
                                              .recovery_timeout_ns = kRecoveryTimeoutNs,
                                              .disk_stall_timeout_ns = 5 * kElectionTimeoutNs,
-                                             .max_append_bytes = kMaxEntryBytes},
+                                             .max_append_bytes = kMaxEntryBytes,
+                                             .build_id = kBuildId},
                                  *log_, static_cast<RaftHost&>(*this));
   raft_->start(
       {.term = 1, .recovery_state = options.recovery_state, .incarnation_id = get_first_incarnation_id(options.id)},
@@ -159,8 +161,13 @@ void RaftTest::send_entries(ReplicaId id, Term term, AppendRequest request, cons
 AppendResponse RaftTest::make_acknowledgement(ReplicaId id, std::optional<Index> match_index) {
   const AppendRequest request = get_append_request(id);
   const Index index = match_index.value_or(log_->get_last_index());
-  return {make_header(id, PeerMessageType::kAppendResponse, request.header.term), request.stream_id, request.read_round,
-          index, index};
+  return {.header = make_header(id, PeerMessageType::kAppendResponse, request.header.term),
+          .stream_id = request.stream_id,
+          .read_round = request.read_round,
+          .received_index = index,
+          .match_index = index,
+          .build_id = kBuildId,
+          .applied = {std::min(index, log_->get_commit_index())}};
 }
 
 void RaftTest::acknowledge_log(TestIds ids, std::optional<Index> match_index) {

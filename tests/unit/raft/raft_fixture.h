@@ -18,6 +18,7 @@ namespace flatlog {
 inline constexpr Nanoseconds kHeartbeatIntervalNs = 5 * kMillisecond;
 inline constexpr Nanoseconds kElectionTimeoutNs = 100 * kMillisecond;
 inline constexpr Nanoseconds kRecoveryTimeoutNs = 2 * kSecond;
+inline constexpr std::uint64_t kBuildId = 1;
 
 using TestEntries = std::vector<EntryHeader>;
 using TestIds = std::initializer_list<ReplicaId>;
@@ -32,7 +33,7 @@ struct TestReplicaOptions {
   ReplicaId voter_count = 3;
   ReplicaId learner_count = 0;                              // Their ids follow those of the voters.
   RecoveryState recovery_state = RecoveryState::kVerified;  // Of all replicas.
-  std::uint8_t peer_feature_level = 0;
+  std::uint8_t peer_feature_level = kFeatureLevel;
   Index entry_count = 1;  // Durable, uncommitted entries of term 1, which is the current term.
   ReplicaId id = 1;
   bool is_restored = false;  // The entries are the restored state.
@@ -54,6 +55,10 @@ class RaftTest : public testing::Test, private RaftHost {
   DiskState& get_disk() { return disk_; }
   // What `id` puts in its next messages, apart from the type and the term.
   PeerHeader& get_peer(ReplicaId id) { return peer_headers_.at(id); }
+  void replace_incarnation(ReplicaId id, std::uint64_t incarnation_id, RecoveryState recovery_state) {
+    get_peer(id).incarnation_id = incarnation_id;
+    get_peer(id).recovery_state = recovery_state;
+  }
   ReplicaStatus get_status();
   Role get_role() { return get_status().role; }
   Term get_term() { return raft_->get_vote_state().term; }
@@ -84,7 +89,8 @@ class RaftTest : public testing::Test, private RaftHost {
   void grant_votes(TestIds ids);
   // `request` gets the header of `id` in `term`.
   void send_entries(ReplicaId id, Term term, AppendRequest request, const TestEntries& entries = {});
-  // Answers the latest append request to `id`, with the whole log unless `match_index` is given.
+  // Answers the latest append request to `id`, with the whole log unless `match_index` is given. `id` has applied
+  // the committed part of that.
   AppendResponse make_acknowledgement(ReplicaId id, std::optional<Index> match_index = std::nullopt);
   void acknowledge_log(TestIds ids, std::optional<Index> match_index = std::nullopt);
 

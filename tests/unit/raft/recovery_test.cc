@@ -12,7 +12,6 @@ class RecoveryQuorumTest : public RaftTest {
  protected:
   void start_pre_vote(TestReplicaOptions options = {.voter_count = 5}) {
     options.recovery_state = RecoveryState::kUnverified;
-    options.peer_feature_level = peer_feature_level_;
     start_replica(options);
     wait_for_pre_vote();
   }
@@ -38,25 +37,15 @@ class RecoveryQuorumTest : public RaftTest {
       }
     });
   }
-
-  std::uint8_t peer_feature_level_ = kFeatureLevel;
 };
 
-// The parameter is the feature level of the peers.
-class MixedVersionRecoveryTest : public RecoveryQuorumTest, public testing::WithParamInterface<int> {
- protected:
-  MixedVersionRecoveryTest() { peer_feature_level_ = static_cast<std::uint8_t>(GetParam()); }
-};
-
-INSTANTIATE_TEST_SUITE_P(FeatureLevels, MixedVersionRecoveryTest, testing::Range(0, kFeatureLevel + 1));
-
-TEST_P(MixedVersionRecoveryTest, SilentVoterIsLeftOutAfterTheRecoveryTimeout) {
+TEST_F(RecoveryQuorumTest, SilentVoterIsLeftOutAfterTheRecoveryTimeout) {
   start_pre_vote();
   EXPECT_FALSE(is_elected_by({2, 3, 4}, kRecoveryTimeoutNs - kElectionTimeoutNs));
   EXPECT_TRUE(is_elected_by({2, 3, 4}, 2 * kElectionTimeoutNs));
 }
 
-TEST_P(MixedVersionRecoveryTest, OneRefusalPreventsIt) {
+TEST_F(RecoveryQuorumTest, OneRefusalPreventsIt) {
   start_pre_vote();
   advance_time(2 * kRecoveryTimeoutNs, [&] {
     deliver_frame(5, view_bytes(make_vote_response(5, 0)));
@@ -73,7 +62,7 @@ TEST_F(RecoveryQuorumTest, RefusalOfAVoterWithAStalledDiskAndALaterLogPreventsIt
   EXPECT_EQ(get_status().wait_reason, WaitReason::kLaterLog);
 }
 
-TEST_P(MixedVersionRecoveryTest, DamagedVoterIsLeftOutAlthoughItAnswers) {
+TEST_F(RecoveryQuorumTest, DamagedVoterIsLeftOutAlthoughItAnswers) {
   start_pre_vote();
   get_peer(5).recovery_state = RecoveryState::kDamaged;
   EXPECT_FALSE(is_elected_despite_refusal(kRecoveryTimeoutNs - kHeartbeatIntervalNs));
@@ -123,16 +112,6 @@ TEST_F(RecoveryQuorumTest, PauseDoesNotExtendAPermission) {
   EXPECT_FALSE(is_elected_by({2}));
 }
 
-TEST_F(RecoveryQuorumTest, EarlierVersionInABareMajorityNeedsBothAssertions) {
-  start_pre_vote({});
-  get_peer(2).feature_level = 1;
-  get_raft().allow_bare_majority(60 * kSecond);
-  EXPECT_FALSE(is_elected_by({2}));
-  EXPECT_EQ(get_status().wait_reason, WaitReason::kMovedReplica);
-  get_raft().allow_bare_majority(kSecond, Permission::kCurrentDiskAndErasedHosts);
-  EXPECT_TRUE(is_elected_by({2}));
-}
-
 TEST_F(RecoveryQuorumTest, OneOrTwoVotersAreABareMajority) {
   start_pre_vote({.voter_count = 1});
   EXPECT_FALSE(is_elected_by({}));
@@ -141,24 +120,20 @@ TEST_F(RecoveryQuorumTest, OneOrTwoVotersAreABareMajority) {
 }
 
 TEST_F(RecoveryQuorumTest, LearnerIsNotElectedByASingleVoterThatRebooted) {
-  start_replica({.voter_count = 1,
-                 .learner_count = 1,
-                 .recovery_state = RecoveryState::kUnverified,
-                 .peer_feature_level = kFeatureLevel,
-                 .id = 2});
+  start_replica({.voter_count = 1, .learner_count = 1, .recovery_state = RecoveryState::kUnverified, .id = 2});
   EXPECT_FALSE(request_pre_vote(1, 2, {}));
   wait_for_pre_vote();
   get_raft().allow_bare_majority(60 * kSecond);
   EXPECT_FALSE(is_elected_by({1}));
 }
 
-TEST_P(MixedVersionRecoveryTest, FirstElectionNeedsEveryVoter) {
+TEST_F(RecoveryQuorumTest, FirstElectionNeedsEveryVoter) {
   start_pre_vote({.voter_count = 5, .entry_count = 0});
   EXPECT_FALSE(is_elected_by({2, 3, 4}));
   EXPECT_TRUE(is_elected_by({2, 3, 4, 5}));
 }
 
-TEST_P(MixedVersionRecoveryTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
+TEST_F(RecoveryQuorumTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
   start_pre_vote({});
   win_pre_vote();
   grant_votes({2});
@@ -190,7 +165,7 @@ TEST_F(RecoveryQuorumTest, VoteIsNotUpgradedByAnotherHeader) {
   }
 }
 
-TEST_P(MixedVersionRecoveryTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
+TEST_F(RecoveryQuorumTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
   start_pre_vote({});
   win_pre_vote();
   grant_votes({2});
@@ -219,7 +194,7 @@ TEST_F(RecoveryQuorumTest, PausedCandidateStartsAnotherBallot) {
 }
 
 TEST_F(RecoveryQuorumTest, RoundDoesNotCountALaterIncarnation) {
-  start_leader({.recovery_state = RecoveryState::kUnverified, .peer_feature_level = kFeatureLevel});
+  start_leader({.recovery_state = RecoveryState::kUnverified});
   sync_log();
   get_raft().allow_bare_majority(kSecond);
   get_peer(3).incarnation_id = kNewIncarnationId;
@@ -242,8 +217,7 @@ TEST_F(RecoveryQuorumTest, VoterThatAnswersWithoutCatchingUpIsLeftOut) {
 class RestoredStateTest : public RaftTest {
  protected:
   void SetUp() override {
-    start_replica(
-        {.recovery_state = RecoveryState::kUnverified, .peer_feature_level = kFeatureLevel, .is_restored = true});
+    start_replica({.recovery_state = RecoveryState::kUnverified, .is_restored = true});
     get_peer(2).frame.reserved = kFoundingLogFlag;
     get_peer(2).restore_fingerprint = 1 + (compute_checksum(view_bytes(get_log().get_last_id())) % UINT16_MAX);
   }
@@ -255,7 +229,7 @@ TEST_F(RestoredStateTest, FirstElectionComparesTheWholeEntryId) {
 }
 
 TEST_F(RestoredStateTest, RebuiltReplicaVotesForNoRestoredState) {
-  start_replica({.peer_feature_level = kFeatureLevel});
+  start_replica();
   get_peer(2).frame.reserved = kFoundingLogFlag;
   EXPECT_FALSE(request_vote(2, 6, kOtherRestoredId));
 }
@@ -363,7 +337,7 @@ TEST_F(RejoinTest, VoterThatWasLastHeardBeforeItsRecordIsNotReportedAsReturned) 
 
 TEST_F(RejoinTest, RoundIsAnnouncedOnlyAfterItsCommit) {
   start_serving_leader();
-  get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kUnverified};
+  replace_incarnation(3, kNewIncarnationId, RecoveryState::kUnverified);
   advance_time(kElectionTimeoutNs / 2, [&] { acknowledge_log({3}); });
   EXPECT_EQ(get_append_request(3).rejoin_index, 0);
   sync_log();
@@ -372,18 +346,8 @@ TEST_F(RejoinTest, RoundIsAnnouncedOnlyAfterItsCommit) {
   EXPECT_EQ(get_append_request(3).recipient_incarnation_id, kNewIncarnationId);
 }
 
-TEST_F(RejoinTest, RecordsStartOnceEveryMemberUnderstandsThem) {
-  start_serving_leader({.learner_count = 1, .peer_feature_level = 0});
-  get_peer(2).feature_level = get_peer(3).feature_level = 1;
-  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3, 4}); });
-  EXPECT_FALSE(get_log().has_incarnation_records());
-  get_peer(4).feature_level = 1;
-  advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3, 4}); });
-  EXPECT_TRUE(get_log().has_incarnation_records());
-}
-
 TEST_F(RejoinTest, VerifiedMemberWithoutARecordGetsOne) {
-  start_serving_leader({.peer_feature_level = 1});
+  start_serving_leader();
   advance_time(kElectionTimeoutNs, [&] { acknowledge_log({2, 3}); });
   EXPECT_EQ(get_log().find_incarnation_id(3), get_first_incarnation_id(3));
   EXPECT_EQ(get_status().peers[2].flags, PeerStatus::kRecordsFlag);
@@ -399,8 +363,8 @@ TEST_F(RejoinTest, FollowerReportsALaterLogFromOutsideItsMembership) {
 }
 
 TEST_F(RejoinTest, IncarnationIsRecordedOnlyAfterItHasStoredACommittedRound) {
-  start_serving_leader({.peer_feature_level = 1});
-  get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kDamaged, .feature_level = 1};
+  start_serving_leader();
+  replace_incarnation(3, kNewIncarnationId, RecoveryState::kDamaged);
   advance_time(kElectionTimeoutNs, [&] {
     sync_log();
     acknowledge_log({2});
@@ -412,8 +376,8 @@ TEST_F(RejoinTest, IncarnationIsRecordedOnlyAfterItHasStoredACommittedRound) {
 }
 
 TEST_F(RejoinTest, IncarnationIsNotRecordedWhileItsRoundIsUncommitted) {
-  start_serving_leader({.peer_feature_level = 1});
-  get_peer(3) = {.incarnation_id = kNewIncarnationId, .recovery_state = RecoveryState::kDamaged, .feature_level = 1};
+  start_serving_leader();
+  replace_incarnation(3, kNewIncarnationId, RecoveryState::kDamaged);
   advance_time(kElectionTimeoutNs * 3 / 8, [&] { acknowledge_log({3}, 0); });
   advance_time(kElectionTimeoutNs * 3 / 8, [&] {
     sync_log();

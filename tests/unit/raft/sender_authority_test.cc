@@ -11,8 +11,6 @@ constexpr ReplicaId kUnknownId = 5;
 
 class SenderAuthorityTest : public RaftTest {
  protected:
-  void SetUp() override { get_peer(kUnknownId).incarnation_id = get_first_incarnation_id(kUnknownId); }
-
   // Sends a committed entry of `term`, and a transfer's vote request. Expects that neither has an effect.
   void expect_ignored(ReplicaId id, Term term) {
     const Term previous_term = get_term();

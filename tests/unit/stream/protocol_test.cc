@@ -63,34 +63,32 @@ TEST(StreamProtocolTest, MalformedRequestGetsInvalidRequest) {
   }
 }
 
+TEST(StreamProtocolTest, RequestWithoutNoticesIsRefusedOnlyFromANode) {
+  StreamCluster cluster;
+  cluster.commit_entries(1);
+  const StreamRequest request{make_frame_header(StreamFrameType::kSubscribe, sizeof(StreamRequest)), 1, 1, 8192};
+  EXPECT_EQ(StreamFrameType{load_struct<FrameHeader>(cluster.exchange_bytes(2, view_bytes(request))).type},
+            StreamFrameType::kEntries);
+
+  const std::unique_ptr<Dialer> dialer = cluster.nodes[3]->endpoint.create_dialer();
+  dialer->start_dial(cluster.config.get_node(2).address, Channel::kStream, 2);
+  cluster.scheduler.sleep_for(10 * kMillisecond);
+  const ConnectionPointer connection = dialer->poll_dial().connection;
+  cluster.network.get_conditions().short_transfer_probability = 0;
+  ASSERT_EQ(connection->write_bytes(view_bytes(request)).size_bytes, sizeof(request));
+  cluster.scheduler.sleep_for(20 * kMillisecond);
+  ByteVector response(kKibibyte);
+  ASSERT_EQ(connection->read_bytes(response).size_bytes, sizeof(StreamHeader) + sizeof(StreamError));
+  EXPECT_EQ(load_struct<StreamError>(Bytes(response).subspan(sizeof(StreamHeader))).reason,
+            DisconnectReason::kInvalidRequest);
+}
+
 TEST(StreamProtocolTest, ConnectionWithoutRequestLosesItsSlot) {
   StreamCluster cluster;
   const ConnectionPointer connection = cluster.dial_node(2);
   EXPECT_EQ(cluster.nodes[2]->server.get_subscriber_count(), 1);
   cluster.scheduler.sleep_for(cluster.config.subscriber_timeout_ns + kSecond);
   EXPECT_EQ(cluster.nodes[2]->server.get_subscriber_count(), 0);
-}
-
-TEST(StreamProtocolTest, QueryOfVersion02GetsZeroStalenessOnlyFromACurrentLeader) {
-  StreamCluster cluster;
-  cluster.run_load(10 * kMillisecond);
-  const auto query_staleness_ns = [&](ReplicaId id, StreamFrameType type, std::uint8_t includes_notices = 0) {
-    const StreamRequest request{.frame = make_frame_header(type, sizeof(StreamRequest)),
-                                .first_index = kMaxIndex,
-                                .max_payload_bytes = kMaxEntryBytes,
-                                .includes_notices = includes_notices};
-    return load_struct<StreamHeader>(cluster.exchange_bytes(id, view_bytes(request))).staleness_ns;
-  };
-  // With this flag, the harness no longer renews a node's freshness.
-  for (const ReplicaId id : {1, 2}) cluster.nodes[id]->needs_fetch = true;
-  cluster.nodes.erase(3);
-  for (const StreamFrameType type : {StreamFrameType::kReadUncommitted, StreamFrameType::kSubscribe}) {
-    EXPECT_EQ(query_staleness_ns(1, type), 0);
-    EXPECT_GT(query_staleness_ns(1, type, /*includes_notices=*/1), 0);
-    EXPECT_GT(query_staleness_ns(2, type), 0);
-  }
-  cluster.scheduler.sleep_for(kSecond);
-  EXPECT_GT(query_staleness_ns(1, StreamFrameType::kReadUncommitted), 0);
 }
 
 }  // namespace
