@@ -1,4 +1,5 @@
-// The built-in state machines, `ledger` and `sequencer`, and their byte layouts. See docs/ledger.md.
+// The built-in state machines, `ledger` and `sequencer`, and the commands of ledger version 2. The card commands are in
+// flatlog/ledger_card.h. See docs/ledger.md.
 #pragma once
 
 #include <bit>
@@ -27,6 +28,12 @@ static_assert(std::endian::native == std::endian::little, "the structs below are
 
 using AccountId = std::uint64_t;
 using Amount = std::uint64_t;  // Minor units. Zero is valid in every operation.
+using Balance = std::int64_t;
+using Currency = std::uint16_t;  // An ISO 4217 numeric code, or 0 for none.
+
+inline constexpr Currency kMaxCurrency = 999;
+
+enum class AccountStatus : std::uint8_t { kActive = 0, kFrozen = 1, kClosed = 2 };
 
 // The limit on an account's available plus held amount.
 inline constexpr Amount kMaxBalance = std::numeric_limits<std::int64_t>::max();
@@ -144,9 +151,21 @@ enum class ResultCode : std::uint8_t {
   kIdTooNew = 17,          // The id is ahead of log time, and there is no space to track its source.
   kHoldMismatch = 18,      // A nonzero account_id, or a release's nonzero amount, is not the hold's.
   kDepositsFull = 19,      // There is no space for a deposit id that is not time-ordered.
+  // Only card commands and queries get the following.
+  kReversed = 20,
+  kIdsFull = 21,
+  kBatchesFull = 22,
+  kCurrencyMismatch = 23,
+  kAccountClosed = 24,
+  kAccountFrozen = 25,
+  kStaleVersion = 26,
+  kRowProcessed = 27,
+  kRowOutOfOrder = 28,
+  kUnknownMessage = 29,
+  kUnknownBatch = 30,
 };
 
-inline constexpr std::size_t kResultCodeCount = 20;
+inline constexpr std::size_t kResultCodeCount = 31;
 
 // Returns true if a command with this result has taken effect exactly once, now or as an earlier original.
 constexpr bool was_applied(Operation operation, ResultCode code) noexcept {
@@ -190,6 +209,7 @@ static_assert(sizeof(Result) == kResultBytes && sizeof(HoldDetails) == 25);
 const char* get_name(Operation operation) noexcept;
 const char* get_name(ResultCode code) noexcept;
 const char* get_name(HoldState state) noexcept;
+const char* get_name(AccountStatus status) noexcept;
 
 // Returns the wire form of a request without user data. It is valid as long as `request` is.
 inline Bytes get_bytes(const Request& request) noexcept { return std::as_bytes(std::span(&request, 1)); }
@@ -232,22 +252,44 @@ inline std::optional<HoldDetails> decode_hold_details(Bytes bytes) noexcept {
 
 struct AccountRecord {
   AccountId account_id = 0;
-  Amount available = 0;
+  Amount available = 0;  // 0 if get_available_balance is negative.
   Amount held = 0;
+  Balance posted = 0;
+  Amount credit_limit = 0;
+  std::uint32_t version = 0;  // 0 until the first set_account.
+  Currency currency = 0;
+  AccountStatus status = AccountStatus::kActive;
 };
 
 struct HoldRecord {
   HoldId hold_id{};
   AccountId account_id = 0;
-  Amount amount = 0;
+  Amount amount = 0;  // A card hold's `remaining`.
   Nanoseconds deadline_ns = 0;
+  Amount captured = 0;
+  bool is_card_hold = false;
 };
 
 struct Expiry {
   HoldRecord hold;
-  Amount available = 0;  // The account's, after the expiry.
+  // The account's, after the expiry, as in AccountRecord.
+  Amount available = 0;
   Amount held = 0;
+  Balance posted = 0;
+  Amount credit_limit = 0;
 };
+
+// The counterparty of the deposits and settles in one currency. With it, `posted` sums to 0 in that currency.
+struct ExternalBalance {
+  Currency currency = 0;
+  __extension__ __int128 posted = 0;
+};
+
+// Returns the signed available amount of an AccountRecord or an Expiry.
+template <typename Record>
+constexpr Balance get_available_balance(const Record& record) noexcept {
+  return record.posted + static_cast<Balance>(record.credit_limit) - static_cast<Balance>(record.held);
+}
 
 // Returns the ledger type, whose instances call `observer` for each hold that a timer or a command expires.
 StateMachineType make_observed_type(std::function<void(const Expiry&)> observer);

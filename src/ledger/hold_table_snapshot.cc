@@ -22,7 +22,8 @@ Outcome decode_outcome(std::uint64_t code, std::uint64_t value) {
     check_maximum("closing_time_ms", value, Outcome::kMaxValue);
     return Outcome::make_version_1(state, value);
   }
-  check_maximum("outcome", value, state == IdState::kSettled ? kMaxBalance : kResultCodeCount - 1);
+  check_maximum("outcome", value,
+                state == IdState::kSettled ? kMaxBalance : static_cast<unsigned>(ResultCode::kDepositsFull));
   return {state, value};
 }
 

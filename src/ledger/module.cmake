@@ -1,1 +1,1 @@
-target_link_libraries(flatlog_ledger PRIVATE fmt::fmt)
+target_link_libraries(flatlog_ledger PRIVATE fmt::fmt OpenSSL::Crypto)

@@ -1,4 +1,4 @@
-#include "flatlog/ledger.h"
+#include "flatlog/ledger_card.h"
 
 namespace flatlog::ledger {
 
@@ -62,6 +62,28 @@ const char* get_name(ResultCode code) noexcept {
       return "hold_mismatch";
     case ResultCode::kDepositsFull:
       return "deposits_full";
+    case ResultCode::kReversed:
+      return "reversed";
+    case ResultCode::kIdsFull:
+      return "ids_full";
+    case ResultCode::kBatchesFull:
+      return "batches_full";
+    case ResultCode::kCurrencyMismatch:
+      return "currency_mismatch";
+    case ResultCode::kAccountClosed:
+      return "account_closed";
+    case ResultCode::kAccountFrozen:
+      return "account_frozen";
+    case ResultCode::kStaleVersion:
+      return "stale_version";
+    case ResultCode::kRowProcessed:
+      return "row_processed";
+    case ResultCode::kRowOutOfOrder:
+      return "row_out_of_order";
+    case ResultCode::kUnknownMessage:
+      return "unknown_message";
+    case ResultCode::kUnknownBatch:
+      return "unknown_batch";
   }
   return "unknown";
 }
@@ -82,4 +104,53 @@ const char* get_name(HoldState state) noexcept {
   return "unknown";
 }
 
+const char* get_name(AccountStatus status) noexcept {
+  switch (status) {
+    case AccountStatus::kActive:
+      return "active";
+    case AccountStatus::kFrozen:
+      return "frozen";
+    case AccountStatus::kClosed:
+      return "closed";
+  }
+  return "unknown";
+}
+
+namespace card {
+
+const char* get_name(Operation operation) noexcept {
+  switch (operation) {
+    case Operation::kSetAccount:
+      return "set_account";
+    case Operation::kHold:
+      return "card_hold";
+    case Operation::kAdjust:
+      return "adjust";
+    case Operation::kPost:
+      return "post";
+    case Operation::kGetAccount:
+      return "get_account";
+    case Operation::kGetHold:
+      return "get_card_hold";
+    case Operation::kGetOutcome:
+      return "get_outcome";
+    case Operation::kGetBatch:
+      return "get_batch";
+  }
+  return "unknown";
+}
+
+const char* get_name(Role role) noexcept {
+  switch (role) {
+    case Role::kAuthorizer:
+      return "authorizer";
+    case Role::kClearing:
+      return "clearing";
+    case Role::kAccountAdmin:
+      return "account_admin";
+  }
+  return "unknown";
+}
+
+}  // namespace card
 }  // namespace flatlog::ledger

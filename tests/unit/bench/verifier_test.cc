@@ -119,8 +119,8 @@ TEST_F(VerifierTest, ModelAgreesWithTheLedgerOnEveryResultCode) {
   EXPECT_THAT(find_errors(), IsEmpty());
   std::set<ledger::ResultCode> codes;
   for (const Outcome& outcome : outcomes_) codes.insert(outcome.result.code);
-  EXPECT_EQ(codes.size(), ledger::kResultCodeCount - 4)
-      << "all codes except malformed_request, early_releases_full, deposits_full and id_too_new";
+  EXPECT_EQ(codes.size(), static_cast<std::size_t>(ledger::ResultCode::kDepositsFull) + 1 - 4)
+      << "all codes of version 2 except malformed_request, early_releases_full, deposits_full and id_too_new";
 }
 
 TEST_F(VerifierTest, ChecksIncrementally) {
