@@ -20,6 +20,9 @@ are lost, and all hosts reboot onto the volumes. The volumes have the same bytes
 The rebuilt directories differ, but they are below the mount points, and looking there needs `CAP_SYS_ADMIN`. In (1) the cluster must
 resume. A third record only adds a third file to lose.
 
+**Since 0.4.0** the first step of history (2) is refused: an empty directory is rebuilt only where it
+[cannot be a missing volume's mount point](directory-identity.md), or after `format --join`. That replaces the refusal above.
+
 **Cost.** One small file and two syncs per rebuild.
 
 **Tests.** `DirectoryVerdictTest.VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged`, `DirectoryRecordTest`, `DirectoryRecordFileTest`.

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
+#include "provision/directory_location.h"
 #include "provision/format_record.h"
 #include "provision/format_replica.h"
 #include "provision/restore_intent.h"
@@ -19,6 +20,7 @@ constexpr Nanoseconds kPeerTimeoutNs = 500 * kMillisecond;
 struct FormatArguments {
   std::filesystem::path config_path;
   ReplicaId id = 0;
+  bool is_joining = false;
   bool is_json = false;
 };
 
@@ -33,11 +35,24 @@ void check_cluster_is_new(const Config& config, ReplicaId id) {
   }
 }
 
+void mark_directory(const NodeConfig& node, bool is_json) {
+  if (node.is_observer) throw_error("node {} is an observer and needs no format; run `flatlog serve`", node.id);
+  save_join_mark(node.data_directory);
+  if (is_json) {
+    print_json({{"replica", node.id}, {"data_directory", node.data_directory}});
+  } else {
+    fmt::print(stderr, "Replica {} may be built from its peers in {}; run `flatlog serve`.\n", node.id,
+               node.data_directory.string());
+  }
+}
+
 void run_format(const FormatArguments& arguments) {
   const Config config = load_checked_config(arguments.config_path);
   const NodeConfig& node = config.get_node(arguments.id);
+  if (arguments.is_joining) return mark_directory(node, arguments.is_json);
   if (node.is_observer || !node.is_founding_member) {
-    throw_error("node {} is not a founding member and needs no format; run `flatlog serve`", node.id);
+    throw_error("node {} is not a founding member and needs no format; run {}`flatlog serve`", node.id,
+                node.is_observer ? "" : "`flatlog format --join` and ");
   }
   check_no_restore_intent(arguments.config_path);
   // format_replica refuses a directory that is already formatted.
@@ -62,9 +77,13 @@ void run_format(const FormatArguments& arguments) {
 
 void add_format_command(CLI::App& app) {
   auto arguments = std::make_shared<FormatArguments>();
-  CLI::App* command = app.add_subcommand("format", "Create a founding member's data directory");
+  CLI::App* command =
+      app.add_subcommand("format", "Create a founding member's data directory, or mark a joining one's");
   add_config_option(*command, arguments->config_path);
-  add_replica_option(*command, arguments->id, "The founding member")->required();
+  add_replica_option(*command, arguments->id, "The replica")->required();
+  command->add_flag("--join", arguments->is_joining,
+                    "Only confirm that the data directory is on the intended volume, so that `serve` builds the "
+                    "replica there from its peers. For a new member, host or volume; it changes no data");
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_format(*arguments); });
 }

@@ -94,6 +94,12 @@ bool is_alone_on_host(const Config& config, const NodeConfig& node) {
   return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host) == 1;
 }
 
+bool is_whole_cluster_on_host(const Config& config, const NodeConfig& node) {
+  return std::ranges::all_of(config.nodes, [&](const NodeConfig& other) {
+    return other.is_observer || get_canonical_host(other) == get_canonical_host(node);
+  });
+}
+
 HostCpus detect_host_cpus() {
   HostCpus host{.allowed = get_thread_affinity()};
   std::ranges::set_difference(find_selectable_cpus(), host.allowed, std::back_inserter(host.isolated));

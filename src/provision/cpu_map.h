@@ -57,5 +57,7 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host 
 
 // Returns whether no other node of `config` has the host of `node`.
 bool is_alone_on_host(const Config& config, const NodeConfig& node);
+// Whether all replicas have the host of `node`.
+bool is_whole_cluster_on_host(const Config& config, const NodeConfig& node);
 
 }  // namespace flatlog

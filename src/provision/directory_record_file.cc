@@ -6,9 +6,8 @@
 
 #include "base/logging.h"
 #include "disk/volatile_storage.h"
-#include "os/mount_table.h"
 #include "os/small_file.h"
-#include "provision/cpu_map.h"
+#include "provision/directory_location.h"
 
 namespace flatlog {
 namespace {
@@ -28,19 +27,16 @@ std::filesystem::path get_state_directory(const std::filesystem::path& config_pa
   return is_packaged ? kPackageStateDirectory : directory;
 }
 
-using RecordBytes = std::array<std::byte, sizeof(DirectoryRecord)>;
+// Version 0.3 reads and writes only the first record.
+using RecordBytes = std::array<std::byte, sizeof(DirectoryRecord) + sizeof(LocationRecord)>;
 
 class DirectoryRecordFile final : public DirectoryRecordStore {
  public:
-  DirectoryRecordFile(std::filesystem::path path, RebuildRecordFiles rebuild_files, const std::string& mount_point,
-                      bool requires_persistent_record)
-      : path_(std::move(path)),
-        rebuild_files_(std::move(rebuild_files)),
-        mount_point_hash_(compute_text_checksum(mount_point)),
-        requires_persistent_record_(requires_persistent_record) {}
+  DirectoryRecordFile(std::filesystem::path path, RebuildRecordFiles rebuild_files, DirectoryLocation location)
+      : path_(std::move(path)), rebuild_files_(std::move(rebuild_files)), location_(std::move(location)) {}
 
   [[nodiscard]] std::string get_path() const override { return path_; }
-  [[nodiscard]] std::uint64_t get_mount_point_hash() const override { return mount_point_hash_; }
+  [[nodiscard]] std::uint64_t get_directory_hash() const override { return location_.get_directory_hash(); }
 
   [[nodiscard]] std::optional<DirectoryRecord> load_record() const override {
     RecordBytes bytes{};
@@ -52,16 +48,16 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     RecordBytes bytes{};
     DirectoryRecord encoded_record = record;
     encode_record(encoded_record, 0, bytes);
-    if (overwrite_file(path_, bytes)) return;
-    try {
-      // It holds no secret, and `chown -R DIRECTORY/*` skips it.
-      replace_file(path_, bytes, std::filesystem::perms{0644});
-    } catch (const Error& error) {
-      throw_error(
-          "{}; a replica is rebuilt only if it can record its data directory there, so make that directory writable, "
-          "or set {} to a persistent directory outside the replica's volumes",
-          error.what(), kStateDirectoryVariable);
-    }
+    LocationRecord location_record = location_.get_record();
+    encode_record(location_record, 0, MutableBytes(bytes).subspan(sizeof(DirectoryRecord)));
+    save_bytes(bytes);
+    location_.remove_join_mark();
+  }
+
+  void check_rebuild_location() const override {
+    RecordBytes bytes{};
+    read_file_prefix(path_, bytes);
+    location_.check_rebuild(decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0), path_);
   }
 
   [[nodiscard]] std::string get_rebuild_path() const override { return rebuild_files_.get_pattern(); }
@@ -78,22 +74,26 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     } catch (const Error& error) {
       failure = error.what();
     }
-    // The record of an earlier run shows that the state directory has outlasted the data directory.
-    if (requires_persistent_record_ && !load_record() && is_temporary_filesystem(path_.parent_path())) {
-      throw_error(
-          "the data directory is on no mounted volume, and its rebuild cannot be recorded: {} is in memory or in a "
-          "container's layer, and {}; mount the volume, set {} to a persistent directory, or set "
-          "allow_volatile_storage = true for tests",
-          path_.native(), failure, kStateDirectoryVariable);
-    }
     log_message(LogLevel::kWarning, "{}, so only {} records the rebuild", failure, path_.native());
   }
 
  private:
+  void save_bytes(const RecordBytes& bytes) {
+    if (overwrite_file(path_, bytes)) return;
+    try {
+      // It holds no secret, and `chown -R DIRECTORY/*` skips it.
+      replace_file(path_, bytes, std::filesystem::perms{0644});
+    } catch (const Error& error) {
+      throw_error(
+          "{}; a replica is rebuilt only if it can record its data directory there, so make that directory writable, "
+          "or set {} to a persistent directory outside the replica's volumes",
+          error.what(), kStateDirectoryVariable);
+    }
+  }
+
   std::filesystem::path path_;
   RebuildRecordFiles rebuild_files_;
-  std::uint64_t mount_point_hash_;
-  bool requires_persistent_record_;
+  DirectoryLocation location_;
 };
 
 }  // namespace
@@ -108,13 +108,9 @@ std::unique_ptr<DirectoryRecordStore> open_directory_record_file(
     const std::filesystem::path& rebuild_record_directory) {
   const NodeConfig& node = config.get_node(id);
   if (node.is_observer) return nullptr;
-  const std::filesystem::path mount_point = find_mount_point(node.data_directory);
-  // A container with a whole cluster has no volume to miss.
-  const bool requires_persistent_record =
-      mount_point == "/" && is_alone_on_host(config, node) && !config.allow_volatile_storage;
   return std::make_unique<DirectoryRecordFile>(get_directory_record_path(config_path, config.cluster_id, id),
-                                               RebuildRecordFiles(rebuild_record_directory, config, node), mount_point,
-                                               requires_persistent_record);
+                                               RebuildRecordFiles(rebuild_record_directory, config, node),
+                                               DirectoryLocation(config_path, config, node));
 }
 
 }  // namespace flatlog

@@ -94,6 +94,8 @@ class DirectoryStorage final : public Storage {
     CHECK(is_read_only() && record_.is_damaged != 0);
     check_directory_path(devices_.log_disk);
     check_directory_path(devices_.snapshot_disk);
+    DirectoryRecordStore* record_store = replaces_directory_ ? devices_.directory_record_store : nullptr;
+    if (record_store != nullptr) record_store->check_rebuild_location();
     MetadataFile& metadata = directory_->metadata;
     if (metadata.has_file()) {
       // The flag is durable before the repair removes the evidence.
@@ -102,8 +104,8 @@ class DirectoryStorage final : public Storage {
       metadata.save_record(flagged_record);
     }
     // From here on, the directory that this one replaces counts as damaged if it returns.
-    if (replaces_directory_ && devices_.directory_record_store != nullptr) {
-      devices_.directory_record_store->save_rebuilt_salt_hash(compute_salt_hash(metadata.get_identity()));
+    if (record_store != nullptr) {
+      record_store->save_rebuilt_salt_hash(compute_salt_hash(metadata.get_identity()));
       save_directory_record();
     }
     // A directory counts as damaged until it has a metadata file.
@@ -251,7 +253,7 @@ class DirectoryStorage final : public Storage {
     DirectoryRecordStore* store = devices_.directory_record_store;
     if (store == nullptr) return;
     const DirectoryRecord record{.salt_hash = compute_salt_hash(directory_->metadata.get_identity()),
-                                 .mount_point_hash = store->get_mount_point_hash(),
+                                 .directory_hash = store->get_directory_hash(),
                                  .write_generation = record_.write_generation,
                                  .log_position = recorded_position_};
     const std::optional<DirectoryRecord> saved_record = store->load_record();

@@ -303,8 +303,9 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   while (audit.get_next_index() <= archived_index) audit.read_events(kSecond);
 
   cluster.reboot_node(1);
-  std::filesystem::remove_all(data_directory);
-  std::filesystem::rename(old_copy, data_directory);
+  // The replica would detect a copy in another directory.
+  using enum std::filesystem::copy_options;
+  std::filesystem::copy(old_copy, data_directory, recursive | overwrite_existing);
   cluster.get_nodes().start_node(1);
   cluster.wait_for_leader();
   const Arguments arguments = {"archive", "--directory", archive, "--allow-gap"};

@@ -102,6 +102,68 @@ TEST(DirectoryRecordTest, VolumesThatReturnAfterARebuildOfAllReplicasAreDamaged)
   EXPECT_EQ(cluster.read_balance(1), 100);
 }
 
+// A symbolic link stands for the mount.
+class UnmountedVolumeTest : public testing::Test {
+ protected:
+  UnmountedVolumeTest() {
+    const std::string text = std::regex_replace(read_file(cluster_.get_config_path()), std::regex("\nid = (\\d+)\n"),
+                                                "$&data_directory = \"mount-$1/data\"\n");
+    std::ofstream(cluster_.get_config_path()) << text;
+    for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+      std::filesystem::create_directory(get_path("volume", id));
+      std::filesystem::create_directory_symlink(get_path("volume", id), get_path("mount", id));
+      EXPECT_THAT(cluster_.run_command({"format", "--replica", std::to_string(id)}), Succeeds());
+    }
+    cluster_.get_nodes().start_nodes();
+    cluster_.wait_for_convergence();
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(const char* prefix, ReplicaId id) const {
+    return cluster_.get_directory() / fmt::format("{}-{}", prefix, id);
+  }
+  void reboot_without_volume(ReplicaId id) {
+    cluster_.reboot_node(id);
+    std::filesystem::remove(get_path("mount", id));
+    std::filesystem::create_directory(get_path("mount", id));
+  }
+
+  TestCluster cluster_{{.replica_count = kReplicaCount}};
+};
+
+TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowItOnlyAfterTheMark) {
+  cluster_.deposit_amount(1, 100);
+  reboot_without_volume(1);
+  const ClusterId cluster_id = load_config(cluster_.get_config_path()).cluster_id;
+  for (const char* reason : {"another volume", "does not show where"}) {
+    EXPECT_THAT(run_flatlog({"serve", "--config", cluster_.get_config_path(), "--replica", "1"}), FailsWith(reason));
+    EXPECT_TRUE(std::filesystem::is_empty(get_path("mount", 1) / "data"));
+    std::filesystem::remove(get_directory_record_path(cluster_.get_config_path(), cluster_id, 1));
+  }
+  ASSERT_THAT(cluster_.run_command({"format", "--join", "--replica", "1"}), Succeeds());
+  cluster_.get_nodes().start_node(1);
+  cluster_.wait_for_convergence();
+  EXPECT_FALSE(std::filesystem::exists(get_path("mount", 1) / "data/metadata.join"));
+}
+
+TEST_F(UnmountedVolumeTest, OldCopiesBelowAllVolumesAreDamaged) {
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    cluster_.get_nodes().kill_node(id);
+    std::filesystem::copy(get_path("volume", id) / "data", get_path("copy", id));
+    cluster_.get_nodes().start_node(id);
+    cluster_.wait_for_convergence();
+  }
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    reboot_without_volume(id);
+    std::filesystem::rename(get_path("copy", id), get_path("mount", id) / "data");
+  }
+  cluster_.get_nodes().start_nodes();
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    wait_until("a recovery state",
+               [&] { return cluster_.get_node_status(id).value("recovery_state", Json()).is_string(); });
+    EXPECT_EQ(cluster_.get_node_status(id).at("recovery_state"), "damaged");
+  }
+}
+
 void expect_no_format_after_reboot_without_volume(TestCluster& cluster) {
   cluster.get_nodes().wipe_node(1);
   cluster.get_nodes().remove_marker(1);

@@ -30,6 +30,7 @@ TEST(RebuildRecordTest, RebuiltFilesCanMoveBackToAnEarlierDataDirectory) {
       cluster.get_nodes().kill_node(1);
       cluster.get_nodes().wipe_node(1);
       std::ofstream(cluster.get_config_path()) << config;
+      ASSERT_THAT(cluster.run_command({"format", "--join", "--replica", "1"}), Succeeds());
       cluster.get_nodes().start_node(1);
       cluster.wait_for_convergence();
     }

@@ -13,8 +13,8 @@ struct DirectoryRecord {
   static constexpr std::uint32_t kMagic = 0x52444c46;  // "FLDR"
 
   RecordPrefix prefix;
-  std::uint64_t salt_hash = 0;  // Equal in all copies of a directory. A rebuild from an empty one changes it.
-  std::uint64_t mount_point_hash = 0;
+  std::uint64_t salt_hash = 0;       // Equal in all copies of a directory. A rebuild from an empty one changes it.
+  std::uint64_t directory_hash = 0;  // Differs in each copy. Version 0.3 stored a hash of the mount point.
   std::uint64_t write_generation = 0;
   LogPosition log_position = 0;  // The durable end of the log while an open file had lost its path, else 0.
 };
@@ -74,8 +74,8 @@ class DirectoryRecordStore {
   virtual ~DirectoryRecordStore() = default;
   // For messages.
   [[nodiscard]] virtual std::string get_path() const = 0;
-  // Of the mount point that held the data directory at startup.
-  [[nodiscard]] virtual std::uint64_t get_mount_point_hash() const = 0;
+  // Identifies the data directory itself, as it was at startup.
+  [[nodiscard]] virtual std::uint64_t get_directory_hash() const = 0;
   // Returns nullopt if none was saved, and a record that matches no directory if it is corrupt.
   [[nodiscard]] virtual std::optional<DirectoryRecord> load_record() const = 0;
   // Replaces the record atomically and durably. Throws Error.
@@ -85,7 +85,9 @@ class DirectoryRecordStore {
   [[nodiscard]] virtual std::string get_rebuild_path() const = 0;
   // Returns nullopt if there is no valid one.
   [[nodiscard]] virtual std::optional<RebuildRecord> load_rebuild_record() const = 0;
-  // Precedes save_record. Throws Error if the rebuild must not begin, because no record would outlast it.
+  // Throws Error if the data directory may be below an unmounted volume, so that it must not replace the last one.
+  virtual void check_rebuild_location() const = 0;
+  // Precedes save_record.
   virtual void save_rebuilt_salt_hash(std::uint64_t salt_hash) = 0;
 };
 

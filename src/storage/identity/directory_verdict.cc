@@ -23,14 +23,14 @@ bool has_marker_of_earlier_version(const DirectoryContents& contents, const Star
          compare_marker(*marker, metadata, contents.scan.last_batch.get_end_position()).empty();
 }
 
-// Under another mount point, a copy is accepted only if it is from the recorded run, or from a later one that could not
-// save its record. Under the same one, the generations also differ after a run on another host; the recovery protocol
-// covers an old copy.
+// A copy in another directory is accepted only if it is from the recorded run, or from a later one that could not save
+// its record. In the same directory, the generations also differ after a run on another host; the recovery protocol
+// covers a rollback in place.
 bool matches_record(const DirectoryContents& contents, const StartRecord& start, const DirectoryRecord& record,
-                    std::uint64_t mount_point_hash) {
+                    std::uint64_t directory_hash) {
   return record.salt_hash == compute_salt_hash(contents.metadata.get_identity()) &&
          record.log_position <= contents.scan.last_batch.get_end_position() &&
-         (record.mount_point_hash == mount_point_hash ||
+         (record.directory_hash == directory_hash ||
           record.write_generation == contents.metadata.get_record().write_generation ||
           record.write_generation == start.recorded_generation);
 }
@@ -85,7 +85,7 @@ DirectoryVerdict assess_directory(const StorageOptions& options, const Directory
   const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
   const StartRecord start = read_start_record(contents.log_disk, metadata.get_identity().salt);
   if (record_store != nullptr && !has_marker_of_earlier_version(contents, start, marker)) {
-    if (record && !matches_record(contents, start, *record, record_store->get_mount_point_hash())) {
+    if (record && !matches_record(contents, start, *record, record_store->get_directory_hash())) {
       return make_replaced_verdict(record_store->get_path());
     }
     const std::optional<RebuildRecord> rebuild = record_store->load_rebuild_record();

@@ -1,11 +1,9 @@
-#include <sched.h>
 #include <sys/mount.h>
-
-#include <future>
 
 #include "base/check.h"
 #include "disk/linux_disk.h"
 #include "support/io_test_support.h"
+#include "support/mount_namespace.h"
 
 namespace flatlog {
 namespace {
@@ -22,15 +20,12 @@ class OverlayTest : public testing::Test {
     for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(root / name);
     const std::string options =
         fmt::format("lowerdir={0}/lower,upperdir={0}/upper,workdir={0}/work{1}", root.native(), extra_options);
-    const auto mount_and_run = [&] {
-      if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-          mount("overlay", (root / "merged").c_str(), "overlay", 0, options.c_str()) != 0) {
-        return false;
+    run_in_mount_namespace([&] {
+      if (mount("overlay", (root / "merged").c_str(), "overlay", 0, options.c_str()) != 0) {
+        GTEST_SKIP() << "this user cannot mount an overlay";
       }
       body(root / "merged");
-      return true;
-    };
-    if (!std::async(std::launch::async, mount_and_run).get()) GTEST_SKIP() << "this user cannot mount an overlay";
+    });
   }
 
   static void expect_refusal(const fs::path& root) {

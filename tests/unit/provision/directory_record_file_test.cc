@@ -3,23 +3,116 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include "provision/directory_location.h"
 #include "support/io_test_support.h"
+#include "support/mount_namespace.h"
 
 namespace flatlog {
 namespace {
 
-TEST(DirectoryRecordFileTest, RebuildWithoutAVolumeNeedsAPersistentOrEarlierRecord) {
-  const TestDirectory directory("/dev/shm");
-  Config config;
-  NodeConfig& node = config.nodes.emplace_back();
-  node.id = 1;
-  node.data_directory = "/flatlog-missing-volume/data";
-  const auto store = open_directory_record_file(directory.get_path() / "cluster.toml", config, 1, directory.get_path());
-  EXPECT_THAT([&] { store->save_rebuilt_salt_hash(5); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("no mounted volume")));
-  store->save_record({});
-  store->save_rebuilt_salt_hash(6);
-  EXPECT_EQ(store->load_rebuild_record().value_or(RebuildRecord{}).salt_hash, 6);
+namespace fs = std::filesystem;
+
+// Replica 1 of two hosts, with a data directory inside `mount_point_`.
+class DirectoryRecordFileTest : public testing::Test {
+ protected:
+  DirectoryRecordFileTest() {
+    for (const ReplicaId id : {1, 2}) {
+      NodeConfig& node = config_.nodes.emplace_back();
+      node.id = id;
+      node.address = make_address(fmt::format("log-{}", id), 7400);
+      node.data_directory = data_directory_;
+    }
+    fs::create_directory(mount_point_);
+  }
+
+  // As at a start.
+  [[nodiscard]] std::unique_ptr<DirectoryRecordStore> open_store() const {
+    fs::create_directory(config_.nodes[0].data_directory);
+    return open_directory_record_file(config_path_, config_, 1, directory_.get_path());
+  }
+  [[nodiscard]] fs::path get_record_path() const { return open_store()->get_path(); }
+  [[nodiscard]] bool is_rebuild_allowed() const {
+    try {
+      open_store()->check_rebuild_location();
+      return true;
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("format --join"));
+      return false;
+    }
+  }
+
+  TestDirectory directory_;
+  fs::path config_path_ = directory_.get_path() / "cluster.toml";
+  fs::path mount_point_ = directory_.get_path() / "volume";
+  fs::path data_directory_ = mount_point_ / "replica-1";
+  Config config_;
+};
+
+TEST_F(DirectoryRecordFileTest, CopyBelowAVolumeHasAnotherHashUnderTheSameMountPoint) {
+  const fs::path volume = directory_.get_path() / "copy";
+  fs::create_directory(volume);
+  run_in_mount_namespace([&] {
+    const std::uint64_t hash = open_store()->get_directory_hash();
+    bind_directory(mount_point_, mount_point_);
+    EXPECT_EQ(open_store()->get_directory_hash(), hash);
+    bind_directory(volume, mount_point_);
+    EXPECT_NE(open_store()->get_directory_hash(), hash);
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, DeletedDirectoryIsRebuilt) {
+  open_store()->save_record({});
+  fs::remove(data_directory_);
+  EXPECT_TRUE(is_rebuild_allowed());
+}
+
+TEST_F(DirectoryRecordFileTest, NewDiskIsRebuiltButItsEmptyMountPointIsNot) {
+  run_in_mount_namespace([&] {
+    mount_new_volume(mount_point_);
+    open_store()->save_record({});
+    unmount_directory(mount_point_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    bind_directory(mount_point_, mount_point_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    mount_new_volume(mount_point_);
+    EXPECT_TRUE(is_rebuild_allowed());
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, RootOfAFilesystemIsRebuiltWithoutARecord) {
+  run_in_mount_namespace([&] {
+    mount_new_volume(mount_point_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    mount_new_volume(data_directory_);
+    EXPECT_TRUE(is_rebuild_allowed());
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, MarkAllowsOneRebuild) {
+  EXPECT_FALSE(is_rebuild_allowed());
+  save_join_mark(data_directory_);
+  EXPECT_TRUE(is_rebuild_allowed());
+  open_store()->save_record({});
+  fs::remove(get_record_path());
+  EXPECT_FALSE(is_rebuild_allowed());
+}
+
+TEST_F(DirectoryRecordFileTest, OnlyTheDefaultLayoutOnOneHostIsRebuiltWithoutARecord) {
+  config_.nodes[0].data_directory = directory_.get_path() / "replica-1";
+  EXPECT_FALSE(is_rebuild_allowed());
+  config_.nodes[1].address = config_.nodes[0].address;
+  EXPECT_TRUE(is_rebuild_allowed());
+  config_.nodes[0].data_directory = data_directory_;
+  EXPECT_FALSE(is_rebuild_allowed());
+}
+
+TEST_F(DirectoryRecordFileTest, RecordOfVersion03IsReadAndProvesNoLocation) {
+  open_store()->save_record({.write_generation = 7});
+  fs::resize_file(get_record_path(), sizeof(DirectoryRecord));
+  EXPECT_EQ(open_store()->load_record().value_or(DirectoryRecord{}).write_generation, 7);
+  EXPECT_FALSE(is_rebuild_allowed());
+  open_store()->save_record({});
+  EXPECT_TRUE(is_rebuild_allowed());
 }
 
 class RebuildRecordFilesTest : public testing::Test {

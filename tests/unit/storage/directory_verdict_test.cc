@@ -12,7 +12,7 @@ using enum RecoveryState;
 
 struct MemoryRecordStore final : DirectoryRecordStore {
   [[nodiscard]] std::string get_path() const override { return "record"; }
-  [[nodiscard]] std::uint64_t get_mount_point_hash() const override { return mount_point_hash; }
+  [[nodiscard]] std::uint64_t get_directory_hash() const override { return directory_hash; }
   [[nodiscard]] std::optional<DirectoryRecord> load_record() const override { return saved_record; }
   void save_record(const DirectoryRecord& record) override {
     if (is_read_only) throw Error("read-only");
@@ -20,6 +20,9 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   }
   [[nodiscard]] std::string get_rebuild_path() const override { return "rebuild record"; }
   [[nodiscard]] std::optional<RebuildRecord> load_rebuild_record() const override { return rebuild_record; }
+  void check_rebuild_location() const override {
+    if (may_miss_volume) throw Error("missing volume");
+  }
   void save_rebuilt_salt_hash(std::uint64_t salt_hash) override {
     if (is_rebuild_record_writable) rebuild_record = {.salt_hash = salt_hash, .id = ++rebuild_count};
   }
@@ -28,8 +31,9 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   std::uint64_t rebuild_count = 0;
   bool is_rebuild_record_writable = true;
   std::optional<DirectoryRecord> saved_record;
-  std::uint64_t mount_point_hash = 1;
+  std::uint64_t directory_hash = 1;
   bool is_read_only = false;
+  bool may_miss_volume = false;
 };
 
 class DirectoryVerdictTest : public testing::Test, public StorageHarness {
@@ -162,12 +166,26 @@ TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
   EXPECT_TRUE(disk.list_files().empty());
 }
 
-TEST_F(DirectoryVerdictTest, CopyThatAMoveLeftUnderAnotherMountPointIsDamaged) {
+TEST_F(DirectoryVerdictTest, CopyThatAMoveLeftInAnotherDirectoryIsDamaged) {
   const DiskImage original = disk.copy_image();
-  store_.mount_point_hash = 2;
+  store_.directory_hash = 2;
   EXPECT_EQ(reboot_with_image(original), kUnverified);
-  store_.mount_point_hash = 1;
+  store_.directory_hash = 1;
   EXPECT_EQ(reboot_with_image(original), kDamaged);
+}
+
+TEST_F(DirectoryVerdictTest, RebuildThatMayMissAVolumeWritesNothing) {
+  const DiskImage old_copy = disk.copy_image();
+  ASSERT_EQ(inspect_and_start(), kVerified);
+  const DiskImage volume = disk.copy_image();
+  store_.directory_hash = 2;
+  store_.may_miss_volume = true;
+  for (const DiskImage& image : {DiskImage(), old_copy}) {
+    ASSERT_EQ(reboot_with_image(image), kDamaged);
+    EXPECT_THROW(storage->begin_repair(), Error);
+    EXPECT_TRUE(disk.copy_image() == image);
+  }
+  EXPECT_EQ(reboot_with_image(volume), kUnverified);
 }
 
 TEST_F(DirectoryVerdictTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord) {
@@ -175,7 +193,7 @@ TEST_F(DirectoryVerdictTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecor
   ASSERT_EQ(inspect_and_start(), kVerified);
   store_.is_read_only = true;
   for (int count = 0; count < 2; ++count) ASSERT_EQ(inspect_and_start(), kVerified);
-  store_.mount_point_hash = 2;
+  store_.directory_hash = 2;
   EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
   EXPECT_EQ(reboot_with_image(early_copy), kDamaged);
 }

@@ -1,0 +1,79 @@
+#include "provision/directory_location.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include "os/private_directory.h"
+#include "os/small_file.h"
+#include "provision/cpu_map.h"
+#include "storage/identity/directory_record.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Earlier versions accept any file whose name starts with "metadata".
+constexpr const char* kJoinMarkName = "metadata.join";
+
+// A field that changes by itself, as the id of XFS does with its device number, is harmless: the write generation then
+// identifies the directory. Only the path tells a clone of the block device from its original.
+std::uint64_t compute_directory_hash(const fs::path& directory) {
+  struct statx status{};
+  struct statvfs filesystem{};
+  if (statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
+      statvfs(directory.c_str(), &filesystem) != 0) {
+    return 0;  // Opening the directory reports the error.
+  }
+  return compute_text_checksum(fmt::format("{} {} {}.{} {}", filesystem.f_fsid, status.stx_ino, status.stx_btime.tv_sec,
+                                           status.stx_btime.tv_nsec, fs::canonical(directory).native()));
+}
+
+// The layout of `flatlog init` on one host. A volume that holds the data also holds the configuration, and if it is
+// missing, no replica is left to lead a rebuild.
+bool is_local_cluster(const fs::path& config_path, const Config& config, const NodeConfig& node) {
+  std::error_code error;
+  return is_whole_cluster_on_host(config, node) &&
+         fs::equivalent(node.data_directory.parent_path(), fs::absolute(config_path).parent_path(), error);
+}
+
+}  // namespace
+
+DirectoryLocation::DirectoryLocation(const fs::path& config_path, const Config& config, const NodeConfig& node)
+    : id_(node.id),
+      config_path_(config_path),
+      directory_(node.data_directory),
+      location_(find_filesystem_location(directory_)),
+      directory_hash_(compute_directory_hash(directory_)),
+      is_local_cluster_(is_local_cluster(config_path, config, node)) {}
+
+// A volume may repeat the root filesystem's path, and be bound onto that.
+LocationRecord DirectoryLocation::get_record() const {
+  const bool is_on_root_filesystem = location_.device == find_filesystem_location("/").device;
+  return {.location_hash = compute_text_checksum(fmt::format("{} {}", is_on_root_filesystem, location_.path.native()))};
+}
+
+void DirectoryLocation::check_rebuild(const std::optional<LocationRecord>& record, const fs::path& record_path) const {
+  const bool is_volume_root = !location_.path.has_relative_path();
+  if (is_volume_root || fs::exists(directory_ / kJoinMarkName)) return;
+  if (record ? record->location_hash == get_record().location_hash : is_local_cluster_) return;
+  throw_error(
+      "replica {0} is not rebuilt in {1}, because its volume may not be mounted: {2} {3}; mount the volume, or, if "
+      "this is the intended directory, run `flatlog format --join --config {4} --replica {0}`, and start again",
+      id_, directory_.native(), record_path.native(),
+      record ? "shows that it last ran on another volume or in another directory" : "does not show where it last ran",
+      config_path_.native());
+}
+
+void DirectoryLocation::remove_join_mark() const {
+  if (unlink((directory_ / kJoinMarkName).c_str()) == 0) sync_directory_entries(directory_);
+}
+
+void save_join_mark(const fs::path& data_directory) {
+  create_private_directory(data_directory);
+  replace_file(data_directory / kJoinMarkName, {});
+}
+
+}  // namespace flatlog
