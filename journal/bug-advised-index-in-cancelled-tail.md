@@ -19,3 +19,5 @@ missing newest file ran after the tail, and not at all with `--to`.
 
 **Tests.** `ArchiveTest.UncommittedEntriesDoNotReplaceTheNewestFileOfAnArchive`, `.DamagedUncommittedFileAdvisesTheLastCommittedIndex`,
 `.UncommittedFileShowsThatAFullFileIsTheLast`, `DamagedSourceTest.BackupDoesNotRestoreATailThatDetachedEntriesCancel`.
+
+**Since 0.4.0.** The guesses from file sizes, and their tests, are replaced by [an explicit end](end-of-a-restore.md).

@@ -26,3 +26,5 @@ commands and exits with 1. So does an archive of 0.2.0 that really ends with a f
 
 **Tests.** `ArchiveTest.ArchiveWithoutItsNewestFileIsIncomplete`, `.BackupDoesNotReplaceTheNewestFileOfAnArchive`,
 `.ArchiveWithoutItsFileAfterAGapIsIncomplete`, `.RolloverThatWasInterruptedIsCompleted`, `.FullLastFileWithoutATrailerIsIncomplete`.
+
+**Since 0.4.0.** The guesses from file sizes, and their tests, are replaced by [an explicit end](end-of-a-restore.md).

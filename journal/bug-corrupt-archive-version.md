@@ -1,12 +1,12 @@
-# A corrupt `version` is taken for a newer format (open)
+# A corrupt `version` was taken for a newer format
 
 Found by an independent model tester of `restore`. An `.entries` header had two corrupt bytes, one in `version`, and an intact
 `magic`. `restore` refused with "upgrade flatlog".
 
-**Cause.** `ArchiveFile` checks the version also if the header's checksum fails, because a newer format may have its checksum elsewhere.
+**Cause.** `ArchiveFile` checked the version also if the header's checksum failed, because a newer format might have its checksum elsewhere.
+A file of such a format would count as damage, which `recover` skips.
 
-**Why it is open.** Otherwise a file of a newer format would count as damage, which `recover` skips. The refusal loses nothing.
+**Fix.** No such format exists, so the layout became a rule: every version keeps `magic`, `version` and `header_checksum` at their offsets.
+Only a header with a valid checksum names a newer format.
 
-**Workaround.** Zero the `magic` in a copy, as [backup.md](../docs/backup.md) describes. The header is then reconstructed.
-
-**Test.** `ArchiveTest.KnownIssueCorruptVersionIsTakenForANewerFormat`, which also checks the workaround.
+**Tests.** `ArchiveTest.CorruptVersionIsNotTakenForANewerFormat` and `UnknownVersionIsRefusedByName`.

@@ -15,3 +15,5 @@ missing file, and the files would be the same. In both cases the error names a `
 **Cost.** None.
 
 **Tests.** `ArchiveTest.GapFileShowsThatLaterFilesAreMissing`, `ArchiveTest.FullLastFileAfterATrailerMayBeIncomplete`.
+
+**Since 0.4.0.** The guesses from file sizes, and their tests, are replaced by [an explicit end](end-of-a-restore.md).

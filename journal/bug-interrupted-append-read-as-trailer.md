@@ -13,3 +13,5 @@ Found by independent model testers of `restore`, in both directions. In a file j
 **Cost.** The first archive needs the `--to` that the error names, or another run of the archiver.
 
 **Tests.** `ArchiveTest.DamagedTrailerHidesNoMissingFile`, `.InterruptedWriteThatMayBeACorruptTrailerNeedsALastIndex`.
+
+**Since 0.4.0.** The guesses from file sizes, and their tests, are replaced by [an explicit end](end-of-a-restore.md).

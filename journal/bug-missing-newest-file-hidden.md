@@ -12,3 +12,5 @@ and dropped acknowledged deposits or applied a backup's cancelled tail in their 
 archive. So is a file of a non-default size that has lost exactly its 8-byte trailer.
 
 **Tests.** `ArchiveTest.SecondArchiveDoesNotReplaceTheNewestFileOfAnArchive`, `.DamagedTrailerHidesNoMissingFile`.
+
+**Since 0.4.0.** The guesses from file sizes, and their tests, are replaced by [an explicit end](end-of-a-restore.md).

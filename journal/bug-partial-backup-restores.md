@@ -19,3 +19,5 @@ refusing the first would refuse every earlier backup.
 **Cost.** One more sync per file. An archive or an earlier backup that really ends with a full file needs `--to`.
 
 **Tests.** `ArchiveTest.BackupWithoutItsLastFileIsIncomplete`, `.BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull`.
+
+**Since 0.4.0.** The guesses from file sizes, and their tests, are replaced by [an explicit end](end-of-a-restore.md).

@@ -56,6 +56,9 @@ struct RestoreOptions {
   std::vector<std::filesystem::path> source_directories;  // Backups and archives of one cluster.
   Index last_index = kMaxIndex;                           // kMaxIndex: the last entry of the sources.
   ReplicaId replica_id = 0;  // Create only this replica's directory; needs last_index. 0: all founding members'.
+  // Only a backup of release 0.3.0 or later records its end. Any other source may be an outdated or partial copy, and
+  // needs either last_index or this flag, which accepts its last entry.
+  bool allows_unrecorded_end = false;
 };
 
 struct RestoreResult {

@@ -115,7 +115,8 @@ ArchiveFile::ArchiveFile(const ArchiveFileName& name, Access access)
   position_ = 0;
   const bool is_intact = is_complete && (header_.header_checksum == compute_header_checksum(header_) ||
                                          (access == Access::kReadChain && repair_header(header_)));
-  if (is_complete && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap) {
+  // Every version keeps magic, version and header_checksum at their offsets, so corruption never looks like a new one.
+  if (is_intact && header_.magic == kArchiveMagic && header_.version > kArchiveVersionAfterGap) {
     throw_error("{} has archive format version {}, and this build reads up to version {}; upgrade flatlog",
                 path_.string(), header_.version, kArchiveVersionAfterGap);
   }

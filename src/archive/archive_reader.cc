@@ -11,10 +11,7 @@
 namespace flatlog {
 namespace {
 
-// Every release starts a backup's next file with the first batch that it appends at or above this size. It is also the
-// default of an archive.
-constexpr std::uint64_t kFullFileSizeBytes = 256 * kMebibyte;
-constexpr std::uint64_t kMaxBatchSizeBytes = 128 * kKibibyte;
+constexpr std::size_t kReadSizeBytes = 128 * kKibibyte;
 
 class FileInput final : public SnapshotInput {
  public:
@@ -50,28 +47,6 @@ std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& d
     }
   }
   return std::nullopt;
-}
-
-// Whether truncation or corruption may have destroyed a trailer. An interrupted append of as few bytes also counts,
-// because an entry starts with a checksum, which can have any value.
-bool may_have_damaged_trailer(const std::filesystem::path& path, std::uint64_t synced_size_bytes) {
-  const std::uint64_t end_offset = sizeof(ArchiveHeader) + synced_size_bytes;
-  const std::uint64_t file_size_bytes = std::filesystem::file_size(path);
-  return file_size_bytes != end_offset && file_size_bytes <= end_offset + sizeof(kArchiveTrailer);
-}
-
-// For files without trailers. An archive's file size is a multiple of 1 MiB, which the previous file shows.
-bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t size_bytes) {
-  const auto has_reached_limit = [](std::uint64_t content_bytes, std::uint64_t limit_bytes) {
-    return limit_bytes > 0 && content_bytes >= limit_bytes && content_bytes < limit_bytes + kMaxBatchSizeBytes;
-  };
-  if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
-  const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
-  if (!has_reached_limit(size_bytes, limit_bytes)) return false;
-  if (may_have_damaged_trailer(names.back().path, size_bytes)) return true;
-  if (names.size() < 2) return false;
-  const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
-  return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
 }
 
 // Returns the last index before the newest recorded gap of `directory`, or 0.
@@ -141,7 +116,7 @@ std::vector<std::byte> EntryFileReader::read_unverified_bytes() {
   // As for read_entry, intact entries beyond synced_size_bytes count too.
   std::vector<std::byte> content;
   content.reserve(count_unverified_bytes() + kMebibyte);
-  std::vector<std::byte> chunk(kMaxBatchSizeBytes);
+  std::vector<std::byte> chunk(kReadSizeBytes);
   file_.seek_to_position(verified_bytes_);
   while (const std::size_t size_bytes = file_.read_bytes(chunk)) {
     content.insert(content.end(), chunk.data(), chunk.data() + size_bytes);
@@ -384,6 +359,27 @@ void ArchiveReader::check_one_history(Index last_index) const {
   }
 }
 
+std::optional<std::filesystem::path> ArchiveReader::find_directory_without_end() const {
+  for (const std::vector<ArchiveFileName>& names : directory_files_) {
+    // An .uncommitted file is the last one that a backup gets. An archiver may have continued the backup.
+    const Index end_index = std::max(read_backup_last_index(names), find_uncommitted_base_index(names).value_or(0));
+    if (end_index == 0 || find_last_id(names, kMaxIndex).index > end_index) return names.front().path.parent_path();
+  }
+  return std::nullopt;
+}
+
+ArchiveEnd ArchiveReader::read_end() const {
+  const EntryId id = std::ranges::max(find_last_ids(kMaxIndex), {}, &EntryId::index);
+  ArchiveEnd end{id.index};
+  const std::vector<std::byte> copies = scan_entries(id.index, id.index);
+  for (Bytes entries = copies; const std::optional<Entry> entry = take_entry(entries);) {
+    if (entry->get_id() == id) end.timestamp_ns = entry->header.timestamp_ns;
+  }
+  read_entries(id.index + 1, kMaxIndex, id,
+               [&](const Entry& entry) { end = {entry.header.index, entry.header.timestamp_ns}; });
+  return end;
+}
+
 void ArchiveReader::check_backups_are_complete(Index last_index) const {
   const auto& [required_index, directory] = required_end_;
   if (last_index >= required_index) return;
@@ -402,13 +398,11 @@ void ArchiveReader::check_backups_are_complete(Index last_index) const {
 void ArchiveReader::check_newest_files_are_present(Index last_index) const {
   for (const std::vector<ArchiveFileName>& names : directory_files_) {
     const ArchiveFile file = open_file(names.back(), ArchiveFile::Access::kReadChain);
-    const ArchiveHeader& header = file.get_header();
-    const Index backup_last_index = header.get_backup_last_index();
+    const Index backup_last_index = file.get_header().get_backup_last_index();
     const bool has_trailer = file.has_trailer();
-    const bool is_full = has_trailer || (backup_last_index == 0 && is_last_file_full(names, header.synced_size_bytes));
     const Index gap_base_index = find_last_gap_base_index(names.back().path.parent_path());
     // Without its header, a file may have been truncated at an entry boundary.
-    const bool may_continue = is_full || (file.is_header_reconstructed() && read_backup_last_index(names) == 0);
+    const bool may_continue = has_trailer || (file.is_header_reconstructed() && read_backup_last_index(names) == 0);
     if (!may_continue && gap_base_index < std::max<Index>(names.back().base_index, 1)) continue;
     const Index end_index = find_last_id(names, kMaxIndex).index;
     const bool is_final = has_trailer || (gap_base_index > 0 && gap_base_index >= end_index);
@@ -424,11 +418,11 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     };
     if (std::ranges::any_of(directory_files_, has_successor)) continue;
     const std::filesystem::path& path = names.back().path;
-    const char* evidence =
-        is_full ? "is full, so its directory probably lacks" : "has a corrupt header, so its directory may lack";
-    const std::string message = fmt::format(
-        "{} {} the entries from index {}; copy all files, or stop at index {} with --to", path.string(),
-        is_final ? "is full or precedes a gap, so its directory lacks" : evidence, end_index + 1, last_index);
+    const char* evidence = is_final ? "is full or precedes a gap, so its directory lacks"
+                                    : "has a corrupt header, so its directory may lack";
+    const std::string message =
+        fmt::format("{} {} the entries from index {}; copy all files, or stop at index {} with --to", path.string(),
+                    evidence, end_index + 1, last_index);
     throw ArchiveGap(last_index, message + describe_longer_archives(path.parent_path(), end_index));
   }
 }

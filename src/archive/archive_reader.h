@@ -83,6 +83,11 @@ class EntryFileReader {
   std::array<std::byte, kMaxEntryBytes> buffer_{};
 };
 
+struct ArchiveEnd {
+  Index index = 0;
+  std::optional<Nanoseconds> timestamp_ns = std::nullopt;  // Log time. Unknown if only a snapshot has the entry.
+};
+
 // The union of some backups and archives of one cluster.
 class ArchiveReader {
  public:
@@ -111,6 +116,12 @@ class ArchiveReader {
 
   // Verifies the snapshots from `first_index` - 1 to `last_index`. If the files start with a backup, it must have one.
   void verify_snapshots(Index first_index, Index last_index) const;
+
+  // Returns a directory that does not record where its files end, so that it may be an outdated or partial copy.
+  [[nodiscard]] std::optional<std::filesystem::path> find_directory_without_end() const;
+  // Returns the last entry that read_entries would visit, and reads only the newest files. Throws as read_entries does
+  // if they show that later ones are missing.
+  [[nodiscard]] ArchiveEnd read_end() const;
 
   // Throws if two directories have different entries at or below `last_index`, also where no read would compare them.
   void check_one_history(Index last_index) const;

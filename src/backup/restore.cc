@@ -1,4 +1,6 @@
 // Creates a new cluster's data directories from backups and archives.
+#include <fmt/chrono.h>
+
 #include "backup/archive_replay.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
@@ -26,7 +28,7 @@ std::vector<ReplicaId> select_replicas(const Config& config, const RestoreOption
     throw_error("node {} is not a founding member; start it with an empty data directory", options.replica_id);
   }
   if (options.last_index == kMaxIndex) {
-    throw_error("restoring one replica needs an index (--to), so that all replicas get the same state");
+    throw_error("restoring one replica needs an index (--to N), so that all replicas get the same state");
   }
   return {options.replica_id};
 }
@@ -66,6 +68,20 @@ ArchiveReader open_sources(const fs::path& config_path, const Config& config, co
   }
 }
 
+// A prefix of an archive is a valid archive, so only the caller can know that no entry is missing.
+void check_end_is_recorded(const ArchiveReader& reader, const RestoreOptions& options) {
+  if (options.last_index != kMaxIndex || options.allows_unrecorded_end) return;
+  const std::optional<fs::path> directory = reader.find_directory_without_end();
+  if (!directory) return;
+  const ArchiveEnd end = reader.read_end();
+  const std::string time =
+      end.timestamp_ns ? fmt::format(", with log time {:%F %T} UTC", fmt::gmtime(*end.timestamp_ns / kSecond)) : "";
+  throw_error(
+      "{0} does not record its end, so it may be an outdated or partial copy. The files end at index {1}{2}. Compare "
+      "that with the index that `archive` or `backup` printed last, and then pass `--to {1}` or `--to latest`",
+      directory->string(), end.index, time);
+}
+
 }  // namespace
 
 RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
@@ -83,6 +99,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   for (const ReplicaId id : ids) check_directories_are_empty(config.get_node(id));
   for (const ReplicaId id : ids) check_replica_is_new(config_path, config, id);
   save_restore_intent(config_path);
+  check_end_is_recorded(reader, options);
 
   LocalState local(config, type);
   ReplicatedState& state = local.state;

@@ -20,6 +20,7 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kProgressIntervalNs = kSecond;
+constexpr const char* kLatestIndex = "latest";
 
 struct BackupArguments {
   std::filesystem::path config_path;
@@ -195,8 +196,16 @@ void add_restore_command(CLI::App& app) {
       app.add_subcommand("restore", "Create a new cluster's data directories from backups and archives");
   add_config_option(*command, arguments->config_path);
   command->add_option("--from", options.source_directories, "A backup or archive; repeatable")->required();
-  add_decimal_option(*command, "--to", options.last_index, "The last index; without it, the last stored", 1);
-  add_replica_option(*command, options.replica_id, "Create only this replica's directory; needs --to");
+  const auto set_last_index = [&options](const std::string& text) {
+    options.allows_unrecorded_end = text == kLatestIndex;
+    if (!options.allows_unrecorded_end) options.last_index = std::stoull(text);
+  };
+  command
+      ->add_option_function<std::string>("--to", set_last_index,
+                                         "The last index, or `latest`; optional if each --from records its end")
+      ->check(make_decimal_validator(1, kMaxIndex - 1) | CLI::IsMember({kLatestIndex}))
+      ->type_name("N|latest");
+  add_replica_option(*command, options.replica_id, "Create only this replica's directory; needs --to N");
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_restore(*arguments); });
 }

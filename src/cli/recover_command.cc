@@ -253,7 +253,7 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
   if (backup.last_index == 0) return result;
   // The backup has all that can be used of --from, which is read again only to report what it lacks. After a hole, it
   // may also have uncommitted entries that the backup has cancelled.
-  RestoreOptions options;
+  RestoreOptions options{.allows_unrecorded_end = true};
   if (is_backup_complete(backup)) options.source_directories = arguments.backup_options.source_directories;
   options.source_directories.push_back(backup_directory);
   const auto restore_log = [&] {

@@ -127,7 +127,7 @@ TEST(AuditFaultTest, ArchiveOfARestoredClusterHasNoGapAndContinuesTheRestoredInd
   const Index restored_index = cluster.deposit_amount(1, 5).at("index");
   run_archive_to(cluster, backup, restored_index);
   TestCluster restored({.replica_count = 1});
-  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup, "--to", "latest"}), Succeeds());
   restored.get_nodes().start_nodes();
   const Index last_index = restored.deposit_amount(1, 2).at("index");
   restored.run_request({"admin", "snapshot"});
@@ -151,7 +151,7 @@ TEST(AuditFaultTest, AuditAfterTheRestoredIndexWaitsForAFullReplica) {
   const Index restored_index = cluster.deposit_amount(1, 5).at("index");
   run_archive_to(cluster, backup.get_path(), restored_index);
   TestCluster restored({.replica_count = 1, .overrides = {"max_subscribers=1"}, .init_arguments = {"--observers=1"}});
-  ASSERT_THAT(restored.run_command({"restore", "--from", backup.get_path()}), Succeeds());
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup.get_path(), "--to", "latest"}), Succeeds());
   restored.get_nodes().start_node(1);
   const std::string index = restored.deposit_amount(1, 2).at("index").dump();
   restored.run_request({"admin", "snapshot"});
@@ -267,7 +267,7 @@ TEST(AuditFaultTest, ResultsBelowTheFirstSnapshotOfAnArchiveAreNotOmittedSilentl
   cluster.start_cluster();
   run_archive_to(cluster, backup, cluster.deposit_amount(1, 5).at("index"));
   TestCluster restored({.replica_count = 1});
-  ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
+  ASSERT_THAT(restored.run_command({"restore", "--from", backup, "--to", "latest"}), Succeeds());
   restored.get_nodes().start_nodes();
   for (const std::uint64_t amount : {1, 2}) {
     restored.deposit_amount(1, amount);

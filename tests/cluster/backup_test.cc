@@ -100,6 +100,36 @@ TEST(BackupTest, KilledArchiveResumesAndRestoresToAnEarlierIndex) {
   expect_restored_checksum(restored, {"--from", archive}, checksums);
 }
 
+TEST(BackupTest, OutdatedCopyOfAnArchiveRestoresOnlyWithAnExplicitEnd) {
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path() / "archive";
+  const std::string backup = directory.get_path() / "backup";
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 1);
+  run_successfully(cluster, {"backup", "--directory", backup});
+  const std::string index = cluster.deposit_amount(1, 10).at("index").dump();
+  run_successfully(cluster, {"archive", "--directory", archive, "--to", index});
+  cluster.deposit_amount(1, 100);
+
+  TestCluster restored({.replica_count = 1});
+  const auto is_refused = testing::AllOf(FailsWith(archive + " does not record its end"),
+                                         FailsWith("end at index " + index + ", with log time 20"));
+  EXPECT_THAT(restored.run_command({"restore", "--from", archive}), is_refused);
+  EXPECT_THAT(restored.run_command({"restore", "--from", backup, "--from", archive}), is_refused);
+  EXPECT_THAT(restored.run_command({"format", "--replica", "1"}),
+              FailsWith("a restore of this cluster has not finished"));
+  for (const char* invalid_index : {"last", "0", "0x10", "18446744073709551615"})
+    EXPECT_THAT(restored.run_command({"restore", "--from", archive, "--to", invalid_index}), FailsWith("is not valid"));
+  EXPECT_THAT(restored.run_command({"restore", "--from", archive, "--to", "latest", "--replica", "1"}),
+              FailsWith("needs an index"));
+  const CommandResult result = restored.run_command({"restore", "--from", archive, "--to", "latest"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json().at("last_index").dump(), index);
+  restored.get_nodes().start_nodes();
+  EXPECT_EQ(restored.read_balance(1), 11);
+}
+
 TEST(BackupTest, ArchiverWaitsForAStoppedClusterAndFailsIfItIsRejected) {
   const TemporaryDirectory directory;
   TestCluster cluster({.replica_count = 1});

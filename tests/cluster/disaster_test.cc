@@ -228,7 +228,7 @@ TEST(DisasterTest, AllowGapSkipsOnlyWhatNoNodeRetains) {
   EXPECT_TRUE(archived.output == served.output);
 
   TestCluster restored({.replica_count = 1});
-  ASSERT_THAT(restored.run_command({"restore", "--from", archive}), Succeeds());
+  ASSERT_THAT(restored.run_command({"restore", "--from", archive, "--to", "latest"}), Succeeds());
   restored.get_nodes().start_nodes();
   EXPECT_EQ(restored.read_balance(DepositLoad::kAccountId), deposit_count);
 }

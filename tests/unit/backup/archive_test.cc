@@ -191,7 +191,7 @@ TEST_F(ArchiveTest, CorruptEntryHidesNoOtherHistory) {
 
 TEST_F(ArchiveTest, UnknownVersionIsRefusedByName) {
   write_archive(directory, 1);
-  flip_bit(get_file_path(1), offsetof(ArchiveHeader, version));
+  ArchiveFile(directory, {.version = 3, .type = ArchiveFileType::kEntries}).publish_file();
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("archive format version 3"));
 }
 
@@ -265,22 +265,6 @@ TEST_F(ArchiveTest, DamagedUncommittedFileAdvisesTheLastCommittedIndex) {
                 ThrowsMessage<Error>(testing::EndsWith("copy, or stop at index 5")));
     EXPECT_EQ(read_archive({directory}, 1, 5), 5);
   }
-}
-
-// Releases before 0.3 wrote no trailer, and recorded no end of a backup.
-TEST_F(ArchiveTest, UncommittedFileShowsThatAFullFileIsTheLast) {
-  {
-    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
-    const ByteVector payload(kMaxCommandBytes);
-    const auto encode_next_entry = [&] {
-      return encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id());
-    };
-    while (writer.get_last_id().index * kMaxEntryBytes < 256 * kMebibyte) writer.append_entries(encode_next_entry());
-    writer.sync_entries();
-    writer.store_uncommitted_entries(encode_next_entry());
-  }
-  EXPECT_EQ(read_archive({directory}),
-            list_archive_files(directory, ArchiveFileType::kUncommitted).at(0).base_index + 1);
 }
 
 TEST_F(ArchiveTest, SecondWriterIsRefused) {
@@ -712,20 +696,13 @@ TEST_F(ArchiveTest, ChecksumChainReplacesTheCorruptHeaderOfANewestFile) {
   }
 }
 
-TEST_F(ArchiveTest, KnownIssueCorruptVersionIsTakenForANewerFormat) {
+TEST_F(ArchiveTest, CorruptVersionIsNotTakenForANewerFormat) {
   const EntryId known_id = write_archive(directory, 5);
   write_archive(directory, 25);
-  const auto read_to_end = [&] {
-    return ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {});
-  };
   for (const std::size_t offset : {offsetof(ArchiveHeader, version), offsetof(ArchiveHeader, origin)}) {
     flip_bit(get_file_path(11), offset);
   }
-  const bool is_refused = testing::Value(read_to_end, throws_error("upgrade flatlog"));
-  // The workaround in docs/backup.md.
-  std::fstream(get_file_path(11)) << std::string(sizeof(kArchiveMagic), '\0');
-  EXPECT_EQ(read_to_end(), 25);
-  check_known_issue(!is_refused, "a header with a corrupt version and a second corrupt byte is refused");
+  EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}), 25);
 }
 
 TEST_F(ArchiveTest, KnownIssueArchiveSplitAtAGapNeedsItsGapFile) {
@@ -759,19 +736,32 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNeitherAnotherHistoryNorALostEnd) {
   EXPECT_THAT(read_after_snapshot, throws_error("has a corrupt header and no content, and may have held entry 26"));
 }
 
-TEST_F(ArchiveTest, BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull) {
-  write_snapshot(directory, write_archive(root / "history", 5));
-  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
-  const ByteVector payload(kMaxCommandBytes);
-  const Index full_index = 5 + (256 * kMebibyte / kMaxEntryBytes) + 1;
-  while (writer.get_last_id().index <= full_index) {
-    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
-  }
-  writer.sync_entries();
-  EXPECT_EQ(read_archive({directory}, 6), full_index + 1);
-  ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
-  EXPECT_THAT([&] { read_archive({directory}, 6); }, throws_error("is full"));
-  EXPECT_EQ(read_archive({directory}, 6, full_index), full_index);
+TEST_F(ArchiveTest, OnlyACompleteBackupRecordsItsEnd) {
+  const auto find_directory = [](const std::vector<fs::path>& paths) {
+    return ArchiveReader(paths).find_directory_without_end();
+  };
+  write_archive(directory, 25);
+  write_archive(other_directory, 30);
+  // A backup of a release before 0.3 has the same headers.
+  EXPECT_EQ(find_directory({directory}), directory);
+  open_writer(other_directory).record_backup_end(30);
+  EXPECT_EQ(find_directory({other_directory}), std::nullopt);
+  EXPECT_EQ(find_directory({other_directory, directory}), directory);
+  write_archive(other_directory, 31);
+  EXPECT_EQ(find_directory({other_directory}), other_directory);
+  write_uncommitted_tail(directory, 25, 27);
+  EXPECT_EQ(find_directory({directory}), std::nullopt);
+}
+
+TEST_F(ArchiveTest, EndIsTheLastEntryThatAReadVisits) {
+  write_archive(directory, 25);
+  const ArchiveEnd end = ArchiveReader(std::vector{directory}).read_end();
+  EXPECT_EQ(end.index, 25);
+  EXPECT_TRUE(end.timestamp_ns.has_value());
+  write_uncommitted_tail(other_directory, 22, 27);
+  EXPECT_EQ(ArchiveReader(std::vector{directory, other_directory}).read_end().index, 27);
+  fs::remove(get_file_path(21));
+  EXPECT_THAT([&] { std::ignore = ArchiveReader(std::vector{directory}).read_end(); }, throws_error("from index 21"));
 }
 
 TEST_F(ArchiveTest, ArchiveWithoutItsNewestFileIsIncomplete) {
@@ -827,26 +817,6 @@ TEST_F(ArchiveTest, ErrorForCopiedFinalFilesNamesTheDirectoryToOmit) {
   EXPECT_THAT(read_both, throws_error(("omit " + other_directory.string()).c_str()));
 }
 
-TEST_F(ArchiveTest, InterruptedWriteThatMayBeACorruptTrailerNeedsALastIndex) {
-  const Index last_index = (kMebibyte / kEntryBytes) + 1;
-  {
-    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 2 * kMebibyte);
-    append_entries(writer, last_index);
-    writer.sync_entries();
-    append_entries(writer, last_index + 1);
-  }
-  const std::size_t end_offset = sizeof(ArchiveHeader) + (last_index * kEntryBytes);
-  for (std::size_t size_bytes = sizeof(kArchiveTrailer); size_bytes > 0; --size_bytes) {
-    fs::resize_file(get_file_path(1), end_offset + size_bytes);
-    EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
-    EXPECT_EQ(read_archive({directory}, 1, last_index), last_index);
-  }
-  open_writer(directory);  // Truncates the partial entry.
-  EXPECT_EQ(read_archive({directory}), last_index);
-  fs::resize_file(get_file_path(1), end_offset + sizeof(kArchiveTrailer));
-  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
-}
-
 TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncationAtAnEntryBoundary) {
   const EntryId known_id = write_archive(directory, 2);
   write_archive(directory, 19);
@@ -862,30 +832,16 @@ TEST_F(ArchiveTest, CorruptHeaderHidesNoTruncationAtAnEntryBoundary) {
   }
 }
 
-TEST_F(ArchiveTest, DamagedTrailerHidesNoMissingFile) {
-  const EntryId known_id = write_archive(directory, 1);
-  write_archive(other_directory, 1);
-  const ByteVector payload(kMaxCommandBytes);
-  const Index full_index = (kMebibyte / kMaxEntryBytes) + 2;
-  for (const fs::path& path : {directory, other_directory}) {
-    ArchiveWriter writer(path, make_archive_origin(1, "ledger"), kMebibyte);
-    while (writer.get_last_id().index < full_index + (path == directory ? 2 : 1)) {
-      writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
-    }
-    writer.sync_entries();
-  }
-  ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
+// Releases before 0.3 wrote no trailer.
+TEST_F(ArchiveTest, MissingOrDamagedTrailerDoesNotRecordAnEnd) {
+  write_archive(directory, 15);
+  ASSERT_TRUE(fs::remove(get_file_path(11)));
   const std::size_t size_bytes = fs::file_size(get_file_path(1));
-  const auto read_to_end = [&] {
-    ArchiveReader(std::vector{directory, other_directory}).read_entries(2, kMaxIndex, known_id, [](const Entry&) {});
-  };
-  for (std::size_t corrupt_bytes = 1; corrupt_bytes <= sizeof(kArchiveTrailer); ++corrupt_bytes) {
-    flip_bit(get_file_path(1), size_bytes - corrupt_bytes);
-    EXPECT_THAT(read_to_end, throws_error("is full"));
-  }
-  for (const std::size_t removed_bytes : {1, 9}) {
+  for (std::size_t removed_bytes = 1; removed_bytes <= sizeof(kArchiveTrailer); ++removed_bytes) {
     fs::resize_file(get_file_path(1), size_bytes - removed_bytes);
-    EXPECT_THAT(read_to_end, throws_error("is full"));
+    const ArchiveReader reader(std::vector{directory});
+    EXPECT_EQ(reader.find_directory_without_end(), directory);
+    EXPECT_EQ(reader.read_end().index, 10);
   }
 }
 
@@ -913,18 +869,6 @@ TEST_F(ArchiveTest, GapFileShowsThatLaterFilesAreMissing) {
   EXPECT_THAT([&] { read_archive({directory}); }, throws_error("from index 6"));
   write_archive(directory, 6);
   EXPECT_EQ(read_archive({directory}), 6);
-}
-
-// After a downgrade, 0.2.0 may have started the next file.
-TEST_F(ArchiveTest, FullLastFileAfterATrailerMayBeIncomplete) {
-  write_archive(directory, kEntriesPerFile + 1);
-  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
-  const ByteVector payload(kMaxCommandBytes);
-  for (std::size_t size_bytes = kEntryBytes; size_bytes < 256 * kMebibyte; size_bytes += kMaxEntryBytes) {
-    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
-  }
-  writer.sync_entries();
-  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
 }
 
 TEST_F(ArchiveTest, RolloverThatWasInterruptedIsCompleted) {
@@ -966,28 +910,6 @@ TEST_F(ArchiveTest, DirectoryOfAnotherClusterIsRefusedAlsoWithARepairedHeader) {
   EXPECT_THAT(open_reader, throws_error("use the files of one cluster"));
   flip_bit(get_file_path(1), 0);
   EXPECT_THAT(open_reader, throws_error("use the files of one cluster"));
-}
-
-// Releases before 0.3 wrote no trailer, and a backup of a log that had no snapshot looks like an archive.
-TEST_F(ArchiveTest, FullLastFileWithoutATrailerIsIncomplete) {
-  const ByteVector payload(kMaxCommandBytes);
-  for (const auto& [size_bytes, file_count] : {std::pair(kMebibyte, 3U), std::pair(256 * kMebibyte, 2U)}) {
-    fs::remove_all(directory);
-    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), size_bytes);
-    while (writer.get_last_id().index <= (file_count - 1) * ((size_bytes / kMaxEntryBytes) + 1)) {
-      writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
-    }
-    writer.sync_entries();
-    const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
-    ASSERT_EQ(names.size(), file_count);
-    for (const ArchiveFileName& name : names) {
-      const ArchiveHeader header = ArchiveFile(name, ArchiveFile::Access::kRead).get_header();
-      fs::resize_file(name.path, sizeof(header) + header.synced_size_bytes);
-    }
-    EXPECT_EQ(read_archive({directory}), writer.get_last_id().index);
-    fs::remove(names.back().path);
-    EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
-  }
 }
 
 TEST_F(ArchiveTest, FileShorterThanItsHeaderMattersOnlyBeyondTheOtherFiles) {
