@@ -194,19 +194,32 @@ void Snapshotter::save_snapshot() {
   retry_time_ns_ = 0;
   const std::uint64_t corrupt_read_count = replica_.storage.get_statistics().corrupt_read_count;
   const Index snapshot_index = replica_.storage.get_snapshot_store().get_newest_info().last_id.index;
-  if (snapshot_index >= state_.get_applied_id().index && corrupt_read_count == repaired_read_count_) return;
+  // An install may have ended since run_step compared the two. Its snapshot is loaded first.
+  if (snapshot_index > state_.get_applied_id().index) return;
+  if (snapshot_index == state_.get_applied_id().index && corrupt_read_count == repaired_read_count_) return;
   const Nanoseconds start_time_ns = replica_.clock.get_monotonic_ns();
   try {
     const std::uint64_t previous_count = snapshot_count_.get();
     write_snapshot();
     if (snapshot_count_.get() > previous_count) repaired_read_count_ = corrupt_read_count;
+  } catch (const SnapshotUnreadable& error) {
+    log_message(LogLevel::kWarning,
+                "replica {} saves its snapshot again, because another process or the device changed the file: {}",
+                replica_.id, error.what());
+    // One foreign write is repaired at once, but a failing device is not rewritten without a pause.
+    if (std::exchange(has_unreadable_save_, true)) return postpone_retry(start_time_ns);
+    is_snapshot_requested_ = true;
   } catch (const DiskFull& error) {
-    // Failing attempts take at most half of the time.
-    const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
-    retry_time_ns_ = now_ns + std::max(now_ns - start_time_ns, kMinRetryIntervalNs);
+    postpone_retry(start_time_ns);
     log_message(LogLevel::kError, "replica {} cannot save a snapshot; free disk space before its log fills: {}",
                 replica_.id, error.what());
   }
+}
+
+// Failing attempts take at most half of the time.
+void Snapshotter::postpone_retry(Nanoseconds start_time_ns) {
+  const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
+  retry_time_ns_ = now_ns + std::max(now_ns - start_time_ns, kMinRetryIntervalNs);
 }
 
 void Snapshotter::write_snapshot() {
@@ -230,13 +243,8 @@ void Snapshotter::write_snapshot() {
   const std::uint64_t result_checksum = state_.get_result_checksum();
   const std::uint64_t covered_bytes = applied_bytes_;
   if (is_embedded_ && result_checksum != snapshot_result_checksum_) wait_for_result_record();
-  if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
-    log_message(LogLevel::kWarning,
-                "replica {} saves its snapshot again, because another process or the device changed the file: {}",
-                replica_.id, damage);
-    is_snapshot_requested_ = true;
-    return;
-  }
+  if (const std::string damage = writer->find_external_damage(); !damage.empty()) throw SnapshotUnreadable(damage);
+  has_unreadable_save_ = false;
   if (replica_.tasks.latches.has_diverged) return;
   writer->publish_snapshot();
   snapshot_result_checksum_ = result_checksum;

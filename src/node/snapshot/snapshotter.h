@@ -64,6 +64,8 @@ class Snapshotter final : public Task {
   bool apply_entries(Index last_index);
   [[nodiscard]] bool is_snapshot_due(bool is_caught_up) const;
   void save_snapshot();
+  void postpone_retry(Nanoseconds start_time_ns);
+  // Throws DiskFull, and SnapshotUnreadable if the written content cannot be read back.
   void write_snapshot();
   // Applies further entries until a result record confirms or contradicts the present results, or until the storage
   // needs the snapshot at once.
@@ -79,8 +81,9 @@ class Snapshotter final : public Task {
   std::uint64_t applied_bytes_ = 0;             // Since the last snapshot.
   std::uint64_t snapshot_result_checksum_ = 0;  // Of the last snapshot.
   bool is_snapshot_requested_ = false;
+  bool has_unreadable_save_ = false;       // The last snapshot that was written could not be read back.
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
-  Nanoseconds retry_time_ns_ = 0;          // When a save that found the disk full is repeated, or 0.
+  Nanoseconds retry_time_ns_ = 0;          // When a failed save is repeated, or 0.
   std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
   Nanoseconds file_check_time_ns_ = 0;
   Nanoseconds min_ring_retry_time_ns_ = 0;  // 0 until save_min_ring_size fails.

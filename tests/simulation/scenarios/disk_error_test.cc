@@ -114,6 +114,22 @@ TEST_F(DiskErrorScenario, RequestedSnapshotIsRetriedAfterAFullVolume) {
   EXPECT_EQ(get_status(3).snapshot_count, 1);
 }
 
+TEST_F(DiskErrorScenario, SnapshotThatCannotBeReadBackIsRetriedWithABackoff) {
+  start_cluster({.replica_count = 3});
+  SimulatedDisk& disk = get_node(3).get_disk();
+  // The last write of a save precedes its sync, so the block stays unreadable.
+  disk.set_operation_hook([&] { disk.fail_block_reads("snapshot-0", kDiskBufferAlignment); });
+  const Index index =
+      send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{.saves_snapshot = 1})).header.index;
+  advance_time(3 * kSecond);
+  ASSERT_LT(get_status(3).snapshot_index, index);
+  const std::uint64_t bytes_per_save = get_node(1).get_details().snapshot_written_bytes;
+  EXPECT_LE(get_node(3).get_details().snapshot_written_bytes, 5 * bytes_per_save);
+  disk.set_operation_hook({});
+  advance_time(3 * kSecond);
+  EXPECT_GE(get_status(3).snapshot_index, index);
+}
+
 TEST_F(DiskErrorScenario, QueryAfterADeadlineNeedsALaterEntry) {
   ClusterOptions options{.replica_count = 3};
   options.config.state_machine_options["timer_interval_ns"] = 50 * kMillisecond;

@@ -907,6 +907,20 @@ TEST_F(EmbeddedScenario, DeletedSnapshotFilesAreRestoredWhileASnapshotAwaitsItsR
 }
 
 // Replicas 1 and 2 have published snapshot-0, and their snapshot-1 awaits a result record.
+TEST_F(EmbeddedScenario, FailedQueryIsRefusedAndStopsNoReplica) {
+  start_embedded_cluster(kVersion1);
+  RawClient client(get_cluster(), 1);
+  for (const std::uint64_t query :
+       {PaymentStateMachine::kThrowingAmount, PaymentStateMachine::kOversizedResultAmount}) {
+    client.send_request(RequestType::kQuery, {}, view_bytes(query));
+    const ReplyHeader reply = client.receive_reply().header;
+    EXPECT_EQ(reply.status, Status::kInvalidRequest);
+    EXPECT_EQ(reply.reason, Reason::kQueryFailed);
+  }
+  EXPECT_EQ(read_total(), 800);
+  EXPECT_EQ(get_cluster().find_leader(), 1);
+}
+
 struct UnpublishedSnapshotScenario : EmbeddedScenario {
   // Returns the index of the published snapshots.
   Index start_dispute() {
