@@ -11,9 +11,6 @@
 namespace flatlog {
 namespace {
 
-constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
-constexpr Nanoseconds kPollTimeoutNs = kSecond;
-
 const char* find_remedy(Status status, Reason reason) {
   static const std::map<Reason, const char*> reason_remedies = {
       {Reason::kSessionsFull,
@@ -50,13 +47,7 @@ ClusterConnection::ClusterConnection(const Config& config, std::string_view cert
 
 NodeStatuses ClusterConnection::wait_for_statuses(Nanoseconds timeout_ns,
                                                   const std::function<bool(const NodeStatuses&)>& is_done) {
-  const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
-  for (;;) {
-    // A silent node must leave time for further rounds.
-    NodeStatuses nodes = client_.get_statuses(kPollTimeoutNs, timeout_ns / 4);
-    if (is_done(nodes) || clock_.get_monotonic_ns() >= deadline_ns) return nodes;
-    clock_.sleep_for(kPollIntervalNs);
-  }
+  return client_.wait_for_statuses(timeout_ns, timeout_ns / 4, is_done);
 }
 
 ReplicaId find_serving_leader(const NodeStatuses& nodes) {

@@ -15,8 +15,6 @@
 namespace flatlog {
 namespace {
 
-constexpr Nanoseconds kPeerTimeoutNs = 500 * kMillisecond;
-
 struct FormatArguments {
   std::filesystem::path config_path;
   ReplicaId id = 0;
@@ -28,7 +26,7 @@ void check_cluster_is_new(const Config& config, ReplicaId id) {
   // Asking the other nodes needs the client role.
   if (config.tls.is_enabled && !std::filesystem::exists(get_tls_files(config.tls.directory, "client").key_path)) return;
   ClusterConnection connection(config, "client", Channel::kClient);
-  for (const NodeStatus& node : connection.get_client().get_statuses(kPeerTimeoutNs)) {
+  for (const NodeStatus& node : connection.get_client().get_statuses(config.recovery_timeout_ns)) {
     if (!has_answered(node) || node.status.commit_index == 0) continue;
     throw_error("replica {} belongs to a running cluster (node {} has commit index {}); {}", id, node.id,
                 node.status.commit_index, kUsedReplicaRemedy);

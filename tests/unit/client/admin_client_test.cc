@@ -66,6 +66,25 @@ TEST_F(AdminClientTest, SilentNodeGetsOnlyTheStragglerTimeoutOnceAnotherHasAnswe
   EXPECT_EQ(measure_duration_ms(), 500);
 }
 
+TEST_F(AdminClientTest, WaitHearsANodeThatIsSlowerThanTheFirstRounds) {
+  network_.get_conditions().handshake_timeout_ns = 10 * kSecond;
+  const auto has_answer_of_3 = [](const std::vector<NodeStatus>& nodes) {
+    return nodes.at(2).reachability == Reachability::kAnswered;
+  };
+  for (const Nanoseconds delay_ns : {100 * kMillisecond, 1200 * kMillisecond}) {
+    network_.set_host_delay(3, delay_ns);
+    EXPECT_TRUE(has_answer_of_3(admin_.wait_for_statuses(20 * kSecond, 50 * kMillisecond, has_answer_of_3)))
+        << "delay_ns=" << delay_ns;
+  }
+}
+
+TEST_F(AdminClientTest, WaitForASilentNodeEndsAtItsTimeout) {
+  get_replica(1).set_paused(true);
+  const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  admin_.wait_for_statuses(10 * kSecond, 50 * kMillisecond, [](const std::vector<NodeStatus>&) { return false; });
+  EXPECT_EQ((clock_.get_monotonic_ns() - start_ns) / (100 * kMillisecond), 100);
+}
+
 TEST_F(AdminClientTest, StatusesIncludeMembersOutsideTheConfiguration) {
   log_.membership.add_member({4, 0, get_address(4)});
   start_replica(4);
