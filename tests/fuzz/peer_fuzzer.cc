@@ -72,7 +72,11 @@ class FuzzedReplica final : public RaftHost {
     const int number = 1 + choice % 11;
     const auto type = static_cast<PeerMessageType>(number < 10 ? number : number + 3);
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
-    const PeerHeader header{make_frame_header(type, 0), term, kIncarnationId, RecoveryState::kVerified};
+    const PeerHeader header{.frame = make_frame_header(type, 0),
+                            .term = term,
+                            .incarnation_id = kIncarnationId,
+                            .recovery_state = RecoveryState::kVerified,
+                            .feature_level = kFeatureLevel};
     const Index last_index = log_.get_last_index();
     switch (type) {
       case PeerMessageType::kPreVoteRequest:
