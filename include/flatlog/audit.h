@@ -28,10 +28,11 @@ enum class AuditEventType : std::uint8_t { kCommand = 1, kExpiry = 2 };
 // One log entry causes any number of expiries, and then at most one command.
 struct AuditEvent {
   AuditEventType type = AuditEventType::kCommand;
-  CommandContext context;  // For an expiry, session_id and sequence are 0.
-  Bytes payload;           // kCommand: for ledger::decode_request.
-  Bytes result;            // kCommand: the bytes of the client's reply, for ledger::decode_result.
-  ledger::Expiry expiry;   // kExpiry.
+  CommandContext context;      // For an expiry, session_id and sequence are 0.
+  Bytes payload;               // kCommand: for ledger::decode_request.
+  Bytes result;                // kCommand: the bytes of the client's reply, for ledger::decode_result.
+  ledger::Expiry expiry;       // kExpiry.
+  std::uint64_t checksum = 0;  // The previous_checksum of the position after this event's entry.
 };
 
 // Applies the log to its own copy of the ledger, from a snapshot below first_index. Not thread-safe. It remains
@@ -40,18 +41,21 @@ class AuditReader {
  public:
   // Both indexes are inclusive. Throws Error for invalid arguments. Connects on first use.
   explicit AuditReader(AuditSource source, Index first_index = 1, Index last_index = kMaxIndex);
+  // Continues at a position that get_position returned.
+  AuditReader(AuditSource source, ReadPosition position, Index last_index = kMaxIndex);
   ~AuditReader();
   AuditReader(AuditReader&& other) noexcept;
   AuditReader& operator=(AuditReader&& other) noexcept;
 
   // Returns all events of the next entries, valid until the next call. Empty after `timeout_ns` or once
   // is_finished(). A snapshot download continues on a thread between calls. Throws IndexNotRetained, with
-  // the lowest first_index that would work, IndexBeyondLog and ClusterUnavailable.
+  // the lowest first_index that would work, IndexBeyondLog, LogConflict and ClusterUnavailable.
   std::span<const AuditEvent> read_events(Nanoseconds timeout_ns);
 
   // True once last_index was read or, without config_path, the last entry of the archives.
   [[nodiscard]] bool is_finished() const;
-  // A new reader with this first_index continues without a gap or duplicate.
+  // A new reader with this position continues without a gap or duplicate.
+  [[nodiscard]] ReadPosition get_position() const;
   [[nodiscard]] Index get_next_index() const;
 
  private:
@@ -62,6 +66,7 @@ class AuditReader {
 struct ListingPosition {
   Index index = 0;
   Nanoseconds timestamp_ns = 0;  // Of the entry at `index`.
+  std::uint64_t checksum = 0;    // A reader continues at ReadPosition{index + 1, checksum}.
 };
 
 // Visits every account, and then every open hold, as they were after the entry at `index`. kMaxIndex selects the

@@ -24,6 +24,7 @@ enum flatlog_error_code {
   FLATLOG_ERROR_REJECTED = 3,          // The replicas refuse the client's certificate or cluster id.
   FLATLOG_ERROR_NOT_RETAINED = 4,      // No node that answers has the subscription's next entry.
   FLATLOG_ERROR_INDEX_BEYOND_LOG = 5,  // The entry before the subscription's position is not committed.
+  FLATLOG_ERROR_LOG_CONFLICT = 6,      // The cluster's log does not continue the subscription's position.
 };
 
 // Set by a call that fails. A NULL pointer to it is allowed.
@@ -189,7 +190,8 @@ typedef struct flatlog_ledger_result {
 // Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry. Thread-safe.
 flatlog_ledger_id flatlog_ledger_generate_id(void);
 
-// Returns a request with its flags set.
+// Returns a request with its flags set. It refuses a hold, release or settle whose id is 0: the result then has
+// operation 0, which the ledger declines with FLATLOG_CODE_MALFORMED_REQUEST.
 flatlog_ledger_request flatlog_ledger_make_request(uint8_t operation, flatlog_ledger_id id, uint64_t account_id,
                                                    uint64_t amount);
 
@@ -198,6 +200,8 @@ bool flatlog_ledger_decode_result(const void* bytes, size_t size_bytes, flatlog_
 
 // Returns whether a command with this result code has taken effect exactly once, now or as an earlier original.
 bool flatlog_ledger_was_applied(uint8_t operation, uint8_t code);
+// A first attempt has no original, so the code of a repeat then means that another command has the same id.
+bool flatlog_ledger_was_attempt_applied(uint8_t operation, uint8_t code, bool is_first_attempt);
 
 const char* flatlog_ledger_get_code_name(uint8_t code);
 
@@ -213,7 +217,9 @@ typedef struct flatlog_subscription_options {
   int64_t unavailable_timeout_ns;  // Default 10 s.
   // Also deliver each ledger command's result and each expiry. The subscription then keeps a copy of the ledger.
   uint32_t includes_results;
-  uint32_t reserved[9];
+  uint32_t reserved_word;
+  uint64_t previous_checksum;  // Saved together with first_index. Without it, any log that is long enough is accepted.
+  uint32_t reserved[6];
 } flatlog_subscription_options;
 
 enum flatlog_event_type { FLATLOG_EVENT_COMMAND = 1, FLATLOG_EVENT_EXPIRY = 2 };
@@ -254,8 +260,10 @@ int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flat
 // Returns true once every entry up to last_index was read.
 bool flatlog_subscription_is_finished(const flatlog_subscription* subscription);
 
-// A new subscription with this first_index continues without a gap or duplicate.
+// These two are the subscription's position. A new subscription that has them as first_index and previous_checksum
+// continues without a gap or duplicate, or fails if the cluster has another history.
 uint64_t flatlog_subscription_get_next_index(const flatlog_subscription* subscription);
+uint64_t flatlog_subscription_get_previous_checksum(const flatlog_subscription* subscription);
 
 // `subscription` may be NULL.
 void flatlog_subscription_close(flatlog_subscription* subscription);

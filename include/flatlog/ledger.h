@@ -114,6 +114,13 @@ constexpr std::uint8_t get_flags(Operation operation, HoldId id) noexcept {
   return has_deposit_id || (operation <= Operation::kSettle && is_time_ordered(id)) ? kRequiresVersion2 : 0;
 }
 
+// True for a hold, release or settle with id 0. An id that was left unset must not name a hold, because every later
+// payment without one would count as a repeat of the first.
+constexpr bool lacks_hold_id(const Request& request) noexcept {
+  return request.operation >= Operation::kHold && request.operation <= Operation::kSettle &&
+         request.hold_id == HoldId{};
+}
+
 // These four build a command with its flags.
 constexpr Request make_deposit(HoldId id, AccountId account_id, Amount amount) noexcept {
   return {Operation::kDeposit, get_flags(Operation::kDeposit, id), 0, 0, account_id, id, amount};
@@ -167,8 +174,10 @@ enum class ResultCode : std::uint8_t {
 
 inline constexpr std::size_t kResultCodeCount = 31;
 
-// Returns true if a command with this result has taken effect exactly once, now or as an earlier original.
-constexpr bool was_applied(Operation operation, ResultCode code) noexcept {
+// Returns true if a command with this result has taken effect exactly once, now or as an earlier original. A first
+// attempt has no original: the code of a repeat then means that another command has the same id.
+constexpr bool was_applied(Operation operation, ResultCode code, bool is_first_attempt = false) noexcept {
+  if (is_first_attempt) return code == ResultCode::kOk;
   return code == ResultCode::kOk || (operation == Operation::kDeposit && code == ResultCode::kDuplicateDeposit) ||
          (operation == Operation::kHold && code == ResultCode::kDuplicateHold) ||
          (operation == Operation::kRelease && code == ResultCode::kHoldReleased) ||
@@ -211,15 +220,19 @@ const char* get_name(ResultCode code) noexcept;
 const char* get_name(HoldState state) noexcept;
 const char* get_name(AccountStatus status) noexcept;
 
-// Returns the wire form of a request without user data. It is valid as long as `request` is.
-inline Bytes get_bytes(const Request& request) noexcept { return std::as_bytes(std::span(&request, 1)); }
+// Returns the wire form of a request without user data. It is valid as long as `request` is. Throws Error if
+// lacks_hold_id(request).
+inline Bytes get_bytes(const Request& request) {
+  if (lacks_hold_id(request)) throw Error("hold_id=0 is not valid in a hold, release or settle; use generate_id()");
+  return std::as_bytes(std::span(&request, 1));
+}
 // The bytes of a temporary would dangle. Store the Request in a variable first.
 Bytes get_bytes(const Request&& request) = delete;
 
-// Writes the fields to the start of `output`, and leaves the rest, the user data, unchanged.
+// Writes the fields to the start of `output`, and leaves the rest, the user data, unchanged. Throws as get_bytes does.
 // Precondition: output.size() >= kRequestBytes.
-inline void encode_request(const Request& request, MutableBytes output) noexcept {
-  std::memcpy(output.data(), &request, kRequestBytes);
+inline void encode_request(const Request& request, MutableBytes output) {
+  std::memcpy(output.data(), get_bytes(request).data(), kRequestBytes);
 }
 
 // Returns nullopt for a wrong size, an unknown operation or flag, or a reserved field that is not 0.

@@ -18,6 +18,15 @@ namespace flatlog {
 
 inline constexpr Index kMaxIndex = std::numeric_limits<Index>::max();
 
+// What a consumer saves in order to continue. The checksum covers the whole log before next_index, so it also tells a
+// rolled-back or unrelated log from the one that was read.
+struct ReadPosition {
+  Index next_index = 1;
+  std::uint64_t previous_checksum = 0;  // Of the entry before next_index. 0 if unknown, which any log satisfies.
+
+  bool operator==(const ReadPosition&) const = default;
+};
+
 // Why a stream from one node ended.
 enum class DisconnectReason : std::uint8_t {
   // Sent by the node.
@@ -71,6 +80,12 @@ class IndexBeyondLog : public Error {
   Index commit_index_;
 };
 
+// The cluster's log does not continue the reader's position.
+class LogConflict : public Error {
+ public:
+  explicit LogConflict(Index last_index);
+};
+
 // No node could serve the subscription for unavailable_timeout_ns, or all rejected the handshake.
 class ClusterUnavailable : public Error {
  public:
@@ -87,11 +102,13 @@ struct SubscriberOptions {
   // If set, the subscriber keeps an instance equal to the replicas' own. It outlives the subscriber,
   // and first_index is 1.
   const StateMachineType* state_machine_type = nullptr;
+  std::uint64_t previous_checksum = 0;  // With first_index, a saved ReadPosition.
 };
 
 struct CommittedCommand {
   CommandContext context;  // Indexes increase, and skip the entries that are not commands.
   Bytes payload;
+  std::uint64_t checksum = 0;  // The previous_checksum of the position after this command.
 };
 
 // Not thread-safe. It remains usable after IndexNotRetained, IndexBeyondLog and ClusterUnavailable.
@@ -105,12 +122,13 @@ class Subscriber {
 
   // Returns the next commands, which are valid until the next call and already applied to
   // get_state_machine(). Empty after `timeout_ns` or once is_finished(). Throws IndexNotRetained,
-  // IndexBeyondLog and ClusterUnavailable.
+  // IndexBeyondLog, LogConflict and ClusterUnavailable.
   std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
 
   // True once every entry up to last_index was read.
   [[nodiscard]] bool is_finished() const;
-  // A new subscriber with this first_index continues without a gap or duplicate.
+  // A new subscriber with this first_index and previous_checksum continues without a gap or duplicate.
+  [[nodiscard]] ReadPosition get_position() const;
   [[nodiscard]] Index get_next_index() const;
   // The highest commit index that a node has reported.
   [[nodiscard]] Index get_commit_index() const;

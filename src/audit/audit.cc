@@ -17,15 +17,17 @@ constexpr Nanoseconds kMaxReplayOverrunNs = 20 * kMillisecond;
 
 class AuditReader::Implementation {
  public:
-  Implementation(AuditSource source, Index first_index, Index last_index)
+  Implementation(AuditSource source, ReadPosition position, Index last_index)
       : type_(ledger::make_observed_type([this](const ledger::Expiry& expiry) { expiries_.push_back(expiry); })),
         replay_(std::move(source), type_),
-        first_index_(first_index),
-        next_index_(first_index) {
-    replay_.set_range(first_index - 1, last_index);
+        first_index_(position.next_index),
+        position_(position),
+        unverified_checksum_(position.previous_checksum) {
+    replay_.set_range(first_index_ - 1, last_index);
   }
 
   std::span<const AuditEvent> read_events(Nanoseconds timeout_ns) {
+    if (has_conflict_) throw LogConflict(first_index_ - 1);
     events_.clear();
     results_.release();
     const Nanoseconds start_time_ns = read_monotonic_ns();
@@ -34,24 +36,43 @@ class AuditReader::Implementation {
     do {
       const bool has_applied =
           replay_.apply_entries(remaining_ns, [this](const Entry& entry) { record_events(entry); });
+      verify_position();
       remaining_ns = std::max<Nanoseconds>(timeout_ns, 0) - (read_monotonic_ns() - start_time_ns);
       has_backlog = has_applied && (remaining_ns > -kMaxReplayOverrunNs || replay_.get_applied_index() >= first_index_);
     } while (events_.empty() && !is_finished() && (remaining_ns > 0 || has_backlog));
-    if (!replay_.has_pending_task()) next_index_ = std::max(next_index_, replay_.get_applied_index() + 1);
+    if (has_reached_position()) position_ = {replay_.get_applied_index() + 1, get_applied_checksum()};
     return events_;
   }
 
-  [[nodiscard]] bool is_finished() const { return replay_.is_finished(); }
-  [[nodiscard]] Index get_next_index() const { return next_index_; }
+  [[nodiscard]] bool is_finished() const { return !has_conflict_ && replay_.is_finished(); }
+  [[nodiscard]] ReadPosition get_position() const { return position_; }
   [[nodiscard]] const OwningProcess& get_owner() const { return owner_; }
 
  private:
+  [[nodiscard]] bool has_reached_position() const {
+    return !replay_.has_pending_task() && replay_.get_applied_index() + 1 >= position_.next_index;
+  }
+  [[nodiscard]] std::uint64_t get_applied_checksum() const { return replay_.get_state().get_applied_id().checksum; }
+
+  // While no entry follows the first position, the state shows whether this log has it.
+  void verify_position() {
+    if (unverified_checksum_ != 0 && has_reached_position()) {
+      has_conflict_ = std::exchange(unverified_checksum_, 0) != get_applied_checksum();
+    }
+    if (has_conflict_) throw LogConflict(first_index_ - 1);
+  }
+
   void record_events(const Entry& entry) {
     const EntryHeader& header = entry.header;
     if (header.index >= first_index_) {
+      if (unverified_checksum_ != 0) {
+        has_conflict_ = header.checksum != compute_entry_checksum(header, std::exchange(unverified_checksum_, 0));
+      }
       for (const ledger::Expiry& expiry : expiries_) {
-        events_.push_back(
-            {.type = AuditEventType::kExpiry, .context = {header.index, header.timestamp_ns}, .expiry = expiry});
+        events_.push_back({.type = AuditEventType::kExpiry,
+                           .context = {header.index, header.timestamp_ns},
+                           .expiry = expiry,
+                           .checksum = header.checksum});
       }
       if (header.type == EntryType::kCommand) record_command(make_committed_command(entry));
     }
@@ -63,7 +84,8 @@ class AuditReader::Implementation {
     const Bytes result = replay_.get_state().get_last_result().get_result();
     const MutableBytes copy(static_cast<std::byte*>(results_.allocate(result.size(), 1)), result.size());
     copy_bytes(copy, result);
-    events_.push_back({.context = command.context, .payload = command.payload, .result = copy});
+    events_.push_back(
+        {.context = command.context, .payload = command.payload, .result = copy, .checksum = command.checksum});
   }
 
   OwningProcess owner_;
@@ -71,16 +93,21 @@ class AuditReader::Implementation {
   StateMachineType type_;
   LogReplay replay_;
   Index first_index_;
-  Index next_index_;  // Advances only when read_events returns.
+  ReadPosition position_;              // Advances only when read_events returns.
+  std::uint64_t unverified_checksum_;  // The first position's, until it has been compared with the log.
+  bool has_conflict_ = false;
   std::vector<AuditEvent> events_;
   std::pmr::monotonic_buffer_resource results_;
 };
 
-AuditReader::AuditReader(AuditSource source, Index first_index, Index last_index) {
-  if (first_index == 0 || first_index > last_index) {
-    throw_error("first_index={} is not in the range from 1 to last_index={}", first_index, last_index);
+AuditReader::AuditReader(AuditSource source, Index first_index, Index last_index)
+    : AuditReader(std::move(source), ReadPosition{.next_index = first_index}, last_index) {}
+
+AuditReader::AuditReader(AuditSource source, ReadPosition position, Index last_index) {
+  if (position.next_index == 0 || position.next_index > last_index) {
+    throw_error("first_index={} is not in the range from 1 to last_index={}", position.next_index, last_index);
   }
-  implementation_ = std::make_unique<Implementation>(std::move(source), first_index, last_index);
+  implementation_ = std::make_unique<Implementation>(std::move(source), position, last_index);
 }
 
 AuditReader::~AuditReader() {
@@ -102,7 +129,9 @@ std::span<const AuditEvent> AuditReader::read_events(Nanoseconds timeout_ns) {
 
 bool AuditReader::is_finished() const { return implementation_->is_finished(); }
 
-Index AuditReader::get_next_index() const { return implementation_->get_next_index(); }
+ReadPosition AuditReader::get_position() const { return implementation_->get_position(); }
+
+Index AuditReader::get_next_index() const { return get_position().next_index; }
 
 ListingPosition list_ledger(AuditSource source, Index index,
                             const std::function<void(const ledger::AccountRecord&)>& visit_account,
@@ -126,7 +155,7 @@ ListingPosition list_ledger(AuditSource source, Index index,
   const ReplicatedState& state = replay.get_state();
   ledger::visit_accounts(state.get_state_machine(), visit_account);
   ledger::visit_open_holds(state.get_state_machine(), visit_hold);
-  return {replay.get_applied_index(), state.get_timestamp_ns()};
+  return {replay.get_applied_index(), state.get_timestamp_ns(), state.get_applied_id().checksum};
 }
 
 }  // namespace flatlog

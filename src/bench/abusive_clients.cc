@@ -15,7 +15,8 @@ void flood_leader(Client& client, const StopCondition& is_finished) {
   const std::unique_ptr<EventLoop> loop = client.create_event_loop({.max_requests = kMaxWindowSize});
   const SessionHandle session = loop->open_session({.window_size = kMaxWindowSize});
   std::array<std::byte, ledger::kMaxRequestBytes> command{};
-  ledger::encode_request({.operation = ledger::Operation::kSettle}, command);  // Declined: the hold is unknown.
+  ledger::encode_request(ledger::make_settle({.high = ~std::uint64_t{0}}, 0, 0),
+                         command);  // Declined: the hold is unknown.
   while (!is_finished()) {
     while (loop->submit_command(session, command, {.defers_send = true}).is_accepted()) {
     }

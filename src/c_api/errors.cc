@@ -20,6 +20,8 @@ void store_current_exception(flatlog_error* error) noexcept {
     if (error != nullptr) error->first_available_index = exception.get_first_available_index();
   } catch (const IndexBeyondLog& exception) {
     set_error(error, FLATLOG_ERROR_INDEX_BEYOND_LOG, exception.what());
+  } catch (const LogConflict& exception) {
+    set_error(error, FLATLOG_ERROR_LOG_CONFLICT, exception.what());
   } catch (const ClusterUnavailable& exception) {
     set_error(error, FLATLOG_ERROR_UNAVAILABLE, exception.what());
   } catch (const std::exception& exception) {

@@ -16,6 +16,7 @@ flatlog_ledger_request flatlog_ledger_make_request(uint8_t operation, flatlog_le
                           .account_id = account_id,
                           .hold_id = std::bit_cast<ledger::HoldId>(id),
                           .amount = amount};
+  if (ledger::lacks_hold_id(request)) return {};
   request.flags = ledger::get_flags(request.operation, request.hold_id);
   return std::bit_cast<flatlog_ledger_request>(request);
 }
@@ -35,7 +36,12 @@ bool flatlog_ledger_decode_result(const void* bytes, size_t size_bytes, flatlog_
 }
 
 bool flatlog_ledger_was_applied(uint8_t operation, uint8_t code) {
-  return ledger::was_applied(static_cast<ledger::Operation>(operation), static_cast<ledger::ResultCode>(code));
+  return flatlog_ledger_was_attempt_applied(operation, code, false);
+}
+
+bool flatlog_ledger_was_attempt_applied(uint8_t operation, uint8_t code, bool is_first_attempt) {
+  return ledger::was_applied(static_cast<ledger::Operation>(operation), static_cast<ledger::ResultCode>(code),
+                             is_first_attempt);
 }
 
 const char* flatlog_ledger_get_code_name(uint8_t code) { return get_name(static_cast<ledger::ResultCode>(code)); }

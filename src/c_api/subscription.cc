@@ -20,11 +20,12 @@ LogReader open_reader(const char* config_path, const flatlog_subscription_option
   if (config_path == nullptr) throw_error("config_path is NULL");
   SubscriberOptions values;
   if (options.first_index != 0) values.first_index = options.first_index;
+  values.previous_checksum = options.previous_checksum;
   if (options.last_index != 0) values.last_index = options.last_index;
   if (options.unavailable_timeout_ns != 0) values.unavailable_timeout_ns = options.unavailable_timeout_ns;
   if (options.includes_results == 0) return Subscriber(config_path, values);
   return AuditReader({.config_path = config_path, .unavailable_timeout_ns = values.unavailable_timeout_ns},
-                     values.first_index, values.last_index);
+                     ReadPosition{values.first_index, values.previous_checksum}, values.last_index);
 }
 
 flatlog_event convert_command(const CommandContext& context, Bytes payload, Bytes result) {
@@ -66,8 +67,8 @@ flatlog_event convert_event(const AuditEvent& event) {
                                                : convert_command(event.context, event.payload, event.result);
 }
 
-Index get_next_index(const LogReader& log_reader) {
-  return std::visit([](const auto& reader) { return reader.get_next_index(); }, log_reader);
+ReadPosition get_position(const LogReader& log_reader) {
+  return std::visit([](const auto& reader) { return reader.get_position(); }, log_reader);
 }
 
 }  // namespace
@@ -77,7 +78,7 @@ struct flatlog_subscription {  // NOLINT(readability-identifier-naming)
   flatlog::LogReader reader;
   std::vector<flatlog_event> events;
   std::optional<flatlog::Batch> undelivered_batch;  // Set from its read until its conversion succeeds.
-  flatlog::Index next_index = flatlog::get_next_index(reader);
+  flatlog::ReadPosition position = flatlog::get_position(reader);
 };
 
 flatlog_subscription* flatlog_subscription_open(const char* config_path, const flatlog_subscription_options* options,
@@ -105,7 +106,7 @@ int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flat
     };
     std::visit(append_events, *batch);
     batch.reset();
-    subscription->next_index = flatlog::get_next_index(subscription->reader);
+    subscription->position = flatlog::get_position(subscription->reader);
     *events = subscription->events.data();
     return std::ssize(subscription->events);
   } catch (...) {
@@ -120,7 +121,11 @@ bool flatlog_subscription_is_finished(const flatlog_subscription* subscription) 
 }
 
 uint64_t flatlog_subscription_get_next_index(const flatlog_subscription* subscription) {
-  return subscription->next_index;
+  return subscription->position.next_index;
+}
+
+uint64_t flatlog_subscription_get_previous_checksum(const flatlog_subscription* subscription) {
+  return subscription->position.previous_checksum;
 }
 
 void flatlog_subscription_close(flatlog_subscription* subscription) { delete subscription; }

@@ -1,5 +1,6 @@
 #include "cli/audit_output.h"
 
+#include <charconv>
 #include <cstdlib>
 
 #include "cli/command_json.h"
@@ -10,12 +11,13 @@ namespace {
 
 constexpr int kNotRetainedExitCode = 3;
 constexpr int kBeyondLogExitCode = 4;
+constexpr int kLogConflictExitCode = 5;
 constexpr Nanoseconds kPositionIntervalNs = 20 * kMillisecond;
 
 // `report` has the error's name and message, and its other fields.
 [[noreturn]] void exit_with_error(const Json& report, int exit_code, bool is_json) {
   if (is_json) {
-    fmt::print(stderr, "{}\n", report.dump());
+    fmt::print(stderr, "{}\n", format_json(report));
   } else {
     fmt::print(stderr, "flatlog: {}: {}\n", report.at("error").get<std::string>(),
                report.at("message").get<std::string>());
@@ -34,6 +36,22 @@ CLI::Option* add_archive_option(CLI::App& command, AuditSource& source) {
       ->type_name("DIRECTORY");
 }
 
+void add_previous_checksum_option(CLI::App& command, std::uint64_t& checksum) {
+  const auto read_checksum = [&checksum](const std::string& text) {
+    const char* end = text.data() + text.size();
+    if (text.size() != 2 * sizeof(checksum) || std::from_chars(text.data(), end, checksum, 16).ptr != end) {
+      throw CLI::ValidationError(
+          "--previous-checksum",
+          fmt::format("'{}' is not valid; use the 16 hexadecimal digits of a line's checksum", text));
+    }
+  };
+  command
+      .add_option_function<std::string>("--previous-checksum", read_checksum,
+                                        "Fail unless the entry before --from has this checksum")
+      ->type_name("HEX")
+      ->needs("--from");
+}
+
 void print_audit_events(AuditReader reader) {
   CommandPrinter printer(get_ledger_type().name);
   const bool reports_position = secure_getenv("FLATLOG_REPORT_POSITION") != nullptr;
@@ -43,7 +61,8 @@ void print_audit_events(AuditReader reader) {
     printer.flush_output();
     if (!events.empty()) printed_index = events.back().context.index + 1;
     if (reports_position && std::exchange(printed_index, reader.get_next_index()) != reader.get_next_index()) {
-      write_standard_output(fmt::format("{{\"next_index\":{}}}\n", printed_index));
+      const std::string checksum = fmt::format("{:016x}", reader.get_position().previous_checksum);
+      write_standard_output(format_json({{"next_index", printed_index}, {"checksum", checksum}}) + "\n");
     }
   }
   if (secure_getenv("FLATLOG_REPORT_COMPLETION") != nullptr) fmt::print(stderr, "{{\"complete\":true}}\n");
@@ -65,6 +84,8 @@ void report_index_errors(std::string_view index_option, bool is_json, const std:
     exit_with_error(
         {{"error", "index_beyond_log"}, {"commit_index", error.get_commit_index()}, {"message", error.what()}},
         kBeyondLogExitCode, is_json);
+  } catch (const LogConflict& error) {
+    exit_with_error({{"error", "log_conflict"}, {"message", error.what()}}, kLogConflictExitCode, is_json);
   }
 }
 

@@ -40,6 +40,7 @@ struct ArchiveArguments : BackupArguments {
 struct ReadArchiveArguments {
   std::vector<std::filesystem::path> directories;
   Index first_index = 0;
+  std::uint64_t previous_checksum = 0;
   Index last_index = kMaxIndex;
   bool has_results = false;
   bool is_json = false;
@@ -104,10 +105,14 @@ void run_archive_command(ArchiveArguments arguments) {
   print_index(run_archive(arguments.config_path, arguments.directory, arguments.options));
 }
 
-void print_commands(const ArchiveReader& reader, Index first_index, Index last_index) {
+void print_commands(const ArchiveReader& reader, ReadPosition position, Index last_index) {
   CommandPrinter printer(reader.get_state_machine_name());
   try {
-    reader.read_entries(first_index, last_index, std::nullopt, [&](const Entry& entry) {
+    reader.read_entries(position.next_index, last_index, std::nullopt, [&](const Entry& entry) {
+      const std::uint64_t checksum = std::exchange(position.previous_checksum, 0);
+      if (checksum != 0 && entry.header.checksum != compute_entry_checksum(entry.header, checksum)) {
+        throw LogConflict(position.next_index - 1);
+      }
       if (entry.header.type == EntryType::kCommand) printer.print_command(make_committed_command(entry));
     });
   } catch (const Error&) {
@@ -124,13 +129,13 @@ void run_read_archive(const ReadArchiveArguments& arguments) {
   if (arguments.last_index < first_index) {
     throw_error("--to {} is below the first index, {}; the range is inclusive", arguments.last_index, first_index);
   }
+  const ReadPosition position{first_index, arguments.previous_checksum};
   if (arguments.has_results) {
     report_index_errors("--from", arguments.is_json, [&] {
-      print_audit_events(
-          AuditReader({.archive_directories = arguments.directories}, first_index, arguments.last_index));
+      print_audit_events(AuditReader({.archive_directories = arguments.directories}, position, arguments.last_index));
     });
   } else {
-    print_commands(reader, first_index, arguments.last_index);
+    print_commands(reader, position, arguments.last_index);
   }
   // Last, so that the commands of a damaged backup can still be extracted.
   reader.verify_snapshots(arguments.first_index, arguments.last_index);
@@ -183,6 +188,7 @@ void add_read_archive_command(CLI::App& app) {
       app.add_subcommand("read-archive", "Verify and print the commands of an archive, one JSON object per line");
   command->add_option("--directory", arguments->directories, "An archive or backup; repeatable")->required();
   add_decimal_option(*command, "--from", arguments->first_index, "The first index; without it, the first stored", 1);
+  add_previous_checksum_option(*command, arguments->previous_checksum);
   add_decimal_option(*command, "--to", arguments->last_index, "The last index; without it, the last stored", 1);
   add_results_flag(*command, arguments->has_results);
   add_json_flag(*command, arguments->is_json);

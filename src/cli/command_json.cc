@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "cli/json_integer.h"
 #include "cli/standard_output.h"
 #include "cli/text_encoding.h"
 
@@ -21,25 +22,21 @@ void append_hex_field(fmt::memory_buffer& output, std::string_view name, Bytes b
 }
 
 void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& request, Bytes user_data) {
-  const fmt::appender appender(output);
   const Operation operation = request.operation;
-  fmt::format_to(appender, FMT_COMPILE(",\"operation\":\"{}\""), get_name(operation));
-  if (operation <= Operation::kHold || request.account_id != 0) {
-    fmt::format_to(appender, FMT_COMPILE(",\"account\":{}"), request.account_id);
-  }
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(",\"operation\":\"{}\""), get_name(operation));
+  if (operation <= Operation::kHold || request.account_id != 0)
+    append_json_field(output, "account", request.account_id);
   if (operation != Operation::kDeposit || request.hold_id != ledger::HoldId{}) {
-    output.append(std::string_view(operation == Operation::kDeposit ? ",\"id\":" : ",\"hold_id\":"));
-    append_hold_id(output, request.hold_id);
+    append_json_field(output, operation == Operation::kDeposit ? "id" : "hold_id", request.hold_id);
   }
-  if (operation != Operation::kRelease || request.amount != 0) {
-    fmt::format_to(appender, FMT_COMPILE(",\"amount\":{}"), request.amount);
-  }
-  if (operation == Operation::kHold) fmt::format_to(appender, FMT_COMPILE(",\"timeout_ms\":{}"), request.timeout_ms);
+  if (operation != Operation::kRelease || request.amount != 0) append_json_field(output, "amount", request.amount);
+  if (operation == Operation::kHold) append_json_field(output, "timeout_ms", request.timeout_ms);
   if (!user_data.empty()) append_hex_field(output, "user_data_hex", user_data);
 }
 
 void append_balance(fmt::memory_buffer& output, ledger::Amount available, ledger::Amount held) {
-  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"available":{},"held":{})"), available, held);
+  append_json_field(output, "available", available);
+  append_json_field(output, "held", held);
 }
 
 void append_result(fmt::memory_buffer& output, Bytes bytes) {
@@ -50,14 +47,24 @@ void append_result(fmt::memory_buffer& output, Bytes bytes) {
 }
 
 void append_hold_fields(fmt::memory_buffer& output, const ledger::HoldRecord& hold) {
-  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"account":{},"hold_id":)"), hold.account_id);
-  append_hold_id(output, hold.hold_id);
-  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"amount":{},"deadline_ns":{})"), hold.amount, hold.deadline_ns);
+  append_json_field(output, "account", hold.account_id);
+  append_json_field(output, "hold_id", hold.hold_id);
+  append_json_field(output, "amount", hold.amount);
+  append_json_field(output, "deadline_ns", hold.deadline_ns);
+}
+
+// Starts a line with the fields from which a reader continues after this entry.
+void append_entry_start(fmt::memory_buffer& output, Index index, std::uint64_t checksum) {
+  const std::size_t start = output.size();
+  append_json_field(output, "index", index);
+  output[start] = '{';
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"checksum":"{:016x}")"), checksum);
 }
 
 void append_expiry(fmt::memory_buffer& output, const AuditEvent& event, bool is_last_of_index) {
-  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"({{"index":{},"timestamp_ns":{},"operation":"expiry")"),
-                 event.context.index, event.context.timestamp_ns);
+  append_entry_start(output, event.context.index, event.checksum);
+  append_json_field(output, "timestamp_ns", event.context.timestamp_ns);
+  output.append(std::string_view(R"(,"operation":"expiry")"));
   append_hold_fields(output, event.expiry.hold);
   append_balance(output, event.expiry.available, event.expiry.held);
   fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"last_of_index":{})"), is_last_of_index);
@@ -68,7 +75,7 @@ void append_expiry(fmt::memory_buffer& output, const AuditEvent& event, bool is_
 CommandPrinter::CommandPrinter(std::string_view state_machine) : is_ledger_(state_machine == get_ledger_type().name) {}
 
 void CommandPrinter::print_command(const CommittedCommand& command) {
-  start_line(command.context);
+  start_line(command.context, command.checksum);
   append_payload(command.payload, is_ledger_);
   finish_line();
 }
@@ -77,9 +84,9 @@ void CommandPrinter::print_entry(const Entry& entry) {
   constexpr std::array kTypeNames = {"command",          "no_op",         "membership", "settings",
                                      "register_session", "close_session", "checkpoint"};
   const EntryHeader& header = entry.header;
-  start_line({header.index, header.timestamp_ns, header.session_id, header.sequence});
-  fmt::format_to(fmt::appender(buffer_), R"(,"term":{},"type":"{}")", header.term,
-                 kTypeNames.at(static_cast<std::size_t>(header.type) - 1));
+  start_line({header.index, header.timestamp_ns, header.session_id, header.sequence}, header.checksum);
+  append_json_field(buffer_, "term", header.term);
+  fmt::format_to(fmt::appender(buffer_), R"(,"type":"{}")", kTypeNames.at(static_cast<std::size_t>(header.type) - 1));
   append_payload(entry.payload, is_ledger_ && header.type == EntryType::kCommand);
   finish_line();
 }
@@ -88,7 +95,7 @@ void CommandPrinter::print_events(std::span<const AuditEvent> events) {
   for (std::size_t position = 0; position < events.size(); ++position) {
     const AuditEvent& event = events[position];
     if (event.type == AuditEventType::kCommand) {
-      start_line(event.context);
+      start_line(event.context, event.checksum);
       append_payload(event.payload, true);
       append_result(buffer_, event.result);
     } else {
@@ -100,7 +107,8 @@ void CommandPrinter::print_events(std::span<const AuditEvent> events) {
 }
 
 void CommandPrinter::print_account(const ledger::AccountRecord& account) {
-  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(R"({{"type":"account","account":{})"), account.account_id);
+  buffer_.append(std::string_view(R"({"type":"account")"));
+  append_json_field(buffer_, "account", account.account_id);
   append_balance(buffer_, account.available, account.held);
   finish_line();
 }
@@ -111,9 +119,11 @@ void CommandPrinter::print_hold(const ledger::HoldRecord& hold) {
   finish_line();
 }
 
-void CommandPrinter::start_line(const CommandContext& context) {
-  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(R"({{"index":{},"session_id":{},"sequence":{},"timestamp_ns":{})"),
-                 context.index, context.session_id, context.sequence, context.timestamp_ns);
+void CommandPrinter::start_line(const CommandContext& context, std::uint64_t checksum) {
+  append_entry_start(buffer_, context.index, checksum);
+  append_json_field(buffer_, "session_id", context.session_id);
+  append_json_field(buffer_, "sequence", context.sequence);
+  append_json_field(buffer_, "timestamp_ns", context.timestamp_ns);
 }
 
 void CommandPrinter::append_payload(Bytes payload, bool is_ledger_command) {

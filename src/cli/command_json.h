@@ -10,7 +10,7 @@
 
 namespace flatlog {
 
-// Writes one line for each command to standard output, through a buffer. Integers have all their digits.
+// Writes one line for each command to standard output, through a buffer.
 class CommandPrinter {
  public:
   // Commands of the state machine "ledger" are decoded. Others, and malformed ones, get `payload_hex`.
@@ -27,7 +27,7 @@ class CommandPrinter {
   void flush_output();
 
  private:
-  void start_line(const CommandContext& context);
+  void start_line(const CommandContext& context, std::uint64_t checksum);
   void append_payload(Bytes payload, bool is_ledger_command);
   void finish_line();
 

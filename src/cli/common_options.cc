@@ -4,9 +4,23 @@
 
 #include <charconv>
 
+#include "cli/json_integer.h"
 #include "cli/standard_output.h"
 
 namespace flatlog {
+namespace {
+
+void quote_inexact_integers(Json& value) {
+  if (value.is_structured()) {
+    for (Json& child : value) quote_inexact_integers(child);
+  } else if (value.is_number_unsigned()
+                 ? !is_exact_json_number(value.get<std::uint64_t>())
+                 : value.is_number_integer() && !is_exact_json_number(value.get<std::int64_t>())) {
+    value = value.dump();
+  }
+}
+
+}  // namespace
 
 void add_config_option(CLI::App& command, std::filesystem::path& config_path) {
   command.add_option("--config", config_path, "The cluster's cluster.toml")->required()->type_name("FILE");
@@ -63,8 +77,13 @@ std::string format_fields(const Json& object) {
   return fmt::to_string(fmt::join(fields, " "));
 }
 
+std::string format_json(Json value) {
+  quote_inexact_integers(value);
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 void print_json(const Json& value) {
-  fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}\n", format_json(value));
   flush_standard_output();
 }
 

@@ -52,6 +52,9 @@ std::string format_address(const Address& address);
 // Returns the fields of `object` that are not null, as NAME=VALUE.
 std::string format_fields(const Json& object);
 
+// Returns one line without its newline, with integers as json_integer.h specifies.
+std::string format_json(Json value);
+
 // Prints one line on standard output.
 void print_json(const Json& value);
 

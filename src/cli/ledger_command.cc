@@ -67,6 +67,9 @@ std::string format_id(ledger::HoldId id) {
 
 void run_ledger(const LedgerArguments& arguments) {
   const RequestArguments& request = arguments.request;
+  if (ledger::lacks_hold_id(arguments.fields)) {
+    throw_error("--hold-id 0 is not valid; get an id from `flatlog ledger generate-id`");
+  }
   const Config config = load_checked_config(request.config_path);
   if (config.state_machine != get_ledger_type().name) {
     throw_error(R"(this cluster has state_machine = "{}", not "ledger"; use `flatlog submit`)", config.state_machine);
@@ -149,7 +152,7 @@ void add_generate_id_subcommand(CLI::App& parent) {
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
   command->callback([json_flag] {
     const std::string text = format_id(ledger::generate_id());
-    write_standard_output(json_flag->count() != 0 ? fmt::format("{{\"id\":{}}}\n", text) : text + "\n");
+    write_standard_output(json_flag->count() != 0 ? fmt::format("{{\"id\":\"{}\"}}\n", text) : text + "\n");
   });
 }
 

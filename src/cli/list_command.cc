@@ -3,6 +3,7 @@
 #include "cli/audit_output.h"
 #include "cli/command_json.h"
 #include "cli/commands.h"
+#include "cli/json_integer.h"
 #include "cli/standard_output.h"
 #include "cli/text_encoding.h"
 
@@ -33,10 +34,16 @@ void print_listing(const ListArguments& arguments) {
   };
   const ListingPosition position = list_ledger(arguments.source, arguments.index, print_account, print_hold);
   printer.flush_output();
-  write_standard_output(fmt::format(
-      R"({{"type":"total","index":{},"timestamp_ns":{},"account_count":{},"hold_count":{},"available":{},"held":{}}})"
-      "\n",
-      position.index, position.timestamp_ns, account_count, hold_count, available, held));
+  fmt::memory_buffer total;
+  total.append(std::string_view(R"({"type":"total")"));
+  append_json_field(total, "index", position.index);
+  fmt::format_to(fmt::appender(total), R"(,"checksum":"{:016x}")", position.checksum);
+  append_json_field(total, "timestamp_ns", position.timestamp_ns);
+  append_json_field(total, "account_count", account_count);
+  append_json_field(total, "hold_count", hold_count);
+  append_json_field(total, "available", available);
+  append_json_field(total, "held", held);
+  write_standard_output(fmt::to_string(total) + "}\n");
 }
 
 void run_list(const ListArguments& arguments) {

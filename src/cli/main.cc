@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <exception>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -53,7 +54,12 @@ int run_command_line(int argument_count, char** arguments) {
   try {
     app.parse(split_empty_values(argument_count, arguments));
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    std::ostringstream output;
+    std::ostringstream error_output;
+    const int exit_status = app.exit(error, output, error_output);
+    std::fputs(output.str().c_str(), stdout);
+    std::fputs(error_output.str().c_str(), stderr);
+    return exit_status;
   }
   return 0;
 }
@@ -63,7 +69,7 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argc, char** argv) {
   try {
-    flatlog::reserve_standard_descriptors();
+    flatlog::prepare_standard_streams();
     flatlog::set_log_sink(flatlog::print_log_message);  // A command's warnings are part of its output.
     const int exit_status = flatlog::run_command_line(argc, argv);
     if (exit_status == 0) flatlog::check_standard_output();

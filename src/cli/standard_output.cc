@@ -44,12 +44,39 @@ bool lock_standard_output() {
   return true;
 }
 
+// Like a blocking write(2) of all bytes, also on a descriptor that another process has made non-blocking.
+template <int kDescriptor>
+ssize_t write_all_bytes(void* /*cookie*/, const char* bytes, std::size_t size_bytes) {
+  std::size_t offset = 0;
+  while (offset < size_bytes) {
+    const ssize_t count = write(kDescriptor, bytes + offset, size_bytes - offset);
+    if (count >= 0) {
+      offset += count;
+    } else if (errno == EAGAIN) {
+      pollfd request{.fd = kDescriptor, .events = POLLOUT};
+      std::ignore = poll(&request, 1, -1);
+    } else if (errno != EINTR) {
+      break;
+    }
+  }
+  return static_cast<ssize_t>(offset);
+}
+
+template <int kDescriptor>
+FILE* open_blocking_stream(int buffering) {
+  FILE* stream = fopencookie(nullptr, "w", {.write = write_all_bytes<kDescriptor>});
+  CHECK(stream != nullptr && std::setvbuf(stream, nullptr, buffering, BUFSIZ) == 0);
+  return stream;
+}
+
 }  // namespace
 
-void reserve_standard_descriptors() {
+void prepare_standard_streams() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) < 0) CHECK(open("/dev/null", O_RDONLY) == descriptor);
   }
+  stdout = open_blocking_stream<STDOUT_FILENO>(isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);
+  stderr = open_blocking_stream<STDERR_FILENO>(_IONBF);
 }
 
 void flush_standard_output() {

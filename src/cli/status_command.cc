@@ -203,7 +203,7 @@ void print_report(const StatusArguments& arguments, const Config& config, NodeSt
   apply_member_roles(nodes);
   const Json report = make_report(config, nodes);
   if (arguments.request.is_json) {
-    write_standard_output(report.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
+    write_standard_output(format_json(report) + "\n");
     return;
   }
   const char* separator = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n";

@@ -21,7 +21,7 @@ void print_results(const TailArguments& arguments) {
   const SubscriberOptions& options = arguments.options;
   print_audit_events(AuditReader({arguments.source.config_path, arguments.source.archive_directories, options.node_id,
                                   options.unavailable_timeout_ns, options.on_disconnect},
-                                 options.first_index, options.last_index));
+                                 ReadPosition{options.first_index, options.previous_checksum}, options.last_index));
 }
 
 void print_commands(const TailArguments& arguments) {
@@ -62,6 +62,7 @@ void add_tail_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("tail", "Print committed commands, one JSON object per line");
   add_config_option(*command, arguments->source.config_path);
   add_decimal_option(*command, "--from", options.first_index, "The first index; the log starts at 1")->required();
+  add_previous_checksum_option(*command, options.previous_checksum);
   add_decimal_option(*command, "--to", options.last_index, "The last index; without it, follow the log", 1);
   add_replica_option(*command, options.node_id, "Read from this node only");
   add_decimal_option(*command, "--timeout-ms", arguments->timeout_ms, "Fail if no node can serve for this long", 1)

@@ -16,21 +16,23 @@ CommandReader::CommandReader(EntryStream stream, const Config& config, const Sta
 
 std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeout_ns) {
   check_state_is_complete();
-  if (undelivered_index_) seek_to_index(*undelivered_index_);
+  if (last_delivered_id_) stream_.seek_after_entry(*last_delivered_id_);
+  last_delivered_id_.reset();
   commands_.clear();
   const Nanoseconds start_time_ns = stream_.get_clock().get_monotonic_ns();
   while (commands_.empty()) {
     const Nanoseconds elapsed_ns = stream_.get_clock().get_monotonic_ns() - start_time_ns;
+    const EntryId previous = stream_.get_previous_id();
     Bytes entries = stream_.read_entries(std::max(timeout_ns, elapsed_ns) - elapsed_ns).entries;
     if (entries.empty()) break;
-    undelivered_index_ = load_struct<EntryHeader>(entries).index;
+    last_delivered_id_ = previous;
     is_state_incomplete_ = local_state_ != nullptr;
     while (const std::optional<Entry> entry = take_entry(entries)) {
       if (local_state_) local_state_->state.apply_entry(*entry);
       if (entry->header.type == EntryType::kCommand) commands_.push_back(make_committed_command(*entry));
     }
     is_state_incomplete_ = false;
-    undelivered_index_.reset();
+    last_delivered_id_.reset();
   }
   return commands_;
 }
@@ -38,7 +40,7 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
 void CommandReader::seek_to_index(Index index) {
   if (local_state_) throw_error("seek_to_index({}) would leave a gap in the state machine; use load_snapshot", index);
   stream_.seek_to_index(index);
-  undelivered_index_.reset();
+  last_delivered_id_.reset();
 }
 
 Index CommandReader::load_snapshot() {
@@ -52,7 +54,7 @@ Index CommandReader::load_snapshot() {
   if (!info) {
     throw_error("no node has a snapshot between index {} and last_index; use read_commands", stream_.get_next_index());
   }
-  undelivered_index_.reset();
+  last_delivered_id_.reset();
   return info->last_id.index;
 }
 

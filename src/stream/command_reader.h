@@ -12,7 +12,7 @@ namespace flatlog {
 // Precondition: `entry` is a command.
 inline CommittedCommand make_committed_command(const Entry& entry) {
   const EntryHeader& header = entry.header;
-  return {{header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload};
+  return {{header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, header.checksum};
 }
 
 // The part of Subscriber that is independent of the network and the clock. Its methods have the same contracts.
@@ -26,16 +26,20 @@ class CommandReader {
   Index load_snapshot();
   [[nodiscard]] const StateMachine& get_state_machine() const;
   [[nodiscard]] const EntryStream& get_stream() const { return stream_; }
-  [[nodiscard]] Index get_next_index() const { return undelivered_index_.value_or(stream_.get_next_index()); }
-  [[nodiscard]] bool is_finished() const { return !undelivered_index_ && stream_.is_finished(); }
+  [[nodiscard]] ReadPosition get_position() const {
+    const EntryId previous = last_delivered_id_.value_or(stream_.get_previous_id());
+    return {previous.index + 1, previous.checksum};
+  }
+  [[nodiscard]] Index get_next_index() const { return get_position().next_index; }
+  [[nodiscard]] bool is_finished() const { return !last_delivered_id_ && stream_.is_finished(); }
 
  private:
   void check_state_is_complete() const;
 
   EntryStream stream_;
   std::unique_ptr<LocalState> local_state_;
-  bool is_state_incomplete_ = false;        // An exception interrupted a change of local_state_.
-  std::optional<Index> undelivered_index_;  // The first of a batch that an exception interrupted.
+  bool is_state_incomplete_ = false;          // An exception interrupted a change of local_state_.
+  std::optional<EntryId> last_delivered_id_;  // Set if an exception interrupted the batch after it.
   std::vector<CommittedCommand> commands_;
 };
 

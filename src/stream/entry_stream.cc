@@ -77,6 +77,7 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
   }
   if (options_.merges_frames) merged_entries_.reserve(kMergeLimitBytes + options_.max_batch_bytes);
   seek_to_index(options_.first_index);
+  previous_.checksum = options_.previous_checksum;
 }
 
 void EntryStream::seek_to_index(Index index) {
@@ -186,8 +187,8 @@ std::optional<EntryBatch> EntryStream::receive_batch(Nanoseconds timeout_ns) {
   EntryBatch batch;
   if (frame->get_type() == StreamFrameType::kHeartbeat) {
     handle_heartbeat(*frame);
-  } else if (previous_.term == 0 && !is_source_healthy_ && !timing_.is_current(header.staleness_ns) && !is_pinned() &&
-             !connection_->get_source().is_fallback) {
+  } else if (previous_.checksum == 0 && !is_source_healthy_ && !timing_.is_current(header.staleness_ns) &&
+             !is_pinned() && !connection_->get_source().is_fallback) {
     // No checksum ties the first entry to the cluster's history, and this node may have another one. A healthy
     // source has already sent a current heartbeat on this connection.
     pass_.defer_fallback(std::exchange(connection_, nullptr)->get_source());
@@ -225,7 +226,8 @@ EntryBatch EntryStream::verify_batch(const StreamFrame& frame) {
   TermStart term_start = term_start_;
   for (Bytes remaining = frame.payload; !remaining.empty();) {
     const std::optional<Entry> entry = take_entry(remaining);
-    if (!entry || entry->header.index > max_index || !verify_successor(*entry, previous)) {
+    if (!entry || entry->header.index > max_index ||
+        !(previous.checksum != 0 ? verify_entry(*entry, previous) : verify_successor(*entry, previous))) {
       if (entry && entry->header.index <= max_index && previous == previous_ &&
           verify_successor(*entry, {.index = previous.index})) {
         throw_conflict(frame.header);
@@ -266,7 +268,9 @@ void EntryStream::handle_heartbeat(const StreamFrame& frame) {
   const bool is_behind =
       header.commit_index < previous_.index && (get_next_index() != kMaxIndex || options_.is_subscriber);
   const EntryId committed_id = frame.get_heartbeat_state().committed_id;
-  if (previous_.term != 0 && committed_id.index == previous_.index && committed_id != previous_) throw_conflict(header);
+  if (previous_.checksum != 0 && committed_id.index == previous_.index && committed_id.checksum != previous_.checksum) {
+    throw_conflict(header);
+  }
   if (is_current) raise_commit_index(header.commit_index);
   if (is_behind && is_current && verifies_position()) check_log_end(frame);
   const bool is_witness = connection_->get_source().is_witness;

@@ -20,17 +20,12 @@
 
 namespace flatlog {
 
-// The cluster's log does not continue the last entry of a stream.
-class LogConflict : public Error {
- public:
-  explicit LogConflict(Index last_index);
-};
-
 struct EntryStreamOptions {
   // Not empty. See get_subscriber_sources. The stream adds the members that the nodes report, unless it is pinned to
   // one source that does not avoid the leader.
   SourceList sources;
   Index first_index = 1;
+  std::uint64_t previous_checksum = 0;  // See ReadPosition.
   Index last_index = kMaxIndex;
   std::size_t max_batch_bytes = 128 * kKibibyte;  // At least kMaxEntryBytes.
   // A read also returns the later frames that have arrived, until it has 1 MiB. For a caller with a fixed cost per
@@ -87,7 +82,7 @@ class EntryStream {
 
   // Continues at `index`, whose header checksum cannot be verified unless it is 1.
   void seek_to_index(Index index);
-  // Continues with the successor of `previous`, and verifies that it is one, as verify_successor does. The start of its
+  // Continues with the successor of `previous`, and verifies that it is one unless its checksum is 0. The start of its
   // term reveals a conflict even after the nodes have recycled that successor.
   void seek_after_entry(const EntryId& previous, const TermStart& term_start = {});
   // Reconnects, and tries the source `id` last.
@@ -100,6 +95,7 @@ class EntryStream {
 
   [[nodiscard]] bool is_finished() const { return previous_.index >= options_.last_index; }
   [[nodiscard]] Index get_next_index() const { return previous_.index + 1; }
+  [[nodiscard]] const EntryId& get_previous_id() const { return previous_; }
   // The highest commit index that a source has reported.
   [[nodiscard]] Index get_commit_index() const { return commit_index_; }
   // The last monotonic time at which nothing that a leader had committed was known to be unread, or 0.

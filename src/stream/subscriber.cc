@@ -11,6 +11,7 @@ struct Subscriber::Implementation {
   Implementation(const std::filesystem::path& config_path, SubscriberOptions options)
       : log(load_config(config_path)),
         reader(log.open_stream({.first_index = options.first_index,
+                                .previous_checksum = options.previous_checksum,
                                 .last_index = options.last_index,
                                 .merges_frames = true,
                                 .unavailable_timeout_ns = options.unavailable_timeout_ns,
@@ -49,6 +50,8 @@ std::span<const CommittedCommand> Subscriber::read_commands(Nanoseconds timeout_
 }
 
 bool Subscriber::is_finished() const { return implementation_->reader.is_finished(); }
+
+ReadPosition Subscriber::get_position() const { return implementation_->reader.get_position(); }
 
 Index Subscriber::get_next_index() const { return implementation_->reader.get_next_index(); }
 

@@ -54,7 +54,7 @@ def start_and_check_balances(cluster: LocalCluster) -> None:
     cluster.wait_until_recovered()
     for account_id, expected_total in EXPECTED_TOTALS.items():
         (balance,) = run_json_command(cluster, "ledger", "balance", f"--account={account_id}", "--timeout-ms=60000")
-        assert balance["available"] + balance["held"] == expected_total
+        assert int(balance["available"]) + int(balance["held"]) == expected_total
 
 
 def restore_state_checksum(cluster: LocalCluster, source: Path, last_index: int) -> str:
@@ -63,7 +63,8 @@ def restore_state_checksum(cluster: LocalCluster, source: Path, last_index: int)
 
 def test_inspect_reads_the_data_directory(release: Release) -> None:
     (report,) = run_json_command(release.cluster, "inspect", "--replica=1")
-    assert {key: report[key] for key in release.expected["inspect"]} == release.expected["inspect"]
+    assert {key: str(report[key]) for key in release.expected["inspect"]} == {
+        key: str(value) for key, value in release.expected["inspect"].items()}
     assert 0 < max(snapshot["index"] for snapshot in report["snapshots"]) < report["last_index"]
 
 
@@ -71,7 +72,10 @@ def test_replicas_resume_with_their_balances_log_and_session(release: Release) -
     cluster, expected = release.cluster, release.expected
     start_and_check_balances(cluster)
     assert all("starts unverified" in cluster.get_log_path(node_id).read_text() for node_id in cluster.voter_ids)
-    assert run_json_command(cluster, "tail", "--from=1", f"--to={expected['last_index']}") == expected["tail"]
+    lines = run_json_command(cluster, "tail", "--from=1", f"--to={expected['last_index']}")
+    # The releases printed every integer as a number, and no checksum.
+    assert [{key: str(value) for key, value in line.items() if key != "checksum"} for line in lines] == [
+        {key: str(value) for key, value in line.items()} for line in expected["tail"]]
     for sequence, command in enumerate(expected["commands"], start=1):
         payload = bytes.fromhex(command["payload_hex"])
         assert record_command(cluster, expected["session_id"], sequence, payload) == command

@@ -64,6 +64,10 @@ static void test_ledger(flatlog_client* client) {
   const uint8_t code = execute_request(client, deposit).code;
   EXPECT(strcmp(flatlog_ledger_get_code_name(code), "duplicate_deposit") == 0);
   EXPECT(flatlog_ledger_was_applied(FLATLOG_LEDGER_DEPOSIT, code));
+  EXPECT(!flatlog_ledger_was_attempt_applied(FLATLOG_LEDGER_DEPOSIT, code, true));
+  const flatlog_ledger_request unnamed_hold =
+      flatlog_ledger_make_request(FLATLOG_LEDGER_HOLD, (flatlog_ledger_id){0, 0}, 1, 1);
+  EXPECT(execute_request(client, unnamed_hold).code == FLATLOG_CODE_MALFORMED_REQUEST);
   EXPECT(execute_request(client, flatlog_ledger_make_request(FLATLOG_LEDGER_HOLD, id, 1, 30)).held == 30);
   const flatlog_ledger_result hold =
       execute_request(client, flatlog_ledger_make_request(FLATLOG_LEDGER_GET_HOLD, id, 0, 0));
@@ -111,6 +115,23 @@ static void test_subscription(flatlog_client* client, uint32_t includes_results)
   EXPECT(includes_results ? event->result[0] == FLATLOG_CODE_MALFORMED_REQUEST : event->result_size_bytes == 0);
   EXPECT(flatlog_subscription_is_finished(subscription));
   EXPECT(flatlog_subscription_get_next_index(subscription) == completion.index + 1);
+  flatlog_subscription_options position = {
+      .first_index = completion.index + 1,
+      .includes_results = includes_results,
+      .previous_checksum = flatlog_subscription_get_previous_checksum(subscription)};
+  flatlog_subscription_close(subscription);
+
+  EXPECT(flatlog_client_submit(client, "def", 3, 0, kTimeoutNs, 0) == FLATLOG_REASON_NONE);
+  EXPECT(flatlog_client_poll(client, &completion, 1, INT64_MAX) == 1);
+  subscription = flatlog_subscription_open(config_path, &position, &error);
+  EXPECT(flatlog_subscription_read(subscription, &event, kTimeoutNs, &error) == 1 && event->index == completion.index);
+  flatlog_subscription_close(subscription);
+  position.previous_checksum ^= 1;
+  subscription = flatlog_subscription_open(config_path, &position, &error);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT(flatlog_subscription_read(subscription, &event, kTimeoutNs, &error) == -1);
+    EXPECT(error.code == FLATLOG_ERROR_LOG_CONFLICT);
+  }
   flatlog_subscription_close(subscription);
 }
 

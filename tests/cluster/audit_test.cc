@@ -98,7 +98,7 @@ TEST(AuditTest, ExpiryIsDeliveredAndListingsShowEachSideOfIt) {
   const Lines lines = tail_results(cluster, hold_index + 1, append_marker(cluster));
   ASSERT_EQ(lines.size(), 2);
   const Json& expiry = lines.front();
-  const Json expected = {{"operation", "expiry"}, {"account", 1}, {"hold_id", 8},
+  const Json expected = {{"operation", "expiry"}, {"account", 1}, {"hold_id", "8"},
                          {"amount", 30},          {"held", 10},   {"available", 90}};
   for (const auto& [key, value] : expected.items()) EXPECT_EQ(expiry.at(key), value) << key;
   EXPECT_GE(expiry.at("timestamp_ns"), expiry.at("deadline_ns"));

@@ -89,8 +89,8 @@ TEST(CliTest, LedgerCommandsChangeBalancesAndAppearInTail) {
   EXPECT_EQ(commands[0].at("index"), deposit.at("index"));
   EXPECT_EQ(commands[0].at("sequence"), 1);
   EXPECT_EQ(commands[3].at("operation"), "release");
-  EXPECT_THAT(tail.output,
-              HasSubstr(R"("operation":"hold","account":18446744073709551615,"hold_id":)" + std::string(kMaxHoldId)));
+  EXPECT_THAT(tail.output, HasSubstr(R"("operation":"hold","account":"18446744073709551615","hold_id":")" +
+                                     std::string(kMaxHoldId)));
 }
 
 TEST(CliTest, TextOutputNamesTheValues) {

@@ -47,7 +47,7 @@ TEST(LedgerClusterTest, RepeatsAreDeclinedBeforeAndAfterTheirIdsAreForgotten) {
   for (int count = 0; count < 4; ++count) cluster.run_request({"ledger", "release", "--hold-id", generate_id_text()});
   const Json last = cluster.deposit_amount(7, 1);
   EXPECT_THAT(cluster.run_command({"tail", "--from", "1", "--to", last.at("index").dump()}).output,
-              HasSubstr(R"("account":6,"id":)" + deposit_id));
+              HasSubstr(R"("account":6,"id":")" + deposit_id));
   cluster.run_request({"admin", "snapshot"});
   cluster.restart_node(id);
   for (const auto& [command, code] : commands) EXPECT_THAT(cluster.run_command(command), FailsWith("id_too_old"));

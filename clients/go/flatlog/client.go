@@ -104,9 +104,14 @@ func (c *Client) submitRequest(ctx context.Context, payload []byte, flags uint32
 		}
 	}
 	if err != nil {
-		call.err = err
-		close(call.done)
+		return newFailedCall(err)
 	}
+	return call
+}
+
+func newFailedCall(err error) *Call {
+	call := &Call{done: make(chan struct{}), err: err}
+	close(call.done)
 	return call
 }
 

@@ -86,6 +86,7 @@ func TestLedger(t *testing.T) {
 	code := execute(flatlog.OperationDeposit, depositID, 100).Code
 	expectEqual(t, code.String(), "duplicate_deposit")
 	expectEqual(t, code.WasApplied(flatlog.OperationDeposit), true)
+	expectEqual(t, code.WasAttemptApplied(flatlog.OperationDeposit, true), false)
 	expectEqual(t, execute(flatlog.OperationHold, holdID, 30), flatlog.Result{Available: 70, Held: 30})
 	hold := execute(flatlog.OperationGetHold, holdID, 0).Hold
 	expectEqual(t, hold, flatlog.Hold{State: flatlog.HoldOpen, AccountID: 1, Amount: 30, Deadline: hold.Deadline})
@@ -96,6 +97,8 @@ func TestLedger(t *testing.T) {
 	_, err := client.ExecuteCommand(ctx, make([]byte, 4097))
 	var refusal *flatlog.RefusedError
 	expectEqual(t, errors.As(err, &refusal) && refusal.Reason == flatlog.ReasonCommandTooLarge, true)
+	_, err = client.ExecuteLedger(ctx, flatlog.Request{Operation: flatlog.OperationHold, AccountID: 1, Amount: 1})
+	expectError(t, err, flatlog.ErrZeroHoldID)
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()
 	_, err = client.ExecuteLedger(cancelled, makeDeposit(1))
@@ -132,6 +135,15 @@ func TestSubscriptionDeliversResultsAndExpiries(t *testing.T) {
 	_, err = subscription.Read(ctx)
 	expectError(t, err, io.EOF)
 	expectEqual(t, subscription.NextIndex(), completion.Index+1)
+
+	position := subscription.Position()
+	resumed := requireValue(flatlog.Subscribe(configPath, flatlog.SubscriptionOptions{
+		FirstIndex: position.NextIndex, PreviousChecksum: position.PreviousChecksum ^ 1,
+	}))
+	defer resumed.Close()
+	expectEqual(t, position.PreviousChecksum != 0, true)
+	_, err = resumed.Read(ctx)
+	expectError(t, err, flatlog.ErrLogConflict)
 }
 
 func TestSubscriptionBeyondTheLog(t *testing.T) {

@@ -22,6 +22,10 @@ var (
 	ErrRejected = errors.New("flatlog: rejected")
 	// ErrIndexBeyondLog means that the subscription's position comes from another cluster.
 	ErrIndexBeyondLog = errors.New("flatlog: the index is beyond the log")
+	// ErrLogConflict means that the cluster's log does not continue the subscription's position.
+	ErrLogConflict = errors.New("flatlog: the log has another history")
+	// ErrZeroHoldID reports a hold, release or settle whose ID is zero. Nothing was sent.
+	ErrZeroHoldID = errors.New("flatlog: ID=0 is not valid in a hold, release or settle; use NewID")
 	// ErrClosed is returned by a call after Close.
 	ErrClosed = errors.New("flatlog: closed")
 )
@@ -79,6 +83,8 @@ func convertError(source *C.flatlog_error) error {
 		return &classifiedError{message: message, kind: ErrRejected}
 	case C.FLATLOG_ERROR_INDEX_BEYOND_LOG:
 		return &classifiedError{message: message, kind: ErrIndexBeyondLog}
+	case C.FLATLOG_ERROR_LOG_CONFLICT:
+		return &classifiedError{message: message, kind: ErrLogConflict}
 	case C.FLATLOG_ERROR_NOT_RETAINED:
 		return &NotRetainedError{uint64(source.first_available_index), message}
 	}

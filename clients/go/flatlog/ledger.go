@@ -44,7 +44,8 @@ type Request struct {
 	TimeoutMillis uint32
 }
 
-// Append appends the 40-byte wire form to buffer. User data may follow it, up to 512 bytes in all.
+// Append appends the 40-byte wire form to buffer. User data may follow it, up to 512 bytes in all. A hold, release or
+// settle whose ID is zero gets a form that the ledger declines with CodeMalformedRequest.
 func (r Request) Append(buffer []byte) []byte {
 	id := C.flatlog_ledger_id{C.uint64_t(r.ID.Low), C.uint64_t(r.ID.High)}
 	encoded := C.flatlog_ledger_make_request(C.uint8_t(r.Operation), id, C.uint64_t(r.AccountID), C.uint64_t(r.Amount))
@@ -109,12 +110,22 @@ func (code ResultCode) WasApplied(operation Operation) bool {
 	return bool(C.flatlog_ledger_was_applied(C.uint8_t(operation), C.uint8_t(code)))
 }
 
+// WasAttemptApplied is WasApplied for a caller that knows whether it has sent the command before. A first attempt has
+// no original, so the code of a repeat then means that another command has the same id.
+func (code ResultCode) WasAttemptApplied(operation Operation, isFirstAttempt bool) bool {
+	return bool(C.flatlog_ledger_was_attempt_applied(C.uint8_t(operation), C.uint8_t(code), C.bool(isFirstAttempt)))
+}
+
 // SubmitLedger sends request as a command or a query, by its operation. Pass the result to DecodeResult.
 func (c *Client) SubmitLedger(ctx context.Context, request Request) *Call {
-	if request.Operation == OperationBalance || request.Operation == OperationGetHold {
-		return c.SubmitQuery(ctx, request.Append(nil))
+	payload := request.Append(nil)
+	if Operation(payload[0]) != request.Operation {
+		return newFailedCall(ErrZeroHoldID)
 	}
-	return c.SubmitCommand(ctx, request.Append(nil))
+	if request.Operation == OperationBalance || request.Operation == OperationGetHold {
+		return c.SubmitQuery(ctx, payload)
+	}
+	return c.SubmitCommand(ctx, payload)
 }
 
 // ExecuteLedger returns the ledger's answer to request. A decline is a Result, not an error.

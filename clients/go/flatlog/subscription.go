@@ -24,7 +24,12 @@ type SubscriptionOptions struct {
 	IncludeResults bool
 	// UnavailableTimeout is how long Read retries while no node serves. The default is 10 s.
 	UnavailableTimeout time.Duration
+	// PreviousChecksum is saved together with FirstIndex. Without it, any log that is long enough is accepted.
+	PreviousChecksum uint64
 }
+
+// Position is what a consumer saves in order to continue. The checksum covers the whole log before NextIndex.
+type Position struct{ NextIndex, PreviousChecksum uint64 }
 
 // Event is a committed command or an expiry. One entry causes any number of expiries, and then at most one command.
 type Event struct {
@@ -53,7 +58,7 @@ type Expiry struct {
 // Subscription reads the committed log in order, and fails over without a gap or duplicate. Any goroutine may close it.
 type Subscription struct {
 	isClosed   atomic.Bool
-	nextIndex  atomic.Uint64
+	position   atomic.Pointer[Position]
 	handleLock sync.Mutex
 	handle     *C.flatlog_subscription
 	failure    *C.flatlog_error
@@ -65,6 +70,7 @@ func Subscribe(configPath string, options SubscriptionOptions) (*Subscription, e
 	defer C.free(unsafe.Pointer(path))
 	values := C.flatlog_subscription_options{
 		first_index:            C.uint64_t(options.FirstIndex),
+		previous_checksum:      C.uint64_t(options.PreviousChecksum),
 		last_index:             C.uint64_t(options.LastIndex),
 		unavailable_timeout_ns: C.int64_t(options.UnavailableTimeout),
 	}
@@ -75,7 +81,7 @@ func Subscribe(configPath string, options SubscriptionOptions) (*Subscription, e
 	if s.handle = C.flatlog_subscription_open(path, &values, s.failure); s.handle == nil {
 		return nil, convertError(s.failure)
 	}
-	s.nextIndex.Store(uint64(C.flatlog_subscription_get_next_index(s.handle)))
+	s.updatePosition()
 	return s, nil
 }
 
@@ -97,7 +103,7 @@ func (s *Subscription) Read(ctx context.Context) ([]Event, error) {
 		if count < 0 {
 			return nil, convertError(s.failure)
 		}
-		s.nextIndex.Store(uint64(C.flatlog_subscription_get_next_index(s.handle)))
+		s.updatePosition()
 		if count > 0 {
 			return convertEvents(unsafe.Slice(events, count)), nil
 		}
@@ -105,8 +111,19 @@ func (s *Subscription) Read(ctx context.Context) ([]Event, error) {
 	return nil, ErrClosed
 }
 
-// NextIndex returns the FirstIndex with which a new subscription continues without a gap or duplicate.
-func (s *Subscription) NextIndex() uint64 { return s.nextIndex.Load() }
+// Position returns the FirstIndex and PreviousChecksum with which a new subscription continues without a gap or
+// duplicate.
+func (s *Subscription) Position() Position { return *s.position.Load() }
+
+// NextIndex returns Position().NextIndex.
+func (s *Subscription) NextIndex() uint64 { return s.Position().NextIndex }
+
+func (s *Subscription) updatePosition() {
+	s.position.Store(&Position{
+		NextIndex:        uint64(C.flatlog_subscription_get_next_index(s.handle)),
+		PreviousChecksum: uint64(C.flatlog_subscription_get_previous_checksum(s.handle)),
+	})
+}
 
 // Close ends a Read in progress, frees the subscription and returns nil.
 func (s *Subscription) Close() error {

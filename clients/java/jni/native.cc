@@ -84,15 +84,21 @@ JNIEXPORT void Java_flatlog_Native_encodeRequest(JNIEnv* environment, jclass, jb
   environment->SetByteArrayRegion(output, 0, sizeof(request), reinterpret_cast<const jbyte*>(&request));
 }
 
-JNIEXPORT jboolean Java_flatlog_Native_wasApplied(JNIEnv*, jclass, jint operation, jint code) {
-  return flatlog_ledger_was_applied(operation, code);
+JNIEXPORT jboolean Java_flatlog_Native_wasApplied(JNIEnv*, jclass, jint operation, jint code,
+                                                  jboolean is_first_attempt) {
+  return flatlog_ledger_was_attempt_applied(operation, code, is_first_attempt);
 }
 
 JNIEXPORT jlong Java_flatlog_Native_openSubscription(JNIEnv* environment, jclass, jbyteArray config_path,
-                                                     jlong first_index, jlong last_index, jlong unavailable_timeout_ns,
-                                                     jboolean includes_results, jobject error) {
-  const flatlog_subscription_options options{static_cast<uint64_t>(first_index), static_cast<uint64_t>(last_index),
-                                             unavailable_timeout_ns, includes_results};
+                                                     jlong first_index, jlong previous_checksum, jlong last_index,
+                                                     jlong unavailable_timeout_ns, jboolean includes_results,
+                                                     jobject error) {
+  const flatlog_subscription_options options{static_cast<uint64_t>(first_index),
+                                             static_cast<uint64_t>(last_index),
+                                             unavailable_timeout_ns,
+                                             includes_results,
+                                             0,
+                                             static_cast<uint64_t>(previous_checksum)};
   return std::bit_cast<jlong>(flatlog_subscription_open(copy_string(environment, config_path).c_str(), &options,
                                                         get_address<flatlog_error>(environment, error)));
 }
@@ -121,6 +127,10 @@ JNIEXPORT jboolean Java_flatlog_Native_isFinished(JNIEnv*, jclass, jlong handle)
 
 JNIEXPORT jlong Java_flatlog_Native_getNextIndex(JNIEnv*, jclass, jlong handle) {
   return static_cast<jlong>(flatlog_subscription_get_next_index(get_subscription(handle)));
+}
+
+JNIEXPORT jlong Java_flatlog_Native_getPreviousChecksum(JNIEnv*, jclass, jlong handle) {
+  return static_cast<jlong>(flatlog_subscription_get_previous_checksum(get_subscription(handle)));
 }
 
 JNIEXPORT void Java_flatlog_Native_closeSubscription(JNIEnv*, jclass, jlong handle) {

@@ -12,7 +12,9 @@ import flatlog.LedgerEncoder;
 import flatlog.LedgerId;
 import flatlog.LedgerRequest;
 import flatlog.LedgerResult;
+import flatlog.LogConflictException;
 import flatlog.Operation;
+import flatlog.Position;
 import flatlog.Reason;
 import flatlog.RefusedException;
 import flatlog.RejectedException;
@@ -77,6 +79,8 @@ public final class ClientTest {
     ResultCode code = ledger.submit(deposit).get().code();
     expectEqual(code, ResultCode.DUPLICATE_DEPOSIT);
     expectEqual(code.wasApplied(Operation.DEPOSIT), true);
+    expectEqual(code.wasApplied(Operation.DEPOSIT, true), false);
+    expectThrows(IllegalArgumentException.class, () -> ledger.execute(LedgerRequest.hold(NO_ID, 1, 1)));
     expectEqual(new LedgerId(-1, 1).toString(), "36893488147419103231");
     LedgerId id = LedgerId.generate();
     expectEqual(ledger.execute(LedgerRequest.hold(id, 1, 30)), createResult(70, 30));
@@ -116,6 +120,12 @@ public final class ClientTest {
       expectEqual(((Event.Command) readEvents(subscription, 1).get(0)).result().length, 0);
       expectEqual(subscription.isFinished(), true);
       expectEqual(subscription.getNextIndex(), completion.getIndex() + 1);
+      Position position = subscription.getPosition();
+      expectEqual(position.previousChecksum() != 0, true);
+      Position foreignPosition = new Position(position.nextIndex(), position.previousChecksum() ^ 1);
+      try (Subscription resumed = Subscription.open(CONFIG_PATH, options.withPosition(foreignPosition))) {
+        expectThrows(LogConflictException.class, () -> resumed.readEvents(TIMEOUT));
+      }
     }
   }
 

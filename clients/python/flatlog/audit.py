@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
-from .errors import BeyondLogError, ConfigError, FlatlogError, NotRetainedError
+from .errors import BeyondLogError, ChecksumError, ConfigError, FlatlogError, NotRetainedError
 from .ledger import Code, Operation, Request, Result
 from .protocol import check_range
 from .stream_protocol import MAX_INDEX
@@ -42,7 +42,7 @@ class OpenHold(NamedTuple):
 
 
 class ListingTotal(NamedTuple):
-    """The last item of a listing."""
+    """The last item of a listing. A subscription continues it with `log_index + 1` and `checksum`."""
 
     log_index: int
     timestamp_ns: int
@@ -50,6 +50,7 @@ class ListingTotal(NamedTuple):
     hold_count: int
     available: int
     held: int
+    checksum: int = 0
 
 
 class CommandEvent(NamedTuple):
@@ -75,25 +76,35 @@ class ExpiryEvent(NamedTuple):
 AuditEvent = CommandEvent | ExpiryEvent
 
 
+def _get_integers(line: dict[str, Any], *names: str) -> list[int]:
+    """An id, and any integer from 2^53 on, is a decimal string. An absent field is 0."""
+    return [int(line.get(name, 0)) for name in names]
+
+
+def _get_checksum(line: dict[str, Any]) -> int:
+    return int(line.get("checksum", "0"), 16)
+
+
 def _decode_account(line: dict[str, Any]) -> Account:
-    return Account(line["account"], line["available"], line["held"])
+    return Account._make(_get_integers(line, "account", "available", "held"))
 
 
 def _decode_hold(line: dict[str, Any]) -> OpenHold:
-    return OpenHold(line["hold_id"], line["account"], line["amount"], line["deadline_ns"])
+    return OpenHold._make(_get_integers(line, "hold_id", "account", "amount", "deadline_ns"))
 
 
 def _decode_event(line: dict[str, Any]) -> AuditEvent:
     operation = line.get("operation")
+    index, timestamp_ns = int(line["index"]), int(line["timestamp_ns"])
     if operation == "expiry":
-        return ExpiryEvent(line["index"], line["timestamp_ns"], _decode_hold(line), _decode_account(line))
+        return ExpiryEvent(index, timestamp_ns, _decode_hold(line), _decode_account(line))
     request = None
     if operation is not None:
-        request = Request(Operation[operation.upper()], line.get("account", 0), line.get("hold_id", line.get("id", 0)),
-                          line.get("amount", 0), line.get("timeout_ms", 0),
-                          bytes.fromhex(line.get("user_data_hex", "")))
-    result = Result(Code[line["result"].upper()], line["available"], line["held"], line["index"])
-    return CommandEvent(line["index"], line["timestamp_ns"], line["session_id"], line["sequence"], request, result)
+        request = Request(Operation[operation.upper()], int(line.get("account", 0)),
+                          int(line.get("hold_id", line.get("id", 0))), int(line.get("amount", 0)),
+                          line.get("timeout_ms", 0), bytes.fromhex(line.get("user_data_hex", "")))
+    result = Result(Code[line["result"].upper()], int(line["available"]), int(line["held"]), index)
+    return CommandEvent(index, timestamp_ns, int(line["session_id"]), int(line["sequence"]), request, result)
 
 
 class _JsonLineProcess:
@@ -164,9 +175,12 @@ class _JsonLineProcess:
             if report.get("complete"):
                 return
             if report.get("error") == "index_not_retained":
-                raise NotRetainedError(index, report["first_available_index"], report.get("unanswered_node_ids", ()))
+                raise NotRetainedError(index, int(report["first_available_index"]),
+                                       report.get("unanswered_node_ids", ()))
             if report.get("error") == "index_beyond_log":
-                raise BeyondLogError(index, report["commit_index"])
+                raise BeyondLogError(index, int(report["commit_index"]))
+            if report.get("error") == "log_conflict":
+                raise ChecksumError(report["message"])
         raise FlatlogError(message or f"flatlog did not complete its output, exit_status={exit_status}")
 
 
@@ -179,12 +193,14 @@ def _format_paths(option: str, paths: Sequence[Path]) -> list[str]:
 class AuditSubscription:
     """An iterator over ledger commands with their results, and over expiries, in log order. Not thread-safe.
 
-    Reading raises NotRetainedError, with the lowest `first_index` that would work, BeyondLogError, and FlatlogError
-    for any other failure. It waits while the cluster is down.
+    Reading raises NotRetainedError, with the lowest `first_index` that would work, BeyondLogError, ChecksumError if
+    the log does not continue `previous_checksum`, and FlatlogError for any other failure.
+    It waits while the cluster is down.
     """
 
     def __init__(self, config_path: Path | None, first_index: int = 1, last_index: int = MAX_INDEX, *,
-                 archives: Sequence[Path] = (), executable: Path = "flatlog") -> None:
+                 archives: Sequence[Path] = (), executable: Path = "flatlog",
+                 previous_checksum: int | None = None) -> None:
         """Both indexes are inclusive. `archives` supply what no node retains or, without `config_path`, everything."""
         check_range("first_index", first_index, 1, MAX_INDEX)
         check_range("last_index", last_index, first_index, MAX_INDEX)
@@ -193,10 +209,13 @@ class AuditSubscription:
         else:
             arguments = ["tail", f"--config={os.fspath(config_path)}", f"--timeout-ms={_MAX_TIMEOUT_MS}",
                          *_format_paths("--archive", archives)]
+        if previous_checksum:
+            check_range("previous_checksum", previous_checksum, 0, 2**64 - 1)
+            arguments.append(f"--previous-checksum={previous_checksum:016x}")
         self._process = _JsonLineProcess(executable,
                                          [*arguments, "--results", f"--from={first_index}", f"--to={last_index}"])
         self._ends_by_itself = config_path is None or last_index < MAX_INDEX
-        self._next_index = first_index
+        self._position = (first_index, previous_checksum or 0)  # After `_events`.
         self._events: deque[AuditEvent] = deque()
 
     @property
@@ -207,7 +226,12 @@ class AuditSubscription:
     @property
     def next_index(self) -> int:
         """After `read_events`, a new subscription with this `first_index` continues without a gap or duplicate."""
-        return self._events[0].log_index if self._events else self._next_index
+        return self._events[0].log_index if self._events else self._position[0]
+
+    @property
+    def previous_checksum(self) -> int | None:
+        """After `read_events`, the checksum of entry `next_index - 1`, or None if it is unknown. Save both."""
+        return None if self._events else self._position[1] or None
 
     def read_events(self, timeout_s: float = math.inf) -> list[AuditEvent]:
         """Returns all events of the next entries, or an empty list after `timeout_s` or once `is_finished`."""
@@ -217,7 +241,7 @@ class AuditSubscription:
         return events
 
     def close(self) -> None:
-        self._next_index = self.next_index
+        self._position = (self.next_index, self.previous_checksum or 0)
         self._events.clear()
         self._ends_by_itself = True
         self._process.close()
@@ -243,12 +267,12 @@ class AuditSubscription:
         while not self._events and not self._process.is_finished:
             self._queue_whole_entries()  # Those of an interrupted call.
             if not self._events:
-                self._process.read_lines(deadline_s - time.monotonic(), self._next_index)
+                self._process.read_lines(deadline_s - time.monotonic(), self._position[0])
                 self._queue_whole_entries()
             if time.monotonic() >= deadline_s:
                 break
         if self._process.is_finished and not self._ends_by_itself:
-            raise FlatlogError(f"a signal stopped flatlog; subscribe again with first_index={self._next_index}")
+            raise FlatlogError(f"a signal stopped flatlog; subscribe again with first_index={self._position[0]}")
 
     def _queue_whole_entries(self) -> None:
         lines = self._process.lines
@@ -257,8 +281,9 @@ class AuditSubscription:
             line_count -= 1
         if line_count and not self._process.is_finished:
             events = deque(_decode_event(line) for line in lines[:line_count] if "next_index" not in line)
-            next_index = lines[line_count - 1].get("next_index") or events[-1].log_index + 1
-            self._events, self._next_index, self._process.lines = events, next_index, lines[line_count:]
+            last_line = lines[line_count - 1]
+            position = (int(last_line.get("next_index") or events[-1].log_index + 1), _get_checksum(last_line))
+            self._events, self._position, self._process.lines = events, position, lines[line_count:]
 
 
 def list_ledger(config_path: Path | None, index: int | None = None, *, archives: Sequence[Path] = (),
@@ -276,7 +301,8 @@ def list_ledger(config_path: Path | None, index: int | None = None, *, archives:
             process.read_lines(math.inf, index or 0)
             for line in process.lines:
                 if line["type"] == "total":
-                    yield ListingTotal(line["index"], *(line[field] for field in ListingTotal._fields[1:]))
+                    yield ListingTotal._make([*_get_integers(line, "index", *ListingTotal._fields[1:-1]),
+                                              _get_checksum(line)])
                     return
                 yield _decode_account(line) if line["type"] == "account" else _decode_hold(line)
             process.lines.clear()

@@ -131,12 +131,16 @@ _REPEAT_CODES = {
 }
 
 
+def _draw_id_source() -> None:
+    global _ID_GENERATOR
+    _ID_GENERATOR = _IdGenerator(_ID_GENERATOR.last_time_ns)
+
+
 def generate_id() -> int:
     """Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry."""
-    global _ID_GENERATOR
     # A copy of a process that kept its source could generate the same ids. Racing threads get different sources.
     if _ID_GENERATOR.may_be_copied():
-        _ID_GENERATOR = _IdGenerator(_ID_GENERATOR.last_time_ns)
+        _draw_id_source()
     return _ID_GENERATOR.generate_id()
 
 
@@ -145,19 +149,24 @@ def is_time_ordered(hold_id: int) -> bool:
     return (hold_id & _MAX_U64) >> _SOURCE_BITS == _TIME_ORDERED_MARKER and 0 < hold_id >> 64 < 2**63
 
 
-def was_applied(operation: Operation, code: Code) -> bool:
-    """Returns whether a command with this code has taken effect exactly once, now or as an earlier original."""
-    return code in (Code.OK, _REPEAT_CODES.get(operation))
+def was_applied(operation: Operation, code: Code, *, is_first_attempt: bool = False) -> bool:
+    """Returns whether a command with this code has taken effect exactly once, now or as an earlier original.
+
+    A first attempt has no original: the code of a repeat then means that another command has the same id.
+    """
+    return code == Code.OK or (not is_first_attempt and code == _REPEAT_CODES.get(operation))
 
 
 def encode_request(request: Request) -> bytes:
-    """Raises ValueError or TypeError, naming the field, if a field does not fit."""
+    """Raises ValueError or TypeError, naming the field, if a field does not fit or a required id is 0."""
     operation, account_id, hold_id, amount, timeout_ms, user_data = request
     check_range("account_id", account_id, 0, _MAX_U64)
     check_range("hold_id", hold_id, 0, 2**128 - 1)
     check_range("amount", amount, 0, _MAX_U64)
     check_range("timeout_ms", timeout_ms, 0, 2**32 - 1)
     check_range("len(user_data)", len(user_data), 0, _MAX_REQUEST_BYTES - _REQUEST.size)
+    if hold_id == 0 and Operation.HOLD <= operation <= Operation.SETTLE:
+        raise ValueError("hold_id=0 is not valid in a hold, release or settle; use generate_id()")
     # Version 1 of the ledger could apply a repeat of these commands, and the flag makes it decline them.
     has_deposit_id = operation == Operation.DEPOSIT and hold_id != 0
     flags = _REQUIRES_VERSION_2 if has_deposit_id or (operation <= Operation.SETTLE and is_time_ordered(hold_id)) else 0
@@ -201,6 +210,11 @@ class Ledger:
         The default is a new id. Retry with `OutcomeUnknownError.deposit_id`. Ledger version 1 declines every id but 0.
         """
         if deposit_id is None:
+            result = self.deposit(account_id, amount, deposit_id=generate_id(), user_data=user_data)
+            if result.code not in (Code.DUPLICATE_DEPOSIT, Code.ID_CONFLICT):
+                return result
+            # A new id cannot be a repeat, so a copy of this process image has generated the same one.
+            _draw_id_source()
             deposit_id = generate_id()
         check_range("deposit_id", deposit_id, 0, 2**128 - 1)
         request = Request(Operation.DEPOSIT, account_id, deposit_id, amount, user_data=user_data)

@@ -56,10 +56,11 @@ class Subscription:
         self._next_index = first_index
         self._last_index = last_index
         self._commit_index = 0  # The highest that a node has reported.
-        self._previous_checksum = 0 if first_index == 1 else previous_checksum
+        self._previous_checksum = 0 if first_index == 1 else previous_checksum or None
         self._source_term_starts: list[TermStart] = []
         self._cluster_term_starts: list[TermStart] = []  # As a current node last reported them.
         self._commands: deque[Command] = deque()
+        self._queue_position = (first_index, self._previous_checksum)  # Before the first of `_commands`.
         self._received_entry_bytes = 0
         self._is_reading = False
         self._was_interrupted = False
@@ -71,13 +72,13 @@ class Subscription:
 
     @property
     def next_index(self) -> int:
-        """A new subscription with this `first_index` continues without a gap or duplicate."""
-        return self._commands[0].log_index if self._commands else self._next_index
+        """A new subscription with this `first_index` and `previous_checksum` continues without a gap or duplicate."""
+        return self._queue_position[0] if self._commands else self._next_index
 
     @property
     def previous_checksum(self) -> int | None:
-        """After `read_commands`, the checksum of entry `next_index - 1`, or None if it is unknown."""
-        return None if self._commands else self._previous_checksum
+        """The checksum of entry `next_index - 1`, or None if it is unknown."""
+        return self._queue_position[1] if self._commands else self._previous_checksum
 
     def read_commands(self, timeout_s: float = math.inf) -> list[Command]:
         """Returns the next commands, or an empty list after `timeout_s` or once `is_finished`.
@@ -105,6 +106,7 @@ class Subscription:
         if not self._commands:
             raise StopIteration
         command = self._commands[0]
+        self._queue_position = (command.log_index + 1, command.checksum)
         del self._commands[0]  # A signal handler could raise after a call of popleft().
         return command
 
@@ -214,6 +216,8 @@ class Subscription:
         commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
         if not is_current:
             self._check_source_history(commands, next_index)
+        if not self._commands:
+            self._queue_position = (self._next_index, self._previous_checksum)
         # A signal handler runs only at a call or a loop, so none can raise between these two statements.
         self._commands += commands
         self._next_index, self._previous_checksum = next_index, checksum

@@ -61,6 +61,13 @@ class LocalCluster:
             self.start_replica(replica_id)
         self.wait_for_leader()
 
+    def start_after_reboot(self):
+        for path in self.config_path.parent.glob("*.marker"):
+            path.unlink()
+        for replica_id in self.replica_ids:
+            self.start_replica(replica_id)
+        self.wait_for_leader()
+
     def stop(self):
         for replica_id in list(self.processes):
             self.kill_replica(replica_id)

@@ -35,7 +35,7 @@ def test_results_expiries_and_listing_from_a_cluster_and_its_archive(start_clust
     account, hold, total = list_ledger(cluster.config_path, last_index, executable=EXECUTABLE)
     assert account == Account(1, 40, 60)
     assert isinstance(hold, OpenHold) and hold[:3] == (2**100, 1, 60)
-    assert total == ListingTotal(last_index, events[5].timestamp_ns, 1, 1, 40, 60)
+    assert total == ListingTotal(last_index, events[5].timestamp_ns, 1, 1, 40, 60, total.checksum)
 
     cluster.run("archive", "--directory", tmp_path / "archive", "--to", last_index)
     assert read_all_events(None, archives=[tmp_path / "archive"]) == events

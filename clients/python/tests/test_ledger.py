@@ -1,4 +1,4 @@
-"""Ledger ids and results. Only the last test needs a cluster."""
+"""Ledger ids and results."""
 
 import copy
 import ctypes
@@ -61,6 +61,31 @@ def test_copies_of_a_resumed_process_image_generate_different_ids(monkeypatch):
         monkeypatch.setattr(ledger, "_ID_GENERATOR", copy.copy(saved_generator))
         generated_ids.add(generate_id())
     assert len(generated_ids) == 2
+
+
+@pytest.mark.parametrize("second_amount", [5, 7])
+def test_copies_of_a_process_image_with_equal_clocks_both_deposit(start_cluster, monkeypatch, second_amount):
+    with Client(start_cluster().config_path) as client:
+        generate_id()
+        saved_generator, now_ns = ledger._ID_GENERATOR, time.time_ns()
+        monkeypatch.setattr(time, "time_ns", lambda: now_ns)  # A virtual machine's snapshot includes its clock.
+        monkeypatch.setattr(ledger._IdGenerator, "may_be_copied", lambda self: False)
+        for amount in (5, second_amount):
+            monkeypatch.setattr(ledger, "_ID_GENERATOR", copy.copy(saved_generator))
+            assert Ledger(client).deposit(1, amount)
+        assert Ledger(client).get_balance(1).available == 5 + second_amount
+
+
+def test_first_attempt_is_never_a_repeat():
+    assert was_applied(Operation.HOLD, Code.DUPLICATE_HOLD)
+    assert was_applied(Operation.HOLD, Code.OK, is_first_attempt=True)
+    assert not was_applied(Operation.HOLD, Code.DUPLICATE_HOLD, is_first_attempt=True)
+
+
+@pytest.mark.parametrize("operation", [Operation.HOLD, Operation.RELEASE, Operation.SETTLE])
+def test_hold_id_must_not_be_zero(operation):
+    with pytest.raises(ValueError, match="hold_id=0"):
+        encode_request(Request(operation, account_id=1, amount=100))
 
 
 def test_only_commands_that_version_1_could_repeat_have_the_flag():

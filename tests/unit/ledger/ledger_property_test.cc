@@ -183,8 +183,8 @@ TEST(LedgerPropertyTest, ResultsAndSnapshotsIgnorePrefetches) {
       offset_ns += steps[index].delay_ns;
       plain.set_time(offset_ns);
       prefetched.set_time(offset_ns);
-      if (index + lead_count < steps.size()) prefetched.prefetch_bytes(get_bytes(steps[index + lead_count].request));
-      const Bytes command = get_bytes(steps[index].request);
+      if (index + lead_count < steps.size()) prefetched.prefetch_bytes(view_bytes(steps[index + lead_count].request));
+      const Bytes command = view_bytes(steps[index].request);
       RC_ASSERT(plain.apply_without_prefetch(command) == prefetched.apply_without_prefetch(command));
     }
     RC_ASSERT(std::ranges::equal(plain.save_snapshot(), prefetched.save_snapshot()));

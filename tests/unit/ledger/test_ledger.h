@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/arena.h"
+#include "base/bytes.h"
 #include "flatlog/ledger.h"
 
 namespace flatlog::ledger {
@@ -75,7 +76,7 @@ class TestLedger {
     return decode_result(Bytes(buffer_).first(machine_->apply_command({.timestamp_ns = time_ns_}, command, buffer_)))
         .value();
   }
-  Result apply_request(const Request& request) { return apply_bytes(get_bytes(request)); }
+  Result apply_request(const Request& request) { return apply_bytes(view_bytes(request)); }
 
   // The result is valid until the next call.
   Bytes execute_query(const Request& query) {

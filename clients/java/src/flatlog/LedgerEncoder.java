@@ -7,7 +7,7 @@ public final class LedgerEncoder {
 
   private final long[] lowAndHigh = new long[2];
 
-  /** The selected id is 0 at first. */
+  /** The selected id is 0 at first, which a hold, release or settle refuses. */
   public LedgerEncoder() {}
 
   /** Selects a new time-ordered id. Store it, and reuse it in every retry. */
@@ -39,5 +39,8 @@ public final class LedgerEncoder {
       throw new IllegalArgumentException("timeoutMillis=" + timeoutMillis + " must be from 0 to 4294967295");
     }
     Native.encodeRequest(output, operation.value, getIdLow(), getIdHigh(), accountId, amount, (int) timeoutMillis);
+    if (output[0] == 0) {
+      throw new IllegalArgumentException("id=0 is not valid in a " + operation + "; generate an id");
+    }
   }
 }

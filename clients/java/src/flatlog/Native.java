@@ -58,17 +58,19 @@ final class Native {
   static native void encodeRequest(
       byte[] output, int operation, long idLow, long idHigh, long accountId, long amount, int timeoutMillis);
 
-  static native boolean wasApplied(int operation, int code);
+  static native boolean wasApplied(int operation, int code, boolean isFirstAttempt);
 
   static native long openSubscription(
-      byte[] configPath, long firstIndex, long lastIndex, long unavailableTimeoutNanos, boolean includesResults,
-      ByteBuffer error);
+      byte[] configPath, long firstIndex, long previousChecksum, long lastIndex, long unavailableTimeoutNanos,
+      boolean includesResults, ByteBuffer error);
 
   static native byte[] readEvents(long handle, long timeoutNanos, ByteBuffer error);
 
   static native boolean isFinished(long handle);
 
   static native long getNextIndex(long handle);
+
+  static native long getPreviousChecksum(long handle);
 
   static native void closeSubscription(long handle);
 
@@ -101,6 +103,7 @@ final class Native {
       case 3 -> new RejectedException(message);
       case 4 -> new NotRetainedException(message, error.getLong(0));
       case 5 -> new IndexBeyondLogException(message);
+      case 6 -> new LogConflictException(message);
       default -> new FlatlogException(message);
     };
   }

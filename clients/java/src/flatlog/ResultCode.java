@@ -50,6 +50,11 @@ public enum ResultCode {
 
   /** Returns whether a command with this result has taken effect exactly once, now or as an earlier original. */
   public boolean wasApplied(Operation operation) {
-    return Native.wasApplied(operation.value, value);
+    return wasApplied(operation, false);
+  }
+
+  /** A first attempt has no original, so the code of a repeat then means that another command has the same id. */
+  public boolean wasApplied(Operation operation, boolean isFirstAttempt) {
+    return Native.wasApplied(operation.value, value, isFirstAttempt);
   }
 }

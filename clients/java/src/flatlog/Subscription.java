@@ -22,16 +22,16 @@ public final class Subscription implements AutoCloseable {
   private final ByteBuffer error = Native.allocateError();
   private volatile boolean isClosed;
   private long handle; // Guarded by this.
-  // An Error interrupted a read, so the handle may be beyond nextIndex. Guarded by this.
+  // An Error interrupted a read, so the handle may be beyond position. Guarded by this.
   private boolean hasLostBatch;
-  private volatile long nextIndex;
+  private volatile Position position;
   private volatile boolean isFinished;
 
   private Subscription(Path configPath, SubscriptionOptions options) throws FlatlogException {
     this.configPath = configPath;
     this.options = options;
-    handle = openHandle(options.firstIndex());
-    nextIndex = Native.getNextIndex(handle);
+    position = new Position(options.firstIndex(), options.previousChecksum());
+    handle = openHandle();
   }
 
   /** Connects on first use. With TLS it presents the certificate "subscriber". */
@@ -39,8 +39,9 @@ public final class Subscription implements AutoCloseable {
     return new Subscription(configPath, options);
   }
 
-  private long openHandle(long firstIndex) throws FlatlogException {
-    long newHandle = Native.openSubscription(Native.encodeString(configPath), firstIndex, options.lastIndex(),
+  private long openHandle() throws FlatlogException {
+    long newHandle = Native.openSubscription(Native.encodeString(configPath), position.nextIndex(),
+        position.previousChecksum(), options.lastIndex(),
         Native.requirePositive("unavailableTimeout", options.unavailableTimeout()), options.includesResults(), error);
     if (newHandle == 0) {
       throw Native.decodeError(error);
@@ -70,7 +71,7 @@ public final class Subscription implements AutoCloseable {
   private List<Event> readBatch(long timeoutNanos) throws FlatlogException {
     if (hasLostBatch) {
       long oldHandle = handle;
-      handle = openHandle(nextIndex);
+      handle = openHandle();
       Native.closeSubscription(oldHandle);
     }
     hasLostBatch = true;
@@ -79,10 +80,10 @@ public final class Subscription implements AutoCloseable {
       hasLostBatch = false;
       throw Native.decodeError(error);
     }
-    long endIndex = Native.getNextIndex(handle);
+    Position end = new Position(Native.getNextIndex(handle), Native.getPreviousChecksum(handle));
     boolean isLastBatch = Native.isFinished(handle);
     List<Event> events = decodeEvents(Native.wrapBytes(bytes));
-    nextIndex = endIndex;
+    position = end;
     isFinished = isLastBatch;
     hasLostBatch = false;
     return events;
@@ -93,9 +94,13 @@ public final class Subscription implements AutoCloseable {
     return isFinished || isClosed;
   }
 
-  /** A new subscription with this first index continues without a gap or duplicate. */
+  /** A new subscription with this position continues without a gap or duplicate. */
+  public Position getPosition() {
+    return position;
+  }
+
   public long getNextIndex() {
-    return nextIndex;
+    return position.nextIndex();
   }
 
   @Override

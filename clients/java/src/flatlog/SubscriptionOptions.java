@@ -7,9 +7,10 @@ import java.time.Duration;
  *
  * @param includesResults also deliver each ledger command's result and each expiry, from a local copy of the ledger
  * @param unavailableTimeout how long reading retries while no node serves
+ * @param previousChecksum with {@code firstIndex}, a saved {@link Position}
  */
 public record SubscriptionOptions(
-    long firstIndex, long lastIndex, boolean includesResults, Duration unavailableTimeout) {
+    long firstIndex, long lastIndex, boolean includesResults, Duration unavailableTimeout, long previousChecksum) {
   public static final SubscriptionOptions DEFAULT =
       new SubscriptionOptions(1, Long.MAX_VALUE, false, Duration.ofSeconds(10));
 
@@ -20,19 +21,30 @@ public record SubscriptionOptions(
     }
   }
 
+  public SubscriptionOptions(long firstIndex, long lastIndex, boolean includesResults, Duration unavailableTimeout) {
+    this(firstIndex, lastIndex, includesResults, unavailableTimeout, 0);
+  }
+
+  /** Continues at a position that {@link Subscription#getPosition} returned. */
+  public SubscriptionOptions withPosition(Position value) {
+    return new SubscriptionOptions(
+        value.nextIndex(), lastIndex, includesResults, unavailableTimeout, value.previousChecksum());
+  }
+
+  /** Starts at an index of any log that is long enough. */
   public SubscriptionOptions withFirstIndex(long value) {
-    return new SubscriptionOptions(value, lastIndex, includesResults, unavailableTimeout);
+    return withPosition(new Position(value, 0));
   }
 
   public SubscriptionOptions withLastIndex(long value) {
-    return new SubscriptionOptions(firstIndex, value, includesResults, unavailableTimeout);
+    return new SubscriptionOptions(firstIndex, value, includesResults, unavailableTimeout, previousChecksum);
   }
 
   public SubscriptionOptions withResults() {
-    return new SubscriptionOptions(firstIndex, lastIndex, true, unavailableTimeout);
+    return new SubscriptionOptions(firstIndex, lastIndex, true, unavailableTimeout, previousChecksum);
   }
 
   public SubscriptionOptions withUnavailableTimeout(Duration value) {
-    return new SubscriptionOptions(firstIndex, lastIndex, includesResults, value);
+    return new SubscriptionOptions(firstIndex, lastIndex, includesResults, value, previousChecksum);
   }
 }
