@@ -1,58 +1,68 @@
 #include "disk/directory_watcher.h"
 
 #include <fcntl.h>
-#include <sys/fanotify.h>
 #include <sys/inotify.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstring>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/logging.h"
+#include "os/inode_status.h"
 
 namespace flatlog {
 namespace {
 
 using enum FileEvent::Type;
 
-constexpr std::size_t kMaxEventBytes = 512;  // With a name of NAME_MAX and a handle of MAX_HANDLE_SZ.
-
-FileDescriptor open_fanotify() {
-  // Before Linux 6.1, a kernel worker reports this process's io_uring writes as its own.
-  if (utsname system{}; uname(&system) != 0 || strverscmp(system.release, "6.1") < 0) return {};
-  return FileDescriptor(fanotify_init(FAN_CLASS_NOTIF | FAN_REPORT_DFID_NAME | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY));
-}
-
-FileDescriptor open_inotify() { return FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)); }
+constexpr std::size_t kMaxEventBytes = 2 * sizeof(inotify_event) + NAME_MAX + 1;  // With padding.
+// A leftover link keeps the prefix of its file's name, so every version takes it for one of its own files.
+constexpr const char* kLinkSuffix = ".open";
 
 std::string_view read_name(Bytes bytes) {
   const auto* text = reinterpret_cast<const char*>(bytes.data());
   return {text, strnlen(text, bytes.size())};
 }
 
+// Returns a closed descriptor after any error.
+FileDescriptor open_through_link(const FileDescriptor& directory, const std::string& name, int flags) {
+  const std::string link_name = name + kLinkSuffix;
+  unlinkat(directory.get(), link_name.c_str(), 0);  // A killed process may have left it.
+  if (linkat(directory.get(), name.c_str(), directory.get(), link_name.c_str(), 0) != 0) return {};
+  // FUSE may give each name an inode of its own.
+  const bool is_same_inode = read_inode_status(directory.get(), link_name.c_str()).value_or(InodeStatus{}).id ==
+                             read_inode_status(directory.get(), name.c_str()).value_or(InodeStatus{}).id;
+  FileDescriptor file(is_same_inode ? openat(directory.get(), link_name.c_str(), flags) : -1);
+  unlinkat(directory.get(), link_name.c_str(), 0);
+  return file;
+}
+
 }  // namespace
 
 DirectoryWatcher::DirectoryWatcher(std::filesystem::path path)
-    : path_(std::move(path)),
-      descriptor_(open_fanotify()),
-      uses_fanotify_(descriptor_.is_open()),
-      process_id_(getpid()) {
-  if (!uses_fanotify_) descriptor_ = open_inotify();
+    : path_(std::move(path)), descriptor_(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
+
+FileDescriptor DirectoryWatcher::open_own_file(const FileDescriptor& directory, const std::string& name, int flags) {
+  // The close of a read-only descriptor causes no event.
+  const int probe_flags = (flags & ~O_ACCMODE) | O_RDONLY | O_CREAT | O_NONBLOCK;
+  if (!FileDescriptor(openat(directory.get(), name.c_str(), probe_flags, S_IRUSR | S_IWUSR)).is_open()) return {};
+  const std::scoped_lock lock(link_mutex_);
+  if (FileDescriptor file = open_through_link(directory, name, flags); file.is_open()) return file;
+  FileDescriptor file(openat(directory.get(), name.c_str(), flags));
+  if (file.is_open() && !has_own_events_.exchange(true)) {
+    log_message(LogLevel::kWarning,
+                "cannot create a hard link to {}/{}, so another process's write in that directory is noticed only when "
+                "it closes the file; use ext4 or XFS, with free space",
+                path_.native(), name);
+  }
+  return file;
 }
 
 void DirectoryWatcher::start_watching() {
-  if (uses_fanotify_) {
-    constexpr std::uint64_t kMask = FAN_MODIFY | FAN_CLOSE_WRITE | FAN_EVENT_ON_CHILD;
-    if (fanotify_mark(descriptor_.get(), FAN_MARK_ADD, kMask, AT_FDCWD, path_.c_str()) == 0) return;
-    // It needs a filesystem with file handles.
-    uses_fanotify_ = false;
-    descriptor_ = open_inotify();
-  }
-  if (descriptor_.is_open() && inotify_add_watch(descriptor_.get(), path_.c_str(), IN_MODIFY | IN_CLOSE_WRITE) >= 0) {
-    return;
-  }
+  constexpr std::uint32_t kMask = IN_MODIFY | IN_CLOSE_WRITE | IN_EXCL_UNLINK;
+  if (descriptor_.is_open() && inotify_add_watch(descriptor_.get(), path_.c_str(), kMask) >= 0) return;
   log_message(LogLevel::kWarning,
               "cannot watch {}: {}; an overwritten file is found only by the periodic check, so raise "
               "fs.inotify.max_user_instances or max_user_watches",
@@ -68,32 +78,19 @@ std::optional<FileEvent> DirectoryWatcher::poll_file_event() {
       unread_events_ = Bytes(buffer_).first(static_cast<std::size_t>(size_bytes));
       is_queue_drained_ = unread_events_.size() + kMaxEventBytes <= buffer_.size();
     }
-    if (!uses_fanotify_) return take_inotify_event();
-    if (const std::optional<FileEvent> event = take_fanotify_event()) return event;
+    if (const std::optional<FileEvent> event = take_event()) return event;
   }
 }
 
-std::optional<FileEvent> DirectoryWatcher::take_fanotify_event() {
-  const auto mask = load_struct<std::uint64_t>(unread_events_.subspan(offsetof(fanotify_event_metadata, mask)));
-  const auto process_id = load_struct<pid_t>(unread_events_.subspan(offsetof(fanotify_event_metadata, pid)));
-  const auto size_bytes = load_struct<std::uint32_t>(unread_events_);
-  const Bytes record = unread_events_.first(size_bytes).subspan(sizeof(fanotify_event_metadata));
-  unread_events_ = unread_events_.subspan(size_bytes);
-  if ((mask & FAN_Q_OVERFLOW) != 0) return FileEvent{};
-  if (process_id == process_id_) return std::nullopt;
-  // The name follows the directory's handle, which starts with its size.
-  const Bytes handle = record.subspan(sizeof(fanotify_event_info_fid));
-  return FileEvent{(mask & FAN_MODIFY) != 0 ? kExternalWrite : kExternalClose,
-                   read_name(handle.subspan(sizeof(file_handle) + load_struct<std::uint32_t>(handle)))};
-}
-
-// This process closes no file that it writes, so a close also stands for the writes that were taken for its own.
-FileEvent DirectoryWatcher::take_inotify_event() {
+std::optional<FileEvent> DirectoryWatcher::take_event() {
   const auto mask = load_struct<std::uint32_t>(unread_events_.subspan(offsetof(inotify_event, mask)));
   const auto name_bytes = load_struct<std::uint32_t>(unread_events_.subspan(offsetof(inotify_event, len)));
   const std::string_view name = read_name(unread_events_.subspan(sizeof(inotify_event), name_bytes));
   unread_events_ = unread_events_.subspan(sizeof(inotify_event) + name_bytes);
-  return {(mask & IN_MODIFY) != 0 ? kUnattributedWrite : kExternalWrite, name};
+  if (!has_own_events_) return FileEvent{(mask & IN_CLOSE_WRITE) != 0 ? kExternalClose : kExternalWrite, name};
+  // This process closes no file that is monitored, so a close stands for the writes that were taken for its own.
+  if ((mask & IN_MODIFY) != 0) return std::nullopt;
+  return FileEvent{kExternalWrite, name};
 }
 
 }  // namespace flatlog

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <filesystem>
+#include <mutex>
+#include <string>
 
 #include "flatlog/types.h"
 #include "io/external_write_detector.h"
@@ -9,24 +12,26 @@
 
 namespace flatlog {
 
-// Reports the writes to the files of one directory. It prefers fanotify, whose events name the writing process, and
-// uses inotify where that is forbidden, as in most containers.
+// Reports the writes of other processes to the files of one directory. inotify names no writer, but it can omit the
+// events of an unlinked name, so this process opens each file through a hard link that it then removes.
 class DirectoryWatcher final : public ExternalWriteDetector {
  public:
   explicit DirectoryWatcher(std::filesystem::path path);
+
+  // As openat with O_CREAT, where `directory` is the watched one. Writes to the result cause no event. Any thread.
+  FileDescriptor open_own_file(const FileDescriptor& directory, const std::string& name, int flags);
 
   void start_watching() override;
   [[nodiscard]] std::optional<FileEvent> poll_file_event() override;
 
  private:
-  // These consume one event, and return nullopt if it is this process's.
-  std::optional<FileEvent> take_fanotify_event();
-  FileEvent take_inotify_event();
+  // Consumes one event, and returns nullopt if it may be this process's.
+  std::optional<FileEvent> take_event();
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
-  bool uses_fanotify_;
-  pid_t process_id_;
+  std::mutex link_mutex_;
+  std::atomic<bool> has_own_events_ = false;  // A file is open under its name, because it could not be linked.
   std::array<std::byte, 4096> buffer_{};
   Bytes unread_events_;
   bool is_queue_drained_ = false;  // The last read had room for another event.

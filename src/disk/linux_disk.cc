@@ -133,8 +133,8 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
     // tmpfs never waits, but only O_NONBLOCK tells io_uring so. Without it, each write needs a worker thread.
     const bool is_volatile = is_memory_filesystem(path_);
     const auto open_with_flags = [&](int flags) {
-      flags |= O_CLOEXEC | (options_.is_read_only ? O_RDONLY : O_RDWR | O_CREAT);
-      return FileDescriptor(openat(directory_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
+      if (options_.is_read_only) return FileDescriptor(openat(directory_.get(), name.c_str(), flags | O_CLOEXEC));
+      return watcher_->open_own_file(directory_, name, flags | O_CLOEXEC | O_RDWR);
     };
     FileDescriptor descriptor = open_with_flags(O_DIRECT | (is_volatile ? O_NONBLOCK : 0));
     // ramfs, and tmpfs before Linux 6.6, refuse O_DIRECT. They have no device, so there is no cache to bypass.

@@ -9,7 +9,6 @@ namespace flatlog {
 struct FileEvent {
   enum class Type : std::uint8_t {
     kExternalWrite,      // Another process may have written or truncated the file.
-    kUnattributedWrite,  // This process or another one has.
     kExternalClose,      // Another process had it open for writing. Writes through mmap or AIO cause no other event.
   };
 

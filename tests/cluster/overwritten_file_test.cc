@@ -37,15 +37,6 @@ class OverwrittenFileTest : public testing::Test {
     return file;
   }
 
-  [[nodiscard]] bool is_node_using_fanotify() const {
-    const int process_id = cluster_.get_node_status(1).at("process_id");
-    return std::ranges::any_of(std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process_id)),
-                               [](const std::filesystem::path& path) {
-                                 std::error_code error;
-                                 return std::filesystem::read_symlink(path, error) == "anon_inode:[fanotify]";
-                               });
-  }
-
   // The node may acknowledge a command only after it has replaced what the next start would miss.
   void expect_intact_start_after_next_command(std::uint64_t balance) {
     wait_until("an acknowledged command",
@@ -131,17 +122,15 @@ class OverwrittenFileTest : public testing::Test {
     cluster_.start_cluster();
     const std::uint64_t deposit_count = run_deposits(cluster_, kLogWrapDepositCount);
     cluster_.run_request({"admin", "snapshot"});
-    // With inotify, the snapshot counts as unfinished until the log writer has consumed the events of its writes.
-    if (!is_node_using_fanotify()) cluster_.deposit_amount(DepositLoad::kAccountId + 1, 1);
     const std::array writers = {corrupt_file("snapshot-0", 4 * kKibibyte), corrupt_file("snapshot-1", 4 * kKibibyte)};
     expect_intact_start_after_next_command(deposit_count);
   }
 
   // Replaces the cluster. Its nodes inherit the filter from the thread that creates it.
-  void forbid_fanotify(const Arguments& overrides = {}) {
+  void forbid_hard_links() {
     std::jthread([&] {
-      fail_system_call(SYS_fanotify_init, EPERM);
-      EXPECT_NO_THROW(cluster_storage_.emplace(TestClusterOptions{.replica_count = 1, .overrides = overrides}));
+      fail_system_call(SYS_linkat, EPERM);
+      EXPECT_NO_THROW(cluster_storage_.emplace(TestClusterOptions{.replica_count = 1}));
     }).join();
   }
 
@@ -162,28 +151,12 @@ TEST_F(OverwrittenFileTest, TruncationOfAnEarlierSegmentByPath) {
   expect_no_acknowledgement_after_truncation_by_path();
 }
 
-TEST_F(OverwrittenFileTest, TruncationOfAnEarlierSegmentByPathWithInotify) {
-  forbid_fanotify();
-  expect_no_acknowledgement_after_truncation_by_path();
-}
-
 TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegment) { expect_repair_of_earlier_segment(); }
-
-TEST_F(OverwrittenFileTest, OpenWriterOfAnEarlierSegmentWithInotify) {
-  forbid_fanotify();
-  expect_repair_of_earlier_segment();
-}
 
 TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBody) { expect_repair_of_snapshot_body(); }
 
-TEST_F(OverwrittenFileTest, OpenWriterOfTheSnapshotBodyWithInotify) {
-  forbid_fanotify();
-  expect_repair_of_snapshot_body();
-}
-
 TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegment) {
   cluster_.start_cluster();
-  if (!is_node_using_fanotify()) GTEST_SKIP() << "inotify does not tell the node's writes from others";
   expect_repair_of_current_segment();
 }
 
@@ -208,7 +181,6 @@ TEST_F(OverwrittenFileTest, OpenWriterOfABatchHeaderInAnEarlierSegment) {
 TEST_F(OverwrittenFileTest, OpenWriterOfABatchHeaderInTheCurrentSegmentBeforeAReboot) {
   is_rebooted_ = true;
   cluster_.start_cluster();
-  if (!is_node_using_fanotify()) GTEST_SKIP() << "inotify does not tell the node's writes from others";
   const std::uint64_t deposit_count = run_deposits(cluster_, 100);
   cluster_.run_request({"admin", "checksum"});
   const std::fstream writer = corrupt_file("segment-0000", 4 * kKibibyte);
@@ -223,12 +195,16 @@ TEST_F(OverwrittenFileTest, FreeHeaderOntoTheCoveredCurrentSegment) {
   EXPECT_THAT(cluster_.run_command({"submit", "--text", "lost", "--timeout-ms", "500"}), testing::Not(Succeeds()));
 }
 
-// As in a container that forbids fanotify and io_uring.
-TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegmentWithInotifyAndAio) {
-  forbid_fanotify({"disk_backend=aio"});
+TEST_F(OverwrittenFileTest, OpenWriterOfTheCurrentSegmentWithAio) {
+  cluster_storage_.emplace(TestClusterOptions{.replica_count = 1, .overrides = {"disk_backend=aio"}});
   cluster_.start_cluster();
-  ASSERT_FALSE(is_node_using_fanotify());
   expect_repair_of_current_segment();
+}
+
+TEST_F(OverwrittenFileTest, CopyOntoTheCurrentSegmentWithoutHardLinks) {
+  forbid_hard_links();
+  expect_no_acknowledgement_after_overwrite("segment-0000");
+  EXPECT_THAT(read_file(cluster_.get_nodes().get_log_path(1)), testing::HasSubstr("cannot create a hard link"));
 }
 
 TEST_F(OverwrittenFileTest, NodeContinuesAfterAWriterThatChangedNothing) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -7,6 +8,8 @@
 #include <filesystem>
 #include <functional>
 #include <future>
+
+#include "support/io_test_support.h"
 
 namespace flatlog {
 
@@ -18,6 +21,22 @@ inline void run_in_mount_namespace(const std::function<void()>& body) {
     return true;
   };
   if (!std::async(std::launch::async, enter_and_run).get()) GTEST_SKIP() << "this user cannot mount";
+}
+
+// Calls `body` with the root of a new overlay whose layers are under `parent`.
+inline void run_on_overlay(const std::filesystem::path& parent, const std::string& extra_options,
+                           const std::function<void(const std::filesystem::path&)>& body) {
+  const TestDirectory directory(parent);
+  const std::filesystem::path& root = directory.get_path();
+  for (const char* name : {"lower", "upper", "work", "merged"}) std::filesystem::create_directory(root / name);
+  const std::string options =
+      fmt::format("lowerdir={0}/lower,upperdir={0}/upper,workdir={0}/work{1}", root.native(), extra_options);
+  run_in_mount_namespace([&] {
+    if (mount("overlay", (root / "merged").c_str(), "overlay", 0, options.c_str()) != 0) {
+      GTEST_SKIP() << "this user cannot mount an overlay";
+    }
+    body(root / "merged");
+  });
 }
 
 inline void bind_directory(const std::filesystem::path& source, const std::filesystem::path& target) {

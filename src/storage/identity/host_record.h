@@ -31,7 +31,7 @@ class HostRecordFile {
 
   Disk& disk_;
   HostIdentity host_;
-  std::unique_ptr<File> file_;  // Stays open, because inotify reports a close as a write.
+  std::unique_ptr<File> file_;  // Stays open, so that its replacement is noticed.
   bool has_repair_failed_ = false;
 };
 

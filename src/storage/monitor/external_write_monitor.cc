@@ -44,44 +44,21 @@ void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const 
   segments_ = &segments;
   segment_states_ = std::vector<FileState>(segments.get_segments().size());
   durable_position_ = durable_position;
-  snapshot_sequence_ = snapshots_.get_newest_sequence();
-  for (ExternalWriteDetector* detector : detectors_) {
-    while (const std::optional<FileEvent> event = detector->poll_file_event()) record_startup_event(*event);
-  }
-}
-
-// So far, this process has written only the metadata and free segments.
-void ExternalWriteMonitor::record_startup_event(const FileEvent& event) {
-  const bool is_unattributed = event.type == kUnattributedWrite;
-  record_snapshot_event(event, true);
-  if (is_event_of_file(event, kHostFileName)) has_host_file_event_ = true;
-  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
-    FileState& state = segment_states_[number++];
-    if (is_unattributed && segment.sequence == kNoSequence) continue;
-    if (is_event_of_file(event, segment.name)) record_event(state, event.type);
-  }
-  if (!is_unattributed && is_event_of_file(event, kMetadataFileName)) record_event(metadata_state_, event.type);
+  poll_events(durable_position, durable_position);
 }
 
 void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition submitted_position) {
-  const std::uint64_t snapshot_sequence = snapshots_.get_newest_sequence();
-  const bool is_newest_complete = std::exchange(snapshot_sequence_, snapshot_sequence) == snapshot_sequence;
   for (ExternalWriteDetector* detector : detectors_) {
-    while (std::optional<FileEvent> event = detector->poll_file_event()) {
-      record_snapshot_event(*event, is_newest_complete);
-      if (is_event_of_file(*event, kHostFileName)) has_host_file_event_ = true;
-      if (event->type == kUnattributedWrite && !has_own_events_.value_or(true)) event->type = kExternalWrite;
+    while (const std::optional<FileEvent> event = detector->poll_file_event()) {
+      record_snapshot_event(*event);
       record_segment_event(*event, submitted_position);
-      if (event->type != kUnattributedWrite && is_event_of_file(*event, kMetadataFileName)) {
-        record_event(metadata_state_, event->type);
-      }
+      if (is_event_of_file(*event, kHostFileName)) has_host_file_event_ = true;
+      if (is_event_of_file(*event, kMetadataFileName)) record_event(metadata_state_, event->type);
     }
   }
   if (durable_position_ < std::min(durable_position, unverified_end_position_)) {
     record_segment_event({kExternalWrite, segments_->find_segment(durable_position - 1)->name}, 0);
   }
-  // A write's event precedes its completion.
-  if (durable_position > durable_position_ && !has_own_events_) has_own_events_ = false;
   durable_position_ = durable_position;
   if (unverified_snapshot_sequence_ != 0 && snapshots_.get_newest_sequence() >= unverified_snapshot_sequence_) {
     unverified_snapshot_sequence_ = 0;
@@ -105,10 +82,6 @@ void ExternalWriteMonitor::record_segment_event(const FileEvent& event, LogPosit
     const std::uint64_t sequence = segment.sequence;
     const bool is_active =
         sequence != kNoSequence && sequence >= durable_position_ / segments_->get_segment_size_bytes();
-    if (is_active && event.type == kUnattributedWrite) {
-      has_own_events_ = true;
-      continue;
-    }
     if (is_active && event.type == kExternalWrite) {
       unverified_end_position_ = std::max(unverified_end_position_, submitted_position);
     }
@@ -116,19 +89,18 @@ void ExternalWriteMonitor::record_segment_event(const FileEvent& event, LogPosit
   }
 }
 
-// `is_newest_complete` means that an earlier poll has consumed this process's writes to the newest snapshot.
-void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event, bool is_newest_complete) {
+void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event) {
+  // In this order, a snapshot that is published between the loads counts as unfinished, and is verified afterwards.
+  const std::uint64_t newest_sequence = snapshots_.get_newest_sequence();
   const std::size_t newest_slot = snapshots_.get_newest_slot();
-  const bool is_unattributed = event.type == kUnattributedWrite;
-  if (is_event_of_file(event, snapshot_names_.at(newest_slot)) &&
-      (!is_unattributed || (is_newest_complete && snapshots_.get_newest_sequence() == snapshot_sequence_))) {
+  if (is_event_of_file(event, snapshot_names_.at(newest_slot))) {
     record_event(snapshot_states_.at(newest_slot), event.type);
   }
   if (!is_event_of_file(event, snapshot_names_.at(1 - newest_slot))) return;
   FileState& older_state = snapshot_states_.at(1 - newest_slot);
-  if (snapshots_.get_last_sequence() <= snapshot_sequence_) {
-    if (!is_unattributed || is_newest_complete) record_event(older_state, event.type);
-  } else if (!is_unattributed) {
+  if (snapshots_.get_last_sequence() <= newest_sequence) {
+    record_event(older_state, event.type);
+  } else {
     // The save replaces the header, so no batch waits. The periodic check covers a save that fails.
     record_event(older_state, kExternalClose);
     if (event.type == kExternalWrite) unverified_snapshot_sequence_ = snapshots_.get_last_sequence();

@@ -55,9 +55,8 @@ class ExternalWriteMonitor {
   };
 
   void record_event(FileState& file, FileEvent::Type type);
-  void record_startup_event(const FileEvent& event);
   void record_segment_event(const FileEvent& event, LogPosition submitted_position);
-  void record_snapshot_event(const FileEvent& event, bool is_newest_complete);
+  void record_snapshot_event(const FileEvent& event);
   void restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position) const;
   [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }
   [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent) const;
@@ -82,10 +81,6 @@ class ExternalWriteMonitor {
 
   // ---- The disk thread ----
   LogPosition durable_position_ = 0;     // At the previous poll_events.
-  std::uint64_t snapshot_sequence_ = 0;  // Of the newest snapshot, at the previous poll_events.
-  // Whether an event may be of this process's log writes, which AIO does not report. Unknown until the first is
-  // durable.
-  std::optional<bool> has_own_events_;
   // An external write can hit a batch or a snapshot that is still being written, which is verified once it is durable.
   LogPosition unverified_end_position_ = 0;
   std::uint64_t unverified_snapshot_sequence_ = 0;  // 0 if there is none.

@@ -1,15 +1,19 @@
 // What other processes do to an open data directory.
 #include <sys/fsuid.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "backends.h"
 #include "disk/linux_disk.h"
 #include "io/external_write_detector.h"
 #include "os/child_process.h"
 #include "support/io_test_support.h"
+#include "support/mount_namespace.h"
+#include "support/system_call_failure.h"
 
 namespace flatlog {
 namespace {
@@ -109,6 +113,54 @@ TEST(FileEventTest, NamesOnlyTheFilesThatAnotherProcessWrites) {
   EXPECT_THAT(collect_names("for n in $(seq 300); do echo text > $n; done"), testing::SizeIs(300));
 }
 
+// Writes a file through a Disk and through another descriptor. Without hard links, only the close is reported.
+void expect_only_external_events(const fs::path& path, bool has_hard_links) {
+  const auto disk = open_linux_disk(path, {.allow_volatile_storage = true});
+  auto& detector = dynamic_cast<ExternalWriteDetector&>(*disk);
+  detector.start_watching();
+  const auto count_write_events = [&] {
+    int count = 0;
+    while (const auto event = detector.poll_file_event()) {
+      EXPECT_EQ(event->name, "segment-0000");
+      if (event->type == FileEvent::Type::kExternalWrite) ++count;
+    }
+    return count;
+  };
+  const auto file = disk->open_file("segment-0000");
+  alignas(kDiskBufferAlignment) const std::array<std::byte, kDiskBufferAlignment> block{};
+  file->write_at(0, block);
+  EXPECT_EQ(count_write_events(), 0);
+  EXPECT_EQ(disk->find_file_size("segment-0000", *file), block.size());
+  EXPECT_THAT(disk->list_files(), testing::ElementsAre("segment-0000"));
+  std::fstream writer(path / "segment-0000");
+  writer << "text" << std::flush;
+  EXPECT_EQ(count_write_events(), has_hard_links ? 1 : 0);
+  writer.close();
+  EXPECT_EQ(count_write_events(), has_hard_links ? 0 : 1);
+}
+
+TEST(FileEventTest, OpenWriterIsReportedOnADiskAndOnTmpfs) {
+  expect_only_external_events(TestDirectory().get_path(), true);
+  expect_only_external_events(TestDirectory("/dev/shm").get_path(), true);
+}
+
+TEST(FileEventTest, OpenWriterIsReportedOnAnOverlay) {
+  run_on_overlay(fs::current_path(), "", [](const fs::path& root) { expect_only_external_events(root, true); });
+}
+
+TEST(FileEventTest, CloseIsReportedWithoutHardLinks) {
+  std::jthread([] {
+    fail_system_call(SYS_linkat, EPERM);
+    expect_only_external_events(TestDirectory().get_path(), false);
+  }).join();
+}
+
+TEST(FileEventTest, LinkThatAKilledProcessLeftIsRemoved) {
+  const TestDirectory directory;
+  std::ofstream(directory.get_path() / "segment-0000.open") << "the content of a replaced file";
+  expect_only_external_events(directory.get_path(), true);
+}
+
 class OwnWriteTest : public testing::TestWithParam<DiskBackend> {};
 
 TEST_P(OwnWriteTest, IsNoExternalWrite) {
@@ -124,7 +176,7 @@ TEST_P(OwnWriteTest, IsNoExternalWrite) {
   for (int count = 0; count < 2; ++count) {
     queue->submit_write(*file, 0, block, 1);
     ASSERT_TRUE(wait_until([&] { return queue->poll_completion().has_value(); }));
-    while (const auto event = detector.poll_file_event()) EXPECT_EQ(event->type, FileEvent::Type::kUnattributedWrite);
+    EXPECT_FALSE(detector.poll_file_event());
   }
 }
 

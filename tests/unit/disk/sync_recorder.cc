@@ -20,7 +20,9 @@ thread_local const testing::TestInfo* recording_test = nullptr;
 void record_request(std::string_view operation, int descriptor) {
   if (recording_test == nullptr || recording_test != testing::UnitTest::GetInstance()->current_test_info()) return;
   const std::filesystem::path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
-  disk_requests.push_back(fmt::format("{} {}", operation, path.filename().native()));
+  // A Disk opens each file through a link that it removes.
+  const std::string name = path.filename();
+  disk_requests.push_back(fmt::format("{} {}", operation, name.substr(0, name.rfind(".open (deleted)"))));
 }
 
 void record_write(int descriptor, int flags) {

@@ -1,4 +1,3 @@
-#include <sys/mount.h>
 
 #include "base/check.h"
 #include "disk/linux_disk.h"
@@ -12,22 +11,6 @@ namespace fs = std::filesystem;
 
 class OverlayTest : public testing::Test {
  protected:
-  // Calls `body` with the root of a new overlay whose layers are under `parent`. The mount is private to a thread.
-  static void run_on_overlay(const fs::path& parent, const std::string& extra_options,
-                             const std::function<void(const fs::path&)>& body) {
-    const TestDirectory directory(parent);
-    const fs::path& root = directory.get_path();
-    for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(root / name);
-    const std::string options =
-        fmt::format("lowerdir={0}/lower,upperdir={0}/upper,workdir={0}/work{1}", root.native(), extra_options);
-    run_in_mount_namespace([&] {
-      if (mount("overlay", (root / "merged").c_str(), "overlay", 0, options.c_str()) != 0) {
-        GTEST_SKIP() << "this user cannot mount an overlay";
-      }
-      body(root / "merged");
-    });
-  }
-
   static void expect_refusal(const fs::path& root) {
     EXPECT_THAT([&] { open_linux_disk(root / "data"); }, match_error("allow_volatile_storage"));
     EXPECT_TRUE(open_linux_disk(root / "data", {.allow_volatile_storage = true})->list_files().empty());

@@ -6,7 +6,6 @@
 #include "protocol/incarnation_table.h"
 #include "storage/files.h"
 #include "storage/identity/marker.h"
-#include "support/known_issue.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {
@@ -27,13 +26,6 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
     append_entries(1);
     for (int count = 0; count < 10; ++count) poll_writer();
     return get_writer().get_durable_index() == get_last_index();
-  }
-
-  // The first batch shows that the node's own writes cause events.
-  void restart_with_own_events() {
-    start_process();
-    disk.add_file_event({kUnattributedWrite, "segment-0001"});
-    ASSERT_TRUE(write_batch());
   }
 
   void corrupt_batch(Index index) {
@@ -169,28 +161,10 @@ TEST_F(ExternalWriteTest, LostEventsCauseACheckOfAllFiles) {
   expect_report_before_next_batch("segment-0001");
 }
 
-TEST_F(ExternalWriteTest, UnattributedWriteCountsOnlyForAFileThatTheNodeNoLongerWrites) {
-  restart_with_own_events();
-  disk.add_file_event({kUnattributedWrite, "segment-0001"});
-  disk.add_file_event({kUnattributedWrite, "metadata"});
-  EXPECT_TRUE(write_batch());
-  disk.overwrite_file("segment-0000", {});
-  disk.add_file_event({kUnattributedWrite, "segment-0000"});
-  expect_report_before_next_batch("segment-0000");
-}
-
-TEST_F(ExternalWriteTest, UnattributedWriteCountsIfTheNodesWritesCauseNoEvents) {
+TEST_F(ExternalWriteTest, WriteToTheCurrentSegmentIsVerifiedBeforeTheNextBatch) {
   corrupt_batch(66);
-  disk.add_file_event({kUnattributedWrite, "segment-0001"});
+  disk.add_file_event({kExternalWrite, "segment-0001"});
   expect_report_before_next_batch("segment-0001");
-}
-
-// See journal/bug-external-write-unnoticed.md.
-TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteToTheCurrentSegmentIsTakenForTheNodes) {
-  restart_with_own_events();
-  corrupt_batch(66);
-  disk.add_file_event({kUnattributedWrite, "segment-0001"});
-  check_known_issue(!write_batch(), "with inotify and io_uring, the write is noticed only when its file is closed");
 }
 
 TEST_F(ExternalWriteTest, BatchThatWasInFlightIsVerifiedWhenItIsDurable) {
@@ -389,7 +363,7 @@ INSTANTIATE_TEST_SUITE_P(Segments, CorruptFirstHeaderTest,
 TEST_F(ExternalWriteTest, WritesToOtherNamesAreIgnored) {
   corrupt_batch(10);
   for (const char* name : {"notes", "segment-0000.copy", "snapshot-0.copy", "metadata.copy"}) {
-    for (const FileEvent::Type type : {kExternalWrite, kUnattributedWrite, kExternalClose}) {
+    for (const FileEvent::Type type : {kExternalWrite, kExternalClose}) {
       disk.add_file_event({type, name});
     }
   }
@@ -397,32 +371,29 @@ TEST_F(ExternalWriteTest, WritesToOtherNamesAreIgnored) {
   EXPECT_EQ(storage->find_deleted_file(), "");
 }
 
-class WriteDuringRecoveryTest : public ExternalWriteTest, public testing::WithParamInterface<FileEvent::Type> {
+class WriteDuringRecoveryTest : public ExternalWriteTest {
  protected:
   void replay_entry(const Entry& entry) override {
     StorageHarness::replay_entry(entry);
     if (!std::exchange(is_write_pending_, false)) return;
     disk.flip_bit("segment-0000", sizeof(BatchHeader));
-    disk.add_file_event({GetParam(), "segment-0000"});
+    disk.add_file_event({kExternalWrite, "segment-0000"});
   }
 
   bool is_write_pending_ = true;
 };
 
-TEST_P(WriteDuringRecoveryTest, IsVerifiedBeforeTheFirstBatch) {
+TEST_F(WriteDuringRecoveryTest, IsVerifiedBeforeTheFirstBatch) {
   ASSERT_EQ(start_process(), RecoveryState::kVerified);
   expect_report_before_next_batch("segment-0000");
 }
 
-INSTANTIATE_TEST_SUITE_P(EventTypes, WriteDuringRecoveryTest, testing::Values(kExternalWrite, kUnattributedWrite));
-
-// See journal/bug-external-write-unnoticed.md.
-TEST_F(ExternalWriteTest, KnownIssueUnattributedWriteRightAfterASnapshotIsTakenForTheNodes) {
+TEST_F(ExternalWriteTest, WriteRightAfterASnapshotIsVerifiedBeforeTheNextBatch) {
   const std::unique_ptr<SnapshotWriter> writer = write_unpublished_snapshot();
   writer->publish_snapshot();
   disk.flip_bit("snapshot-0", 10'000);
-  disk.add_file_event({kUnattributedWrite, "snapshot-0"});
-  check_known_issue(!write_batch(), "with inotify, the write is noticed only when its file is closed");
+  disk.add_file_event({kExternalWrite, "snapshot-0"});
+  EXPECT_FALSE(write_batch());
 }
 
 TEST_F(ExternalWriteTest, ObserverThatIsKilledBeforeStoringItsMarkerIsIntact) {
