@@ -58,14 +58,16 @@ void copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
               path.string(), damaged_index, directory.string());
 }
 
-// Damage can begin or end inside `stored`, so either part suffices: the checksum, or the fields from the term on, which
-// include the timestamp and the payload's checksum.
+// Damage can begin or end inside `stored`, so either part suffices: the checksum, or the fields from the term to the
+// payload's checksum. `stored` may also be payload bytes of a torn entry, and then extend beyond `entries`.
 bool starts_with_same_entry(Bytes entries, const EntryHeader& stored) {
-  if (entries.size() < sizeof(EntryHeader)) return false;
-  const auto header = load_struct<EntryHeader>(entries);
-  constexpr std::size_t kTermOffset = offsetof(EntryHeader, term);
-  return header.checksum == stored.checksum ||
-         std::ranges::equal(view_bytes(header).subspan(kTermOffset), view_bytes(stored).subspan(kTermOffset));
+  const auto is_range_equal = [&](std::size_t begin_offset, std::size_t end_offset) {
+    return end_offset <= entries.size() &&
+           std::ranges::equal(entries.first(end_offset).subspan(begin_offset),
+                              view_bytes(stored).first(end_offset).subspan(begin_offset));
+  };
+  return is_range_equal(0, sizeof(stored.checksum)) ||
+         is_range_equal(offsetof(EntryHeader, term), offsetof(EntryHeader, commit_distance));
 }
 
 }  // namespace

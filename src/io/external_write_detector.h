@@ -8,8 +8,8 @@ namespace flatlog {
 
 struct FileEvent {
   enum class Type : std::uint8_t {
-    kExternalWrite,      // Another process may have written or truncated the file.
-    kExternalClose,      // Another process had it open for writing. Writes through mmap or AIO cause no other event.
+    kExternalWrite,  // Another process may have written or truncated the file.
+    kExternalClose,  // Another process had it open for writing. Writes through mmap or AIO cause no other event.
   };
 
   Type type = Type::kExternalWrite;

@@ -80,7 +80,7 @@ class ExternalWriteMonitor {
   std::size_t close_check_countdown_ = 0;  // Calls of find_corrupt_file until it reads closed files again.
 
   // ---- The disk thread ----
-  LogPosition durable_position_ = 0;     // At the previous poll_events.
+  LogPosition durable_position_ = 0;  // At the previous poll_events.
   // An external write can hit a batch or a snapshot that is still being written, which is verified once it is durable.
   LogPosition unverified_end_position_ = 0;
   std::uint64_t unverified_snapshot_sequence_ = 0;  // 0 if there is none.

@@ -519,6 +519,31 @@ TEST_F(ArchiveTest, UnpublishedSnapshotIsRemoved) {
   EXPECT_FALSE(fs::exists(temporary_path));
 }
 
+// A payload can hold the header of an empty entry with a possible index, whose last zeros are beyond the payload.
+TEST_F(ArchiveTest, HeaderInThePayloadOfATornEntryIsNoConflict) {
+  constexpr std::size_t kPrefixBytes = 64;
+  for (const std::size_t header_bytes : {sizeof(EntryHeader), offsetof(EntryHeader, mark_distance)}) {
+    for (std::size_t hole_bytes = 8; hole_bytes <= sizeof(EntryHeader) + kPrefixBytes + 8; hole_bytes += 8) {
+      SCOPED_TRACE(fmt::format("header_bytes={} hole_bytes={}", header_bytes, hole_bytes));
+      fs::remove_all(directory);
+      const EntryId previous = write_archive(directory, 3);
+      ByteVector payload(kPrefixBytes, std::byte{1});
+      append_bytes(payload, Bytes(encode_entry({}, {}, previous)).first(header_bytes));
+      const ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, previous);
+      // A power loss leaves the file extended, with zeros in the blocks that were not written.
+      ByteVector torn_entry = entry;
+      std::fill_n(torn_entry.begin(), hole_bytes, std::byte{0});
+      torn_entry.resize(entry.size() + kEntryBytes);
+      std::ofstream(get_file_path(1), std::ios::app)
+          .write(reinterpret_cast<const char*>(torn_entry.data()), std::ssize(torn_entry));
+
+      ASSERT_NO_THROW(open_writer(directory).append_entries(entry));
+      write_archive(directory, 6);
+      EXPECT_EQ(read_archive({directory}), 6);
+    }
+  }
+}
+
 TEST_F(UnsyncedDamageTest, AnotherHistoryOverwritesNoEntry) {
   EXPECT_THAT([&] { write_archive(directory, 8, /*history=*/1); }, throws_error("differs from entry 5"));
   EXPECT_TRUE(open_writer(directory).has_conflict());
