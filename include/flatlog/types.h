@@ -62,6 +62,7 @@ enum class Reason : std::uint8_t {
   kReplicaNotCaughtUp = 26,
   kMemberCountOutOfRange = 27,
   kQueryFailed = 28,
+  kLearnerCertificate = 29,
 };
 
 // Return the snake_case names used in JSON and metrics, such as "not_leader" and "window_full".

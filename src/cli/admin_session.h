@@ -30,13 +30,16 @@ class AdminSession {
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
     // After an election or a member's restart, the leader must first measure that member's apply delay.
     // Half of the timeout remains for the last attempt.
-    const Nanoseconds max_elapsed_ns = std::min(config_.disk_stall_timeout_ns, get_timeout_ns() / 2);
+    Nanoseconds max_elapsed_ns = std::min(config_.disk_stall_timeout_ns, get_timeout_ns() / 2);
     const Nanoseconds start_ns = read_monotonic_ns();
     for (Nanoseconds elapsed_ns = 0;;) {
       const LeaderReply reply =
           connection_.get_client().send_to_leader(type, view_bytes(payload), get_timeout_ns() - elapsed_ns);
       if (reply.status == Status::kOk) return reply;
-      if (reply.reason != Reason::kReplicaNotCaughtUp) fail_request(reply.status, reply.reason);
+      const bool is_learner_refused = reply.reason == Reason::kLearnerCertificate;
+      if (reply.reason != Reason::kReplicaNotCaughtUp && !is_learner_refused) fail_request(reply.status, reply.reason);
+      // A node that has just been given a new certificate has to load it and reconnect.
+      if (is_learner_refused) max_elapsed_ns = std::min(kCertificateReloadTimeoutNs, get_timeout_ns() / 2);
       std::this_thread::sleep_for(std::chrono::nanoseconds(config_.heartbeat_interval_ns));
       elapsed_ns = read_monotonic_ns() - start_ns;
       if (elapsed_ns > max_elapsed_ns) fail_request(reply.status, reply.reason);
@@ -98,6 +101,8 @@ class AdminSession {
   }
 
  private:
+  static constexpr Nanoseconds kCertificateReloadTimeoutNs = 2 * kSecond;
+
   [[noreturn]] void fail_request(Status status, Reason reason) const {
     if (arguments_.is_json) print_json({{"status", get_name(status)}, {"reason", get_name(reason)}});
     throw Error(explain_refusal(status, reason));

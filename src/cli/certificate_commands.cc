@@ -18,6 +18,7 @@ struct CertificateArguments {
   CertificateRequest request;
   ReplicaId id = 0;
   bool renews_all = false;
+  bool is_voter = false;
   bool is_json = false;
 };
 
@@ -28,6 +29,9 @@ void run_issue_certificate(const Config& config, const CertificateArguments& arg
     // Only its table tells whether the node is an observer.
     request.name = get_node_certificate_name(config.get_node(arguments.id).id);
     request.role = CertificateRole::kPeer;
+    if (arguments.is_voter && config.get_node(arguments.id).is_observer) {
+      throw_error("--voter needs a [[replica]] table, but node {} is an observer", arguments.id);
+    }
   } else if (is_node_certificate_name(request.name) &&
              !std::filesystem::exists(get_tls_files(config.tls.directory, request.name).certificate_path) &&
              std::ranges::none_of(config.nodes, [&](const NodeConfig& node) {
@@ -42,6 +46,11 @@ void run_issue_certificate(const Config& config, const CertificateArguments& arg
     request.is_observer = std::ranges::any_of(config.nodes, [&](const NodeConfig& node) {
       return node.is_observer && get_node_certificate_name(node.id) == name;
     });
+    // A replica that joins later gets a voter's rights only on request, and keeps them at each renewal.
+    request.is_learner = !arguments.is_voter && std::ranges::any_of(config.nodes, [&](const NodeConfig& node) {
+      return !node.is_observer && !node.is_founding_member && get_node_certificate_name(node.id) == name &&
+             !has_voter_certificate(config.tls.directory, node.id);
+    });
     const std::string roles = fmt::to_string(fmt::join(issue_certificate(config.tls.directory, request), ","));
     const TlsFiles files = get_tls_files(config.tls.directory, name);
     if (arguments.is_json) {
@@ -49,6 +58,7 @@ void run_issue_certificate(const Config& config, const CertificateArguments& arg
     } else {
       fmt::print("Wrote {} and {}, with the role {}.\n", files.certificate_path.string(), files.key_path.string(),
                  roles);
+      if (request.is_learner) fmt::print("This certificate cannot vote. For a voter, issue it with --voter.\n");
     }
   }
 }
@@ -80,7 +90,7 @@ void add_issue_options(CLI::App& command, CertificateArguments& arguments) {
                                                                {"admin", CertificateRole::kAdmin}};
   CLI::App* subject = command.add_option_group("Subject")->require_option(1);
   CLI::Option* name = subject->add_option("--name", arguments.request.name, "A client, subscriber or administrator");
-  add_replica_option(*subject, arguments.id, "A replica or observer");
+  CLI::Option* replica = add_replica_option(*subject, arguments.id, "A replica or observer");
   subject->add_flag("--all", arguments.renews_all, "Every certificate in tls_directory");
   command
       .add_option_function<std::string>(
@@ -88,6 +98,8 @@ void add_issue_options(CLI::App& command, CertificateArguments& arguments) {
           "The role of --name; without it, a renewal keeps its roles")
       ->check(CLI::IsMember(roles))
       ->needs(name);
+  command.add_flag("--voter", arguments.is_voter, "Let a --replica that is not a founding member be promoted and vote")
+      ->needs(replica);
   add_decimal_option(command, "--days", arguments.request.validity_days, "Until it expires", 1, 36'500)
       ->capture_default_str();
 }

@@ -18,7 +18,7 @@ const char* find_remedy(Status status, Reason reason) {
       {Reason::kLogFull,
        "the log is full until the next snapshot, or the leader waits for a voter; see `flatlog status`, retry, and "
        "consider a larger segment_count"},
-      {Reason::kChangeInProgress, "another membership change or transfer has not finished; retry"},
+      {Reason::kChangeInProgress, "another membership change or transfer has not finished; retry. If this persists, check that the voters can write to their state directories"},
       {Reason::kCommandTooLarge, "a command has at most 4096 bytes"},
       {Reason::kQueryFailed,
        "the state machine threw an exception or returned too large a result; the leader's log has the cause"},
@@ -28,6 +28,9 @@ const char* find_remedy(Status status, Reason reason) {
       {Reason::kReplicaIdUsed, "a new member needs an id above every id that the cluster has used"},
       {Reason::kReplicaNotCaughtUp,
        "a replica that the change needs is not running, not verified or behind; see `flatlog status` and retry"},
+      {Reason::kLearnerCertificate,
+       "the learner's certificate cannot vote; run `flatlog admin issue-certificate --replica ID --voter`, copy both "
+       "files to its host, and retry"},
       {Reason::kMemberCountOutOfRange,
        "a cluster has 1 to 8 voters, and at most 9 members; a fixed membership has 1 or 2 voters and no learner, and "
        "never changes"},

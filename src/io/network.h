@@ -21,7 +21,8 @@ struct ConnectionInfo {
   std::uint64_t identity = 0;  // Checksum of the remote certificate's subject; 0 without TLS.
   IpEndpoint local;
   IpEndpoint remote;
-  bool has_observer_certificate = false;  // Of the remote side.
+  bool has_observer_certificate = false;  // Both describe the remote side.
+  bool has_learner_certificate = false;
 };
 
 struct TransferResult {

@@ -65,12 +65,15 @@ std::string check_compatibility(const Hello& remote, ClusterId cluster_id, Repli
   return {};
 }
 
-ConnectionInfo make_connection_info(Channel channel, ReplicaId remote_id,
-                                    const std::optional<CertificateSubject>& subject) {
-  return {.channel = channel,
-          .remote_id = remote_id,
-          .identity = subject ? subject->compute_identity() : 0,
-          .has_observer_certificate = subject && subject->is_observer()};
+void complete_connection(LinuxConnection& connection, const NetworkState& state, const std::optional<TlsHandshake>& tls,
+                         Channel channel, ReplicaId remote_id, const std::optional<CertificateSubject>& subject) {
+  connection.set_info({.channel = channel,
+                       .remote_id = remote_id,
+                       .identity = subject ? subject->compute_identity() : 0,
+                       .has_observer_certificate = subject && subject->is_observer(),
+                       .has_learner_certificate = subject && subject->is_learner()});
+  // The other replicas see a learner's new certificate only in a new handshake.
+  if (tls && channel == Channel::kPeer) connection.set_closing_flag(state.tls->find_promotion_flag(tls->get_ssl()));
 }
 
 // Both sides of a peer connection send consensus frames.
@@ -179,7 +182,7 @@ HandshakeResult DialingHandshake::read_answer(LinuxConnection& connection) {
   if (cause.empty() && subject) cause = check_peer_channel(request_.channel, *subject);
   if (cause.empty()) cause = check_remote_user(state_, connection);
   if (!cause.empty()) return reject_handshake(std::move(cause));
-  connection.set_info(make_connection_info(request_.channel, answer.sender_id, subject));
+  complete_connection(connection, state_, tls_, request_.channel, answer.sender_id, subject);
   return {DialStatus::kConnected};
 }
 
@@ -234,7 +237,7 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
   }
   // The stream server has its own timeout, and must be able to tell a stalled consumer the reason.
   if (request.channel == Channel::kStream) allow_stalled_reader(connection.get_socket());
-  connection.set_info(make_connection_info(request.channel, request.sender_id, subject));
+  complete_connection(connection, state_, tls_, request.channel, request.sender_id, subject);
   return {DialStatus::kConnected};
 }
 

@@ -13,7 +13,7 @@
 namespace flatlog {
 
 TransferResult LinuxConnection::read_bytes(MutableBytes buffer) {
-  if (is_unwatched_) return {.is_closed = true};
+  if (is_unwatched_ || (closing_flag_ != nullptr && *closing_flag_)) return {.is_closed = true};
   if (tls_ == nullptr) return receive_from_socket(socket_.get(), buffer);
   const TransferResult result = tls_->read_bytes(buffer);
   if (poller_ != nullptr) poller_->set_buffered_input(*this, tls_->has_buffered_input());

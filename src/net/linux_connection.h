@@ -59,6 +59,8 @@ class LinuxConnection final : public Connection {
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
   void set_info(const ConnectionInfo& info);
+  // Reads report the connection as closed while `flag` is true. It may be null.
+  void set_closing_flag(const std::atomic<bool>* flag) { closing_flag_ = flag; }
   // Call after the handshake, while the socket is in no epoll set.
   void prioritize_if_peer() {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);
@@ -76,6 +78,7 @@ class LinuxConnection final : public Connection {
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
   bool is_unwatched_ = false;  // Its poller could not add the socket to its epoll set.
+  const std::atomic<bool>* closing_flag_ = nullptr;
   ConnectionInfo info_;
   RequestQueue<LinuxConnection>& release_queue_;
   std::atomic<std::size_t>& connection_count_;

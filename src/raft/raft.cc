@@ -139,7 +139,7 @@ void Raft::retire_superseded_incarnation() {
   recovery_.revoke_permissions();
 }
 
-InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
+InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame, SenderCertificate certificate) {
   if (frame.size() < sizeof(PeerHeader) || sender_id == 0 || sender_id == context_.options.id) {
     return InputStatus::kRejected;
   }
@@ -150,6 +150,10 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   }
   if (frame.size() < get_min_frame_size(PeerMessageType{header.frame.type}) || header.incarnation_id == 0 ||
       header.recovery_state > RecoveryState::kDamaged || header.term > kMaxTerm) {
+    return InputStatus::kRejected;
+  }
+  if (certificate == SenderCertificate::kLearner && !is_learner_authorized(context_, sender_id, header, is_leader())) {
+    report_learner_certificate(sender_id, header);
     return InputStatus::kRejected;
   }
   if (is_from_other_restore(header, frame)) {
@@ -173,6 +177,7 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame) {
   // No message is handled, and so none is answered, until the term and the vote are durable.
   if (context_.is_vote_unsaved()) return InputStatus::kRetry;
   Peer& peer = context_.peers.get_or_add_peer(sender_id);
+  peer.has_learner_certificate = certificate == SenderCertificate::kLearner;
   record_message(peer, header);
   if (context_.is_removed) {
     refuse_request(context_, peer, frame);
@@ -206,6 +211,17 @@ void Raft::report_unsupported_version(ReplicaId sender_id, const PeerHeader& hea
   log_message(LogLevel::kError,
               "replica {} refuses replica {}, which runs version 0.{}; upgrade every node to 0.3.0 before this version",
               context_.options.id, sender_id, header.feature_level + 1);
+}
+
+void Raft::report_learner_certificate(ReplicaId sender_id, const PeerHeader& header) {
+  if (!context_.log.may_be_voter(sender_id) ||
+      std::exchange(refused_voter_incarnation_id_, header.incarnation_id) == header.incarnation_id) {
+    return;
+  }
+  log_message(LogLevel::kError,
+              "replica {} ignores voter {}, which has a learner's certificate; give it one from `flatlog admin "
+              "issue-certificate --replica {} --voter`",
+              context_.options.id, sender_id, sender_id);
 }
 
 // The fingerprint has only 16 bits, but a first election needs every founder, and its requests carry the exact id.

@@ -37,7 +37,7 @@ class Raft {
   void end_cycle();
   // Throws Error if the leader's log conflicts with a committed entry, or if the sender was restored from another
   // state and this replica has no entry after its own restored state.
-  InputStatus handle_frame(ReplicaId sender_id, Bytes frame);
+  InputStatus handle_frame(ReplicaId sender_id, Bytes frame, SenderCertificate certificate = SenderCertificate::kUnrestricted);
   [[nodiscard]] const VoteState& get_vote_state() const { return context_.state; }
   [[nodiscard]] const VoteState& get_saved_state() const { return context_.saved_state; }
   void handle_state_saved(const VoteState& state);
@@ -153,6 +153,7 @@ class Raft {
   bool record_refusal(ReplicaId sender_id, const PeerHeader& header);
   void report_unsupported_version(ReplicaId sender_id, const PeerHeader& header);
   [[nodiscard]] bool is_from_other_restore(const PeerHeader& header, Bytes frame) const;
+  void report_learner_certificate(ReplicaId sender_id, const PeerHeader& header);
   void report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header);
   [[nodiscard]] bool has_missed_first_election(const PeerHeader& header, Bytes frame) const;
   void record_announcement(Peer& peer, const VoteRequest& request);
@@ -190,6 +191,7 @@ class Raft {
   std::uint64_t election_count_ = 0;
   Term deferred_term_ = 0;                       // The last term in which this replica deferred to a pre-candidate.
   std::optional<Term> outdated_candidate_term_;  // The last term in which it refused a pre-vote for an outdated log.
+  std::uint64_t refused_voter_incarnation_id_ = 0;  // The last one whose learner's certificate was logged.
   bool is_repair_allowed_ = false;
 };
 

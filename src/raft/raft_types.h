@@ -75,6 +75,8 @@ class RaftHost {
   virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
 };
 
+enum class SenderCertificate : std::uint8_t { kUnrestricted, kLearner };
+
 enum class InputStatus : std::uint8_t {
   kDone,
   kRetry,     // Pass the same input again in a later cycle.

@@ -23,4 +23,11 @@ bool is_sender_authorized(const RaftContext& context, ReplicaId sender_id, Bytes
   return is_learner && live_leader_id == context.options.id && is_response(header.frame.type);
 }
 
+bool is_learner_authorized(const RaftContext& context, ReplicaId sender_id, const PeerHeader& header, bool is_leader) {
+  // The key that a voter had as a learner stays valid, and must not acknowledge or vote in its name.
+  if (context.log.may_be_voter(sender_id)) return false;
+  return PeerMessageType{header.frame.type} == PeerMessageType::kCommitNotice ||
+         (is_leader && is_response(header.frame.type));
+}
+
 }  // namespace flatlog

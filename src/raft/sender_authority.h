@@ -11,4 +11,8 @@ inline constexpr Term kMaxNonVoterTermStep = Term{1} << 26;
 // `live_leader_id` is 0 if this replica neither leads nor hears a leader. docs/security.md has the rules.
 bool is_sender_authorized(const RaftContext& context, ReplicaId sender_id, Bytes frame, ReplicaId live_leader_id);
 
+// The further condition for a sender with a learner's certificate. It can only answer a leader that does not count it,
+// and announce a later log.
+bool is_learner_authorized(const RaftContext& context, ReplicaId sender_id, const PeerHeader& header, bool is_leader);
+
 }  // namespace flatlog

@@ -22,6 +22,9 @@ class ConnectionOffers::OfferDialer final : public Dialer {
 
   DialResult poll_dial() override {
     if (result_.status == DialStatus::kPending) result_ = dialer_->poll_dial();
+    if (result_.connection && result_.connection->get_info().has_learner_certificate) {
+      result_ = {.status = DialStatus::kFailed, .error = "it has a learner's certificate, so its log is not trusted"};
+    }
     const std::scoped_lock lock(offers_.mutex_);
     if (result_.status != DialStatus::kConnected && result_.status != DialStatus::kIdle &&
         offers_.sender_id_ == recipient_id_ && clock_.get_monotonic_ns() < offers_.expiry_time_ns_) {
@@ -41,6 +44,7 @@ class ConnectionOffers::OfferDialer final : public Dialer {
 };
 
 void ConnectionOffers::store_connection(ConnectionPointer connection, Nanoseconds expiry_time_ns) {
+  if (connection->get_info().has_learner_certificate) return;
   const std::scoped_lock lock(mutex_);
   sender_id_ = connection->get_info().remote_id;
   connection_ = std::move(connection);

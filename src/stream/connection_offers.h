@@ -10,6 +10,7 @@ namespace flatlog {
 
 // The stream connection that a leader has opened to this node, which may be unable to dial the leader or lack its
 // address. The stream server stores it, and the fetcher sends its request on it. Thread-safe.
+// Neither an offer nor a dial connects the fetcher to a node with a learner's certificate.
 class ConnectionOffers {
  public:
   // Replaces the previous offer. Its sender is expected to make another one until `expiry_time_ns`.

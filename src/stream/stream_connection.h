@@ -99,7 +99,7 @@ class StreamConnection {
   [[nodiscard]] Nanoseconds get_startup_duration_ns() const { return startup_duration_ns_.value_or(0); }
   [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
   // Of the node. Precondition: is_connected().
-  [[nodiscard]] bool has_observer_certificate() const { return connection_->get_info().has_observer_certificate; }
+  [[nodiscard]] const ConnectionInfo& get_connection_info() const { return connection_->get_info(); }
 
   [[noreturn]] void throw_failure(DisconnectReason reason, std::string_view detail) const {
     throw StreamFailure(source_, reason, detail);

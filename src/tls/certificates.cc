@@ -271,6 +271,13 @@ std::vector<std::string> list_certificate_names(const std::filesystem::path& dir
   return names;
 }
 
+bool has_voter_certificate(const std::filesystem::path& directory, ReplicaId id) {
+  const std::filesystem::path path = get_tls_files(directory, get_node_certificate_name(id)).certificate_path;
+  if (!std::filesystem::exists(path)) return false;
+  const CertificateSubject subject(*read_pem_file<CertificatePointer>(path, PEM_read_bio_X509));
+  return !subject.is_observer() && !subject.is_learner();
+}
+
 std::vector<std::string> issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request) {
   validate_name(request);
   const Authority authority = read_authority(directory);
@@ -281,6 +288,9 @@ std::vector<std::string> issue_certificate(const std::filesystem::path& director
   set_subject(*certificate, files.certificate_path, request);
   if (request.is_observer && !CertificateSubject(*certificate).is_observer()) {
     add_subject_field(*certificate, NID_organizationalUnitName, kObserverRoleName);
+  }
+  if (request.is_learner && !CertificateSubject(*certificate).is_learner()) {
+    add_subject_field(*certificate, NID_organizationalUnitName, kLearnerRoleName);
   }
   std::vector<std::string> roles = CertificateSubject(*certificate).get_roles();
   const bool is_peer = std::ranges::count(roles, get_name(CertificateRole::kPeer)) > 0;

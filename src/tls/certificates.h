@@ -17,6 +17,8 @@ enum class CertificateRole : std::uint8_t { kPeer, kClient, kSubscriber, kAdmin 
 
 // Beside the role peer, it withholds the peer channel.
 inline constexpr const char* kObserverRoleName = "observer";
+// Beside the role peer, it withholds what only a voter may do.
+inline constexpr const char* kLearnerRoleName = "learner";
 
 // Returns "peer", "client", "subscriber" or "admin".
 const char* get_name(CertificateRole role) noexcept;
@@ -59,7 +61,11 @@ struct CertificateRequest {
   std::string name;  // 1 to 64 letters, digits, '-', '_' and '.'. For kPeer, get_node_certificate_name.
   int validity_days = 825;
   bool is_observer = false;  // Adds kObserverRoleName, also to a subject that is kept.
+  bool is_learner = false;   // The same for kLearnerRoleName.
 };
+
+// Returns whether `directory` has a certificate for node `id` with neither kObserverRoleName nor kLearnerRoleName.
+bool has_voter_certificate(const std::filesystem::path& directory, ReplicaId id);
 
 // Writes <name>.pem and a new <name>.key with mode 0600, signed with ca.key in `directory`. Returns its roles.
 std::vector<std::string> issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request);

@@ -61,6 +61,8 @@ bool CertificateSubject::has_cluster_id(ClusterId cluster_id) const {
 
 bool CertificateSubject::is_observer() const { return std::ranges::count(roles_, kObserverRoleName) > 0; }
 
+bool CertificateSubject::is_learner() const { return std::ranges::count(roles_, kLearnerRoleName) > 0; }
+
 std::string CertificateSubject::check_role(ClusterId cluster_id, CertificateRole role) const {
   if (!has_cluster_id(cluster_id)) {
     return fmt::format("cluster_id {0} needs a certificate with O={0}, not \"{1}\"", cluster_id, text_);

@@ -55,6 +55,7 @@ class CertificateSubject {
   // Returns the first CN, or the whole subject if it has none.
   [[nodiscard]] const std::string& get_display_name() const { return names_.empty() ? text_ : names_.front(); }
   [[nodiscard]] bool is_observer() const;
+  [[nodiscard]] bool is_learner() const;
   [[nodiscard]] bool has_cluster_id(ClusterId cluster_id) const;
   // Never 0. It depends only on the subject, so it survives renewal.
   [[nodiscard]] std::uint64_t compute_identity() const;

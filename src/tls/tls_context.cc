@@ -44,6 +44,10 @@ void record_node_expiries(const STACK_OF(X509) & chain, CertificateExpiries& exp
   expiries.set_local_expiries(get_expiry_s(*sk_X509_value(&chain, 0)), get_chain_expiry_s(chain, 1));
 }
 
+bool has_learner_certificate(const SSL_CTX& context) {
+  return CertificateSubject(*SSL_CTX_get0_certificate(&context)).is_learner();
+}
+
 void configure_protocol(SSL_CTX* context) {
   check_openssl(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "configure TLS 1.3");
   TlsHandshake::configure_context(*context);
@@ -64,7 +68,8 @@ TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, 
       node_id_(node_id),
       expiries_(expiries),
       file_versions_(read_file_versions()),
-      context_(load_context()) {
+      context_(load_context()),
+      is_promoted_(!has_learner_certificate(*context_)) {
   populate_code_pages();
 }
 
@@ -110,6 +115,10 @@ std::shared_ptr<const void> TlsContext::record_client_certificate(const SSL& ssl
   return expiries_->record_client_expiry(name, expiry_s);
 }
 
+const std::atomic<bool>* TlsContext::find_promotion_flag(const SSL& ssl) const {
+  return has_learner_certificate(*SSL_get_SSL_CTX(&ssl)) ? &is_promoted_ : nullptr;
+}
+
 void TlsContext::reload_changed_files() {
   std::string file_versions = read_file_versions();
   if (file_versions == file_versions_) return;
@@ -125,6 +134,7 @@ void TlsContext::reload_changed_files() {
     }
     const std::scoped_lock lock(mutex_);
     context_.swap(context);
+    is_promoted_ = !has_learner_certificate(*context_);
     sessions_.clear();
   } catch (const Error& error) {
     if (std::exchange(refused_file_versions_, file_versions) != file_versions) {

@@ -43,6 +43,7 @@ const (
 	ReasonReplicaNotCaughtUp     Reason = 26
 	ReasonMemberCountOutOfRange  Reason = 27
 	ReasonQueryFailed            Reason = 28
+	ReasonLearnerCertificate     Reason = 29
 )
 
 func (r Reason) String() string { return C.GoString(C.flatlog_get_reason_name(C.uint8_t(r))) }

@@ -74,6 +74,7 @@ class Reason(IntEnum):
     SESSION_OF_OTHER_IDENTITY = 21
     PERMISSION_DENIED = 22
     QUERY_FAILED = 28
+    LEARNER_CERTIFICATE = 29
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:

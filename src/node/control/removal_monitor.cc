@@ -66,9 +66,9 @@ void RemovalMonitor::read_response(const StreamRound& round, Exchange& exchange)
     if (!frame) return;
     const bool has_own_id =
         frame->payload.empty() || std::ranges::equal(frame->payload, view_bytes(std::uint64_t{replica_.id}));
-    if (frame->get_type() == StreamFrameType::kRemoval && has_own_id &&
-        !exchange.connection->has_observer_certificate())
-      handle_report(round, exchange.connection->get_source().id);
+    if (frame->get_type() == StreamFrameType::kRemoval && has_own_id) {
+      handle_report(round, exchange.connection->get_connection_info());
+    }
   } catch (const StreamFailure& failure) {
     if (failure.get_reason() == DisconnectReason::kRejected) {
       exchange.request_time_ns = round.now_ns + (replica_.config.recovery_timeout_ns / kRejectionIntervalDivisor);
@@ -81,12 +81,12 @@ bool RemovalMonitor::try_answer_request(const StreamRound& round, Consumer& cons
   const auto type = static_cast<StreamFrameType>(consumer.get_request().frame.type);
   if (type != StreamFrameType::kQueryRemoval && type != StreamFrameType::kReportRemoval) return false;
   const ReplicaId sender_id = consumer.get_node_id();
-  if (!consumer.is_node() || consumer.has_observer_certificate() || is_observer(sender_id) ||
+  if (!consumer.is_node() || consumer.get_connection_info().has_observer_certificate || is_observer(sender_id) ||
       is_observer(replica_.id)) {
     consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
     return true;
   }
-  if (type == StreamFrameType::kReportRemoval && !round.is_partitioned) handle_report(round, sender_id);
+  if (type == StreamFrameType::kReportRemoval && !round.is_partitioned) handle_report(round, consumer.get_connection_info());
   const bool is_removed = replica_.published.memberships.load().committed.has_removed(sender_id);
   const RemovalFrame response{is_removed
                                   ? round.make_header(StreamFrameType::kRemoval, sizeof(RemovalFrame::removed_id), true)
@@ -108,7 +108,9 @@ bool RemovalMonitor::has_working_leader(const StreamRound& round) const {
          (!round.is_leader || round.notice.is_serving != 0);
 }
 
-void RemovalMonitor::handle_report(const StreamRound& round, ReplicaId source_id) {
+void RemovalMonitor::handle_report(const StreamRound& round, const ConnectionInfo& source) {
+  if (source.has_observer_certificate || source.has_learner_certificate) return;
+  const ReplicaId source_id = source.remote_id;
   // The key of a removed replica has no authority.
   if (replica_.published.memberships.load().committed.has_removed(source_id)) return;
   // Any other sender may have become a voter after the end of this log. But the key of one learner or spare must not

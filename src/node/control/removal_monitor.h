@@ -30,7 +30,7 @@ class RemovalMonitor {
   void read_response(const StreamRound& round, Exchange& exchange);
   [[nodiscard]] bool is_observer(ReplicaId id) const;
   [[nodiscard]] bool has_working_leader(const StreamRound& round) const;
-  void handle_report(const StreamRound& round, ReplicaId source_id);
+  void handle_report(const StreamRound& round, const ConnectionInfo& source);
   void record_removal(ReplicaId source_id) const;
 
   ReplicaView replica_;

@@ -87,7 +87,7 @@ class Consumer {
   // True for a replica or an observer, and false for a subscriber.
   [[nodiscard]] bool is_node() const { return node_id_ != 0; }
   [[nodiscard]] ReplicaId get_node_id() const { return node_id_; }
-  [[nodiscard]] bool has_observer_certificate() const { return connection_->get_info().has_observer_certificate; }
+  [[nodiscard]] const ConnectionInfo& get_connection_info() const { return connection_->get_info(); }
   // True from send_offer until the request arrives.
   [[nodiscard]] bool has_open_offer() const { return has_sent_offer_ && state_ == State::kAwaitingRequest; }
   [[nodiscard]] bool is_offer() const {

@@ -74,6 +74,24 @@ TEST_F(TlsTest, ObserverIsDialedOnlyOnTheStreamChannel) {
   EXPECT_TRUE(connect_pair(network, Channel::kStream)[0]->get_info().has_observer_certificate);
 }
 
+TEST_F(TlsTest, LearnerClosesItsPeerConnectionsOnceItHasAVoterCertificate) {
+  const std::string name = get_node_certificate_name(1);
+  server_options_.tls = issue_files({.cluster_id = kClusterId, .name = name, .is_learner = true});
+  start_server();
+  Network& network = add_network(make_dialer_options(Role::kPeer));
+  const auto [dialed, accepted] = connect_pair(network, Channel::kPeer);
+  EXPECT_TRUE(dialed->get_info().has_learner_certificate);
+  EXPECT_FALSE(accepted->get_info().has_learner_certificate);
+  std::array<std::byte, 1> buffer{};
+  EXPECT_FALSE(accepted->read_bytes(buffer).is_closed);
+
+  static_cast<void>(issue_files({kClusterId, Role::kPeer, name}));
+  EXPECT_TRUE(wait_until([&] { return accepted->read_bytes(buffer).is_closed; }));
+  const auto renewed_pair = connect_pair(network, Channel::kPeer);
+  EXPECT_FALSE(renewed_pair[0]->get_info().has_learner_certificate);
+  EXPECT_FALSE(renewed_pair[1]->read_bytes(buffer).is_closed);
+}
+
 TEST_F(TlsTest, ClientKeepsItsCertificateIfTheNewOneHasExpired) {
   TlsContext context(issue_files({kClusterId, Role::kClient, "client"}), kClusterId, 0);
   static_cast<void>(issue_files({kClusterId, Role::kClient, "client", -1}));

@@ -113,8 +113,8 @@ PeerHeader RaftTest::make_header(ReplicaId id, PeerMessageType type, Term term) 
 
 InputStatus RaftTest::deliver_frame(ReplicaId id, Bytes frame) {
   raft_->begin_cycle(monotonic_ns_, disk_);
-  InputStatus status = raft_->handle_frame(id, frame);
-  while (status == InputStatus::kRetry && save_vote_state()) status = raft_->handle_frame(id, frame);
+  InputStatus status = raft_->handle_frame(id, frame, certificates_[id]);
+  while (status == InputStatus::kRetry && save_vote_state()) status = raft_->handle_frame(id, frame, certificates_[id]);
   run_cycle();
   return status;
 }

@@ -59,6 +59,8 @@ class RaftTest : public testing::Test, private RaftHost {
     get_peer(id).incarnation_id = incarnation_id;
     get_peer(id).recovery_state = recovery_state;
   }
+  // With which the next messages of `id` arrive.
+  SenderCertificate& get_certificate(ReplicaId id) { return certificates_[id]; }
   ReplicaStatus get_status();
   Role get_role() { return get_status().role; }
   Term get_term() { return raft_->get_vote_state().term; }
@@ -129,6 +131,7 @@ class RaftTest : public testing::Test, private RaftHost {
   Nanoseconds wall_offset_ns_ = 0;
   bool are_saves_suspended_ = false;
   std::array<PeerHeader, kMaxMembers + 1> peer_headers_{};
+  std::map<ReplicaId, SenderCertificate> certificates_;
   std::map<std::pair<ReplicaId, PeerMessageType>, std::vector<std::byte>> sent_frames_;
 };
 

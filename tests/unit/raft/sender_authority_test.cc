@@ -62,5 +62,36 @@ TEST_F(SenderAuthorityTest, ReplicaWithoutALeaderFollowsOneThatItsLogPredates) {
   }
 }
 
+TEST_F(SenderAuthorityTest, LearnerCertificateIsIgnoredAlsoWithoutALeader) {
+  start_replica({.learner_count = 1});
+  for (const ReplicaId id : {kLearnerId, kUnknownId}) {
+    get_certificate(id) = SenderCertificate::kLearner;
+    expect_ignored(id, get_term());
+    expect_ignored(id, get_term() + 1);
+  }
+  EXPECT_EQ(get_raft().get_leader_id(), 0);
+}
+
+TEST_F(SenderAuthorityTest, PromotionNeedsAVoterCertificate) {
+  get_certificate(kLearnerId) = SenderCertificate::kLearner;
+  start_serving_leader({.learner_count = 1});
+  EXPECT_EQ(get_status().peers[kLearnerId - 1].match_index, get_log().get_last_index());
+  EXPECT_EQ(get_raft().promote_learner(kLearnerId), Reason::kLearnerCertificate);
+  get_certificate(kLearnerId) = SenderCertificate::kUnrestricted;
+  acknowledge_log({kLearnerId});
+  EXPECT_EQ(get_raft().promote_learner(kLearnerId), Reason::kNone);
+}
+
+TEST_F(SenderAuthorityTest, LearnerCertificateOfAVoterAcknowledgesNothing) {
+  start_serving_leader();
+  const Index index = get_raft().append_entry(EntryType::kNoOp);
+  sync_log();
+  get_certificate(2) = SenderCertificate::kLearner;
+  acknowledge_log({2});
+  EXPECT_LT(get_log().get_commit_index(), index);
+  acknowledge_log({3});
+  EXPECT_EQ(get_log().get_commit_index(), index);
+}
+
 }  // namespace
 }  // namespace flatlog

@@ -22,6 +22,7 @@ public enum Reason {
   REPLICA_NOT_CAUGHT_UP(26),
   MEMBER_COUNT_OUT_OF_RANGE(27),
   QUERY_FAILED(28),
+  LEARNER_CERTIFICATE(29),
   /** A value that a later version of flatlog added. */
   UNRECOGNIZED(255);
 

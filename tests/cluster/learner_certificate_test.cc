@@ -1,0 +1,84 @@
+// What a replica can do before it has a voter's certificate.
+#include "client/endpoint.h"
+#include "cluster/test_cluster.h"
+#include "net/linux_network.h"
+#include "os/linux_clock.h"
+#include "stream/stream_connection.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+class LearnerCertificateTest : public testing::Test {
+ protected:
+  LearnerCertificateTest() {
+    cluster_.start_cluster();
+    cluster_.configure_new_replica(4);
+  }
+
+  // Returns the roles of the new certificate of replica 4.
+  Json issue_certificate(std::vector<std::string> arguments = {}) {
+    arguments.insert(arguments.begin(), {"admin", "issue-certificate", "--replica", "4"});
+    return cluster_.run_command(arguments).parse_json().at("role");
+  }
+
+  void start_learner() {
+    cluster_.run_request({"admin", "add-learner", "--replica", "4"});
+    cluster_.get_nodes().start_node(4);
+    cluster_.wait_for_convergence();
+  }
+
+  TestCluster cluster_{{.init_arguments = {"--tls"}}};
+  LinuxClock clock_;
+};
+
+TEST_F(LearnerCertificateTest, LearnerIsPromotedAndLeadsWithAVoterCertificateAndNoRestart) {
+  EXPECT_EQ(issue_certificate(), "peer,learner");
+  EXPECT_EQ(issue_certificate(), "peer,learner");
+  start_learner();
+  EXPECT_THAT(cluster_.run_command({"admin", "promote", "--replica", "4"}), FailsWith("--voter"));
+  EXPECT_EQ(issue_certificate({"--voter"}), "peer");
+  cluster_.run_request({"admin", "promote", "--replica", "4"});
+  cluster_.run_request({"admin", "transfer-leadership", "--replica", "4"});
+  cluster_.deposit_amount(1, 5);
+  EXPECT_EQ(issue_certificate(), "peer");
+}
+
+TEST_F(LearnerCertificateTest, ReportOfARemovalIsIgnoredAlsoWithoutALeader) {
+  for (const ReplicaId id : {2, 3}) cluster_.get_nodes().kill_node(id);
+  const auto get_wait_reason = [&] { return cluster_.get_node_status(1).at("wait_reason"); };
+  const auto report_removal = [&] {
+    const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(cluster_.get_nodes().get_config(), 4));
+    StreamConnection connection(*network, clock_, {.id = 1, .address = cluster_.get_node(1).address, .avoids_leader = false},
+                                {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = 10 * kSecond});
+    EXPECT_TRUE(connection.read_frame(10 * kSecond));
+  };
+  wait_until("the loss of the majority", [&] { return get_wait_reason() == "no_majority"; });
+  issue_certificate();
+  report_removal();
+  EXPECT_THAT(cluster_.get_nodes().read_log_tail(1, 100), testing::Not(testing::HasSubstr("leaves the cluster")));
+  cluster_.get_nodes().start_node(2);
+  cluster_.deposit_amount(1, 5);
+
+  cluster_.get_nodes().kill_node(2);
+  wait_until("the loss of the majority", [&] { return get_wait_reason() == "no_majority"; });
+  issue_certificate({"--voter"});
+  report_removal();
+  wait_until("the removal", [&] { return get_wait_reason() == "removed"; });
+}
+
+TEST_F(LearnerCertificateTest, FetcherReadsNoLogOfALearner) {
+  issue_certificate();
+  start_learner();
+  const std::unique_ptr<Network> network = create_client_network(cluster_.get_nodes().get_config(), "subscriber");
+  ConnectionOffers offers;
+  const auto read_frame = [&](ReplicaId id) {
+    StreamConnection connection(*network, clock_, {.id = id, .address = cluster_.get_node(id).address, .avoids_leader = false},
+                                {.first_index = 1, .silence_timeout_ns = 10 * kSecond, .offers = &offers});
+    return connection.read_frame(10 * kSecond).has_value();
+  };
+  EXPECT_TRUE(read_frame(2));
+  EXPECT_THAT([&] { read_frame(4); }, testing::ThrowsMessage<StreamFailure>(testing::HasSubstr("learner's certificate")));
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
