@@ -11,6 +11,7 @@
 #include "io/network.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
+#include "protocol/membership_record.h"
 #include "protocol/node_limits.h"
 #include "protocol/term_starts.h"
 #include "storage/storage.h"
@@ -60,6 +61,8 @@ struct PublishedState {
 
   // Refreshed with the status.
   Seqlock<KnownMemberships> memberships;
+  // To be saved once its rank exceeds that of the saved one. Refreshed with the status.
+  Seqlock<MembershipRecord> membership_record;
 };
 
 // The fetcher stores these; any thread loads them.
@@ -96,6 +99,8 @@ struct TaskState {
   FileCheckState files;
   ObserverPollState observer_poll;
   NodeLatches latches;
+  // The thread that owns the Replica stores this before the recovery, and after each save.
+  Seqlock<MembershipRecord> saved_membership_record;
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.
   WakeSignal commit_signal;
 };

@@ -66,6 +66,11 @@ struct Membership {
   [[nodiscard]] std::size_t get_quorum_size() const { return count_voters() / 2 + 1; }
   // A fixed membership has at most kMaxFixedVoters voters and no learner, and never changes.
   [[nodiscard]] bool is_fixed() const { return highest_used_id == kFixedMembershipId; }
+  // Increases with every change: an addition raises the highest id, a removal lowers the member count, and a promotion
+  // raises the voter count.
+  [[nodiscard]] std::uint64_t get_rank() const {
+    return (std::uint64_t{highest_used_id} << 16U) | ((kMaxMembers - get_members().size()) << 8U) | count_voters();
+  }
 
   // Precondition: member_count < kMaxMembers.
   void add_member(const Member& member);

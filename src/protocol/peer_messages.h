@@ -141,6 +141,7 @@ struct MemberReport {
   Term clock_term = 0;  // Of its ClockAnchor.
   Nanoseconds monotonic_ns = 0;
   std::uint64_t heard_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
+  std::uint64_t recorded_membership_rank = 0;  // Of its saved MembershipRecord. Absent below feature level 3.
 };
 
 // A follower's local settings, from which the leader derives the cluster's. After kUnheardFlag it goes to all voters.

@@ -101,6 +101,8 @@ class Raft {
   void stop_campaigning();
   // This replica's removal is committed, whatever its log says. It refuses all further requests. Call repeatedly.
   void handle_removal();
+  // `record` is durable. Call before the first cycle, and after each save.
+  void handle_membership_recorded(const MembershipRecord& record);
   void allow_bare_majority(Nanoseconds duration_ns, Permission permission = Permission::kCurrentDisk);
 
   // ---- Leading. Leader and its parts document these. ----

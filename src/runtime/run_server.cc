@@ -22,6 +22,7 @@
 #include "os/thread_stall.h"
 #include "provision/directory_record_file.h"
 #include "provision/format_note.h"
+#include "provision/membership_record_file.h"
 #include "provision/removal_record.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
@@ -123,6 +124,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
   RemovalRecord removal_record(config_path, config.cluster_id, id);
   tasks.latches.is_removed = removal_record.load_record();
+  MembershipRecordFile membership_file(config_path, config, id);
+  tasks.saved_membership_record.store(membership_file.get_saved_record());
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -151,6 +154,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
 
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config));
   replica.recover();
+  membership_file.check_last_index(replica.get_status().last_index);
   startup_signal_thread = {};
 
   populate_code_pages();
@@ -164,6 +168,9 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
     if (tasks.latches.is_removed) removal_record.save_record(clock.get_monotonic_ns());
+    if (membership_file.save_record(published->membership_record.load(), clock.get_monotonic_ns())) {
+      tasks.saved_membership_record.store(membership_file.get_saved_record());
+    }
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
 }

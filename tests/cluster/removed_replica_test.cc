@@ -6,6 +6,7 @@
 #include "net/linux_network.h"
 #include "os/linux_clock.h"
 #include "provision/directory_record_file.h"
+#include "provision/membership_record_file.h"
 #include "stream/stream_connection.h"
 
 namespace flatlog::cluster_test {
@@ -57,6 +58,61 @@ TEST(RemovedReplicaTest, FailedWriteOfTheRecordIsRepeated) {
   });
   std::filesystem::remove(path);
   wait_until("the record", [&] { return std::filesystem::exists(path); });
+}
+
+std::filesystem::path get_membership_path(TestCluster& cluster, ReplicaId id) {
+  return get_membership_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, id);
+}
+
+TEST(RemovedReplicaTest, DisksFromBeforeARemovalElectNoLeaderUntilTheRecordsAreDeleted) {
+  namespace fs = std::filesystem;
+  TestCluster cluster;
+  cluster.start_cluster();
+  cluster.wait_for_convergence();
+  cluster.get_nodes().stop_nodes();
+  const auto get_copy_path = [&](ReplicaId id) { return fs::path(cluster.get_node(id).data_directory).concat(".copy"); };
+  for (const ReplicaId id : {1, 2}) {
+    EXPECT_FALSE(fs::exists(get_membership_path(cluster, id)));
+    fs::copy(cluster.get_node(id).data_directory, get_copy_path(id));
+    cluster.get_nodes().start_node(id);
+  }
+  cluster.wait_for_leader();
+  cluster.run_request({"admin", "remove", "--replica", "3"});
+  wait_until("the records", [&] { return fs::exists(get_membership_path(cluster, 1)) && fs::exists(get_membership_path(cluster, 2)); });
+  cluster.get_nodes().stop_nodes();
+  for (const ReplicaId id : {1, 2}) {
+    // Like the rollback of a volume, this keeps the directory's inode.
+    fs::copy(get_copy_path(id), cluster.get_node(id).data_directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  }
+  const auto reboot_nodes = [&] {
+    cluster.get_nodes().stop_nodes();
+    for (const ReplicaId id : {1, 2, 3}) {
+      cluster.reboot_node(id);
+      cluster.get_nodes().start_node(id);
+    }
+  };
+  reboot_nodes();
+  wait_until("the refusal", [&] { return cluster.get_node_status(1).at("wait_reason") == "later_log"; });
+  EXPECT_THAT(read_file(cluster.get_nodes().get_log_path(1)), testing::HasSubstr(".membership records a membership"));
+
+  for (const ReplicaId id : {1, 2}) fs::remove(get_membership_path(cluster, id));
+  reboot_nodes();
+  cluster.wait_for_leader();
+}
+
+TEST(RemovedReplicaTest, NextRemovalWaitsForTheRecordsOfThePreviousOne) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  cluster.wait_for_convergence();
+  std::filesystem::create_directory(get_membership_path(cluster, 1));
+  cluster.run_request({"admin", "remove", "--replica", "3"});
+  wait_until("the failed write", [&] {
+    return read_file(cluster.get_nodes().get_log_path(1)).find("cannot record the membership") != std::string::npos;
+  });
+  EXPECT_THAT(cluster.run_command({"admin", "remove", "--replica", "2", "--timeout-ms", "1000"}), testing::Not(Succeeds()));
+  EXPECT_EQ(cluster.get_status().at("voters"), Json({1, 2}));
+  std::filesystem::remove(get_membership_path(cluster, 1));
+  cluster.run_request({"admin", "remove", "--replica", "2"});
 }
 
 TEST(RemovedReplicaTest, FormatRefusesARemovedReplica) {

@@ -59,6 +59,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.node.disk.min_latency_ns = 5 * kMicrosecond;
     options.node.disk.max_latency_ns = 70 * kMicrosecond;
   }
+  options.node.keeps_membership_records = options.seed % 3 == 0;
   options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
   if (options.node.disk.block_size_bytes > 512 && options.seed % 8 >= 4) options.config.segment_size_bytes *= 2;
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;

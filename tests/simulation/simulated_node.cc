@@ -111,6 +111,7 @@ void SimulatedNode::start_process() {
   }
   ++start_count_;
   process_ = std::make_unique<Process>(*this);
+  save_membership_record();
   process_->endpoint.set_activity_callback([this] { request_poll(); });
   process_->fibers.emplace_back(scheduler_, [this, &replica = process_->replica] {
     if (run_guarded([&] { replica.recover(); })) start_threads();
@@ -264,11 +265,12 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
 HostImage SimulatedNode::leave_host() {
   crash_process();
   return {disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_,
-          host_identity_};
+          host_identity_, membership_record_};
 }
 
 HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
   HostImage host = leave_host();
+  membership_record_ = {};
   host_identity_.directory_hash = scheduler_.get_random()();
   lose_power();
   replace_disk(disk);
@@ -279,6 +281,7 @@ void SimulatedNode::return_to_host(const HostImage& host) {
   replace_disk(host.disk);
   marker_ = host.marker;
   host_identity_ = host.identity;
+  membership_record_ = host.membership_record;
   environment_.history.record_log_time_loss(id_);
   if (environment_.network.is_host_powered_off(id_)) environment_.network.power_on_host(id_);
   clock_.set_monotonic_offset(host.monotonic_offset_ns);
@@ -360,6 +363,7 @@ void SimulatedNode::record_status() {
   }
   if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
+  save_membership_record();
   const ReplicaStatus status = get_status();
   history.record_status(status);
   history.record_details(id_, get_details());
@@ -367,6 +371,13 @@ void SimulatedNode::record_status() {
                        !history.is_within_fault_bound(),
                    "verified without the log: replica {} has durable_index={}, expected at least {}", id_,
                    status.durable_index, min_verified_index_);
+}
+
+void SimulatedNode::save_membership_record() {
+  if (!environment_.options.keeps_membership_records) return;
+  const MembershipRecord founding_record{.rank = environment_.config.get_founding_membership().get_rank()};
+  membership_record_ = std::ranges::max({membership_record_, founding_record, process_->published.membership_record.load()}, {}, &MembershipRecord::rank);
+  process_->tasks.saved_membership_record.store(membership_record_);
 }
 
 // Finds the entries that span blocks which became durable one by one.

@@ -20,6 +20,8 @@ struct NodeOptions {
   double worker_preemption_probability = 0;           // That a datagram worker stops at a step inside its poll.
   Nanoseconds max_timer_slack_ns = kMillisecond;      // Added to the sleeps of tasks.
   bool is_alone_on_host = false;
+  // Without them, the state directories are as old as the disks, and only the other recovery rules apply.
+  bool keeps_membership_records = false;
   bool is_embedded = false;  // As ReplicaEnvironment::is_embedded. Each process then has a random executable id.
   bool is_restored = false;  // A founding member starts from the snapshot of a cluster without commands.
   SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
@@ -41,6 +43,7 @@ struct HostImage {
   Nanoseconds monotonic_offset_ns = 0;
   Index min_verified_index = 0;
   HostIdentity identity;
+  MembershipRecord membership_record;
 };
 
 class SimulatedNode {
@@ -129,6 +132,7 @@ class SimulatedNode {
   bool poll_agents();
   void schedule_idle_poll();
   void record_status();
+  void save_membership_record();
   void record_disk_content();
   void handle_exit();
 
@@ -150,6 +154,7 @@ class SimulatedNode {
   std::size_t ring_size_factor_ = 1;
   std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;
+  MembershipRecord membership_record_;  // In the state directory of the current host.
   Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
   Index last_index_at_exit_ = 0;
   bool is_polling_ = false;

@@ -174,6 +174,7 @@ WaitReason RecoveryQuorum::get_wait_reason() const {
   if (count_members([](const Peer& peer) { return peer.is_verified(); }) >= peers.get_quorum_size()) {
     return WaitReason::kElection;
   }
+  if (context_.lacks_recorded_membership(context_.log.get_last_id())) return WaitReason::kLaterLog;
   const auto prevents_election = [this](const Peer& peer) {
     return peer.knows_later_log && belongs_in_set(peer) &&
            (peer.header.is_disk_stalled != 0 || peer.header.has_flag(kIsolatedFlag));

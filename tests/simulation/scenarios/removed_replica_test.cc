@@ -15,6 +15,7 @@ class RemovedReplicaScenario : public Scenario {
                         const ReplicaIds& removed_ids = {3, 2, 1}) {
     start_cluster({.replica_count = voter_count,
                    .spare_count = kLastId - voter_count,
+                   .node = {.keeps_membership_records = keeps_membership_records_},
                    .network = {.drops_frames_on_blocked_link = true}});
     images_ = {get_node(1).get_disk().copy_image(), get_node(2).get_disk().copy_image()};
     crash_nodes(absent_ids);
@@ -25,9 +26,28 @@ class RemovedReplicaScenario : public Scenario {
       wait_until("the learner is promoted",
                  [&] { return send_member_request(1, RequestType::kPromoteLearner, id).is_ok(); });
     }
-    for (const ReplicaId id : removed_ids) ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, id).is_ok());
+    for (const ReplicaId id : removed_ids) ASSERT_TRUE(remove_member(id).is_ok());
     wait_for_leader(1);
     commit_commands(3);
+  }
+
+  // Like `flatlog admin`, it waits until the previous change has finished.
+  NodeReply remove_member(ReplicaId id) {
+    NodeReply reply;
+    wait_until("the previous change is recorded", [&] {
+      reply = send_member_request(1, RequestType::kRemoveMember, id);
+      return reply.header.reason != Reason::kChangeInProgress;
+    });
+    return reply;
+  }
+
+  // Starts the founders, two of them on old disks, where they reach no member. Returns the elections that they win.
+  std::uint64_t count_elections_of_isolated_founders() {
+    set_partition({1, 2, 3});
+    start_old_disks();
+    start_nodes({3});
+    advance_time(10 * get_cluster().get_config().recovery_timeout_ns);
+    return get_status(1).election_count + get_status(2).election_count + get_status(3).election_count;
   }
 
   void restart_without_tables(const ReplicaIds& ids, const ReplicaIds& omitted_ids) {
@@ -65,6 +85,8 @@ class RemovedReplicaScenario : public Scenario {
 
   Address get_address(ReplicaId id) { return get_cluster().get_config().get_node(id).address; }
 
+  bool keeps_membership_records_ = false;
+
  private:
   static constexpr ReplicaId kLastId = 8;
 
@@ -77,6 +99,33 @@ TEST_F(RemovedReplicaScenario, OldDisksElectNoLeaderAfterARebootOfAllHosts) {
   start_old_disks();
   start_nodes({3, 4, 5, 6, 7, 8});
   expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, OldDisksThatReachNoMemberElectNoLeader) {
+  keeps_membership_records_ = true;
+  replace_founders();
+  EXPECT_EQ(count_elections_of_isolated_founders(), 0);
+  EXPECT_EQ(get_status(1).wait_reason, WaitReason::kLaterLog);
+  heal_network();
+  expect_single_leader();
+}
+
+TEST_F(RemovedReplicaScenario, OldDisksWithOldStateDirectoriesCommitConflictingEntries) {
+  replace_founders();
+  EXPECT_THROW(count_elections_of_isolated_founders(), Violation);
+}
+
+TEST_F(RemovedReplicaScenario, MemberWithADiskFromBeforeAChangeHelpsToRecover) {
+  start_cluster({.replica_count = 4, .node = {.keeps_membership_records = true}});
+  get_history().set_min_quorum_size(2);
+  const DiskImage image = get_node(2).get_disk().copy_image();
+  ASSERT_TRUE(remove_member(4).is_ok());
+  commit_commands(3);
+  advance_time(kSecond);
+  power_off_nodes({1, 2, 3, 4});
+  reboot_with_disk(2, image);
+  start_nodes({1, 3, 4});
+  converge_cluster();
 }
 
 TEST_F(RemovedReplicaScenario, ReplicasAskTheMembersOfTheirConfiguration) {
