@@ -21,7 +21,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A node is recovering, is not verified or knows no leader.
+          summary: A node is recovering, is not verified, knows no leader or has an outdated log.
           description: Its /readyz names the cause.
       - alert: FlatlogNoFaultTolerance
         expr: flatlog_working_voters <= floor((flatlog_voters > 1) / 2) + 1
@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: A follower is over 100,000 entries behind.
           description: Check its disk and its link to the leader.
+      - alert: FlatlogObserverLagging
+        expr: flatlog_source_age_seconds > flatlog_max_source_age_seconds
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: An observer's log has not been current for longer than its max_source_age_ms.
+          description: Check that the cluster has a leader, and the observer's log, disk and links to its sources.
       - alert: FlatlogFrequentElections
         expr: sum by (job) (increase(flatlog_elections_total[10m])) > 5
         labels: {severity: warning}

@@ -38,7 +38,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: flatlog, instance: a, severity: warning}
             exp_annotations:
-              summary: A node is recovering, is not verified or knows no leader.
+              summary: A node is recovering, is not verified, knows no leader or has an outdated log.
               description: Its /readyz names the cause.
   - interval: 15s
     input_series:
@@ -377,3 +377,16 @@ tests:
               description: Correct the clock or, if it is right, run flatlog admin adopt-wall-clocks.
           - exp_labels: {job: flatlog, instance: b, severity: warning}
             exp_annotations: *clock_annotations
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_source_age_seconds{job="flatlog",instance="a"}', values: 0x4 15+15x40}
+      - {series: 'flatlog_max_source_age_seconds{job="flatlog",instance="a"}', values: 10x45}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogObserverLagging}
+      - eval_time: 2m
+        alertname: FlatlogObserverLagging
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: An observer's log has not been current for longer than its max_source_age_ms.
+              description: Check that the cluster has a leader, and the observer's log, disk and links to its sources.

@@ -18,7 +18,9 @@ const char* find_remedy(Status status, Reason reason) {
       {Reason::kLogFull,
        "the log is full until the next snapshot, or the leader waits for a voter; see `flatlog status`, retry, and "
        "consider a larger segment_count"},
-      {Reason::kChangeInProgress, "another membership change or transfer has not finished; retry. If this persists, check that the voters can write to their state directories"},
+      {Reason::kChangeInProgress,
+       "another membership change or transfer has not finished; retry. If this persists, check that the voters can "
+       "write to their state directories"},
       {Reason::kCommandTooLarge, "a command has at most 4096 bytes"},
       {Reason::kQueryFailed,
        "the state machine threw an exception or returned too large a result; the leader's log has the cause"},

@@ -25,8 +25,9 @@ struct NodeConfig {
   std::filesystem::path snapshot_directory;  // The data directory unless configured.
   CpuList cpus;                              // Two CPUs of its own: sequencer and log writer.
   bool is_observer = false;
-  bool is_founding_member = true;  // False for a replica that joins through `admin add-learner`.
-  std::vector<ReplicaId> parents;  // Observers: the nodes to take the log from, in order of preference.
+  bool is_founding_member = true;                // False for a replica that joins through `admin add-learner`.
+  std::vector<ReplicaId> parents;                // Observers: the nodes to take the log from, in order of preference.
+  Nanoseconds max_source_age_ns = 10 * kSecond;  // Observers: above this StatusDetails::source_age_ns, it is not ready.
 };
 
 enum class ThreadMode : std::uint8_t {

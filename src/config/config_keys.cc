@@ -255,6 +255,8 @@ std::vector<Key<NodeConfig>> make_node_keys() {
      "false for a replica that joins through `flatlog admin add-learner`."},
     {"parents", make_list_codec(FIELD(parents), 1, kMaxNodeId),
      "The nodes that an observer takes the log from, in order of preference."},
+    {"max_source_age_ms", make_integer_codec(FIELD(max_source_age_ns), 100, 24 * kHourMs, kMillisecond),
+     "An observer is not ready once its log has not been current for this long. The default is 10000."},
   };
 }
 // clang-format on

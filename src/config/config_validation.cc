@@ -72,10 +72,14 @@ void check_address(const Config& config, std::size_t index) {
   }
 }
 
-void check_parents(const Config& config, std::size_t index) {
+void check_observer_keys(const Config& config, std::size_t index) {
   const NodeConfig& node = config.nodes[index];
   if (!node.is_observer && !node.parents.empty()) {
     refuse_key({"parents", index}, "replica {} has parents, which only an observer can have; remove them", node.id);
+  }
+  if (!node.is_observer && node.max_source_age_ns != NodeConfig().max_source_age_ns) {
+    refuse_key({"max_source_age_ms", index},
+               "replica {} has max_source_age_ms, which only an observer can have; remove it", node.id);
   }
   for (const ReplicaId parent : node.parents) {
     if (parent == node.id || std::ranges::count(config.nodes, parent, &NodeConfig::id) == 0) {
@@ -145,7 +149,7 @@ void check_nodes(const Config& config) {
     check_address(config, index);
     if (!ids.insert(node.id).second)
       refuse_key({"id", index}, "id = {} is used twice; give each node its own", node.id);
-    check_parents(config, index);
+    check_observer_keys(config, index);
     check_cpus(config, index);
     hosts.try_emplace(get_canonical_host(node), config.threads).first->second.claim_node_resources(node, index);
     if (!node.is_observer && node.is_founding_member) ++founder_count;

@@ -93,10 +93,10 @@ struct OutboundRecord {
 
 struct InboundRecord {
   enum class Event : std::uint32_t {
-    kFrame,       // The frame follows.
+    kFrame,         // The frame follows.
     kLearnerFrame,  // The same, from a connection with a learner's certificate.
-    kDisconnect,  // The peer or the network closed the connection that carries the peer's requests.
-    kExit,        // The peer's host refused a connection.
+    kDisconnect,    // The peer or the network closed the connection that carries the peer's requests.
+    kExit,          // The peer's host refused a connection.
   };
 
   ReplicaId peer_id = 0;

@@ -10,6 +10,7 @@
 #include "node/stream_server/stream_server.h"
 #include "node/write_priority.h"
 #include "protocol/type_names.h"
+#include "stream/stream_timing.h"
 
 namespace flatlog {
 namespace {
@@ -142,6 +143,13 @@ struct Replica::Parts final : StatusSource {
     result.has_deleted_file = snapshotter.has_deleted_file() ? 1 : 0;
     result.is_read_only = storage->is_read_only() ? 1 : 0;
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
+    if (const NodeConfig& node = config.get_node(view.id); node.is_observer) {
+      const Nanoseconds current_time_ns = view.tasks.fetcher.up_to_date_time_ns;
+      result.is_awaiting_source = current_time_ns == 0 ? 1 : 0;
+      result.source_age_ns =
+          std::max<Nanoseconds>(now_ns - (current_time_ns == 0 ? start_time_ns : current_time_ns), 0);
+      result.max_source_age_ns = std::max(node.max_source_age_ns, StreamTiming(config).max_staleness_ns);
+    }
     return result;
   }
 
@@ -151,6 +159,7 @@ struct Replica::Parts final : StatusSource {
   EntryRing ring;
   std::unique_ptr<Storage> storage;
   ReplicaView view;
+  const Nanoseconds start_time_ns = view.clock.get_monotonic_ns();
   Seqlock<ReplicaStatus> status;
   Seqlock<StatusDetails> details;
   ReplicatedState serving_state;

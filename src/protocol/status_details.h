@@ -75,7 +75,13 @@ struct StatusDetails {
   EncodedNames names{};
   std::uint64_t awaited_voter_id = 0;  // A silent or diverged voter without which this leader can confirm no result.
   std::uint64_t is_read_only = 0;      // 1 until the repair of a damaged directory begins.
+  // Both are 0 except on an observer. The age is the time since its log last had every committed entry, as far as it
+  // knows, or since its start.
+  Nanoseconds source_age_ns = 0;
+  Nanoseconds max_source_age_ns = 0;
+  std::uint64_t is_awaiting_source = 0;  // 1 on an observer that has not been current since its start.
 
+  [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {
     return wall_clock_offset_ns > kMaxWallClockOffsetNs || wall_clock_offset_ns < -kMaxWallClockOffsetNs;
   }

@@ -52,7 +52,9 @@ bool MembershipRecordFile::save_record(const MembershipRecord& record, Nanosecon
     replace_file(path_, view_bytes(encode_record(record)), std::filesystem::perms{0644});
   } catch (const Error& error) {
     if (std::exchange(retry_time_ns_, now_ns + kSecond) != 0) return false;
-    log_message(LogLevel::kWarning, "cannot record the membership, and no voter is added or removed until a majority has: {}", error.what());
+    log_message(LogLevel::kWarning,
+                "cannot record the membership, and no voter is added or removed until a majority has: {}",
+                error.what());
     return false;
   }
   retry_time_ns_ = 0;

@@ -37,7 +37,8 @@ class Raft {
   void end_cycle();
   // Throws Error if the leader's log conflicts with a committed entry, or if the sender was restored from another
   // state and this replica has no entry after its own restored state.
-  InputStatus handle_frame(ReplicaId sender_id, Bytes frame, SenderCertificate certificate = SenderCertificate::kUnrestricted);
+  InputStatus handle_frame(ReplicaId sender_id, Bytes frame,
+                           SenderCertificate certificate = SenderCertificate::kUnrestricted);
   [[nodiscard]] const VoteState& get_vote_state() const { return context_.state; }
   [[nodiscard]] const VoteState& get_saved_state() const { return context_.saved_state; }
   void handle_state_saved(const VoteState& state);
@@ -191,8 +192,8 @@ class Raft {
   std::variant<Follower, PreCandidate, Candidate, Leader> role_{std::in_place_type<Follower>, context_, 0};
   std::uint64_t log_version_ = 0;  // The sum of the log's two versions when the peer table last matched it.
   std::uint64_t election_count_ = 0;
-  Term deferred_term_ = 0;                       // The last term in which this replica deferred to a pre-candidate.
-  std::optional<Term> outdated_candidate_term_;  // The last term in which it refused a pre-vote for an outdated log.
+  Term deferred_term_ = 0;                          // The last term in which this replica deferred to a pre-candidate.
+  std::optional<Term> outdated_candidate_term_;     // The last term in which it refused a pre-vote for an outdated log.
   std::uint64_t refused_voter_incarnation_id_ = 0;  // The last one whose learner's certificate was logged.
   bool is_repair_allowed_ = false;
 };

@@ -23,10 +23,16 @@ struct Response {
   const char* content_type = "text/plain";
 };
 
-std::string describe_readiness(const ReplicaStatus& status) {
-  if (is_node_ready(status)) return "ready\n";
+std::string describe_readiness(const ReplicaMetrics& metrics) {
+  if (is_node_ready(metrics)) return "ready\n";
+  const ReplicaStatus& status = metrics.status;
   if (status.id == 0) return "not ready: recovering from disk\n";
   if (has_stalled_disk(status)) return "not ready: a log write has exceeded disk_stall_timeout_ms\n";
+  if (status.role == Role::kObserver) {
+    return fmt::format(
+        "not ready: the log has not been current for {} ms; see `flatlog status` and this observer's log\n",
+        metrics.details.source_age_ns / kMillisecond);
+  }
   return fmt::format("not ready: role={} recovery_state={} leader_id={}. {}\n", get_name(status.role),
                      get_name(status.recovery_state), status.leader_id, get_explanation(status.wait_reason));
 }
@@ -95,9 +101,9 @@ class MetricsServer::Endpoint {
     if (path == "/metrics")
       return {MHD_HTTP_OK, format_metrics(get_metrics_(), node_, type_), "text/plain; version=0.0.4"};
     if (path != "/readyz") return {MHD_HTTP_NOT_FOUND, "the paths are /metrics, /livez and /readyz\n"};
-    const ReplicaStatus status = get_metrics_().status;
-    Response response{.body = describe_readiness(status)};
-    if (!is_node_ready(status)) response.status = MHD_HTTP_SERVICE_UNAVAILABLE;
+    const ReplicaMetrics metrics = get_metrics_();
+    Response response{.body = describe_readiness(metrics)};
+    if (!is_node_ready(metrics)) response.status = MHD_HTTP_SERVICE_UNAVAILABLE;
     return response;
   }
 

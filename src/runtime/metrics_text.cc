@@ -253,6 +253,13 @@ void add_archive_metrics(MetricsWriter& writer, const StatusDetails& details) {
       "The share of the log that is newer than the archive, in whole segments. At 1, the archive has a gap.");
 }
 
+void add_source_metrics(MetricsWriter& writer, const StatusDetails& details) {
+  writer.add_gauge("source_age_seconds", convert_to_seconds(details.source_age_ns),
+                   "Time since an observer's log last had every committed entry, or since startup.");
+  writer.add_gauge("max_source_age_seconds", convert_to_seconds(details.max_source_age_ns),
+                   "The age above which the observer is not ready.");
+}
+
 void add_hot_path_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
   writer.add_counter("hot_path_allocations_total", status.hot_path_allocations,
                      "Heap allocations of hot threads after warmup.");
@@ -264,9 +271,11 @@ void add_hot_path_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
 
 }  // namespace
 
-bool is_node_ready(const ReplicaStatus& status) {
+bool is_node_ready(const ReplicaMetrics& metrics) {
+  const ReplicaStatus& status = metrics.status;
   if (status.id == 0 || has_stalled_disk(status)) return false;
-  if (status.role == Role::kObserver) return true;
+  if (status.role == Role::kObserver)
+    return metrics.details.is_awaiting_source == 0 && !metrics.details.is_source_outdated();
   if (status.role == Role::kLeader) return status.is_serving != 0;
   return status.recovery_state == RecoveryState::kVerified && status.leader_id != 0;
 }
@@ -274,7 +283,7 @@ bool is_node_ready(const ReplicaStatus& status) {
 std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node, const StateMachineType& type) {
   MetricsWriter writer;
   const ReplicaStatus& status = metrics.status;
-  writer.add_gauge("ready", is_node_ready(status), "1 if /readyz succeeds.");
+  writer.add_gauge("ready", is_node_ready(metrics), "1 if /readyz succeeds.");
   if (status.id == 0) return writer.get_text();
   add_consensus_metrics(writer, status, node);
   if (status.role == Role::kLeader) add_follower_metrics(writer, status);
@@ -286,7 +295,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node
   add_clock_metrics(writer, metrics.details);
   add_setting_metrics(writer, metrics, type);
   add_host_metrics(writer, metrics);
-  if (status.role != Role::kObserver) add_archive_metrics(writer, metrics.details);
+  (status.role == Role::kObserver ? add_source_metrics : add_archive_metrics)(writer, metrics.details);
   add_hot_path_metrics(writer, status);
   return writer.get_text();
 }

@@ -7,9 +7,9 @@
 
 namespace flatlog {
 
-// Returns whether the node has recovered, is verified or an observer, has no stalled write, and knows a leader that can
-// serve.
-bool is_node_ready(const ReplicaStatus& status);
+// Returns whether the node has recovered, has no stalled write, and is a verified replica that knows a leader that can
+// serve, or an observer with a current log.
+bool is_node_ready(const ReplicaMetrics& metrics);
 
 // Returns the Prometheus text exposition. While the replica recovers, it has only flatlog_ready.
 std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node, const StateMachineType& type);

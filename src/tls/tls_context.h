@@ -27,7 +27,8 @@ class TlsContext {
   void store_session(const SSL& ssl, ReplicaId recipient_id);
   // Calls CertificateExpiries::record_client_expiry for `ssl`, whose handshake is complete.
   [[nodiscard]] std::shared_ptr<const void> record_client_certificate(const SSL& ssl) const;
-  // Returns null unless `ssl` presented a learner's certificate. The flag is true while the loaded one is not a learner's.
+  // Returns null unless `ssl` presented a learner's certificate. The flag is true while the loaded one is not a
+  // learner's.
   [[nodiscard]] const std::atomic<bool>* find_promotion_flag(const SSL& ssl) const;
 
   // Loads the files again if they differ from those in use. If they are invalid, logs why and keeps the previous ones
@@ -51,7 +52,7 @@ class TlsContext {
   std::string refused_file_versions_;  // Of the files whose refusal was last logged.
   std::mutex mutex_;
   ContextPointer context_;
-  std::atomic<bool> is_promoted_;  // The certificate of context_ is not a learner's.
+  std::atomic<bool> is_promoted_;                 // The certificate of context_ is not a learner's.
   std::map<ReplicaId, SessionPointer> sessions_;  // Verified with context_.
 };
 

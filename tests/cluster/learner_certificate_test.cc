@@ -47,8 +47,10 @@ TEST_F(LearnerCertificateTest, ReportOfARemovalIsIgnoredAlsoWithoutALeader) {
   for (const ReplicaId id : {2, 3}) cluster_.get_nodes().kill_node(id);
   const auto get_wait_reason = [&] { return cluster_.get_node_status(1).at("wait_reason"); };
   const auto report_removal = [&] {
-    const std::unique_ptr<Network> network = create_linux_network(make_node_network_options(cluster_.get_nodes().get_config(), 4));
-    StreamConnection connection(*network, clock_, {.id = 1, .address = cluster_.get_node(1).address, .avoids_leader = false},
+    const std::unique_ptr<Network> network =
+        create_linux_network(make_node_network_options(cluster_.get_nodes().get_config(), 4));
+    StreamConnection connection(*network, clock_,
+                                {.id = 1, .address = cluster_.get_node(1).address, .avoids_leader = false},
                                 {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = 10 * kSecond});
     EXPECT_TRUE(connection.read_frame(10 * kSecond));
   };
@@ -72,12 +74,14 @@ TEST_F(LearnerCertificateTest, FetcherReadsNoLogOfALearner) {
   const std::unique_ptr<Network> network = create_client_network(cluster_.get_nodes().get_config(), "subscriber");
   ConnectionOffers offers;
   const auto read_frame = [&](ReplicaId id) {
-    StreamConnection connection(*network, clock_, {.id = id, .address = cluster_.get_node(id).address, .avoids_leader = false},
+    StreamConnection connection(*network, clock_,
+                                {.id = id, .address = cluster_.get_node(id).address, .avoids_leader = false},
                                 {.first_index = 1, .silence_timeout_ns = 10 * kSecond, .offers = &offers});
     return connection.read_frame(10 * kSecond).has_value();
   };
   EXPECT_TRUE(read_frame(2));
-  EXPECT_THAT([&] { read_frame(4); }, testing::ThrowsMessage<StreamFailure>(testing::HasSubstr("learner's certificate")));
+  EXPECT_THAT([&] { read_frame(4); },
+              testing::ThrowsMessage<StreamFailure>(testing::HasSubstr("learner's certificate")));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <fstream>
 #include <list>
 
 #include "cluster/test_cluster.h"
@@ -21,6 +22,24 @@ class MetricsPortTest : public testing::Test {
   TestCluster cluster{{.replica_count = 1}};
   std::uint16_t port = cluster.get_node(1).metrics_port;
 };
+
+TEST(ObserverReadinessTest, ObserverIsReadyOnlyWhileItsLogIsCurrent) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
+  std::ofstream(cluster.get_config_path(), std::ios::app) << "max_source_age_ms = 100\n";
+  cluster.start_cluster();
+  const std::uint16_t port = cluster.get_node(2).metrics_port;
+  const auto wait_for_response = [&](const std::string& text) {
+    wait_until(text, [&] { return fetch_http(port, "/readyz").find(text) != std::string::npos; });
+  };
+  wait_for_response("HTTP/1.1 200");
+  cluster.get_nodes().kill_node(1);
+  wait_for_response("not ready: the log has not been current");
+  EXPECT_THAT(fetch_http(port, "/metrics"), testing::AllOf(testing::HasSubstr("\nflatlog_ready 0\n"),
+                                                           testing::HasSubstr("\nflatlog_source_age_seconds ")));
+  EXPECT_THAT(cluster.run_command({"status"}).output, testing::HasSubstr("the log of observer 2 has not been current"));
+  cluster.get_nodes().start_node(1);
+  wait_for_response("HTTP/1.1 200");
+}
 
 TEST_F(MetricsPortTest, OversizedRequestIsRefusedBeforeItEnds) {
   std::string request = "GET /livez HTTP/1.1\r\nHost: localhost\r\nX-Long: ";

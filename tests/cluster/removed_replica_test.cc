@@ -70,7 +70,9 @@ TEST(RemovedReplicaTest, DisksFromBeforeARemovalElectNoLeaderUntilTheRecordsAreD
   cluster.start_cluster();
   cluster.wait_for_convergence();
   cluster.get_nodes().stop_nodes();
-  const auto get_copy_path = [&](ReplicaId id) { return fs::path(cluster.get_node(id).data_directory).concat(".copy"); };
+  const auto get_copy_path = [&](ReplicaId id) {
+    return fs::path(cluster.get_node(id).data_directory).concat(".copy");
+  };
   for (const ReplicaId id : {1, 2}) {
     EXPECT_FALSE(fs::exists(get_membership_path(cluster, id)));
     fs::copy(cluster.get_node(id).data_directory, get_copy_path(id));
@@ -78,11 +80,14 @@ TEST(RemovedReplicaTest, DisksFromBeforeARemovalElectNoLeaderUntilTheRecordsAreD
   }
   cluster.wait_for_leader();
   cluster.run_request({"admin", "remove", "--replica", "3"});
-  wait_until("the records", [&] { return fs::exists(get_membership_path(cluster, 1)) && fs::exists(get_membership_path(cluster, 2)); });
+  wait_until("the records", [&] {
+    return fs::exists(get_membership_path(cluster, 1)) && fs::exists(get_membership_path(cluster, 2));
+  });
   cluster.get_nodes().stop_nodes();
   for (const ReplicaId id : {1, 2}) {
     // Like the rollback of a volume, this keeps the directory's inode.
-    fs::copy(get_copy_path(id), cluster.get_node(id).data_directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    fs::copy(get_copy_path(id), cluster.get_node(id).data_directory,
+             fs::copy_options::overwrite_existing | fs::copy_options::recursive);
   }
   const auto reboot_nodes = [&] {
     cluster.get_nodes().stop_nodes();
@@ -109,7 +114,8 @@ TEST(RemovedReplicaTest, NextRemovalWaitsForTheRecordsOfThePreviousOne) {
   wait_until("the failed write", [&] {
     return read_file(cluster.get_nodes().get_log_path(1)).find("cannot record the membership") != std::string::npos;
   });
-  EXPECT_THAT(cluster.run_command({"admin", "remove", "--replica", "2", "--timeout-ms", "1000"}), testing::Not(Succeeds()));
+  EXPECT_THAT(cluster.run_command({"admin", "remove", "--replica", "2", "--timeout-ms", "1000"}),
+              testing::Not(Succeeds()));
   EXPECT_EQ(cluster.get_status().at("voters"), Json({1, 2}));
   std::filesystem::remove(get_membership_path(cluster, 1));
   cluster.run_request({"admin", "remove", "--replica", "2"});

@@ -21,11 +21,12 @@ ALERTS_PATH = REPOSITORY_ROOT / "packaging/prometheus/alerts.yml"
 DASHBOARD = json.loads((REPOSITORY_ROOT / "packaging/grafana/dashboard.json").read_text())
 QUERIES = {f"{panel['title']} {target['refId']}": target["expr"]
            for panel in DASHBOARD["panels"] for target in panel.get("targets", [])}
+OBSERVER_PORT_OFFSET = 97
 PROMETHEUS_PORT_OFFSET = 99  # The last port of the cluster's range.
 
 
 class Deployment:
-    """Three replicas with TLS, an archiver and a Prometheus server."""
+    """Three replicas with TLS, an observer, an archiver and a Prometheus server."""
 
     def __init__(self, directory, cleanup):
         self.directory = directory
@@ -38,6 +39,12 @@ class Deployment:
         replicas = tomllib.loads(self.cluster.config_path.read_text())["replica"]
         self.address = f"127.0.0.1:{replicas[0]['port'] + PROMETHEUS_PORT_OFFSET}"
         targets = [f"127.0.0.1:{replica['metrics_port']}" for replica in replicas]
+        port = replicas[0]["port"] + OBSERVER_PORT_OFFSET
+        with self.cluster.config_path.open("a") as file:
+            file.write(f'\n[[observer]]\nid = 4\nhost = "127.0.0.1"\nport = {port}\nmetrics_port = {port + 1}\n')
+        self.cluster.run("admin", "issue-certificate", "--replica", 4)
+        self.cluster.start_replica(4)
+        targets.append(f"127.0.0.1:{port + 1}")
         (directory / "prometheus.yml").write_text(json.dumps({
             "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
             "rule_files": [str(ALERTS_PATH)],

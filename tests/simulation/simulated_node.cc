@@ -264,8 +264,8 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
 
 HostImage SimulatedNode::leave_host() {
   crash_process();
-  return {disk_.copy_image(), marker_, clock_.get_monotonic_ns() - scheduler_.get_now_ns(), min_verified_index_,
-          host_identity_, membership_record_};
+  return {disk_.copy_image(),  marker_,        clock_.get_monotonic_ns() - scheduler_.get_now_ns(),
+          min_verified_index_, host_identity_, membership_record_};
 }
 
 HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
@@ -376,7 +376,8 @@ void SimulatedNode::record_status() {
 void SimulatedNode::save_membership_record() {
   if (!environment_.options.keeps_membership_records) return;
   const MembershipRecord founding_record{.rank = environment_.config.get_founding_membership().get_rank()};
-  membership_record_ = std::ranges::max({membership_record_, founding_record, process_->published.membership_record.load()}, {}, &MembershipRecord::rank);
+  membership_record_ = std::ranges::max(
+      {membership_record_, founding_record, process_->published.membership_record.load()}, {}, &MembershipRecord::rank);
   process_->tasks.saved_membership_record.store(membership_record_);
 }
 

@@ -155,7 +155,7 @@ class SimulatedNode {
   std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;
   MembershipRecord membership_record_;  // In the state directory of the current host.
-  Index min_verified_index_ = 0;  // A replica that rebooted is verified only by an entry created afterwards.
+  Index min_verified_index_ = 0;        // A replica that rebooted is verified only by an entry created afterwards.
   Index last_index_at_exit_ = 0;
   bool is_polling_ = false;
   std::vector<std::string> allowed_error_texts_;

@@ -86,7 +86,8 @@ bool RemovalMonitor::try_answer_request(const StreamRound& round, Consumer& cons
     consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
     return true;
   }
-  if (type == StreamFrameType::kReportRemoval && !round.is_partitioned) handle_report(round, consumer.get_connection_info());
+  if (type == StreamFrameType::kReportRemoval && !round.is_partitioned)
+    handle_report(round, consumer.get_connection_info());
   const bool is_removed = replica_.published.memberships.load().committed.has_removed(sender_id);
   const RemovalFrame response{is_removed
                                   ? round.make_header(StreamFrameType::kRemoval, sizeof(RemovalFrame::removed_id), true)

@@ -429,7 +429,8 @@ bool PeerAgent::deliver_frame(Link& link, Stream& stream, Bytes frame) {
     handle_process_notice(link, stream, load_struct<ProcessNotice>(frame));
     return true;
   }
-  const auto event = stream.connection->get_info().has_learner_certificate ? InboundRecord::Event::kLearnerFrame : InboundRecord::Event::kFrame;
+  const auto event = stream.connection->get_info().has_learner_certificate ? InboundRecord::Event::kLearnerFrame
+                                                                           : InboundRecord::Event::kFrame;
   return faults_.is_partitioned != 0 || inbound_.push_record(InboundRecord{link.target.id, event}, frame);
 }
 

@@ -26,7 +26,8 @@ std::size_t PeerRouter::receive_frames(Raft& raft, Nanoseconds now_ns) {
       if (record.empty()) break;
       const auto [sender_id, event] = load_struct<InboundRecord>(record);
       const Bytes frame = record.subspan(sizeof(InboundRecord));
-      const auto certificate = event == InboundRecord::Event::kLearnerFrame ? SenderCertificate::kLearner : SenderCertificate::kUnrestricted;
+      const auto certificate =
+          event == InboundRecord::Event::kLearnerFrame ? SenderCertificate::kLearner : SenderCertificate::kUnrestricted;
       if (event == InboundRecord::Event::kDisconnect) {
         raft.handle_peer_disconnect(sender_id);
       } else if (event == InboundRecord::Event::kExit) {

@@ -34,7 +34,8 @@ void Sequencer::synchronize_removals() {
 void Sequencer::synchronize_membership_record() {
   raft_.handle_membership_recorded(parts_.replica.tasks.saved_membership_record.load());
   if (log_.get_commit_index() == 0 || raft_.get_options().is_observer) return;
-  const MembershipRecord record{log_.get_committed_membership().get_rank(), log_.get_ring().get_entry_id(log_.get_commit_index())};
+  const MembershipRecord record{log_.get_committed_membership().get_rank(),
+                                log_.get_ring().get_entry_id(log_.get_commit_index())};
   // A log can be later than an entry of an earlier term without containing it (Raft paper, figure 8).
   if (record.committed_id.term != raft_.get_vote_state().term) return;
   if (record.rank > parts_.published.membership_record.load().rank) parts_.published.membership_record.store(record);

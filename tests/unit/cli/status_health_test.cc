@@ -139,5 +139,18 @@ TEST(StatusDetailsTest, ShorterAndLongerPayloadsAreDecoded) {
   EXPECT_EQ(shorter.snapshot_size_bytes, 0);
 }
 
+TEST_F(StatusHealthTest, ObserverAboveItsSourceAgeLimitIsReported) {
+  get_details(3).source_age_ns = get_details(3).max_source_age_ns = 10 * kSecond;
+  EXPECT_THAT(get_warnings(3), IsEmpty());
+  get_details(3).source_age_ns = 12 * kSecond;
+  EXPECT_THAT(get_warnings(3), ElementsAre(HasSubstr("observer 3 has not been current for 12.0 s")));
+}
+
+TEST_F(StatusHealthTest, DeclinesThatOnlyAnObserverHasJustCountedAreNotReported) {
+  get_details(3).result_counts[static_cast<std::size_t>(ledger::ResultCode::kAccountsFull)].count = 90;
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("accounts_full")));
+  EXPECT_THAT(get_warnings(3), IsEmpty());
+}
+
 }  // namespace
 }  // namespace flatlog
