@@ -7,6 +7,7 @@
 #include <cstring>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "flatlog/ledger.h"
 
@@ -209,6 +210,9 @@ std::optional<ResultType> decode_result(Bytes bytes) noexcept {
   if (bytes.size() == kResultBytes && static_cast<ResultCode>(bytes[0]) == result.code) return result;
   return std::nullopt;
 }
+
+// Returns the external balances that are not 0, by currency. Throws Error unless `machine` is a ledger.
+std::vector<ExternalBalance> get_external_balances(const StateMachine& machine);
 
 enum class Role : std::uint8_t { kAuthorizer = 1, kClearing = 2, kAccountAdmin = 3 };
 

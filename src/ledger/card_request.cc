@@ -27,8 +27,9 @@ const char* get_request_error(const Request& request) noexcept {
 }
 
 std::optional<Request> decode_request(Bytes bytes) noexcept {
-  const std::optional<EncodedRequest> request = load_valid_request(bytes);
-  return request ? std::optional(expand_request(*request)) : std::nullopt;
+  if (!has_request_size(bytes)) return std::nullopt;
+  const EncodedRequest request = load_request(bytes);
+  return find_encoding_error(request) == nullptr ? std::optional(expand_request(request)) : std::nullopt;
 }
 
 }  // namespace flatlog::ledger::card

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <limits>
-#include <optional>
 
+#include "base/bytes.h"
 #include "flatlog/ledger_card.h"
 
 namespace flatlog::ledger::card {
@@ -55,11 +55,21 @@ constexpr const char* find_encoding_error(const EncodedRequest& request) {
   return used_fields == request ? nullptr : kUnusedFieldError;
 }
 
-inline std::optional<EncodedRequest> load_valid_request(Bytes bytes) {
-  if (bytes.size() < kRequestBytes || bytes.size() > kMaxRequestBytes) return std::nullopt;
-  EncodedRequest request;
-  std::memcpy(&request, bytes.data(), kRequestBytes);
-  return find_encoding_error(request) == nullptr ? std::optional(request) : std::nullopt;
+inline bool has_request_size(Bytes bytes) { return bytes.size() >= kRequestBytes && bytes.size() <= kMaxRequestBytes; }
+
+// Loads field by field, so that the request stays in registers. Precondition: has_request_size(bytes).
+inline EncodedRequest load_request(Bytes bytes) {
+  const auto load_word = [&](std::size_t index) { return load_struct<std::uint64_t>(bytes.subspan(8 * index, 8)); };
+  const std::uint64_t header = load_word(0);
+  return {.operation = static_cast<Operation>(header & 0xFF),
+          .flags = static_cast<std::uint8_t>(header >> 8),
+          .currency = static_cast<Currency>(header >> 16),
+          .origin_time_or_version = static_cast<std::uint32_t>(header >> 32),
+          .account_id = load_word(1),
+          .hold_id = {load_word(2), load_word(3)},
+          .amount_or_credit_limit = load_word(4),
+          .id = {load_word(5), load_word(6)},
+          .argument = load_word(7)};
 }
 
 // The inverse of encode_request. Precondition: `encoded` is valid.

@@ -17,18 +17,21 @@
 
 namespace flatlog::ledger {
 
-// Maps hashes to 32-bit values; the caller stores and compares the keys. A bucket is one cache line of
-// 12 slots, at most half full on average. It counts the entries that probed past it, so erasure leaves no
-// tombstones and nothing is ever rehashed or moved. Insertion never fails below `capacity`.
+// Maps hashes to 32-bit values; the caller stores and compares the keys. A bucket is one cache line of 12 slots. It
+// counts the entries that probed past it, so erasure leaves no tombstones and nothing is ever rehashed or moved.
+// Insertion never fails below `capacity`.
 class HashIndex {
  public:
-  using Position = std::uint32_t;  // Identifies an entry until it is erased.
+  using Position = std::size_t;  // Identifies an entry until it is erased.
   static constexpr Position kNotFound = std::numeric_limits<Position>::max();
-  static constexpr std::size_t kMaxCapacity = 1'600'000'000;
+  // Up to this capacity, the positions of an index with the default load fit 32 bits.
+  static constexpr std::size_t kMaxCapacityFor32Bits = 1'600'000'000;
+  static constexpr std::size_t kDefaultEntriesPerBucket = 6;
 
-  HashIndex(std::size_t capacity, std::pmr::memory_resource& memory)
-      : buckets_(allocate_zeroed_array<Bucket>(memory, capacity / kEntriesPerBucket + 1)) {
-    CHECK_LE(capacity, kMaxCapacity);
+  HashIndex(std::size_t capacity, std::pmr::memory_resource& memory,
+            std::size_t entries_per_bucket = kDefaultEntriesPerBucket)
+      : buckets_(allocate_zeroed_array<Bucket>(memory, capacity / entries_per_bucket + 1)) {
+    CHECK_LT(entries_per_bucket, kSlotsPerBucket);
   }
 
   // Returns the position of the first entry of `hash` whose value satisfies `is_match`, or kNotFound.
@@ -42,7 +45,7 @@ class HashIndex {
         const std::size_t slot = get_first_slot(mask);
         if (is_match(bucket.values[slot])) return make_position(bucket_index, slot);
       }
-      if (bucket.overflow_count == 0) break;
+      if (bucket.overflow_counts[get_lane(hash)] == 0) break;
       bucket_index = get_next_index(bucket_index);
     } while (bucket_index != home_index);
     return kNotFound;
@@ -58,7 +61,7 @@ class HashIndex {
         bucket.values[slot] = value;
         return make_position(bucket_index, slot);
       }
-      ++bucket.overflow_count;
+      change_overflow_count(bucket, hash, 1);
     }
   }
 
@@ -67,7 +70,7 @@ class HashIndex {
     CHECK_NE(position, kNotFound);
     const std::size_t last_index = position >> kSlotBits;
     for (std::size_t index = get_home_index(hash); index != last_index; index = get_next_index(index)) {
-      --buckets_[index].overflow_count;
+      change_overflow_count(buckets_[index], hash, -1);
     }
     buckets_[last_index].tags[position & kSlotMask] = kEmptyTag;
   }
@@ -93,10 +96,16 @@ class HashIndex {
   // `hash`, or 0. Prefetches the next bucket if a lookup may reach it.
   [[nodiscard]] std::uint32_t predict_value(std::uint64_t hash) const {
     const Bucket& bucket = buckets_[get_home_index(hash)];
-    prefetch_line(&bucket + std::min<std::uint32_t>(bucket.overflow_count, 1));
+    prefetch_line(&bucket + std::min<std::uint32_t>(bucket.overflow_counts[get_lane(hash)], 1));
     const unsigned mask = bucket.match_tag(get_tag(hash));
     constexpr unsigned kLastSlotBit = 1U << (kSlotsPerBucket - 1);
     return bucket.values[get_first_slot(mask | kLastSlotBit)] * static_cast<std::uint32_t>(mask != 0);
+  }
+
+  // Prefetches the next bucket if the home bucket is full.
+  void prefetch_insertion(std::uint64_t hash) const {
+    const Bucket& bucket = buckets_[get_home_index(hash)];
+    prefetch_line(&bucket + static_cast<std::size_t>(bucket.match_tag(kEmptyTag) == 0));
   }
 
   // As predict_value, and remembers the result for get_predicted_value.
@@ -110,15 +119,16 @@ class HashIndex {
 
  private:
   static constexpr std::size_t kSlotsPerBucket = 12;
-  static constexpr std::size_t kEntriesPerBucket = 6;
+  static constexpr std::size_t kLaneCount = 4;
   static constexpr unsigned kSlotBits = 4;
   static constexpr Position kSlotMask = (1U << kSlotBits) - 1;
   static constexpr std::uint8_t kEmptyTag = 0;
-  static_assert((kMaxCapacity / kEntriesPerBucket + 1) << kSlotBits < kNotFound);
+  static_assert((kMaxCapacityFor32Bits / kDefaultEntriesPerBucket + 1) << kSlotBits >> 32 == 0);
 
   struct Bucket {
     std::array<std::uint8_t, kSlotsPerBucket> tags;
-    std::uint32_t overflow_count;
+    // By two bits of the hash, so that most lookups of an absent key end at a bucket that other keys passed.
+    std::array<std::uint8_t, kLaneCount> overflow_counts;
     std::array<std::uint32_t, kSlotsPerBucket> values;
 
     // Returns a mask with bit i set if tags[i] == tag.
@@ -141,9 +151,13 @@ class HashIndex {
 
   static std::size_t get_first_slot(unsigned mask) { return static_cast<std::size_t>(std::countr_zero(mask)); }
   static std::uint8_t get_tag(std::uint64_t hash) { return std::max<std::uint8_t>(static_cast<std::uint8_t>(hash), 1); }
-  static Position make_position(std::size_t bucket_index, std::size_t slot) {
-    return static_cast<Position>(bucket_index << kSlotBits | slot);
+  static std::size_t get_lane(std::uint64_t hash) { return (hash >> 8) % kLaneCount; }
+  // A count that has reached its maximum stays there.
+  static void change_overflow_count(Bucket& bucket, std::uint64_t hash, int change) {
+    std::uint8_t& count = bucket.overflow_counts[get_lane(hash)];
+    if (count != std::numeric_limits<std::uint8_t>::max()) count = static_cast<std::uint8_t>(count + change);
   }
+  static Position make_position(std::size_t bucket_index, std::size_t slot) { return bucket_index << kSlotBits | slot; }
   [[nodiscard]] std::size_t get_home_index(std::uint64_t hash) const {
     return static_cast<std::size_t>(static_cast<__uint128_t>(hash) * buckets_.size() >> 64);
   }

@@ -5,14 +5,13 @@ namespace flatlog::ledger {
 // The forgettable ring and the index have one more element, for the record that is added before the oldest is removed.
 HoldTable::HoldTable(const HoldCapacities& capacities, std::pmr::memory_resource& memory)
     : capacities_(capacities),
-      open_holds_(
-          allocate_zeroed_array<OpenHold>(memory, capacities.max_holds + capacities.reserved_time_ordered_holds)),
-      deadlines_(open_holds_.size(), memory),
+      open_holds_(capacities.max_holds + capacities.reserved_time_ordered_holds, memory),
+      deadlines_(open_holds_.get_capacity(), memory),
       permanent_(capacities.max_holds + capacities.max_early_releases, memory),
       forgettable_(capacities.max_remembered_ids + 1, memory),
       sources_(memory),
-      index_(open_holds_.size() + capacities.max_early_releases + capacities.max_remembered_ids + 1, memory) {
-  CHECK_LE(open_holds_.size(), kFirstPermanent);
+      index_(open_holds_.get_capacity() + capacities.max_early_releases + capacities.max_remembered_ids + 1, memory) {
+  CHECK_LE(open_holds_.get_capacity(), kFirstPermanent);
   CHECK_LE(capacities.max_holds + capacities.max_early_releases, kFirstForgettable - kFirstPermanent);
 }
 

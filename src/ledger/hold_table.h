@@ -24,7 +24,7 @@ struct OpenHold {
   Amount amount;
   AccountSlot account_slot : 31;
   AccountSlot is_forgettable : 1;
-  HashIndex::Position index_position;
+  std::uint32_t index_position;  // A HashIndex::Position.
 };
 static_assert(sizeof(OpenHold) == 32);
 
@@ -44,9 +44,9 @@ struct HoldCapacities {
   std::size_t max_remembered_ids = 0;
 };
 
-// Every known id of a hold or deposit. Open holds are a dense array, and the other ids are records in one ring per
-// Retention. The order of all three depends only on the sequence of calls, so a snapshot is sequential scans. One
-// index by id covers them.
+// Every known id of a version 2 hold or deposit. Open holds are a dense array, and the other ids are records in one
+// ring per Retention. The order of all three depends only on the sequence of calls, so a snapshot is sequential scans.
+// One index by id covers them.
 //
 // Version 1 uses only the permanent ring, and forgets from it by time. Version 2 keeps what it finds there, so the
 // switch moves nothing.
@@ -64,9 +64,9 @@ class HoldTable {
   [[nodiscard]] std::size_t get_early_release_count() const { return early_release_count_; }  // Permanent ones.
   [[nodiscard]] std::size_t get_forgettable_open_count() const { return forgettable_open_count_; }
   [[nodiscard]] std::size_t get_remembered_count() const { return forgettable_.get_count(); }
-  [[nodiscard]] std::span<const OpenHold> get_open_holds() const { return open_holds_.first(open_count_); }
+  [[nodiscard]] std::span<const OpenHold> get_open_holds() const { return open_holds_.get_rows().first(open_count_); }
   [[nodiscard]] HoldSlot get_slot(const OpenHold& hold) const {
-    return static_cast<HoldSlot>(&hold - open_holds_.data());
+    return static_cast<HoldSlot>(&hold - open_holds_.get_rows().data());
   }
   [[nodiscard]] const DeadlineTree& get_deadlines() const { return deadlines_; }
   [[nodiscard]] const SourceTable& get_sources() const { return sources_; }
@@ -125,7 +125,7 @@ class HoldTable {
     accounts.prefetch_slot(open_holds_[slot].account_slot);
   }
 
-  // Defined in hold_table_snapshot.cc. Each version has its own format.
+  // Defined in hold_table_snapshot.cc. Versions 2 and 3 have the same format.
   void save_snapshot(SnapshotOutput& output, StateMachineVersion version) const;
   void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t account_count);
 
@@ -155,16 +155,16 @@ class HoldTable {
 
   void clear_ids();
   void load_version_1(SnapshotInput& input, std::size_t account_count);
-  void load_version_2(SnapshotInput& input, std::size_t account_count);
+  void load_version_2(SnapshotInput& input, StateMachineVersion version, std::size_t account_count);
   void load_open_hold(const std::array<std::uint64_t, 5>& row, Retention retention, std::size_t account_count);
   void save_records(SnapshotOutput& output, Retention retention) const;
-  void load_records(SnapshotInput& input, Retention retention, std::size_t max_count);
+  void load_records(SnapshotInput& input, StateMachineVersion version, Retention retention, std::size_t max_count);
   void index_loaded_ids();
   HashIndex::Position index_loaded_id(HoldId id, IdNamespace id_namespace, Reference reference);
 
   HoldCapacities capacities_;
   HoldCapacities limits_;
-  std::span<OpenHold> open_holds_;
+  RowArray<OpenHold> open_holds_;
   std::size_t open_count_ = 0;
   std::size_t forgettable_open_count_ = 0;
   DeadlineTree deadlines_;  // By HoldSlot.
@@ -178,31 +178,32 @@ class HoldTable {
 
 inline void HoldTable::open_hold(HoldId id, Retention retention, AccountSlot account_slot, Amount amount,
                                  Nanoseconds deadline_ns) {
-  append_open_hold(
-      {.id = id,
-       .amount = amount,
-       .account_slot = account_slot,
-       .is_forgettable = retention == Retention::kForgettable,
-       .index_position = index_.insert_entry(hasher_.compute_hash(id), static_cast<HoldSlot>(open_count_))},
-      deadline_ns);
+  const HashIndex::Position position =
+      index_.insert_entry(hasher_.compute_hash(id), static_cast<HoldSlot>(open_count_));
+  append_open_hold({.id = id,
+                    .amount = amount,
+                    .account_slot = account_slot,
+                    .is_forgettable = retention == Retention::kForgettable,
+                    .index_position = static_cast<std::uint32_t>(position)},
+                   deadline_ns);
 }
 
 inline void HoldTable::append_open_hold(const OpenHold& hold, Nanoseconds deadline_ns) {
-  CHECK_LT(open_count_, open_holds_.size());
-  open_holds_[open_count_] = hold;
+  CHECK_LT(open_count_, open_holds_.get_capacity());
+  open_holds_.edit_row(open_count_) = hold;
   forgettable_open_count_ += hold.is_forgettable;
   deadlines_.set_deadline(open_count_++, deadline_ns);
 }
 
 inline void HoldTable::close_hold(HoldSlot slot, const IdRecord& record) {
   CHECK_LT(slot, open_count_);
-  OpenHold& hold = open_holds_[slot];
+  const OpenHold& hold = open_holds_[slot];
   index_.set_value(hold.index_position, append_record(static_cast<Retention>(hold.is_forgettable), record));
   forgettable_open_count_ -= hold.is_forgettable;
 
   const std::size_t last_slot = --open_count_;
   if (slot != last_slot) {
-    hold = open_holds_[last_slot];
+    open_holds_.edit_row(slot) = open_holds_[last_slot];
     index_.set_value(hold.index_position, slot);
     deadlines_.set_deadline(slot, deadlines_.get_deadline(last_slot));
   }

@@ -12,10 +12,11 @@ constexpr std::uint64_t kStateCount = 8;
 constexpr std::uint64_t kDeadlineBias = std::uint64_t{1} << 63;
 
 // `code` is the state, plus kStateCount for a record of version 1.
-Outcome decode_outcome(std::uint64_t code, std::uint64_t value) {
+Outcome decode_outcome(StateMachineVersion version, std::uint64_t code, std::uint64_t value) {
   const auto state = static_cast<IdState>(code % kStateCount);
   const bool is_version_1 = code >= kStateCount;
-  if (code >= 2 * kStateCount || state <= IdState::kOpen || (is_version_1 && state > IdState::kReleasedEarly)) {
+  const IdState lowest_state = version >= 3 && !is_version_1 ? IdState::kConverted : IdState::kReleased;
+  if (code >= 2 * kStateCount || state < lowest_state || (is_version_1 && state > IdState::kReleasedEarly)) {
     throw_invalid_snapshot(fmt::format("a remembered id has state={}", code));
   }
   if (is_version_1) {
@@ -80,7 +81,7 @@ void HoldTable::load_snapshot(SnapshotInput& input, StateMachineVersion version,
   if (version == 1) {
     load_version_1(input, account_count);
   } else {
-    load_version_2(input, account_count);
+    load_version_2(input, version, account_count);
   }
   check_maximum("hold_count", get_permanent_count(), limits_.max_holds);
   check_maximum("hold_count with time-ordered holds", get_permanent_count() + forgettable_open_count_,
@@ -105,12 +106,12 @@ void HoldTable::load_version_1(SnapshotInput& input, std::size_t account_count) 
   const std::size_t max_count = limits_.max_holds + limits_.max_early_releases;
   read_rows<3>(input, read_integer(input, "closed_hold_count", max_count), [&](std::size_t, const Row<3>& row) {
     const auto& [id_low, id_high, time_and_state] = row;
-    const Outcome outcome = decode_outcome(kStateCount + time_and_state % kStateCount, time_and_state / kStateCount);
+    const Outcome outcome = decode_outcome(1, kStateCount + time_and_state % kStateCount, time_and_state / kStateCount);
     append_record(Retention::kPermanent, {.id = {id_low, id_high}, .account_id = 0, .amount = 0, .outcome = outcome});
   });
 }
 
-void HoldTable::load_version_2(SnapshotInput& input, std::size_t account_count) {
+void HoldTable::load_version_2(SnapshotInput& input, StateMachineVersion version, std::size_t account_count) {
   sources_.load_snapshot(input);
   const std::size_t max_open_count = limits_.max_holds + limits_.reserved_time_ordered_holds;
   read_rows<6>(input, read_integer(input, "open_hold_count", max_open_count), [&](std::size_t, const Row<6>& row) {
@@ -124,39 +125,39 @@ void HoldTable::load_version_2(SnapshotInput& input, std::size_t account_count) 
           Retention::kForgettable, account_count);
     }
   });
-  load_records(input, Retention::kPermanent, limits_.max_holds + limits_.max_early_releases);
-  load_records(input, Retention::kForgettable, limits_.max_remembered_ids);
+  load_records(input, version, Retention::kPermanent, limits_.max_holds + limits_.max_early_releases);
+  load_records(input, version, Retention::kForgettable, limits_.max_remembered_ids);
 }
 
 void HoldTable::load_open_hold(const Row<5>& row, Retention retention, std::size_t account_count) {
   const auto& [id_low, id_high, amount, account_slot, deadline_ns] = row;
-  if (account_slot >= account_count) {
-    throw_invalid_snapshot(fmt::format("account_slot={} is not below account_count={}", account_slot, account_count));
-  }
+  check_account_slot(account_slot, account_count);
   check_maximum("deadline_ns", deadline_ns, kNoDeadline - 1);
   append_open_hold({.id = {id_low, id_high},
                     .amount = amount,
                     .account_slot = static_cast<AccountSlot>(account_slot),
                     .is_forgettable = retention == Retention::kForgettable,
-                    .index_position = HashIndex::kNotFound},
+                    .index_position = 0},
                    static_cast<Nanoseconds>(deadline_ns));
 }
 
-void HoldTable::load_records(SnapshotInput& input, Retention retention, std::size_t max_count) {
+void HoldTable::load_records(SnapshotInput& input, StateMachineVersion version, Retention retention,
+                             std::size_t max_count) {
   read_rows<6>(input, read_integer(input, "record_count", max_count), [&](std::size_t, const Row<6>& row) {
     const auto& [id_low, id_high, account_id, amount, state, value] = row;
     append_record(retention,
                   {.id = {retention == Retention::kForgettable ? sources_.decode_source(id_low) : id_low, id_high},
                    .account_id = account_id,
                    .amount = amount,
-                   .outcome = decode_outcome(state, value)});
+                   .outcome = decode_outcome(version, state, value)});
   });
 }
 
 void HoldTable::index_loaded_ids() {
   for (HoldSlot slot = 0; slot < open_count_; ++slot) {
     if (slot + kScanPrefetchDistance < open_count_) prefetch_bucket(open_holds_[slot + kScanPrefetchDistance].id);
-    open_holds_[slot].index_position = index_loaded_id(open_holds_[slot].id, IdNamespace::kHold, slot);
+    open_holds_.edit_row(slot).index_position =
+        static_cast<std::uint32_t>(index_loaded_id(open_holds_[slot].id, IdNamespace::kHold, slot));
   }
   for (const Reference first : {kFirstPermanent, kFirstForgettable}) {
     const std::size_t end = first + (first == kFirstPermanent ? permanent_ : forgettable_).get_count();

@@ -2,17 +2,16 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <span>
 
 #include "base/check.h"
 #include "flatlog/ledger.h"
-#include "ledger/table_memory.h"
+#include "ledger/row_array.h"
 
 namespace flatlog::ledger {
 
-// The first five equal HoldState, and all are stored in snapshots.
+// The values from 2 to 5 equal HoldState, and all are stored in snapshots.
 enum class IdState : std::uint8_t {
-  kOpen = 1,
+  kConverted = 1,  // To a card hold. Only in version 3.
   kReleased = 2,
   kSettled = 3,
   kExpired = 4,
@@ -64,15 +63,14 @@ static_assert(sizeof(IdRecord) == 40);
 // A FIFO queue. A record keeps its position until it is removed.
 class RecordRing {
  public:
-  RecordRing(std::size_t capacity, std::pmr::memory_resource& memory)
-      : records_(allocate_zeroed_array<IdRecord>(memory, capacity)) {}
+  RecordRing(std::size_t capacity, std::pmr::memory_resource& memory) : records_(capacity, memory) {}
 
   [[nodiscard]] std::size_t get_count() const { return count_; }
   [[nodiscard]] const IdRecord& get_record(std::size_t position) const { return records_[position]; }
   // Returns the position that is `offset` after the oldest record. Precondition: offset < capacity.
   [[nodiscard]] std::size_t get_position(std::size_t offset) const {
     const std::size_t position = head_ + offset;
-    return position < records_.size() ? position : position - records_.size();
+    return position < records_.get_capacity() ? position : position - records_.get_capacity();
   }
   [[nodiscard]] const IdRecord& get_record_at_offset(std::size_t offset) const {
     return records_[get_position(offset)];
@@ -80,23 +78,23 @@ class RecordRing {
 
   // Returns the record's position.
   std::size_t append_record(const IdRecord& record) {
-    CHECK_LT(count_, records_.size());
+    CHECK_LT(count_, records_.get_capacity());
     const std::size_t position = get_position(count_++);
-    records_[position] = record;
-    prefetch_line(&records_[std::min(position + kScanPrefetchDistance, records_.size() - 1)]);
+    records_.edit_row(position) = record;
+    prefetch_line(&records_[std::min(position + kScanPrefetchDistance, records_.get_capacity() - 1)]);
     return position;
   }
 
   void remove_oldest_record() {
     CHECK(count_ != 0);
-    head_ = head_ + 1 == records_.size() ? 0 : head_ + 1;
+    head_ = head_ + 1 == records_.get_capacity() ? 0 : head_ + 1;
     --count_;
   }
 
   void clear_records() { head_ = count_ = 0; }
 
  private:
-  std::span<IdRecord> records_;
+  RowArray<IdRecord> records_;
   std::size_t head_ = 0;
   std::size_t count_ = 0;
 };

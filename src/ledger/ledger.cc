@@ -11,8 +11,8 @@ namespace flatlog::ledger {
 namespace {
 
 constexpr std::uint64_t kMaxTableSize = 500'000'000;
-constexpr std::uint64_t kMaxDurationMs = std::numeric_limits<std::uint32_t>::max();
-static_assert(3 * kMaxTableSize < HashIndex::kMaxCapacity);
+constexpr std::uint64_t kMaxDuration = std::numeric_limits<std::uint32_t>::max();
+static_assert(3 * kMaxTableSize < HashIndex::kMaxCapacityFor32Bits);
 
 std::uint64_t get_option(const StateMachineOptions& options, const std::string& key, std::uint64_t minimum,
                          std::uint64_t maximum) {
@@ -30,12 +30,16 @@ StateMachineSettings read_options(const StateMachineOptions& options) {
     const std::uint64_t value = get_option(options, key, 0, kMaxTableSize / 2);
     return value != 0 ? value : std::min(max_holds, automatic_limit);
   };
-  return {.capacities = {get_option(options, "max_accounts", 1, kMaxTableSize), max_holds,
-                         get_option(options, "max_early_releases", 1, kMaxTableSize),
-                         get_derived_option("reserved_time_ordered_holds", 1'000'000),
-                         get_derived_option("max_remembered_ids", 2'000'000)},
-          .parameters = {get_option(options, "closed_hold_retention_ms", 1, kMaxDurationMs),
-                         get_option(options, "default_hold_timeout_ms", 1, kMaxDurationMs)}};
+  const std::uint64_t reserved_holds = get_derived_option("reserved_time_ordered_holds", 1'000'000);
+  const std::uint64_t max_card_records = get_option(options, "max_card_records", 0, card::CardTable::kMaxCapacity);
+  return {.capacities = {get_option(options, "max_accounts", 1, AccountTable::kMaxCapacity), max_holds,
+                         get_option(options, "max_early_releases", 1, kMaxTableSize), reserved_holds,
+                         get_derived_option("max_remembered_ids", 2'000'000),
+                         max_card_records != 0 ? max_card_records
+                                               : std::min<std::uint64_t>(max_holds + reserved_holds, 2'000'000)},
+          .parameters = {get_option(options, "closed_hold_retention_ms", 1, kMaxDuration),
+                         get_option(options, "default_hold_timeout_ms", 1, kMaxDuration),
+                         get_option(options, "id_retention_s", 1, kMaxDuration)}};
 }
 
 const Ledger& get_ledger(const StateMachine& machine) {
@@ -57,11 +61,14 @@ Ledger::Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry
     : local_settings_(local_settings),
       accounts_(Settings(local_settings).max_accounts, memory),
       holds_(Settings(local_settings).hold_capacities, memory),
-      expiry_observer_(std::move(expiry_observer)) {}
+      expiry_observer_(std::move(expiry_observer)),
+      cards_(Settings(local_settings).max_card_records, memory, settings_, now_ns_, accounts_, holds_,
+             expiry_observer_) {}
 
 void Ledger::apply_settings(const StateMachineSettings& settings) {
   settings_ = Settings(settings);
   CHECK_LE(settings_.max_accounts, Settings(local_settings_).max_accounts);
+  CHECK_LE(settings_.max_card_records, Settings(local_settings_).max_card_records);
   holds_.set_limits(settings_.hold_capacities);
 }
 
@@ -80,17 +87,19 @@ std::array<std::uint64_t, 6> Ledger::get_occupancy() const {
       std::max<std::size_t>(capacities.max_holds + capacities.reserved_time_ordered_holds, 1);
   const std::size_t hold_count =
       std::max(holds_.get_permanent_count(), total_count * capacities.max_holds / total_capacity);
-  return {accounts_.get_account_count(), hold_count, holds_.get_early_release_count(), total_count - hold_count,
-          holds_.get_remembered_count()};
+  return {accounts_.get_account_count(),    hold_count,
+          holds_.get_early_release_count(), total_count - hold_count,
+          holds_.get_remembered_count(),    cards_.get_record_count()};
 }
 
-// The format's number is the version in force, so that members that lack version 2 can install a snapshot.
+// The format's number is the version in force, so that members that lack a later version can install a snapshot.
 void Ledger::save_snapshot(SnapshotOutput& output) const {
   write_integer(output, version_);
   write_integer(output, static_cast<std::uint64_t>(now_ns_));
   write_integer(output, static_cast<std::uint64_t>(last_hold_start_ns_));
-  accounts_.save_snapshot(output);
+  accounts_.save_snapshot(output, version_);
   holds_.save_snapshot(output, version_);
+  if (version_ >= 3) cards_.save_snapshot(output);
 }
 
 void Ledger::load_snapshot(SnapshotInput& input) {
@@ -100,13 +109,30 @@ void Ledger::load_snapshot(SnapshotInput& input) {
   }
   now_ns_ = static_cast<Nanoseconds>(read_integer(input, "timestamp_ns", kNoDeadline));
   last_hold_start_ns_ = static_cast<Nanoseconds>(read_integer(input, "last_hold_start_ns", kNoDeadline));
-  accounts_.load_snapshot(input, settings_.max_accounts);
+  accounts_.load_snapshot(input, version_, settings_.max_accounts);
   holds_.load_snapshot(input, version_, accounts_.get_account_count());
-  for (const OpenHold& hold : holds_.get_open_holds()) {
-    Account& account = accounts_.get_account(hold.account_slot);
-    check_maximum("hold amount", hold.amount, kMaxBalance - account.available - account.held);
-    account.held += hold.amount;
+  if (version_ >= 3) {
+    cards_.load_snapshot(input);
+    check_held_amounts();
+  } else {
+    cards_.clear_state();
+    for (const OpenHold& hold : holds_.get_open_holds()) accounts_.restore_hold(hold.account_slot, hold.amount);
   }
+}
+
+// Compares two sums with a random weight per account, which needs no random access to the accounts.
+void Ledger::check_held_amounts() const {
+  const IdHasher hasher;
+  const auto weigh_amount = [&](AccountSlot slot, Amount amount) {
+    return static_cast<__uint128_t>(hasher.compute_hash(slot)) * amount;
+  };
+  __uint128_t difference = 0;
+  for (AccountSlot slot = 0; slot < accounts_.get_account_count(); ++slot) {
+    difference += weigh_amount(slot, accounts_.get_account(slot).held);
+  }
+  for (const OpenHold& hold : holds_.get_open_holds()) difference -= weigh_amount(hold.account_slot, hold.amount);
+  cards_.visit_holds([&](const card::HoldRow& hold) { difference -= weigh_amount(hold.account_slot, hold.remaining); });
+  if (difference != 0) throw_invalid_snapshot("an account's held amount is not the sum of its open holds");
 }
 
 StateMachineType make_observed_type(std::function<void(const Expiry&)> observer) {
@@ -116,27 +142,35 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
                               {"max_early_releases", 100'000},
                               {"reserved_time_ordered_holds", 0},
                               {"max_remembered_ids", 0},
+                              {"max_card_records", 0},
+                              {"id_retention_s", kDefaultIdRetentionS},
                               {"closed_hold_retention_ms", 10 * 60 * 1000},
                               {"default_hold_timeout_ms", 7 * 24 * 60 * 60 * 1000}},
           .capacity_names = {"max_accounts", "max_holds", "max_early_releases", "reserved_time_ordered_holds",
-                             "max_remembered_ids"},
+                             "max_remembered_ids", "max_card_records"},
           .create =
               [observer = std::move(observer)](const StateMachineOptions& options, std::pmr::memory_resource& memory) {
                 return std::make_unique<Ledger>(read_options(options), observer, memory);
               },
           .max_version = Ledger::kMaxVersion,
           .result_names = get_result_names(),
-          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms"}};
+          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms", "id_retention_s"}};
 }
 
 void visit_accounts(const StateMachine& machine, const std::function<void(const AccountRecord&)>& visitor) {
-  for (const Account& account : get_ledger(machine).get_accounts())
-    visitor({account.id, account.available, account.held});
+  for (const Account& account : get_ledger(machine).get_accounts().get_accounts())
+    visitor(make_account_record(account));
 }
 
 void visit_open_holds(const StateMachine& machine, const std::function<void(const HoldRecord&)>& visitor) {
   const Ledger& ledger = get_ledger(machine);
   for (HoldSlot slot = 0; slot < ledger.get_open_hold_count(); ++slot) visitor(ledger.get_open_hold(slot));
+  const card::CardLedger& cards = ledger.get_cards();
+  cards.visit_holds([&](const card::HoldRow& hold) { visitor(cards.make_hold_record(hold)); });
+}
+
+std::vector<ExternalBalance> card::get_external_balances(const StateMachine& machine) {
+  return get_ledger(machine).get_accounts().get_external_balances();
 }
 
 }  // namespace flatlog::ledger

@@ -6,36 +6,19 @@
 #include "base/units.h"
 #include "flatlog/ledger.h"
 #include "ledger/account_table.h"
+#include "ledger/card_ledger.h"
 #include "ledger/expiry_prefetcher.h"
 #include "ledger/hold_table.h"
 #include "ledger/request_prefetcher.h"
+#include "ledger/settings.h"
 
 namespace flatlog::ledger {
 
-// The named form of StateMachineSettings.
-struct Settings {
-  std::uint64_t max_accounts = 0;
-  HoldCapacities hold_capacities;
-  std::uint64_t closed_hold_retention_ms = 0;  // Only for version 1.
-  std::uint64_t default_hold_timeout_ms = 0;
-
-  Settings() = default;
-  explicit Settings(const StateMachineSettings& settings)
-      : max_accounts(settings.capacities[0]),
-        hold_capacities{.max_holds = settings.capacities[1],
-                        .max_early_releases = settings.capacities[2],
-                        .reserved_time_ordered_holds = settings.capacities[3],
-                        .max_remembered_ids = settings.capacities[4]},
-        closed_hold_retention_ms(settings.parameters[0]),
-        default_hold_timeout_ms(settings.parameters[1]) {}
-};
-
-using ExpiryObserver = std::function<void(const Expiry&)>;
-
-// The rules of docs/ledger.md are in ledger_rules.cc. The settings, snapshots and factory are in ledger.cc.
+// The commands of versions 1 and 2 are in ledger_rules.cc, and those of version 3 in CardLedger. The settings,
+// snapshots and factory are in ledger.cc.
 class Ledger final : public StateMachine {
  public:
-  static constexpr StateMachineVersion kMaxVersion = 2;
+  static constexpr StateMachineVersion kMaxVersion = 3;
 
   // `expiry_observer` may be empty.
   Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry_observer, std::pmr::memory_resource& memory);
@@ -45,7 +28,7 @@ class Ledger final : public StateMachine {
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const override;
   void advance_time(Nanoseconds timestamp_ns) override;
   [[nodiscard]] Nanoseconds get_next_deadline() const override {
-    return holds_.get_deadlines().get_earliest_deadline();
+    return std::min(holds_.get_deadlines().get_earliest_deadline(), cards_.get_next_deadline());
   }
   void prefetch_commands(std::span<const Bytes> commands) const override;
 
@@ -56,7 +39,8 @@ class Ledger final : public StateMachine {
   void apply_version(StateMachineVersion version) override;
   [[nodiscard]] std::array<std::uint64_t, 6> get_occupancy() const override;
 
-  [[nodiscard]] std::span<const Account> get_accounts() const { return accounts_.get_accounts(); }
+  [[nodiscard]] const AccountTable& get_accounts() const { return accounts_; }
+  [[nodiscard]] const card::CardLedger& get_cards() const { return cards_; }
   [[nodiscard]] std::size_t get_open_hold_count() const { return holds_.get_open_holds().size(); }
   [[nodiscard]] HoldRecord get_open_hold(HoldSlot slot) const;
 
@@ -73,6 +57,7 @@ class Ledger final : public StateMachine {
   void close_hold(HoldSlot slot, IdState state, Amount debit);
   void expire_hold(HoldSlot slot);
   void expire_holds();
+  void check_held_amounts() const;
 
   [[nodiscard]] Result make_account_result(ResultCode code, AccountId account_id) const;
   [[nodiscard]] std::size_t write_hold(HoldId id, ResultBuffer buffer) const;
@@ -82,7 +67,9 @@ class Ledger final : public StateMachine {
     return version_ >= 2 && is_time_ordered(id) ? Retention::kForgettable : Retention::kPermanent;
   }
   [[nodiscard]] bool is_overdue(HoldSlot slot) const { return holds_.get_deadlines().get_deadline(slot) <= now_ns_; }
-  [[nodiscard]] bool has_overdue_hold() const { return get_next_deadline() <= now_ns_ && get_open_hold_count() != 0; }
+  [[nodiscard]] bool has_overdue_hold() const {
+    return holds_.get_deadlines().get_earliest_deadline() <= now_ns_ && get_open_hold_count() != 0;
+  }
   [[nodiscard]] std::uint64_t get_now_ms() const { return static_cast<std::uint64_t>(now_ns_) / kMillisecond; }
 
   StateMachineSettings local_settings_;
@@ -93,6 +80,7 @@ class Ledger final : public StateMachine {
   Nanoseconds now_ns_ = 0;
   Nanoseconds last_hold_start_ns_ = 0;
   ExpiryObserver expiry_observer_;
+  card::CardLedger cards_;  // Empty before version 3.
   ExpiryPrefetcher expiry_prefetcher_;
   mutable RequestPrefetcher prefetcher_;
 };

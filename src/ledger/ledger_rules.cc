@@ -1,5 +1,5 @@
-// The commands, queries and timers of both ledger versions. Stored logs are replayed through this code, so any change
-// of a result needs a new version.
+// The commands, queries and timers of ledger versions 1 and 2. Stored logs are replayed through this code, so any
+// change of a result needs a new version.
 #include <algorithm>
 
 #include "base/check.h"
@@ -13,7 +13,7 @@ using enum ResultCode;
 Result make_decline(ResultCode code) { return {.code = code, .available = 0, .held = 0}; }
 
 Result make_result(ResultCode code, const Account& account) {
-  return {.code = code, .available = account.available, .held = account.held};
+  return {.code = code, .available = account.get_funds(), .held = account.held};
 }
 
 std::size_t write_result(const Result& result, ResultBuffer buffer) {
@@ -63,6 +63,7 @@ ResultCode get_repeat_code(const Request& request, const IdRecord& record) {
 ResultCode get_closed_code(const Request& request, const IdRecord& record) {
   const IdState state = record.outcome.get_state();
   const bool is_settle = request.operation == Operation::kSettle;
+  if (state == IdState::kConverted) return kHoldMismatch;
   if (state == IdState::kDeclinedHold && is_settle) return kUnknownHold;
   if (state == IdState::kReleasedEarly) {
     const bool is_conflict = (record.account_id != 0 && contradicts_value(request.account_id, record.account_id)) ||
@@ -85,14 +86,18 @@ ResultCode get_closed_code(const Request& request, const IdRecord& record) {
 [[gnu::flatten]] std::size_t Ledger::apply_command(const CommandContext& context, Bytes command, ResultBuffer result) {
   now_ns_ = context.timestamp_ns;
   const std::optional<Request> request = decode_request(command);
-  const bool is_valid = request && (version_ >= 2 || request->flags == 0);
-  return write_result(is_valid ? apply_request(*request) : make_decline(kMalformedRequest), result);
+  if (request && (version_ >= 2 || request->flags == 0)) return write_result(apply_request(*request), result);
+  const std::size_t size_bytes = version_ >= 3 ? cards_.apply_command(context.index, command, result) : 0;
+  return size_bytes != 0 ? size_bytes : write_result(make_decline(kMalformedRequest), result);
 }
 
 std::size_t Ledger::execute_query(Bytes query, ResultBuffer result) const {
   const Request request = decode_request(query).value_or(Request{});
   if (request.operation == Operation::kGetHold) return write_hold(request.hold_id, result);
-  if (request.operation != Operation::kBalance) return write_result(make_decline(kMalformedRequest), result);
+  if (request.operation != Operation::kBalance) {
+    const std::size_t size_bytes = version_ >= 3 ? cards_.execute_query(query, result) : 0;
+    return size_bytes != 0 ? size_bytes : write_result(make_decline(kMalformedRequest), result);
+  }
   const AccountSlot slot = accounts_.find_account(request.account_id);
   return write_result(
       slot == kNoAccount ? make_decline(kUnknownAccount) : make_result(kOk, accounts_.get_account(slot)), result);
@@ -101,7 +106,7 @@ std::size_t Ledger::execute_query(Bytes query, ResultBuffer result) const {
 // A balance may include an overdue hold until the sweep reaches it.
 Nanoseconds Ledger::get_query_deadline(Bytes query) const {
   const Request request = decode_request(query).value_or(Request{});
-  if (request.operation != Operation::kGetHold) return kNoDeadline;
+  if (request.operation != Operation::kGetHold) return version_ >= 3 ? cards_.get_query_deadline(query) : kNoDeadline;
   const auto [hold, record] = holds_.find_id(request.hold_id, IdNamespace::kHold);
   if (hold == nullptr || is_overdue(holds_.get_slot(*hold))) return kNoDeadline;
   return holds_.get_deadlines().get_deadline(holds_.get_slot(*hold));
@@ -111,13 +116,14 @@ Nanoseconds Ledger::get_query_deadline(Bytes query) const {
 void Ledger::advance_time(Nanoseconds timestamp_ns) {
   now_ns_ = timestamp_ns;
   if (has_overdue_hold()) expire_holds();
+  if (version_ >= 3) cards_.advance_time();
   if (version_ == 1) {
     holds_.forget_holds(get_now_ms() - std::min(get_now_ms(), settings_.closed_hold_retention_ms), kMaxTimersPerEntry);
   }
 }
 
 [[gnu::flatten]] void Ledger::prefetch_commands(std::span<const Bytes> commands) const {
-  prefetcher_.prefetch_requests(commands, accounts_, holds_);
+  if (prefetcher_.prefetch_requests(commands, accounts_, holds_)) cards_.prefetch_commands(commands);
 }
 
 Result Ledger::apply_request(const Request& request) {
@@ -155,9 +161,9 @@ Result Ledger::credit_account(const Request& request) {
     if (accounts_.get_account_count() >= settings_.max_accounts) return make_decline(kAccountsFull);
     slot = accounts_.create_account(request.account_id);
   }
-  Account& account = accounts_.get_account(slot);
-  if (request.amount > kMaxBalance - account.available - account.held) return make_result(kBalanceOverflow, account);
-  account.available += request.amount;
+  const Account& account = accounts_.get_account(slot);
+  if (request.amount > account.get_max_credit()) return make_result(kBalanceOverflow, account);
+  accounts_.post_external(slot, static_cast<Balance>(request.amount));
   return make_result(kOk, account);
 }
 
@@ -190,8 +196,11 @@ ResultCode Ledger::admit_id(HoldId id, Retention retention, ResultCode code_if_f
 Result Ledger::try_open_hold(const Request& request, Retention retention) {
   const AccountSlot slot = accounts_.find_account(request.account_id);
   if (slot == kNoAccount) return make_decline(kUnknownAccount);
-  Account& account = accounts_.get_account(slot);
-  if (request.amount > account.available) return make_result(kInsufficientFunds, account);
+  const Account& account = accounts_.get_account(slot);
+  // A client of version 2 knows no code for an account's status.
+  if (request.amount > account.get_funds() || account.status != AccountStatus::kActive) {
+    return make_result(kInsufficientFunds, account);
+  }
   if (!holds_.has_space_for_hold(retention)) return make_result(kHoldsFull, account);
 
   // Distinct start times make holds with equal timeouts expire in log order.
@@ -199,8 +208,7 @@ Result Ledger::try_open_hold(const Request& request, Retention retention) {
   const std::uint64_t timeout_ms = request.timeout_ms != 0 ? request.timeout_ms : settings_.default_hold_timeout_ms;
   holds_.open_hold(request.hold_id, retention, slot, request.amount,
                    add_duration(last_hold_start_ns_, timeout_ms * kMillisecond));
-  account.available -= request.amount;
-  account.held += request.amount;
+  accounts_.replace_held(slot, 0, request.amount);
   return make_result(kOk, account);
 }
 
@@ -245,11 +253,10 @@ Result Ledger::try_close_hold(const Request& request, const OpenHold& hold) {
 
 void Ledger::close_hold(HoldSlot slot, IdState state, Amount debit) {
   const OpenHold& hold = holds_.get_open_holds()[slot];
-  Account& account = accounts_.get_account(hold.account_slot);
+  const Account& account = accounts_.get_account(hold.account_slot);
   CHECK_LE(debit, hold.amount);
-  CHECK_LE(hold.amount, account.held);
-  account.held -= hold.amount;
-  account.available += hold.amount - debit;
+  accounts_.replace_held(hold.account_slot, hold.amount, 0);
+  accounts_.post_external(hold.account_slot, -static_cast<Balance>(debit));
   holds_.close_hold(slot, make_record(hold.id, account.id, hold.amount, {state, debit}));
 }
 
@@ -257,7 +264,7 @@ void Ledger::close_hold(HoldSlot slot, IdState state, Amount debit) {
   const HoldRecord hold = get_open_hold(slot);
   const Account& account = accounts_.get_account(holds_.get_open_holds()[slot].account_slot);
   close_hold(slot, IdState::kExpired, 0);
-  if (expiry_observer_) expiry_observer_({.hold = hold, .available = account.available, .held = account.held});
+  if (expiry_observer_) expiry_observer_(make_expiry(hold, account));
 }
 
 // Not inlined, so that an entry without timer work saves no registers.
@@ -302,8 +309,11 @@ std::size_t Ledger::write_hold(HoldId id, ResultBuffer buffer) const {
   Result result;
   HoldDetails details;
   if (record != nullptr) {
-    if (record->outcome.get_state() == IdState::kDeclinedHold) return write_result(make_decline(kUnknownHold), buffer);
-    details.state = static_cast<HoldState>(record->outcome.get_state());
+    const IdState state = record->outcome.get_state();
+    if (state == IdState::kDeclinedHold || state == IdState::kConverted) {
+      return write_result(make_decline(kUnknownHold), buffer);
+    }
+    details.state = static_cast<HoldState>(state);
   } else if (hold == nullptr) {
     return write_result(make_decline(get_unknown_hold_code(id)), buffer);
   } else if (is_overdue(holds_.get_slot(*hold))) {

@@ -15,13 +15,20 @@ namespace flatlog::ledger {
 // walks overlap only within the reorder buffer. No branch depends on the operation.
 class RequestPrefetcher {
  public:
+  // Returns whether it skipped a command whose operation is not of version 2.
   // Precondition: commands.size() <= kMaxPrefetchCommands.
-  void prefetch_requests(std::span<const Bytes> commands, const AccountTable& accounts, const HoldTable& holds) {
+  bool prefetch_requests(std::span<const Bytes> commands, const AccountTable& accounts, const HoldTable& holds) {
     std::size_t account_count = 0;
     std::size_t closing_count = 0;
+    bool has_other_commands = false;
     for (const Bytes command : commands) {
       if (command.size() < kRequestBytes) continue;
-      const bool is_closing = load_field<Operation>(command, offsetof(Request, operation)) >= Operation::kRelease;
+      const auto operation = load_field<Operation>(command, offsetof(Request, operation));
+      if (operation > Operation::kGetHold) {
+        has_other_commands = true;
+        continue;
+      }
+      const bool is_closing = operation >= Operation::kRelease;
       account_hashes_[account_count] = load_field<AccountId>(command, offsetof(Request, account_id));
       const auto id = load_field<HoldId>(command, offsetof(Request, hold_id));
       hold_hashes_[closing_count] = holds.prefetch_bucket(id);
@@ -38,6 +45,7 @@ class RequestPrefetcher {
     }
     for (const std::uint64_t hash : account_hashes) accounts.prefetch_record(hash);
     for (const HoldSlot slot : std::span(hold_slots_).first(closing_count)) holds.prefetch_account(slot, accounts);
+    return has_other_commands;
   }
 
  private:

@@ -42,6 +42,11 @@ void check_maximum(std::string_view field, std::uint64_t value, std::uint64_t ma
   if (value > maximum) throw_invalid_snapshot(fmt::format("{}={} is above {}", field, value, maximum));
 }
 
+void check_account_slot(std::uint64_t account_slot, std::size_t account_count) {
+  if (account_slot < account_count) return;
+  throw_invalid_snapshot(fmt::format("account_slot={} is not below account_count={}", account_slot, account_count));
+}
+
 void write_integer(SnapshotOutput& output, std::uint64_t value) {
   output.write_bytes(std::as_bytes(std::span(&value, 1)));
 }

@@ -21,6 +21,7 @@ void write_integer(SnapshotOutput& output, std::uint64_t value);
 std::uint64_t read_integer(SnapshotInput& input, std::string_view field, std::uint64_t maximum);
 // Throws Error, naming `field`, if `value` is above `maximum`.
 void check_maximum(std::string_view field, std::uint64_t value, std::uint64_t maximum);
+void check_account_slot(std::uint64_t account_slot, std::size_t account_count);
 [[noreturn]] void throw_invalid_snapshot(std::string_view cause);
 
 // Encodes or decodes the columns of one block.

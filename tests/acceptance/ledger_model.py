@@ -106,7 +106,7 @@ class LedgerModel:
 
     def apply_command(self, command: bytes) -> bytes:
         operation, flags, timeout_ms, account_id, id_bytes, amount = REQUEST.unpack_from(command)
-        if operation > Operation.SETTLE or flags >= self.version:
+        if operation > Operation.SETTLE or flags >= min(self.version, 2):
             return encode_result(Code.MALFORMED_REQUEST)
         hold_id = int.from_bytes(id_bytes, "little")
         is_deposit = operation == Operation.DEPOSIT

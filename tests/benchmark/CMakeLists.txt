@@ -5,3 +5,7 @@ target_link_libraries(subscriber_benchmark PRIVATE flatlog_stream flatlog_client
 add_executable(client_benchmark client_benchmark.cc)
 flatlog_set_compile_options(client_benchmark)
 target_link_libraries(client_benchmark PRIVATE flatlog::c flatlog::client flatlog::ledger)
+
+add_executable(ledger_benchmark ledger_benchmark.cc)
+flatlog_set_compile_options(ledger_benchmark)
+target_link_libraries(ledger_benchmark PRIVATE flatlog_ledger CLI11::CLI11)

@@ -4,10 +4,14 @@
 #include <gtest/gtest.h>
 
 #include <chrono>
+#include <future>
+#include <set>
 #include <thread>
 
 #include "cluster/test_cluster.h"
+#include "flatlog/audit.h"
 #include "flatlog/client.h"
+#include "support/card_scenarios.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -102,6 +106,82 @@ TEST(LedgerClusterTest, OverdueHoldsDrainWithoutWaitingForCommands) {
     std::this_thread::sleep_for(2ms);
   }
   EXPECT_EQ(cluster.read_balance(1), kHoldCount);
+}
+
+// Runs the scenarios that wait, concurrently, or the others in sequence.
+void run_card_scenarios(const TestCluster& cluster, bool selects_waiting) {
+  const Json file = ledger::card::load_scenarios();
+  const auto run_scenario = [&](const Json& scenario) {
+    BlockingClient client(cluster.get_config_path());
+    const auto execute_request = [&](Bytes request) {
+      const Completion completion = is_command(static_cast<ledger::card::Operation>(request[0]))
+                                        ? client.execute_command(request, kTimeoutNs)
+                                        : client.execute_query(request, kTimeoutNs);
+      return std::vector(completion.get_result().begin(), completion.get_result().end());
+    };
+    const auto wait_for_step = [](const Json& step) {
+      std::this_thread::sleep_for(step.at("scaled_duration_s").get<int>() * 1s);
+    };
+    ledger::card::ScenarioRun(
+        {execute_request, [] { return static_cast<std::uint32_t>(std::time(nullptr)); }, wait_for_step}, scenario)
+        .run_scenario(file.at("setup"));
+  };
+  std::vector<std::future<void>> runs;
+  for (const Json& scenario : file.at("scenarios")) {
+    const Json& steps = scenario.at("steps");
+    if (std::ranges::any_of(steps, [](const Json& step) { return step.at("operation") == "wait"; }) ==
+        selects_waiting) {
+      runs.push_back(std::async(selects_waiting ? std::launch::async : std::launch::deferred, run_scenario, scenario));
+    }
+  }
+  EXPECT_EQ(runs.size(), selects_waiting ? 6 : 34);
+  for (std::future<void>& run : runs) run.get();
+}
+
+TEST(LedgerClusterTest, CardScenariosPassAndSurviveASnapshotAndRestart) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  run_card_scenarios(cluster, false);
+  const auto list_accounts = [&] {
+    std::map<ledger::AccountId, std::pair<ledger::Balance, ledger::Amount>> balances;
+    ledger::Balance posted_sum = 0;
+    ledger::Amount unmatched_held = 0;
+    const auto visit_account = [&](const ledger::AccountRecord& account) {
+      balances[account.account_id] = {account.posted, account.held};
+      posted_sum += account.posted;
+      unmatched_held += account.held;
+    };
+    list_ledger({.config_path = cluster.get_config_path()}, kMaxIndex, visit_account,
+                [&](const ledger::HoldRecord& hold) { unmatched_held -= hold.amount; });
+    EXPECT_EQ(posted_sum, 0);
+    EXPECT_EQ(unmatched_held, 0);
+    return balances;
+  };
+  const auto balances = list_accounts();
+  EXPECT_EQ(balances.size(), 3 * 34);
+  cluster.run_request({"admin", "snapshot"});
+  for (const ReplicaId id : {1, 2, 3}) cluster.restart_node(id);
+  EXPECT_EQ(list_accounts(), balances);
+  cluster.run_request({"admin", "checksum"});
+}
+
+TEST(LedgerClusterTest, CardScenariosThatWaitPassAndTheAuditHasTheirExpiries) {
+  const Json options = ledger::card::load_scenarios().at("scaled_options");
+  Arguments overrides;
+  for (const auto& [key, value] : options.items()) overrides.push_back(key + "=" + value.dump());
+  TestCluster cluster({.overrides = overrides});
+  cluster.start_cluster();
+  run_card_scenarios(cluster, true);
+
+  AuditReader reader({.config_path = cluster.get_config_path()}, 1, cluster.deposit_amount(1, 1).at("index"));
+  std::set<std::tuple<ledger::AccountId, ledger::Amount, ledger::Amount, ledger::Balance>> expiries;
+  while (!reader.is_finished()) {
+    for (const AuditEvent& event : reader.read_events(kSecond)) {
+      const ledger::HoldRecord& hold = event.expiry.hold;
+      if (hold.is_card_hold) expiries.emplace(hold.account_id, hold.amount, hold.captured, event.expiry.posted);
+    }
+  }
+  EXPECT_THAT(expiries, testing::ElementsAre(std::tuple(231, 200, 400, 600), std::tuple(241, 300, 0, 1000)));
 }
 
 }  // namespace

@@ -295,7 +295,7 @@ TEST(LedgerRandomTest, NoIdIsAppliedTwiceAcrossTheSwitch) {
     ASSERT_EQ(reloaded.save_snapshot(), exact.save_snapshot()) << "step=" << step;
     reloaded.load_snapshot(exact.save_snapshot());
   }
-  EXPECT_EQ(codes.size(), kResultCodeCount - 2) << "every code but balance_overflow and id_too_new";
+  EXPECT_EQ(codes.size(), 18) << "every code of version 2 but balance_overflow and id_too_new";
 }
 
 TEST(LedgerSwitchTest, Version2KeepsTheHoldsOfVersion1ForEver) {

@@ -206,9 +206,9 @@ TEST_P(LedgerTest, SnapshotOfManyBlocksRoundTripsAndIsCompact) {
 }
 
 TEST(LedgerMemoryTest, MemoryIsProportionalToTheCapacities) {
-  EXPECT_LT(TestLedger({}).get_memory_bytes(), 400 * kMebibyte);
+  EXPECT_LT(TestLedger({}).get_memory_bytes(), 470 * kMebibyte);
   EXPECT_LT(TestLedger({{"max_accounts", 8}, {"max_holds", 8}, {"max_early_releases", 8}}).get_memory_bytes(),
-            kMebibyte + 4 * kKibibyte);
+            kMebibyte + 484 * kKibibyte);
 }
 
 TEST(LedgerMemoryTest, CreationDoesNotTouchTheTables) {
@@ -221,7 +221,7 @@ TEST(LedgerMemoryTest, CreationDoesNotTouchTheTables) {
 
 TEST(LedgerOptionsTest, ValueOutOfRangeIsRejectedByName) {
   EXPECT_THAT([] { TestLedger({{"max_holds", 0}}); }, ThrowsMessage<Error>(HasSubstr("ledger.max_holds=0")));
-  EXPECT_THAT([] { TestLedger({{"max_accounts", 500'000'001}}); }, ThrowsMessage<Error>(HasSubstr("1 to 500000000")));
+  EXPECT_THAT([] { TestLedger({{"max_holds", 500'000'001}}); }, ThrowsMessage<Error>(HasSubstr("1 to 500000000")));
 }
 
 TEST(SequencerTest, ResultIsTheIndexAndSurvivesASnapshot) {

@@ -67,21 +67,18 @@ class TestLedger {
 
   void prefetch_bytes(Bytes command) const { machine_->prefetch_commands({&command, 1}); }
 
-  Result apply_bytes(Bytes command) {
+  // The results that are Bytes are valid until the next call.
+  Bytes apply_command(Bytes command) {
     prefetch_bytes(command);
-    return apply_without_prefetch(command);
+    return apply_entry(command);
   }
-  Result apply_without_prefetch(Bytes command) {
-    machine_->advance_time(time_ns_);
-    return decode_result(Bytes(buffer_).first(machine_->apply_command({.timestamp_ns = time_ns_}, command, buffer_)))
-        .value();
-  }
+  Result apply_bytes(Bytes command) { return decode_result(apply_command(command)).value(); }
+  Result apply_without_prefetch(Bytes command) { return decode_result(apply_entry(command)).value(); }
   Result apply_request(const Request& request) { return apply_bytes(view_bytes(request)); }
+  [[nodiscard]] Index get_last_index() const { return last_index_; }
 
-  // The result is valid until the next call.
-  Bytes execute_query(const Request& query) {
-    return Bytes(buffer_).first(machine_->execute_query(get_bytes(query), buffer_));
-  }
+  Bytes execute_query(Bytes query) { return Bytes(buffer_).first(machine_->execute_query(query, buffer_)); }
+  Bytes execute_query(const Request& query) { return execute_query(view_bytes(query)); }
   Result get_balance(AccountId id) {
     return decode_result(execute_query({.operation = Operation::kBalance, .account_id = id})).value();
   }
@@ -100,8 +97,14 @@ class TestLedger {
   }
 
  private:
+  Bytes apply_entry(Bytes command) {
+    machine_->advance_time(time_ns_);
+    return Bytes(buffer_).first(machine_->apply_command({++last_index_, time_ns_}, command, buffer_));
+  }
+
   Arena arena_{kGibibyte};
   std::unique_ptr<StateMachine> machine_;
+  Index last_index_ = 0;
   Nanoseconds time_ns_ = kStartTimeNs;
   std::array<std::byte, kMaxResultBytes> buffer_{};
 };

@@ -1,0 +1,156 @@
+// The queries, timers and snapshots of version 3.
+#include "ledger/card_ledger.h"
+
+#include "base/bytes.h"
+#include "ledger/card_request.h"
+#include "ledger/snapshot_columns.h"
+
+namespace flatlog::ledger::card {
+namespace {
+
+using enum ResultCode;
+
+// An entry adds at most one outcome, so this keeps up with every rate.
+constexpr std::size_t kMaxOutcomeRemovalsPerEntry = 2;
+// Commands remove outcomes in passing. The leader appends entries for them only after the commands have stopped.
+constexpr std::int64_t kIdleRemovalDelayS = 120;
+
+template <typename ResultType>
+std::size_t write_answer(const ResultType& result, ResultBuffer buffer) {
+  store_struct(buffer, result);
+  return sizeof(result);
+}
+
+}  // namespace
+
+std::size_t CardLedger::execute_query(Bytes query, ResultBuffer buffer) const {
+  const Request request = decode_request(query).value_or(Request{});
+  switch (request.operation) {
+    case Operation::kGetAccount:
+      return write_answer(get_account(request), buffer);
+    case Operation::kGetHold:
+      return write_answer(get_hold(request), buffer);
+    case Operation::kGetOutcome:
+      return write_answer(get_outcome(request), buffer);
+    case Operation::kGetBatch:
+      return write_answer(get_batch(request), buffer);
+    default:
+      return 0;
+  }
+}
+
+// The other answers stay true until an entry changes them.
+Nanoseconds CardLedger::get_query_deadline(Bytes query) const {
+  const Request request = decode_request(query).value_or(Request{});
+  if (request.operation != Operation::kGetHold) return kNoDeadline;
+  const NamedHold hold = find_open_hold(request);
+  if (hold.version_2_hold != nullptr) {
+    return version_2_holds_.get_deadlines().get_deadline(version_2_holds_.get_slot(*hold.version_2_hold));
+  }
+  return hold.is_open() ? hold.row.deadline_s * kSecond : kNoDeadline;
+}
+
+CardLedger::NamedHold CardLedger::find_open_hold(const Request& query) const {
+  NamedHold hold = find_card_hold(accounts_.find_account(query.account_id), query.hold_id);
+  if (is_overdue(hold)) hold = {.row = {.hold_id = query.hold_id, .account_slot = hold.row.account_slot}};
+  if (!hold.is_open()) find_version_2_hold(hold);
+  return hold;
+}
+
+AccountResult CardLedger::get_account(const Request& query) const {
+  const AccountSlot slot = accounts_.find_account(query.account_id);
+  if (slot == kNoAccount) return {.code = kUnknownAccount};
+  const Account& account = accounts_.get_account(slot);
+  return {.status = account.status,
+          .currency = account.currency,
+          .version = account.version,
+          .posted = account.posted,
+          .held = account.held,
+          .available = get_available_balance(account),
+          .credit_limit = account.credit_limit};
+}
+
+HoldResult CardLedger::get_hold(const Request& query) const {
+  const NamedHold hold = find_open_hold(query);
+  if (!hold.is_open()) return {.code = kUnknownHold};
+  return {.deadline_s = hold.row.deadline_s, .remaining = hold.row.remaining, .captured = hold.row.captured};
+}
+
+OutcomeResult CardLedger::get_outcome(const Request& query) const {
+  if (query.origin_time_s < window_start_s_) return {.code = kIdTooOld};
+  const RowAddress address = table_.find_row(make_outcome_key(query.origin_time_s, query.id));
+  if (address == kNoRow) return {.code = kUnknownMessage};
+  const auto outcome = table_.get_row<OutcomeRow>(address);
+  return {.outcome_code = outcome.get_code(),
+          .applied_amount = outcome.applied_amount,
+          .original_index = outcome.get_index()};
+}
+
+BatchResult CardLedger::get_batch(const Request& query) const {
+  const RowAddress address = table_.find_row(make_batch_key(query.id));
+  if (address == kNoRow) return {.code = kUnknownBatch};
+  const auto batch = table_.get_row<BatchRow>(address);
+  const std::uint32_t next_row = get_row_number(batch.next_row_id);
+  return {.next_row = next_row,
+          .applied_count = next_row - 1 - batch.get_declined_count(),
+          .declined_count = batch.get_declined_count(),
+          .applied_sum = batch.applied_sum,
+          .declined_sum = batch.declined_sum};
+}
+
+Nanoseconds CardLedger::get_next_deadline() const {
+  std::int64_t deadline_s = table_.get_earliest_deadline_s();
+  if (table_.get_outcome_count() != 0) {
+    const std::int64_t window_end_s = table_.get_first_origin_time_s() + settings_.id_retention_s + 1;
+    deadline_s = std::min(deadline_s, window_end_s + kIdleRemovalDelayS);
+  }
+  return deadline_s == CardTable::kNoDeadlineS ? kNoDeadline : deadline_s * kSecond;
+}
+
+[[gnu::flatten]] void CardLedger::prefetch_commands(std::span<const Bytes> commands) const {
+  prefetcher_.prefetch_requests(commands, accounts_, table_, version_2_holds_);
+}
+
+void CardLedger::expire_rows() {
+  for (std::size_t count = 0; count < kMaxTimersPerEntry && table_.get_earliest_deadline_s() <= get_now_s(); ++count) {
+    expire_row(table_.find_earliest_row(accounts_));
+  }
+}
+
+[[gnu::flatten]] void CardLedger::expire_row(RowAddress address) {
+  const CardRow row = table_.get_row(address);
+  table_.remove_timed_row(address);
+  if (!row.is_hold()) return;
+  const auto hold = convert_row<HoldRow>(row);
+  accounts_.replace_held(hold.account_slot, hold.remaining, 0);
+  if (expiry_observer_) expiry_observer_(make_expiry(make_hold_record(hold), accounts_.get_account(hold.account_slot)));
+}
+
+[[gnu::flatten]] void CardLedger::remove_outcomes() {
+  for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry && table_.get_first_origin_time_s() < window_start_s_;
+       ++count) {
+    table_.remove_first_outcome();
+  }
+}
+
+HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
+  return {.hold_id = hold.hold_id,
+          .account_id = accounts_.get_account(hold.account_slot).id,
+          .amount = hold.remaining,
+          .deadline_ns = hold.deadline_s * kSecond,
+          .captured = hold.captured,
+          .is_card_hold = true};
+}
+
+void CardLedger::save_snapshot(SnapshotOutput& output) const {
+  write_integer(output, static_cast<std::uint64_t>(window_start_s_));
+  table_.save_snapshot(output);
+}
+
+void CardLedger::load_snapshot(SnapshotInput& input) {
+  window_start_s_ =
+      static_cast<std::int64_t>(read_integer(input, "window_start_s", static_cast<std::uint64_t>(get_now_s())));
+  table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count());
+}
+
+}  // namespace flatlog::ledger::card

@@ -1,0 +1,114 @@
+// The three kinds of record in a CardTable. All have the layout of CardRow.
+#pragma once
+
+#include <cstdint>
+
+#include "flatlog/ledger_card.h"
+#include "ledger/account_table.h"
+
+namespace flatlog::ledger::card {
+
+// The top two bits of CardRow::tag. A hold's tag is its AccountSlot, whose top bit is clear.
+inline constexpr std::uint32_t kBatchTag = 0x8000'0000;
+inline constexpr std::uint32_t kOutcomeTag = 0xC000'0000;
+inline constexpr std::uint32_t kTagPayloadMask = 0x3FFF'FFFF;
+static_assert(AccountTable::kMaxCapacity <= kBatchTag && kMaxRowNumber <= kTagPayloadMask);
+
+// Identifies a record among those of all kinds.
+struct CardKey {
+  Id id;
+  std::uint64_t qualifier;
+
+  bool operator==(const CardKey&) const = default;
+};
+
+constexpr CardKey make_hold_key(AccountSlot account_slot, Id hold_id) { return {hold_id, account_slot}; }
+constexpr CardKey make_batch_key(Id row_id) { return {make_row_id(row_id, 0), kBatchTag}; }
+constexpr CardKey make_outcome_key(std::uint32_t origin_time_s, Id id) {
+  return {id, std::uint64_t{origin_time_s} << 32 | kOutcomeTag};
+}
+
+struct CardRow {
+  Id id;
+  std::uint64_t first_value;
+  std::uint64_t second_value;
+  std::uint32_t tag;
+  std::uint32_t time_s;
+
+  [[nodiscard]] bool is_hold() const { return tag < kBatchTag; }
+  [[nodiscard]] CardKey get_key() const {
+    if (is_hold()) return make_hold_key(tag, id);
+    return tag >= kOutcomeTag ? make_outcome_key(time_s, id) : make_batch_key(id);
+  }
+};
+static_assert(sizeof(CardRow) == 40);
+
+struct HoldRow {
+  Id hold_id;
+  Amount remaining;
+  Amount captured;
+  AccountSlot account_slot;
+  std::uint32_t deadline_s;
+};
+
+struct BatchRow {
+  Id next_row_id;
+  Amount applied_sum = 0;
+  Amount declined_sum = 0;
+  std::uint32_t tag = kBatchTag;  // Plus the number of declined rows.
+  std::uint32_t deadline_s = 0;
+
+  [[nodiscard]] std::uint32_t get_declined_count() const { return tag & kTagPayloadMask; }
+};
+
+// The fingerprint is split between the high bits of `index_word` and the tag, whose low bits are the code.
+struct OutcomeRow {
+  static constexpr unsigned kIndexBits = 52;  // For 100 years of 1,400,000 entries/s.
+  static constexpr unsigned kCodeBits = 5;
+  static constexpr unsigned kFingerprintBits = (64 - kIndexBits) + (30 - kCodeBits);
+  static constexpr Index kMaxOriginalIndex = (Index{1} << kIndexBits) - 1;
+  static constexpr std::uint32_t kCodeMask = (1U << kCodeBits) - 1;
+  static_assert(kResultCodeCount <= kCodeMask + 1);
+
+  Id id;
+  Amount applied_amount;
+  std::uint64_t index_word;
+  std::uint32_t tag;
+  std::uint32_t origin_time_s;
+
+  // Precondition: `fingerprint` has kFingerprintBits bits.
+  static OutcomeRow create_row(std::uint32_t origin_time_s, Id id, std::uint64_t fingerprint, ResultCode code,
+                               Amount applied_amount, Index index) {
+    const auto high_bits = static_cast<std::uint32_t>(fingerprint >> (64 - kIndexBits));
+    return {id, applied_amount, fingerprint << kIndexBits | (index & kMaxOriginalIndex),
+            kOutcomeTag | high_bits << kCodeBits | static_cast<unsigned>(code), origin_time_s};
+  }
+
+  [[nodiscard]] Index get_index() const { return index_word & kMaxOriginalIndex; }
+  [[nodiscard]] ResultCode get_code() const { return static_cast<ResultCode>(tag & kCodeMask); }
+  [[nodiscard]] std::uint64_t get_fingerprint() const {
+    return std::uint64_t{(tag & kTagPayloadMask) >> kCodeBits} << (64 - kIndexBits) | index_word >> kIndexBits;
+  }
+  void set_code(ResultCode code) { tag = (tag & ~kCodeMask) | static_cast<unsigned>(code); }
+};
+
+// Both copy field by field, so that a row stays in registers. A copy through the stack stalls store forwarding.
+template <typename Destination, typename Source>
+void copy_row(Destination& destination, const Source& source) {
+  auto& [id, first_value, second_value, tag, time_s] = destination;
+  const auto& [source_id, source_first_value, source_second_value, source_tag, source_time_s] = source;
+  id.low = source_id.low;
+  id.high = source_id.high;
+  first_value = source_first_value;
+  second_value = source_second_value;
+  tag = source_tag;
+  time_s = source_time_s;
+}
+template <typename Destination, typename Source>
+Destination convert_row(const Source& source) {
+  Destination destination{};
+  copy_row(destination, source);
+  return destination;
+}
+
+}  // namespace flatlog::ledger::card

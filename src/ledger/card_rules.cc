@@ -1,0 +1,301 @@
+// The card commands, in the order of the rules in docs/ledger.md.
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/checksum.h"
+#include "ledger/card_ledger.h"
+#include "ledger/card_request.h"
+
+namespace flatlog::ledger::card {
+namespace {
+
+using enum ResultCode;
+
+// It is stored in snapshots, so it has no key. A collision applies nothing twice and breaks no invariant.
+std::uint64_t compute_fingerprint(const Request& request) {
+  const std::array<std::uint64_t, 6> fields{static_cast<std::uint64_t>(request.operation) << 16 | request.currency,
+                                            request.account_id,
+                                            request.counterparty_id,
+                                            request.hold_id.low,
+                                            request.hold_id.high,
+                                            request.amount};
+  return compute_checksum(view_bytes(fields)) >> (64 - OutcomeRow::kFingerprintBits);
+}
+
+bool is_request_for_funds(const Request& request) {
+  return request.operation != Operation::kAdjust && !request.has_flag(kForce);
+}
+
+Amount subtract_saturated(Amount left, Amount right) { return left - std::min(left, right); }
+Amount add_saturated(Amount left, Amount right) { return left + std::min(right, ~left); }
+
+}  // namespace
+
+// Flattened, because passing the structs through memory stalls store forwarding.
+[[gnu::flatten]] std::size_t CardLedger::apply_command(Index index, Bytes command, ResultBuffer buffer) {
+  if (!has_request_size(command)) return 0;
+  const EncodedRequest encoded = load_request(command);
+  if (!is_command(encoded.operation) || find_encoding_error(encoded) != nullptr) return 0;
+  if (is_message(encoded.operation)) [[likely]] {
+    apply_message(expand_request(encoded), index, buffer);
+  } else {
+    apply_set_account(expand_request(encoded), buffer);
+  }
+  return sizeof(Result);
+}
+
+void CardLedger::apply_set_account(const Request& request, ResultBuffer buffer) {
+  AccountSlot slot = accounts_.find_account(request.account_id);
+  const Account account = slot == kNoAccount ? Account{} : accounts_.get_account(slot);
+  Decision result;
+  if (account.currency != 0 && account.currency != request.currency) {
+    result.code = kCurrencyMismatch;
+  } else if (request.version <= account.version) {
+    const bool is_repeat = request.version != 0 && request.version == account.version &&
+                           request.currency == account.currency && request.credit_limit == account.credit_limit &&
+                           request.status == account.status;
+    result = is_repeat ? Decision{.flags = kIsRepeat} : Decision{.code = kStaleVersion};
+  } else if (subtract_saturated(request.credit_limit, account.credit_limit) > account.get_max_credit()) {
+    result.code = kBalanceOverflow;
+  } else if (slot == kNoAccount && accounts_.get_account_count() >= settings_.max_accounts) {
+    result.code = kAccountsFull;
+  } else {
+    if (slot == kNoAccount) slot = accounts_.create_account(request.account_id);
+    accounts_.set_terms(slot, request.version, request.currency, request.credit_limit, request.status);
+  }
+  write_result(result, slot, 0, buffer);
+}
+
+void CardLedger::apply_message(const Request& request, Index index, ResultBuffer buffer) {
+  const AccountSlot slot = accounts_.find_account(request.account_id);
+  Message message{.request = request,
+                  .index = index,
+                  .account_slot = slot,
+                  .counterparty_slot =
+                      request.operation == Operation::kPost ? accounts_.find_account(request.counterparty_id) : slot,
+                  .hold = find_card_hold(slot, request.hold_id)};
+  if (is_overdue(message.hold)) [[unlikely]] {
+    expire_row(message.hold.address);
+    message.hold = {.row = {.hold_id = request.hold_id, .account_slot = slot}};
+  }
+  if (!message.hold.is_open() && !request.has_flag(kReverse)) find_version_2_hold(message.hold);
+
+  const bool hold_was_open = message.hold.is_open();
+  const bool is_row = request.has_flag(kBatch);
+  Decision result;
+  if (request.origin_time_s < (is_row ? get_now_s() - kBatchRetentionS : window_start_s_)) {
+    result.code = kIdTooOld;
+  } else if (request.origin_time_s > get_now_s() + kMaxClockLeadS) {
+    result.code = kIdTooNew;
+  } else {
+    result = is_row ? apply_batch_row(message) : apply_online_message(message);
+  }
+  if (hold_was_open) result.flags |= kHoldWasOpen;
+  write_result(result, slot, message.hold.row.remaining, buffer);
+}
+
+CardLedger::Decision CardLedger::apply_online_message(Message& message) {
+  const Request& request = message.request;
+  const RowAddress address = table_.find_row(make_outcome_key(request.origin_time_s, request.id));
+  if (address != kNoRow) return apply_repeat(message, address);
+
+  const bool is_reversal = request.has_flag(kReverse);
+  if (is_reversal ? get_free_count() == 0 : is_request_for_funds(request) && get_free_count() <= get_reserve_count()) {
+    return {.code = kIdsFull};
+  }
+  const Decision result = is_reversal ? Decision{.original_index = message.index} : book_message(message, true);
+  if (result.original_index != 0) {
+    CHECK_NE(get_free_count(), 0U);
+    table_.add_outcome(OutcomeRow::create_row(request.origin_time_s, request.id, compute_fingerprint(request),
+                                              is_reversal ? kReversed : result.code, result.applied_amount,
+                                              message.index));
+  }
+  return result;
+}
+
+// Applies a message whose id has the outcome at `address`.
+CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress address) {
+  auto outcome = table_.get_row<OutcomeRow>(address);
+  if (outcome.get_fingerprint() != compute_fingerprint(message.request)) return {.code = kIdConflict};
+  const ResultCode code = outcome.get_code();
+  Decision result{.flags = kIsRepeat, .applied_amount = outcome.applied_amount, .original_index = outcome.get_index()};
+  if (!message.request.has_flag(kReverse)) {
+    result.code = code;
+    if (code != kOk) result.applied_amount = 0;
+  } else if (code != kReversed) {
+    const ResultCode undo_code = code == kOk ? undo_message(message, outcome.applied_amount) : kOk;
+    if (undo_code != kOk) return {.code = undo_code};
+    outcome.set_code(kReversed);
+    table_.replace_outcome(address, outcome);
+    result.flags = 0;
+  }
+  return result;
+}
+
+ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
+  // The parties of an applied message exist, so its fingerprint collides with this one's.
+  if (message.account_slot == kNoAccount || message.counterparty_slot == kNoAccount) return kIdConflict;
+  if (message.request.operation == Operation::kHold) {
+    HoldRow row = message.hold.row;
+    row.remaining = subtract_saturated(row.remaining, applied_amount);
+    store_hold(message.hold, row);
+    return kOk;
+  }
+  if (applied_amount > accounts_.get_account(message.counterparty_slot).get_max_debit() ||
+      applied_amount > accounts_.get_account(message.account_slot).get_max_credit()) {
+    return kBalanceOverflow;
+  }
+  accounts_.move_funds(message.counterparty_slot, message.account_slot, applied_amount);
+  return kOk;
+}
+
+CardLedger::Decision CardLedger::apply_batch_row(Message& message) {
+  const Request& request = message.request;
+  const CardKey key = make_batch_key(request.id);
+  const RowAddress address = table_.find_row(key);
+  auto batch = address == kNoRow ? BatchRow{make_row_id(request.id, 1)} : table_.get_row<BatchRow>(address);
+  if (request.id.low < batch.next_row_id.low) return {.code = kRowProcessed, .flags = kIsRepeat};
+  if (request.id.low > batch.next_row_id.low) return {.code = kRowOutOfOrder};
+
+  const Decision result = book_message(message, address == kNoRow);
+  if (result.original_index == 0) return result;
+  ++batch.next_row_id.low;
+  Amount& sum = result.code == kOk ? batch.applied_sum : batch.declined_sum;
+  sum = add_saturated(sum, request.amount);
+  batch.tag += result.code == kOk ? 0 : 1;
+  batch.deadline_s = std::max(batch.deadline_s, make_deadline_s(request.origin_time_s * kSecond, kBatchRetentionS + 1));
+  CHECK(address != kNoRow || get_free_count() != 0);
+  table_.store_timed_row(table_.find_row(key), batch);  // Closing the hold may have moved the batch.
+  return result;
+}
+
+// Evaluates and applies a new message. If the result has an original_index, the caller must record it, and a record is
+// free if `needs_record`.
+CardLedger::Decision CardLedger::book_message(Message& message, bool needs_record) {
+  const Request& request = message.request;
+  Effect effect = evaluate_message(message);
+  check_hold_space(message, needs_record, effect);
+  Decision result{.code = effect.code, .original_index = effect.code == kHoldsFull ? 0 : message.index};
+  if (needs_record && get_free_count() == 0) [[unlikely]] {
+    // A message that lowers an open hold still applies. It takes the hold's record, or is safe to apply twice.
+    const bool is_adjust = request.operation == Operation::kAdjust;
+    if (request.operation == Operation::kPost) effect.hold.remaining = 0;
+    const bool frees_record =
+        request.operation != Operation::kHold && message.hold.is_card_hold() && effect.hold.remaining == 0;
+    if (effect.code != kOk || !(frees_record || (is_adjust && request.flags == 0))) {
+      return {.code = request.has_flag(kBatch) ? kBatchesFull : kIdsFull};
+    }
+    if (!frees_record) result.original_index = 0;
+  }
+  if (effect.code != kOk) return result;
+  store_hold(message.hold, effect.hold);
+  if (request.operation == Operation::kPost) {
+    accounts_.move_funds(message.account_slot, message.counterparty_slot, effect.applied_amount);
+  }
+  result.applied_amount = effect.applied_amount;
+  return result;
+}
+
+CardLedger::Effect CardLedger::evaluate_message(const Message& message) const {
+  if (const ResultCode code = check_parties(message); code != kOk) return {.code = code};
+  const Request& request = message.request;
+  const Account& account = accounts_.get_account(message.account_slot);
+  const bool is_post = request.operation == Operation::kPost;
+  const Amount old_remaining = message.hold.row.remaining;
+  Amount amount = request.amount;
+  if (is_request_for_funds(request)) {
+    const Balance balance = get_available_balance(account) + static_cast<Balance>(is_post ? old_remaining : 0);
+    const auto funds = static_cast<Amount>(std::max<Balance>(balance, 0));
+    if (amount > funds && (funds == 0 || !request.has_flag(kPartial))) return {.code = kInsufficientFunds};
+    amount = std::min(amount, funds);
+  }
+  const HoldRow hold = compute_hold(message, amount);
+  const Amount increase = subtract_saturated(hold.remaining, old_remaining);
+  const Amount decrease = subtract_saturated(old_remaining, hold.remaining);
+  const bool overflows = is_post ? subtract_saturated(amount, decrease) > account.get_max_debit() ||
+                                       amount > accounts_.get_account(message.counterparty_slot).get_max_credit()
+                                 : increase > std::min(account.get_max_debit(), kMaxBalance - account.held);
+  if (overflows) return {.code = kBalanceOverflow};
+  return {.applied_amount = is_post ? amount : increase + decrease, .hold = hold};
+}
+
+ResultCode CardLedger::check_parties(const Message& message) const {
+  if (message.account_slot == kNoAccount || message.counterparty_slot == kNoAccount) return kUnknownAccount;
+  const Account& account = accounts_.get_account(message.account_slot);
+  const Account& counterparty = accounts_.get_account(message.counterparty_slot);
+  const Currency currency = message.request.currency;
+  if (account.currency != currency || counterparty.currency != currency) return kCurrencyMismatch;
+  if (!is_request_for_funds(message.request)) return kOk;
+  if (account.status == AccountStatus::kClosed || counterparty.status == AccountStatus::kClosed) return kAccountClosed;
+  return account.status == AccountStatus::kFrozen ? kAccountFrozen : kOk;
+}
+
+// Returns the named hold as it is after the message. `amount` is the request's, lowered by a partial approval.
+HoldRow CardLedger::compute_hold(const Message& message, Amount amount) const {
+  const Request& request = message.request;
+  auto hold = convert_row<HoldRow>(message.hold.row);
+  if (request.operation == Operation::kPost) {
+    hold.captured = std::min(hold.captured + amount, kMaxBalance);
+    hold.remaining = request.has_flag(kFinal) ? 0 : subtract_saturated(hold.remaining, amount);
+    return hold;
+  }
+  if (request.operation == Operation::kHold) {
+    hold.remaining += amount;
+  } else {
+    const Amount remaining = subtract_saturated(amount, hold.captured);
+    hold.remaining = request.has_flag(kForce) ? remaining : std::min(remaining, hold.remaining);
+  }
+  if (!message.hold.is_open()) {
+    const std::uint64_t default_timeout_s = (settings_.default_hold_timeout_ms + 999) / 1000;
+    hold.deadline_s = make_deadline_s(now_ns_, request.timeout_s != 0 ? request.timeout_s : default_timeout_s);
+  } else if (request.operation == Operation::kHold && request.timeout_s != 0) {
+    hold.deadline_s = std::max(hold.deadline_s, make_deadline_s(now_ns_, request.timeout_s));
+  }
+  return hold;
+}
+
+// Only the conversion of a version 2 hold may use the reserve.
+void CardLedger::check_hold_space(const Message& message, bool needs_record, Effect& effect) const {
+  if (effect.hold.remaining == 0 || message.hold.is_card_hold()) return;
+  const std::size_t unusable_count = (needs_record ? 1 : 0) + (message.hold.is_open() ? 0 : get_reserve_count());
+  if (get_free_count() > unusable_count) return;
+  if (message.request.operation == Operation::kPost) {
+    effect.hold.remaining = 0;
+  } else {
+    effect = {.code = kHoldsFull};
+  }
+}
+
+// Afterwards only `hold.row.remaining` is valid.
+void CardLedger::store_hold(NamedHold& hold, const HoldRow& row) {
+  accounts_.replace_held(row.account_slot, hold.row.remaining, row.remaining);
+  if (hold.version_2_hold != nullptr) [[unlikely]] {
+    const AccountId account_id = accounts_.get_account(row.account_slot).id;
+    version_2_holds_.close_hold(version_2_holds_.get_slot(*hold.version_2_hold),
+                                {row.hold_id, account_id, hold.row.remaining, {IdState::kConverted, 0}});
+  }
+  if (row.remaining != 0) {
+    table_.store_timed_row(hold.address, row);
+  } else if (hold.is_card_hold()) {
+    table_.remove_timed_row(hold.address);
+  }
+  hold.row.remaining = row.remaining;
+}
+
+// Stores whole words, because the caller reads them back at once.
+void CardLedger::write_result(const Decision& decision, AccountSlot slot, Amount hold_remaining,
+                              ResultBuffer buffer) const {
+  static constexpr Account kUnknown{};
+  const Account& account = slot == kNoAccount ? kUnknown : accounts_.get_account(slot);
+  const std::uint64_t flags = decision.flags | (slot == kNoAccount ? 0 : kHasBalances);
+  store_struct(buffer, static_cast<std::uint64_t>(decision.code) | flags << 8 * offsetof(Result, flags));
+  store_struct(buffer.subspan<offsetof(Result, applied_amount)>(), decision.applied_amount);
+  store_struct(buffer.subspan<offsetof(Result, posted)>(), account.posted);
+  store_struct(buffer.subspan<offsetof(Result, held)>(), account.held);
+  store_struct(buffer.subspan<offsetof(Result, available)>(), get_available_balance(account));
+  store_struct(buffer.subspan<offsetof(Result, hold_remaining)>(), hold_remaining);
+  store_struct(buffer.subspan<offsetof(Result, original_index)>(), decision.original_index);
+}
+
+}  // namespace flatlog::ledger::card

@@ -1,0 +1,52 @@
+#include "ledger/card_table.h"
+
+#include <array>
+
+namespace flatlog::ledger::card {
+namespace {
+
+constexpr std::size_t kPartialPageCount = 3;  // The end of the timed rows, and both ends of the outcomes.
+// 7.1 bytes of index per row. With the row's 40 and the tree's 0.6, a record takes less than 48.
+constexpr std::size_t kEntriesPerBucket = 9;
+constexpr std::size_t kPrefetchGroupCount = 8;
+
+}  // namespace
+
+CardTable::CardTable(std::size_t capacity, std::pmr::memory_resource& memory)
+    : pool_(capacity / kPageRowCount + kPartialPageCount, memory),
+      rows_(pool_.get_page_count() * kPageRowCount, memory),
+      timed_(pool_, memory),
+      outcomes_(pool_, memory),
+      deadlines_(capacity / kGroupRowCount + 1, memory),
+      index_(capacity, memory, kEntriesPerBucket) {}
+
+RowAddress CardTable::find_earliest_row(const AccountTable& accounts) {
+  const std::int64_t deadline_s = get_earliest_deadline_s();
+  const std::size_t group = deadlines_.find_earliest_slot();
+  if (deadline_s != prefetch_end_.first || group > prefetch_end_.second) prefetch_earliest_groups(accounts);
+  const std::span<const CardRow> rows = get_group(group);
+  const auto row = std::ranges::find(rows, deadline_s, &CardRow::time_s);
+  CHECK(row != rows.end());
+  return static_cast<RowAddress>(&*row - rows_.get_rows().data());
+}
+
+// Rows of equal deadlines are removed by position, so the next ones are in the first groups that have that deadline.
+void CardTable::prefetch_earliest_groups(const AccountTable& accounts) {
+  const std::int64_t deadline_s = get_earliest_deadline_s();
+  std::array<std::uint32_t, kPrefetchGroupCount> buffer{};
+  const std::span<const std::uint32_t> groups =
+      std::span(buffer).first(deadlines_.find_slots_until(deadline_s, buffer));
+  for (const std::size_t group : groups) {
+    for (const CardRow& row : get_group(group)) prefetch_line(&row.time_s);
+  }
+  for (const std::size_t group : groups) {
+    for (const CardRow& row : get_group(group)) {
+      if (row.time_s != deadline_s) continue;
+      prefetch_bucket(row.get_key());
+      if (row.is_hold()) accounts.prefetch_slot(row.tag);
+    }
+  }
+  prefetch_end_ = {deadline_s, groups.back()};
+}
+
+}  // namespace flatlog::ledger::card
