@@ -34,3 +34,5 @@ A learner's or spare's key can now stop a replica that hears a leader.
 leader has listed (`ClientFailoverTest.LeaderThatLacksTheAdditionOfAKnownVoterIsIgnored`). So they must be restarted after a
 rollback of all disks to before that addition. The Python client has the same rule
 (`test_leader_that_lacks_the_addition_of_a_known_voter_is_ignored`).
+
+**Later.** [Membership records](membership-records.md) decide the history above, unless the state directories are old too.

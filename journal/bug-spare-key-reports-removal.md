@@ -25,3 +25,5 @@ their own log reach them.
 
 **Tests.** `RemovedReplicaScenario.OneSpareCannotStopAReplicaThatHasALeader` and `LeaderAcceptsTheReportsOfTwoUnknownReplicas`,
 `RemovedReplicaTest.ResponseOfAnObserverCertificateIsIgnored`, `TlsTest.ObserverIsDialedOnlyOnTheStreamChannel`.
+
+**Later.** The CA can separate the two histories, and [learners' certificates](learner-certificates.md) now do.

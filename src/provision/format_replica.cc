@@ -7,6 +7,7 @@
 #include "provision/directory_record_file.h"
 #include "provision/format_note.h"
 #include "provision/format_record.h"
+#include "provision/membership_record_file.h"
 #include "provision/removal_record.h"
 #include "storage/identity/marker.h"
 
@@ -19,8 +20,10 @@ void check_replica_is_new(const std::filesystem::path& config_path, const Config
     throw_error("replica {} has already run on this host ({} exists); {}", id, marker_path.string(),
                 kUsedReplicaRemedy);
   }
-  if (const auto path = get_directory_record_path(config_path, config.cluster_id, id); std::filesystem::exists(path)) {
-    throw_error("replica {} has already run ({} exists); {}", id, path.string(), kUsedReplicaRemedy);
+  for (const auto get_path : {get_directory_record_path, get_membership_record_path}) {
+    if (const auto path = get_path(config_path, config.cluster_id, id); std::filesystem::exists(path)) {
+      throw_error("replica {} has already run ({} exists); {}", id, path.string(), kUsedReplicaRemedy);
+    }
   }
   if (const RemovalRecord record(config_path, config.cluster_id, id); std::filesystem::exists(record.get_path())) {
     throw_error("replica {} was removed from this cluster ({} exists); create a new cluster with `flatlog init`", id,

@@ -121,6 +121,17 @@ TEST(RemovedReplicaTest, NextRemovalWaitsForTheRecordsOfThePreviousOne) {
   cluster.run_request({"admin", "remove", "--replica", "2"});
 }
 
+TEST(RemovedReplicaTest, FormatAndStartRefuseAForeignMembershipRecord) {
+  TestCluster cluster({.replica_count = 1});
+  const std::filesystem::path path = get_membership_path(cluster, 1);
+  std::ofstream(path) << "text";
+  EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith(".membership exists"));
+  std::filesystem::remove(path);
+  ASSERT_THAT(cluster.run_command({"format", "--replica", "1"}), Succeeds());
+  std::ofstream(path) << "text";
+  EXPECT_THAT(cluster.run_command({"serve", "--replica", "1"}), FailsWith(".membership is corrupt"));
+}
+
 TEST(RemovedReplicaTest, FormatRefusesARemovedReplica) {
   TestCluster cluster({.replica_count = 1});
   const std::ofstream record(get_removal_record_path(cluster, 1));
