@@ -206,7 +206,7 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
   throw_error(
       "thread_mode = \"dedicated\" needs cpus, leader_cpus and background_cpus for replica {}, or a host of its own "
       "with "
-      "{} CPUs, and the affinity mask has [{}]; list the CPUs, or set thread_mode = \"auto\"",
+      "{} CPUs, and the allowed CPUs are [{}]; list the CPUs, or set thread_mode = \"auto\"",
       id, kMinDedicatedHostCpuCount, fmt::join(host.allowed, ", "));
 }
 
