@@ -44,7 +44,7 @@ install_client_packages() {
 }
 
 install_build_packages() {
-  install_client_packages libcli11-dev libmicrohttpd-dev liburing-dev nlohmann-json3-dev
+  install_client_packages libcli11-dev libcsv-dev libmicrohttpd-dev liburing-dev nlohmann-json3-dev
 }
 
 install_test_packages() {

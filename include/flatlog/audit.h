@@ -65,8 +65,9 @@ class AuditReader {
 
 struct ListingPosition {
   Index index = 0;
-  Nanoseconds timestamp_ns = 0;  // Of the entry at `index`.
-  std::uint64_t checksum = 0;    // A reader continues at ReadPosition{index + 1, checksum}.
+  Nanoseconds timestamp_ns = 0;                            // Of the entry at `index`.
+  std::uint64_t checksum = 0;                              // A reader continues at ReadPosition{index + 1, checksum}.
+  std::vector<ledger::ExternalBalance> external_balances;  // Those that are not 0.
 };
 
 // Visits every account, and then every open hold, as they were after the entry at `index`. kMaxIndex selects the

@@ -118,7 +118,7 @@ void flatlog_client_close(flatlog_client* client);
 const char* flatlog_get_status_name(uint8_t status);
 const char* flatlog_get_reason_name(uint8_t reason);
 
-// The ledger, whose rules are in docs/ledger.md
+// The ledger, whose rules are in docs/ledger.md. These are its codes and ids, and the commands of version 2.
 
 enum flatlog_ledger_operation {
   FLATLOG_LEDGER_DEPOSIT = 1,
@@ -150,6 +150,17 @@ enum flatlog_ledger_code {
   FLATLOG_CODE_ID_TOO_NEW = 17,
   FLATLOG_CODE_HOLD_MISMATCH = 18,
   FLATLOG_CODE_DEPOSITS_FULL = 19,
+  FLATLOG_CODE_REVERSED = 20,
+  FLATLOG_CODE_IDS_FULL = 21,
+  FLATLOG_CODE_BATCHES_FULL = 22,
+  FLATLOG_CODE_CURRENCY_MISMATCH = 23,
+  FLATLOG_CODE_ACCOUNT_CLOSED = 24,
+  FLATLOG_CODE_ACCOUNT_FROZEN = 25,
+  FLATLOG_CODE_STALE_VERSION = 26,
+  FLATLOG_CODE_ROW_PROCESSED = 27,
+  FLATLOG_CODE_ROW_OUT_OF_ORDER = 28,
+  FLATLOG_CODE_UNKNOWN_MESSAGE = 29,
+  FLATLOG_CODE_UNKNOWN_BATCH = 30,
 };
 
 enum flatlog_hold_state {
@@ -160,7 +171,7 @@ enum flatlog_hold_state {
   FLATLOG_HOLD_RELEASED_EARLY = 5,
 };
 
-// The id of a hold or a deposit.
+// The id of a message, a hold or a deposit.
 typedef struct flatlog_ledger_id {
   uint64_t low;
   uint64_t high;
@@ -195,7 +206,7 @@ flatlog_ledger_id flatlog_ledger_generate_id(void);
 flatlog_ledger_request flatlog_ledger_make_request(uint8_t operation, flatlog_ledger_id id, uint64_t account_id,
                                                    uint64_t amount);
 
-// Returns false if `bytes` is too short to be a ledger result.
+// Returns false if `bytes` is too short, or is the result of a card command.
 bool flatlog_ledger_decode_result(const void* bytes, size_t size_bytes, flatlog_ledger_result* result);
 
 // Returns whether a command with this result code has taken effect exactly once, now or as an earlier original.
@@ -204,6 +215,131 @@ bool flatlog_ledger_was_applied(uint8_t operation, uint8_t code);
 bool flatlog_ledger_was_attempt_applied(uint8_t operation, uint8_t code, bool is_first_attempt);
 
 const char* flatlog_ledger_get_code_name(uint8_t code);
+
+// The ledger's card commands
+
+enum flatlog_card_operation {
+  FLATLOG_CARD_SET_ACCOUNT = 7,
+  FLATLOG_CARD_HOLD = 8,
+  FLATLOG_CARD_ADJUST = 9,
+  FLATLOG_CARD_POST = 10,
+  FLATLOG_CARD_GET_ACCOUNT = 11,  // This and the following are queries.
+  FLATLOG_CARD_GET_HOLD = 12,
+  FLATLOG_CARD_GET_OUTCOME = 13,
+  FLATLOG_CARD_GET_BATCH = 14,
+};
+
+enum flatlog_card_flag {
+  FLATLOG_FLAG_FORCE = 1,
+  FLATLOG_FLAG_PARTIAL = 2,
+  FLATLOG_FLAG_FINAL = 4,
+  FLATLOG_FLAG_REVERSE = 8,
+  FLATLOG_FLAG_BATCH = 16,
+};
+
+enum flatlog_account_status { FLATLOG_ACCOUNT_ACTIVE = 0, FLATLOG_ACCOUNT_FROZEN = 1, FLATLOG_ACCOUNT_CLOSED = 2 };
+
+// The fields that the operation does not use must be 0.
+typedef struct flatlog_card_request {
+  flatlog_ledger_id id;
+  flatlog_ledger_id hold_id;
+  uint64_t account_id;
+  uint64_t counterparty_id;
+  uint64_t amount;
+  uint64_t credit_limit;
+  uint32_t origin_time_s;  // Since the Unix epoch. Every repeat and reversal has the original's.
+  uint32_t timeout_s;      // For a new hold, 0 selects the cluster's default.
+  uint32_t version;
+  uint16_t currency;  // An ISO 4217 number.
+  uint8_t operation;
+  uint8_t flags;
+  uint8_t status;
+  uint8_t reserved[7];
+} flatlog_card_request;
+
+// The wire format of a request. User data may follow it, up to 512 bytes in all.
+typedef struct flatlog_card_payload {
+  uint8_t bytes[64];
+} flatlog_card_payload;
+
+enum flatlog_card_result_flag {
+  FLATLOG_RESULT_IS_REPEAT = 1,
+  FLATLOG_RESULT_HOLD_WAS_OPEN = 2,
+  FLATLOG_RESULT_HAS_BALANCES = 4,
+};
+
+// The result of a command. The code is FLATLOG_CODE_OK exactly if it has taken effect, now or as an earlier original.
+typedef struct flatlog_card_result {
+  uint8_t code;
+  uint8_t flags;
+  uint8_t reserved[6];
+  uint64_t applied_amount;
+  int64_t posted;  // This and the next three are the present values, also in a repeat.
+  uint64_t held;
+  int64_t available;
+  uint64_t hold_remaining;
+  uint64_t original_index;
+} flatlog_card_result;
+
+// The results of the four queries. Unless `code` is FLATLOG_CODE_OK, the other fields are 0.
+typedef struct flatlog_card_account {
+  uint8_t code;
+  uint8_t status;
+  uint16_t currency;
+  uint32_t version;
+  int64_t posted;
+  uint64_t held;
+  int64_t available;
+  uint64_t credit_limit;
+} flatlog_card_account;
+
+typedef struct flatlog_card_hold {
+  uint8_t code;
+  uint8_t reserved[3];
+  uint32_t deadline_s;
+  uint64_t remaining;
+  uint64_t captured;
+} flatlog_card_hold;
+
+typedef struct flatlog_card_outcome {
+  uint8_t code;
+  uint8_t outcome_code;  // What a repeat of the message gets.
+  uint8_t reserved[6];
+  uint64_t applied_amount;
+  uint64_t original_index;
+} flatlog_card_outcome;
+
+typedef struct flatlog_card_batch {
+  uint8_t code;
+  uint8_t reserved[3];
+  uint32_t next_row;
+  uint32_t applied_count;
+  uint32_t declined_count;
+  uint64_t applied_sum;
+  uint64_t declined_sum;
+} flatlog_card_batch;
+
+// Returns the id for the network's key of a message or a transaction. It is equal in every language. Thread-safe.
+flatlog_ledger_id flatlog_card_derive_id(const void* key, size_t size_bytes);
+
+// Returns the id of a message with FLATLOG_FLAG_BATCH. Rows start at 1.
+flatlog_ledger_id flatlog_card_make_row_id(flatlog_ledger_id batch_id, uint32_t row_number);
+
+// Returns a static text that says why `request` is not valid, or NULL if it is valid.
+const char* flatlog_card_get_request_error(flatlog_card_request request);
+
+// A request that is not valid gives zeros, which the ledger declines with FLATLOG_CODE_MALFORMED_REQUEST.
+flatlog_card_payload flatlog_card_encode_request(flatlog_card_request request);
+
+// Decodes the payload of an event. The operation is 0 unless it is a valid card request.
+flatlog_card_request flatlog_card_decode_request(const void* bytes, size_t size_bytes);
+
+// Each returns false if `size_bytes` is not the size of such a result.
+bool flatlog_card_decode_result(const void* bytes, size_t size_bytes, flatlog_card_result* result);
+bool flatlog_card_decode_account(const void* bytes, size_t size_bytes, flatlog_card_account* account);
+bool flatlog_card_decode_hold(const void* bytes, size_t size_bytes, flatlog_card_hold* hold);
+bool flatlog_card_decode_outcome(const void* bytes, size_t size_bytes, flatlog_card_outcome* outcome);
+bool flatlog_card_decode_batch(const void* bytes, size_t size_bytes, flatlog_card_batch* batch);
 
 // Subscriptions
 
@@ -245,7 +381,8 @@ typedef struct flatlog_event {
   uint32_t result_size_bytes;
   flatlog_expiry expiry;
   uint32_t type;
-  uint32_t reserved[3];
+  uint32_t expiry_is_card_hold;
+  uint64_t expiry_overdraft;  // By how much the account's available amount is below 0. expiry.available is then 0.
 } flatlog_event;
 
 // Connects on first use. With TLS it presents the certificate "subscriber". Returns NULL on failure.

@@ -4,6 +4,7 @@
 #include <memory_resource>
 
 #include "audit/log_replay.h"
+#include "flatlog/ledger_card.h"
 #include "stream/command_reader.h"
 #include "stream/owning_process.h"
 
@@ -155,7 +156,8 @@ ListingPosition list_ledger(AuditSource source, Index index,
   const ReplicatedState& state = replay.get_state();
   ledger::visit_accounts(state.get_state_machine(), visit_account);
   ledger::visit_open_holds(state.get_state_machine(), visit_hold);
-  return {replay.get_applied_index(), state.get_timestamp_ns(), state.get_applied_id().checksum};
+  return {replay.get_applied_index(), state.get_timestamp_ns(), state.get_applied_id().checksum,
+          ledger::card::get_external_balances(state.get_state_machine())};
 }
 
 }  // namespace flatlog

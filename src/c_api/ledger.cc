@@ -24,7 +24,7 @@ flatlog_ledger_request flatlog_ledger_make_request(uint8_t operation, flatlog_le
 bool flatlog_ledger_decode_result(const void* bytes, size_t size_bytes, flatlog_ledger_result* result) {
   const flatlog::Bytes input(static_cast<const std::byte*>(bytes), size_bytes);
   const std::optional<ledger::Result> decoded = ledger::decode_result(input);
-  if (!decoded) return false;
+  if (!decoded || size_bytes == sizeof(flatlog_card_result)) return false;
   *result = {.available = decoded->available, .held = decoded->held, .code = static_cast<uint8_t>(decoded->code)};
   if (const std::optional<ledger::HoldDetails> details = ledger::decode_hold_details(input)) {
     result->hold_state = static_cast<uint8_t>(details->state);

@@ -49,7 +49,9 @@ flatlog_event convert_expiry(const CommandContext& context, const ledger::Expiry
                      .deadline_ns = expiry.hold.deadline_ns,
                      .available = expiry.available,
                      .held = expiry.held},
-          .type = FLATLOG_EVENT_EXPIRY};
+          .type = FLATLOG_EVENT_EXPIRY,
+          .expiry_is_card_hold = expiry.hold.is_card_hold ? 1U : 0U,
+          .expiry_overdraft = static_cast<std::uint64_t>(std::max<ledger::Balance>(-get_available_balance(expiry), 0))};
 }
 
 using Batch = std::variant<std::span<const CommittedCommand>, std::span<const AuditEvent>>;

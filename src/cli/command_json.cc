@@ -2,8 +2,8 @@
 
 #include <fmt/compile.h>
 
-#include "base/check.h"
 #include "base/units.h"
+#include "cli/card_json.h"
 #include "cli/json_integer.h"
 #include "cli/standard_output.h"
 #include "cli/text_encoding.h"
@@ -11,6 +11,7 @@
 namespace flatlog {
 namespace {
 
+namespace card = ledger::card;
 using ledger::Operation;
 
 constexpr std::size_t kFlushSizeBytes = 64 * kKibibyte;
@@ -21,9 +22,9 @@ void append_hex_field(fmt::memory_buffer& output, std::string_view name, Bytes b
   output.push_back('"');
 }
 
-void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& request, Bytes user_data) {
+void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& request) {
   const Operation operation = request.operation;
-  fmt::format_to(fmt::appender(output), FMT_COMPILE(",\"operation\":\"{}\""), get_name(operation));
+  append_json_name(output, "operation", operation);
   if (operation <= Operation::kHold || request.account_id != 0)
     append_json_field(output, "account", request.account_id);
   if (operation != Operation::kDeposit || request.hold_id != ledger::HoldId{}) {
@@ -31,19 +32,25 @@ void append_ledger_fields(fmt::memory_buffer& output, const ledger::Request& req
   }
   if (operation != Operation::kRelease || request.amount != 0) append_json_field(output, "amount", request.amount);
   if (operation == Operation::kHold) append_json_field(output, "timeout_ms", request.timeout_ms);
-  if (!user_data.empty()) append_hex_field(output, "user_data_hex", user_data);
 }
 
-void append_balance(fmt::memory_buffer& output, ledger::Amount available, ledger::Amount held) {
-  append_json_field(output, "available", available);
-  append_json_field(output, "held", held);
+template <typename Record>
+void append_balance(fmt::memory_buffer& output, const Record& record) {
+  append_json_field(output, "available", ledger::get_available_balance(record));
+  append_json_field(output, "held", record.held);
 }
 
-void append_result(fmt::memory_buffer& output, Bytes bytes) {
-  const std::optional<ledger::Result> result = ledger::decode_result(bytes);
-  CHECK(result.has_value());
-  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"result":"{}")"), get_name(result->code));
-  append_balance(output, result->available, result->held);
+std::optional<card::Request> decode_card_command(Bytes payload) {
+  const std::optional<card::Request> request = card::decode_request(payload);
+  return request && is_command(request->operation) ? request : std::nullopt;
+}
+
+void append_result(fmt::memory_buffer& output, const AuditEvent& event) {
+  if (decode_card_command(event.payload)) return append_card_result(output, card::decode_result(event.result).value());
+  const ledger::Result result = ledger::decode_result(event.result).value();
+  append_json_name(output, "result", result.code);
+  append_json_field(output, "available", ledger::Amount{result.available});
+  append_json_field(output, "held", ledger::Amount{result.held});
 }
 
 void append_hold_fields(fmt::memory_buffer& output, const ledger::HoldRecord& hold) {
@@ -51,6 +58,9 @@ void append_hold_fields(fmt::memory_buffer& output, const ledger::HoldRecord& ho
   append_json_field(output, "hold_id", hold.hold_id);
   append_json_field(output, "amount", hold.amount);
   append_json_field(output, "deadline_ns", hold.deadline_ns);
+  if (!hold.is_card_hold) return;
+  append_json_field(output, "captured", hold.captured);
+  output.append(std::string_view(R"(,"is_card_hold":true)"));
 }
 
 // Starts a line with the fields from which a reader continues after this entry.
@@ -66,7 +76,8 @@ void append_expiry(fmt::memory_buffer& output, const AuditEvent& event, bool is_
   append_json_field(output, "timestamp_ns", event.context.timestamp_ns);
   output.append(std::string_view(R"(,"operation":"expiry")"));
   append_hold_fields(output, event.expiry.hold);
-  append_balance(output, event.expiry.available, event.expiry.held);
+  append_balance(output, event.expiry);
+  if (event.expiry.credit_limit != 0) append_json_field(output, "credit_limit", event.expiry.credit_limit);
   fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"last_of_index":{})"), is_last_of_index);
 }
 
@@ -97,7 +108,7 @@ void CommandPrinter::print_events(std::span<const AuditEvent> events) {
     if (event.type == AuditEventType::kCommand) {
       start_line(event.context, event.checksum);
       append_payload(event.payload, true);
-      append_result(buffer_, event.result);
+      append_result(buffer_, event);
     } else {
       const bool is_last = position + 1 == events.size() || events[position + 1].context.index != event.context.index;
       append_expiry(buffer_, event, is_last);
@@ -109,7 +120,11 @@ void CommandPrinter::print_events(std::span<const AuditEvent> events) {
 void CommandPrinter::print_account(const ledger::AccountRecord& account) {
   buffer_.append(std::string_view(R"({"type":"account")"));
   append_json_field(buffer_, "account", account.account_id);
-  append_balance(buffer_, account.available, account.held);
+  append_balance(buffer_, account);
+  if (account.version != 0) {
+    append_json_field(buffer_, "posted", account.posted);
+    append_account_settings(buffer_, account.version, account.currency, account.credit_limit, account.status);
+  }
   finish_line();
 }
 
@@ -127,12 +142,18 @@ void CommandPrinter::start_line(const CommandContext& context, std::uint64_t che
 }
 
 void CommandPrinter::append_payload(Bytes payload, bool is_ledger_command) {
-  const auto request = is_ledger_command ? ledger::decode_request(payload) : std::nullopt;
-  if (request && request->operation <= Operation::kSettle) {
-    append_ledger_fields(buffer_, *request, payload.subspan(ledger::kRequestBytes));
+  if (!is_ledger_command) return append_hex_field(buffer_, "payload_hex", payload);
+  Bytes user_data;
+  if (const auto request = ledger::decode_request(payload); request && request->operation <= Operation::kSettle) {
+    append_ledger_fields(buffer_, *request);
+    user_data = payload.subspan(ledger::kRequestBytes);
+  } else if (const auto command = decode_card_command(payload)) {
+    append_card_request(buffer_, *command);
+    user_data = payload.subspan(card::kRequestBytes);
   } else {
     append_hex_field(buffer_, "payload_hex", payload);
   }
+  if (!user_data.empty()) append_hex_field(buffer_, "user_data_hex", user_data);
 }
 
 void CommandPrinter::finish_line() {

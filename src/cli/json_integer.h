@@ -32,4 +32,10 @@ inline void append_json_field(fmt::memory_buffer& output, std::string_view name,
   output.push_back('"');
 }
 
+// Appends `,"NAME":` and the name of an enumerator.
+template <typename Enum>
+void append_json_name(fmt::memory_buffer& output, std::string_view name, Enum value) {
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"{}":"{}")"), name, get_name(value));
+}
+
 }  // namespace flatlog

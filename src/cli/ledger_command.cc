@@ -1,9 +1,7 @@
 #include "base/check.h"
-#include "cli/built_in_types.h"
 #include "cli/commands.h"
 #include "cli/completion_output.h"
-#include "cli/standard_output.h"
-#include "cli/text_encoding.h"
+#include "cli/ledger_options.h"
 
 namespace flatlog {
 namespace {
@@ -15,6 +13,8 @@ struct LedgerArguments {
   ledger::Request fields;
   const CLI::Option* deposit_id_option = nullptr;
 };
+
+constexpr const char* kVersion2Group = "Subcommands of ledger version 2, for existing programs";
 
 enum class Presence : std::uint8_t { kAbsent, kOptional, kRequired };
 using enum Presence;
@@ -59,21 +59,12 @@ void add_hold_details(Json& report, const ledger::HoldDetails& details) {
   report["deadline_ns"] = Nanoseconds{details.deadline_ns};
 }
 
-std::string format_id(ledger::HoldId id) {
-  fmt::memory_buffer text;
-  append_hold_id(text, id);
-  return fmt::to_string(text);
-}
-
 void run_ledger(const LedgerArguments& arguments) {
   const RequestArguments& request = arguments.request;
   if (ledger::lacks_hold_id(arguments.fields)) {
     throw_error("--hold-id 0 is not valid; get an id from `flatlog ledger generate-id`");
   }
-  const Config config = load_checked_config(request.config_path);
-  if (config.state_machine != get_ledger_type().name) {
-    throw_error(R"(this cluster has state_machine = "{}", not "ledger"; use `flatlog submit`)", config.state_machine);
-  }
+  load_ledger_config(request.config_path);
   BlockingClient client(request.config_path, {request.certificate_name});
   ledger::Request fields = arguments.fields;
   const bool is_deposit = fields.operation == Operation::kDeposit;
@@ -101,24 +92,11 @@ void run_ledger(const LedgerArguments& arguments) {
   }
 }
 
-CLI::Option* add_id_option(CLI::App& command, const std::string& name, ledger::HoldId& hold_id,
-                           const std::string& description) {
-  const auto read_hold_id = [name, &hold_id](const std::string& text) {
-    const std::optional<ledger::HoldId> parsed = parse_hold_id(text);
-    if (!parsed) {
-      throw CLI::ValidationError(
-          name, fmt::format("'{}' is not valid; use a decimal integer from 0 to {}", text, ~Unsigned128{0}));
-    }
-    hold_id = *parsed;
-  };
-  return command.add_option_function<std::string>(name, read_hold_id, description)->type_name("UINT");
-}
-
 void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand) {
   auto arguments = std::make_shared<LedgerArguments>();
   ledger::Request& fields = arguments->fields;
   fields.operation = subcommand.operation;
-  CLI::App* command = parent.add_subcommand(subcommand.name, subcommand.description);
+  CLI::App* command = parent.add_subcommand(subcommand.name, subcommand.description)->group(kVersion2Group);
   if (subcommand.account != kAbsent) {
     const bool is_required = subcommand.account == kRequired;
     add_decimal_option(*command, "--account", fields.account_id,
@@ -148,18 +126,19 @@ void add_ledger_subcommand(CLI::App& parent, const LedgerSubcommand& subcommand)
 }
 
 void add_generate_id_subcommand(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("generate-id", "Print a new time-ordered id for a hold or deposit");
+  CLI::App* command =
+      parent.add_subcommand("generate-id", "Print a new time-ordered id for a hold or deposit")->group(kVersion2Group);
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
-  command->callback([json_flag] {
-    const std::string text = format_id(ledger::generate_id());
-    write_standard_output(json_flag->count() != 0 ? fmt::format("{{\"id\":\"{}\"}}\n", text) : text + "\n");
-  });
+  command->callback([json_flag] { print_id(ledger::generate_id(), json_flag->count() != 0); });
 }
 
 }  // namespace
 
 void add_ledger_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("ledger", "Send one command or query to the ledger")->require_subcommand(1);
+  CLI::App* command =
+      app.add_subcommand("ledger", "Book card payments, load clearing files, and read accounts")->require_subcommand(1);
+  add_card_commands(*command);
+  add_load_command(*command);
   for (const LedgerSubcommand& subcommand : kSubcommands) add_ledger_subcommand(*command, subcommand);
   add_generate_id_subcommand(*command);
 }

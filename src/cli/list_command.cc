@@ -1,4 +1,6 @@
 // flatlog ledger list.
+#include <map>
+
 #include "base/check.h"
 #include "cli/audit_output.h"
 #include "cli/command_json.h"
@@ -16,16 +18,36 @@ struct ListArguments {
   bool is_json = false;
 };
 
+// The two sum to 0.
+struct CurrencyTotal {
+  __int128_t posted = 0;
+  __int128_t external = 0;
+};
+
+void append_currencies(fmt::memory_buffer& output, const std::map<ledger::Currency, CurrencyTotal>& totals) {
+  output.append(std::string_view(R"(,"currencies":[)"));
+  const char* separator = "";
+  for (const auto& [currency, total] : totals) {
+    fmt::format_to(fmt::appender(output), R"({}{{"currency":{})", std::exchange(separator, ","), currency);
+    append_json_field(output, "posted", total.posted);
+    append_json_field(output, "external", total.external);
+    output.push_back('}');
+  }
+  output.push_back(']');
+}
+
 void print_listing(const ListArguments& arguments) {
   CommandPrinter printer(get_ledger_type().name);
   std::uint64_t account_count = 0;
   std::uint64_t hold_count = 0;
-  Unsigned128 available = 0;
+  __int128_t available = 0;
   Unsigned128 held = 0;
+  std::map<ledger::Currency, CurrencyTotal> currencies;
   const auto print_account = [&](const ledger::AccountRecord& account) {
     ++account_count;
-    available += account.available;
+    available += get_available_balance(account);
     held += account.held;
+    currencies[account.currency].posted += account.posted;
     printer.print_account(account);
   };
   const auto print_hold = [&](const ledger::HoldRecord& hold) {
@@ -43,6 +65,8 @@ void print_listing(const ListArguments& arguments) {
   append_json_field(total, "hold_count", hold_count);
   append_json_field(total, "available", available);
   append_json_field(total, "held", held);
+  for (const auto& [currency, posted] : position.external_balances) currencies[currency].external = posted;
+  append_currencies(total, currencies);
   write_standard_output(fmt::to_string(total) + "}\n");
 }
 

@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
-target_link_libraries(flatlog_cli PUBLIC CLI11::CLI11 nlohmann_json::nlohmann_json)
+find_library(CSV_LIBRARY csv REQUIRED)
+target_link_libraries(flatlog_cli PUBLIC CLI11::CLI11 nlohmann_json::nlohmann_json PRIVATE ${CSV_LIBRARY})
 
 add_executable(flatlog ${CMAKE_CURRENT_LIST_DIR}/main.cc)
 flatlog_set_compile_options(flatlog)

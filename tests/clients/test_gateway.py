@@ -8,14 +8,14 @@ import pytest
 from local_cluster import TIMEOUT_S, run_flatlog
 from scripted_node import build_notice, parse_request, serve_node
 
-from flatlog import Client, Ledger, load_config
+from flatlog import CardLedger, Client, Ledger, load_config
+from flatlog.card import MessageId, derive_id
 from flatlog.protocol import RequestType
 
 ACCOUNT_IDS = range(1, 21)
-EMPTY_ACCOUNT_ID = 99
-OPENING_BALANCE = 10**9
+MERCHANT_ID = 50
+UNKNOWN_ID = 99
 PAYMENT_COUNT = 20_000
-RECORD_BYTES = 64
 
 
 @pytest.fixture(scope="module", params=["cpp", "java"])
@@ -26,114 +26,92 @@ def gateway_command(request, installation, tmp_path_factory):
     return installation.build_java(example_directory / "Gateway.java", tmp_path_factory.mktemp("java"))
 
 
-def read_balances(cluster):
-    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
-        results = {account_id: Ledger(client).get_balance(account_id) for account_id in ACCOUNT_IDS}
-    return {account_id: (result.available, result.held) for account_id, result in results.items()}
+def open_accounts(ledger):
+    for account_id in ACCOUNT_IDS:
+        assert ledger.set_account(account_id, version=1, currency=840, credit_limit=10**9)
+    assert ledger.set_account(MERCHANT_ID, version=1, currency=840)
 
 
-def compute_balances(payments):
-    charges = {account_id: sum(amount for payer_id, amount in payments if payer_id == account_id)
-               for account_id in ACCOUNT_IDS}
-    return {account_id: (OPENING_BALANCE - charge, 0) for account_id, charge in charges.items()}
-
-
-def wait_for_records(process, journal_path, record_count):
-    deadline_s = time.monotonic() + TIMEOUT_S
-    while not journal_path.exists() or journal_path.stat().st_size < record_count * RECORD_BYTES:
-        assert process.poll() in (None, 0) and time.monotonic() < deadline_s
-        time.sleep(0.0005)
+def write_payments(path, payments, prefix="p"):
+    now_s = int(time.time())
+    path.write_text("".join(f"{prefix}{index} {now_s} {account_id} {merchant_id} {amount} 840\r\n"
+                            for index, (account_id, merchant_id, amount) in enumerate(payments)), encoding="utf-8-sig")
 
 
 def test_each_payment_is_charged_once(gateway_command, start_cluster, tmp_path):
-    cluster = start_cluster(max_holds=131072, segment_size_mib=8)
-    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
-        for account_id in ACCOUNT_IDS:
-            Ledger(client).deposit(account_id, OPENING_BALANCE)
+    cluster = start_cluster(max_card_records=131072, segment_size_mib=8)
     generator = random.Random(1)
-    payments = [(generator.choice([*ACCOUNT_IDS, EMPTY_ACCOUNT_ID]), generator.randrange(1, 1000))
-                for _ in range(PAYMENT_COUNT)]
-    payments_text = "".join(f"{account_id} {amount}\r\n" for account_id, amount in payments)
-    (tmp_path / "payments").write_text(payments_text, encoding="utf-8-sig")
-    journal_path = tmp_path / "journal"
-    command = [*gateway_command, cluster.config_path, tmp_path / "payments", journal_path]
-
-    for record_count in (2000, 5000, 8000, 11000):
-        leader_id = cluster.wait_for_leader()
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            try:
-                if record_count == 8000:
-                    wait_for_records(process, journal_path, 6500)
-                    cluster.kill_replica(leader_id)
-                wait_for_records(process, journal_path, record_count)
-            finally:
-                process.kill()
-
-    outcomes = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines()
-    assert outcomes == [
-        f"{account_id} {amount} {'declined unknown_account' if account_id == EMPTY_ACCOUNT_ID else 'charged ok'}"
-        for account_id, amount in payments
-    ]
-    assert read_balances(cluster) == compute_balances(payments)
-
-    # The worst crash: every id is durable, and no outcome is.
-    records = journal_path.read_bytes()
-    journal_path.write_bytes(b"".join(records[offset:offset + 32] + bytes(32)
-                                      for offset in range(0, len(records), RECORD_BYTES)))
-    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines() == outcomes
-    assert read_balances(cluster) == compute_balances(payments)
-
-    (tmp_path / "other_payments").write_text(f"{payments[0][0]} {payments[0][1]}\n1 1000\n")
-    process = subprocess.run([*gateway_command, cluster.config_path, tmp_path / "other_payments", journal_path],
-                             capture_output=True, text=True, timeout=TIMEOUT_S)
-    assert (process.returncode, process.stdout) == (1, "")
-    assert "payment 2 differs from the journal's" in process.stderr
-
-    # Without its ids, the gateway charges again, and the balances show it.
-    journal_path.unlink()
-    subprocess.run(command, stdout=subprocess.DEVNULL, timeout=TIMEOUT_S, check=True)
-    assert read_balances(cluster) == compute_balances(2 * payments)
-
-
-def test_line_without_a_newline_is_not_charged(gateway_command, start_cluster, tmp_path):
-    cluster = start_cluster()
-    command = [*gateway_command, cluster.config_path, tmp_path / "payments", tmp_path / "journal"]
+    payments = [(generator.choice([*ACCOUNT_IDS, UNKNOWN_ID]), generator.choice([MERCHANT_ID] * 20 + [UNKNOWN_ID + 1]),
+                 generator.randrange(1, 1000)) for _ in range(PAYMENT_COUNT)]
+    charges = [(account_id, amount) for account_id, merchant_id, amount in payments
+               if account_id != UNKNOWN_ID and merchant_id == MERCHANT_ID]
+    total = sum(amount for _, amount in charges)
+    command = [*gateway_command, cluster.config_path, tmp_path / "payments"]
+    write_payments(tmp_path / "payments", payments)
     with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
-        Ledger(client).deposit(2, 10_000)
-        (tmp_path / "payments").write_text("2 100\n2 30")
+        ledger = CardLedger(client)
+        open_accounts(ledger)
+
+        def wait_for_revenue(process, revenue):
+            deadline_s = time.monotonic() + TIMEOUT_S
+            while ledger.get_account(MERCHANT_ID).posted < revenue:
+                assert process.poll() in (None, 0) and time.monotonic() < deadline_s
+
+        def expect_charges(count):
+            for account_id in ACCOUNT_IDS:
+                account = ledger.get_account(account_id)
+                charged = sum(amount for payer_id, amount in charges if payer_id == account_id)
+                assert (account.posted, account.held) == (-count * charged, 0)
+
+        for percentage in (10, 25, 40, 55):
+            leader_id = cluster.wait_for_leader()
+            with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+                try:
+                    if percentage == 40:
+                        wait_for_revenue(process, total // 3)
+                        cluster.kill_replica(leader_id)
+                    wait_for_revenue(process, total * percentage // 100)
+                finally:
+                    process.kill()
+
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL):  # Another gateway with the same payments.
+            outcomes = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines()
+        assert outcomes == [
+            f"p{index} {'declined unknown_account' if max(payment[:2]) >= UNKNOWN_ID else 'charged ok'}"
+            for index, payment in enumerate(payments)
+        ]
+        expect_charges(1)
+
+        # With other keys they are other payments, and the balances show it.
+        write_payments(tmp_path / "payments", payments, prefix="q")
+        subprocess.run(command, stdout=subprocess.DEVNULL, timeout=TIMEOUT_S, check=True)
+        expect_charges(2)
+
+
+def test_ids_are_those_of_the_guide_and_a_partial_line_is_not_sent(gateway_command, start_cluster, tmp_path):
+    cluster, now_s = start_cluster(), int(time.time())
+    command = [*gateway_command, cluster.config_path, tmp_path / "payments"]
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        ledger = CardLedger(client)
+        open_accounts(ledger)
+        text = f"a {now_s} 2 {MERCHANT_ID} 100 840\nold 1 2 {MERCHANT_ID} 5 840\nb {now_s} 2 {MERCHANT_ID} 3000 840\n"
+        (tmp_path / "payments").write_text(text[:-2])
         process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-        assert (process.returncode, process.stdout) == (1, "2 100 charged ok\n")
+        assert (process.returncode, process.stdout) == (1, "a charged ok\nold unknown id_too_old\n")
         assert "the last line has no newline" in process.stderr
-        (tmp_path / "payments").write_text("2 100\n2 3000\n")
+        (tmp_path / "payments").write_text(text)
         subprocess.run(command, timeout=TIMEOUT_S, check=True)
-        assert Ledger(client).get_balance(2).available == 6900
-
-
-def test_line_without_a_newline_gets_the_outcome_in_the_journal(gateway_command, start_cluster, tmp_path):
-    cluster = start_cluster()
-    command = [*gateway_command, cluster.config_path, tmp_path / "payments", tmp_path / "journal"]
-    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
-        Ledger(client).deposit(2, 10_000)
-        for text in ("2 100\n2 30\n", "2 100\n2 30"):
-            (tmp_path / "payments").write_text(text)
-            output = subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
-            assert output == "2 100 charged ok\n2 30 charged ok\n"
-        assert Ledger(client).get_balance(2).available == 9870
-
-
-def test_closed_standard_output_leaves_the_journal_intact(gateway_command, start_cluster, tmp_path):
-    command = [*gateway_command, start_cluster().config_path, tmp_path / "payments", tmp_path / "journal"]
-    (tmp_path / "payments").write_text("2 100\n")
-    assert subprocess.run(["sh", "-c", '"$@" >&-', "sh", *command], timeout=TIMEOUT_S).returncode == 1
-    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "2 100 declined unknown_account\n"
+        assert ledger.get_account(2).posted == -3100
+        assert all(ledger.get_outcome(MessageId(derive_id(key), now_s)) for key in ("card_hold a", "post a"))
+        assert subprocess.run(["sh", "-c", '"$@" > /dev/full', "sh", *command], timeout=TIMEOUT_S).returncode == 1
 
 
 def test_start_error_at_a_full_session_table_names_the_limit(gateway_command, start_cluster, tmp_path):
     cluster = start_cluster(max_sessions=1)
-    (tmp_path / "payments").write_text("2 100\n")
+    write_payments(tmp_path / "payments", [(2, MERCHANT_ID, 100)])
     with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
         Ledger(client).deposit(2, 1)
-        with subprocess.Popen([*gateway_command, cluster.config_path, tmp_path / "payments", tmp_path / "journal"],
+        with subprocess.Popen([*gateway_command, cluster.config_path, tmp_path / "payments"],
                               stderr=subprocess.PIPE, text=True) as process:
             # The deposits keep the session connected through a leader change, so that it is not evicted.
             while process.poll() is None:
@@ -148,12 +126,12 @@ def test_start_error_after_an_unanswered_registration_names_no_session_limit(gat
         request = parse_request(frame)
         return build_notice(request, leader_id=1, members=[node]) if request.type == RequestType.WATCH_LEADER else b""
 
-    (tmp_path / "payments").write_text("2 100\n")
+    write_payments(tmp_path / "payments", [(2, MERCHANT_ID, 100)])
     with serve_node(answer_frame) as node:
         run_flatlog("init", "--directory", tmp_path / "cluster", "--replicas=1", f"--base-port={node.port}")
         config_path = tmp_path / "cluster/cluster.toml"
         assert list(load_config(config_path).replicas) == [node]
-        result = subprocess.run([*gateway_command, config_path, tmp_path / "payments", tmp_path / "journal"],
+        result = subprocess.run([*gateway_command, config_path, tmp_path / "payments"],
                                 capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 1
     assert "has not granted a session" in result.stderr and "max_sessions" not in result.stderr

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 
 import pytest
 from installation import GO_MODULE
@@ -22,6 +23,13 @@ def extract_program(language, source_path):
 def test_first_program(installation, start_cluster, tmp_path, language, file_name):
     command = getattr(installation, f"build_{language}")(extract_program(language, tmp_path / file_name), tmp_path)
     assert subprocess.check_output([*command, start_cluster().config_path], text=True) == EXPECTED_OUTPUT
+
+
+def test_first_python_program(start_cluster, tmp_path):
+    (tmp_path / "demo").symlink_to(start_cluster().config_path.parent)
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY_ROOT / "clients/python")}
+    assert subprocess.check_output([sys.executable, extract_program("python", tmp_path / "main.py")], cwd=tmp_path,
+                                   env=environment, text=True) == EXPECTED_OUTPUT
 
 
 def test_go_gets_the_module_from_a_git_url(installation, start_cluster, tmp_path):

@@ -52,6 +52,8 @@ def test_shared_library_exports_exactly_the_header(installation):
     ("ledger.h", "Operation", "Operation", "FLATLOG_LEDGER_"),
     ("ledger.h", "ResultCode", "Code", "FLATLOG_CODE_"),
     ("ledger.h", "HoldState", "Hold", "FLATLOG_HOLD_"),
+    ("ledger.h", "AccountStatus", "Account", "FLATLOG_ACCOUNT_"),
+    ("ledger_card.h", "CardOperation", "Card", "FLATLOG_CARD_"),
 ])
 def test_constants_equal_those_of_cpp(header, enum, go_prefix, c_prefix):
     def find_constants(pattern, text):
@@ -60,7 +62,8 @@ def test_constants_equal_those_of_cpp(header, enum, go_prefix, c_prefix):
     def read_source(path):
         return (REPOSITORY_ROOT / path).read_text()
 
-    body = re.search(rf"enum class {enum} .*?}};", read_source(f"include/flatlog/{header}"), re.DOTALL)[0]
+    body = re.search(rf"enum class {enum.removeprefix('Card')} .*?}};",
+                     read_source(f"include/flatlog/{header}"), re.DOTALL)[0]
     expected = find_constants(r"\bk(\w+) = (\d+)", body)
     assert find_constants(r"(\w+)\((\d+)\),", read_source(f"clients/java/src/flatlog/{enum}.java")) == expected
     go_source = read_source("clients/go/flatlog/constants.go")

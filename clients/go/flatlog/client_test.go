@@ -146,6 +146,26 @@ func TestSubscriptionDeliversResultsAndExpiries(t *testing.T) {
 	expectError(t, err, flatlog.ErrLogConflict)
 }
 
+func TestExpiryOfAForcedCardHoldHasItsOverdraft(t *testing.T) {
+	client := openClient(t, options)
+	requireValue(client.ExecuteCard(ctx, flatlog.CardRequest{Operation: flatlog.CardSetAccount, AccountID: 9, Version: 1}))
+	var result flatlog.CardResult
+	for _, timeout := range []uint32{3600, 1} {
+		result = requireValue(client.ExecuteCard(ctx, flatlog.CardRequest{
+			Operation: flatlog.CardHold, Flags: flatlog.FlagForce, ID: flatlog.NewID(), OriginTime: uint32(time.Now().Unix()),
+			AccountID: 9, HoldID: flatlog.NewID(), Amount: 5, TimeoutSeconds: timeout,
+		}))
+	}
+	subscription := requireValue(flatlog.Subscribe(configPath, flatlog.SubscriptionOptions{
+		FirstIndex: result.OriginalIndex + 1, IncludeResults: true,
+	}))
+	defer subscription.Close()
+	expiry := *requireValue(subscription.Read(ctx))[0].Expiry
+	expectEqual(t, expiry, flatlog.Expiry{
+		HoldID: expiry.HoldID, AccountID: 9, Amount: 5, Deadline: expiry.Deadline, Held: 5, Overdraft: 5, IsCardHold: true,
+	})
+}
+
 func TestSubscriptionBeyondTheLog(t *testing.T) {
 	subscription := requireValue(flatlog.Subscribe(configPath, flatlog.SubscriptionOptions{FirstIndex: 1 << 50}))
 	defer subscription.Close()
@@ -167,6 +187,15 @@ func TestEventLoopAllocatesNothing(t *testing.T) {
 		}
 		expectEqual(t, completions[0].Token, 7)
 		expectEqual(t, requireValue(flatlog.DecodeResult(completions[0].Result())).Code, flatlog.CodeOK)
+	}), 0)
+}
+
+func TestCardCodingAllocatesNothing(t *testing.T) {
+	key, buffer, result := []byte("abc"), make([]byte, 0, 64), make([]byte, 56)
+	expectEqual(t, testing.AllocsPerRun(200, func() {
+		request := flatlog.CardRequest{Operation: flatlog.CardPost, ID: flatlog.DeriveID(key), CounterpartyID: 1}
+		expectEqual(t, len(requireValue(request.Append(buffer))), 64)
+		expectEqual(t, requireValue(flatlog.DecodeCardResult(result)).Code, flatlog.CodeOK)
 	}), 0)
 }
 

@@ -84,6 +84,17 @@ const (
 	CodeIDTooNew          ResultCode = 17
 	CodeHoldMismatch      ResultCode = 18
 	CodeDepositsFull      ResultCode = 19
+	CodeReversed          ResultCode = 20
+	CodeIDsFull           ResultCode = 21
+	CodeBatchesFull       ResultCode = 22
+	CodeCurrencyMismatch  ResultCode = 23
+	CodeAccountClosed     ResultCode = 24
+	CodeAccountFrozen     ResultCode = 25
+	CodeStaleVersion      ResultCode = 26
+	CodeRowProcessed      ResultCode = 27
+	CodeRowOutOfOrder     ResultCode = 28
+	CodeUnknownMessage    ResultCode = 29
+	CodeUnknownBatch      ResultCode = 30
 )
 
 func (code ResultCode) String() string {
@@ -99,4 +110,38 @@ const (
 	HoldSettled       HoldState = 3
 	HoldExpired       HoldState = 4
 	HoldReleasedEarly HoldState = 5
+)
+
+// CardOperation is a card command or, from CardGetAccount on, a query.
+type CardOperation uint8
+
+const (
+	CardSetAccount CardOperation = 7
+	CardHold       CardOperation = 8
+	CardAdjust     CardOperation = 9
+	CardPost       CardOperation = 10
+	CardGetAccount CardOperation = 11
+	CardGetHold    CardOperation = 12
+	CardGetOutcome CardOperation = 13
+	CardGetBatch   CardOperation = 14
+)
+
+// CardFlags modify a CardHold, CardAdjust or CardPost. See docs/ledger.md.
+type CardFlags uint8
+
+const (
+	FlagForce   CardFlags = 1
+	FlagPartial CardFlags = 2
+	FlagFinal   CardFlags = 4
+	FlagReverse CardFlags = 8
+	FlagBatch   CardFlags = 16
+)
+
+// AccountStatus says which unforced commands an account accepts.
+type AccountStatus uint8
+
+const (
+	AccountActive AccountStatus = 0
+	AccountFrozen AccountStatus = 1
+	AccountClosed AccountStatus = 2
 )

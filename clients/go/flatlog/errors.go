@@ -26,6 +26,8 @@ var (
 	ErrLogConflict = errors.New("flatlog: the log has another history")
 	// ErrZeroHoldID reports a hold, release or settle whose ID is zero. Nothing was sent.
 	ErrZeroHoldID = errors.New("flatlog: ID=0 is not valid in a hold, release or settle; use NewID")
+	// ErrInvalidRequest reports a CardRequest that the ledger would decline as malformed. Nothing was sent.
+	ErrInvalidRequest = errors.New("flatlog: invalid request")
 	// ErrClosed is returned by a call after Close.
 	ErrClosed = errors.New("flatlog: closed")
 )

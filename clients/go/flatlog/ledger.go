@@ -19,7 +19,7 @@ const (
 	holdBytes       = 25
 )
 
-// ID identifies a hold or a deposit.
+// ID identifies a message, a hold or a deposit.
 type ID struct{ Low, High uint64 }
 
 // NewID returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry.
@@ -33,7 +33,11 @@ func (id ID) String() string {
 
 func convertID(id C.flatlog_ledger_id) ID { return ID{uint64(id.low), uint64(id.high)} }
 
-// Request is a command or query of the ledger. docs/ledger.md says which fields each operation uses.
+func (id ID) toC() C.flatlog_ledger_id {
+	return C.flatlog_ledger_id{C.uint64_t(id.Low), C.uint64_t(id.High)}
+}
+
+// Request is a command or query of ledger version 2. docs/ledger.md says which fields each operation uses.
 type Request struct {
 	Operation Operation
 	ID        ID
@@ -47,16 +51,17 @@ type Request struct {
 // Append appends the 40-byte wire form to buffer. User data may follow it, up to 512 bytes in all. A hold, release or
 // settle whose ID is zero gets a form that the ledger declines with CodeMalformedRequest.
 func (r Request) Append(buffer []byte) []byte {
-	id := C.flatlog_ledger_id{C.uint64_t(r.ID.Low), C.uint64_t(r.ID.High)}
+	id := r.ID.toC()
 	encoded := C.flatlog_ledger_make_request(C.uint8_t(r.Operation), id, C.uint64_t(r.AccountID), C.uint64_t(r.Amount))
 	encoded.timeout_ms = C.uint32_t(r.TimeoutMillis)
 	return append(buffer, (*[requestBytes]byte)(unsafe.Pointer(&encoded))[:]...)
 }
 
-// DecodeRequest decodes the payload of an Event. It fails for a payload that the ledger declined for its size.
+// DecodeRequest decodes the payload of an Event. It fails for a payload that the ledger declined for its size,
+// and for a card command.
 func DecodeRequest(payload []byte) (Request, error) {
-	if len(payload) < requestBytes || len(payload) > maxRequestBytes {
-		return Request{}, fmt.Errorf("flatlog: a payload of %d bytes is not a ledger request", len(payload))
+	if len(payload) < requestBytes || len(payload) > maxRequestBytes || Operation(payload[0]) > OperationGetHold {
+		return Request{}, fmt.Errorf("flatlog: a payload of %d bytes is not a request of version 2", len(payload))
 	}
 	return Request{
 		Operation:     Operation(payload[0]),
@@ -86,8 +91,8 @@ type Hold struct {
 
 // DecodeResult decodes the result of a Completion or an Event.
 func DecodeResult(bytes []byte) (Result, error) {
-	if len(bytes) < resultBytes {
-		return Result{}, fmt.Errorf("flatlog: a result of %d bytes is not from the ledger", len(bytes))
+	if len(bytes) < resultBytes || len(bytes) == C.sizeof_flatlog_card_result {
+		return Result{}, fmt.Errorf("flatlog: a result of %d bytes is not that of a request of version 2", len(bytes))
 	}
 	result := Result{
 		Code:      ResultCode(bytes[0]),

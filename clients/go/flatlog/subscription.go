@@ -53,6 +53,9 @@ type Expiry struct {
 	Deadline  time.Time
 	// Available and Held are the account's amounts after the expiry.
 	Available, Held uint64
+	// Overdraft is by how much the available amount is below 0. Available is then 0.
+	Overdraft  uint64
+	IsCardHold bool
 }
 
 // Subscription reads the committed log in order, and fails over without a gap or duplicate. Any goroutine may close it.
@@ -148,12 +151,14 @@ func convertEvents(sources []C.flatlog_event) []Event {
 		}
 		if source._type == C.FLATLOG_EVENT_EXPIRY {
 			events[i].Expiry = &Expiry{
-				HoldID:    convertID(source.expiry.hold_id),
-				AccountID: uint64(source.expiry.account_id),
-				Amount:    uint64(source.expiry.amount),
-				Deadline:  time.Unix(0, int64(source.expiry.deadline_ns)),
-				Available: uint64(source.expiry.available),
-				Held:      uint64(source.expiry.held),
+				HoldID:     convertID(source.expiry.hold_id),
+				AccountID:  uint64(source.expiry.account_id),
+				Amount:     uint64(source.expiry.amount),
+				Deadline:   time.Unix(0, int64(source.expiry.deadline_ns)),
+				Available:  uint64(source.expiry.available),
+				Held:       uint64(source.expiry.held),
+				Overdraft:  uint64(source.expiry_overdraft),
+				IsCardHold: source.expiry_is_card_hold != 0,
 			}
 		}
 	}

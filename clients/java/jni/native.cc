@@ -28,6 +28,11 @@ void append_bytes(std::vector<jbyte>& output, const void* bytes, std::size_t siz
   output.insert(output.end(), static_cast<const jbyte*>(bytes), static_cast<const jbyte*>(bytes) + size_bytes);
 }
 
+template <typename Struct>
+void store_struct(JNIEnv* environment, jbyteArray output, const Struct& value, jint offset = 0) {
+  environment->SetByteArrayRegion(output, offset, sizeof(value), reinterpret_cast<const jbyte*>(&value));
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming)
@@ -81,7 +86,33 @@ JNIEXPORT void Java_flatlog_Native_encodeRequest(JNIEnv* environment, jclass, jb
   flatlog_ledger_request request = flatlog_ledger_make_request(
       operation, {static_cast<uint64_t>(id_low), static_cast<uint64_t>(id_high)}, account_id, amount);
   request.timeout_ms = timeout_ms;
-  environment->SetByteArrayRegion(output, 0, sizeof(request), reinterpret_cast<const jbyte*>(&request));
+  store_struct(environment, output, request);
+}
+
+// The caller has checked `offset` and `length` against the array.
+JNIEXPORT void Java_flatlog_Native_deriveId(JNIEnv* environment, jclass, jbyteArray key, jint offset, jint length,
+                                            jbyteArray output, jint output_offset) {
+  auto* bytes = static_cast<jbyte*>(environment->GetPrimitiveArrayCritical(key, nullptr));
+  if (bytes == nullptr) return;
+  const flatlog_ledger_id id = flatlog_card_derive_id(bytes + offset, length);
+  environment->ReleasePrimitiveArrayCritical(key, bytes, JNI_ABORT);
+  store_struct(environment, output, id, output_offset);
+}
+
+JNIEXPORT jstring Java_flatlog_Native_encodeCardRequest(JNIEnv* environment, jclass, jbyteArray fields,
+                                                        jbyteArray output) {
+  flatlog_card_request request;
+  environment->GetByteArrayRegion(fields, 0, sizeof(request), reinterpret_cast<jbyte*>(&request));
+  const flatlog_card_payload payload = flatlog_card_encode_request(request);
+  if (payload.bytes[0] == 0) return environment->NewStringUTF(flatlog_card_get_request_error(request));
+  store_struct(environment, output, payload);
+  return nullptr;
+}
+
+JNIEXPORT void Java_flatlog_Native_decodeCardRequest(JNIEnv* environment, jclass, jbyteArray payload,
+                                                     jbyteArray fields) {
+  const std::string bytes = copy_string(environment, payload);
+  store_struct(environment, fields, flatlog_card_decode_request(bytes.data(), bytes.size()));
 }
 
 JNIEXPORT jboolean Java_flatlog_Native_wasApplied(JNIEnv*, jclass, jint operation, jint code,

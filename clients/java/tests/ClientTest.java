@@ -1,4 +1,6 @@
 import com.sun.management.ThreadMXBean;
+import flatlog.CardOperation;
+import flatlog.CardRequest;
 import flatlog.Client;
 import flatlog.ClientOptions;
 import flatlog.Completion;
@@ -56,6 +58,7 @@ public final class ClientTest {
       testLedger(new Ledger(client));
       testInvalidCalls(client);
       testSubscriptionDeliversResultsAndExpiries(client);
+      testExpiryOfAForcedCardHoldHasANegativeBalance(new Ledger(client));
       testSubscriptionBeyondTheLog();
       testEventLoopAllocatesNothing();
       testPollSendsQueuedCommandsInTheMiddleOfABatch(new Ledger(client));
@@ -126,6 +129,21 @@ public final class ClientTest {
       try (Subscription resumed = Subscription.open(CONFIG_PATH, options.withPosition(foreignPosition))) {
         expectThrows(LogConflictException.class, () -> resumed.readEvents(TIMEOUT));
       }
+    }
+  }
+
+  private static void testExpiryOfAForcedCardHoldHasANegativeBalance(Ledger ledger) throws Exception {
+    ledger.execute(new CardRequest(CardOperation.SET_ACCOUNT).setAccountId(9).setVersion(1));
+    CardRequest hold = new CardRequest(CardOperation.HOLD).setFlags(CardRequest.FORCE).setAccountId(9).setAmount(5)
+        .setOriginTimeSeconds(Instant.now().getEpochSecond());
+    byte[] keys = {'a', 'b'};
+    ledger.execute(hold.deriveId(keys, 0, 1).deriveHoldId(keys, 0, 1));
+    long index = ledger.execute(hold.deriveId(keys, 1, 1).deriveHoldId(keys, 1, 1).setTimeoutSeconds(1)).originalIndex();
+    SubscriptionOptions options = SubscriptionOptions.DEFAULT.withFirstIndex(index + 1).withResults();
+    try (Subscription audit = Subscription.open(CONFIG_PATH, options)) {
+      Event.Expiry expiry = (Event.Expiry) readEvents(audit, 1).get(0);
+      expectEqual(expiry, new Event.Expiry(
+          expiry.index(), expiry.timestamp(), LedgerId.derive("b"), 9, 5, expiry.deadline(), -5, 5, true));
     }
   }
 

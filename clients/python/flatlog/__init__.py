@@ -1,5 +1,6 @@
 """Client for flatlog, a replicated command log: commands, queries and subscriptions."""
 
+from .card import CardLedger
 from .client import Client
 from .completion import Completion, OutcomeUnknownError, RefusedError, RequestError
 from .config import Config, Node, load_config
@@ -11,6 +12,7 @@ from .subscription import Subscription
 
 __all__ = [
     "BeyondLogError",
+    "CardLedger",
     "ChecksumError",
     "Client",
     "Command",

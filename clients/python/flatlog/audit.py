@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
+from . import card
 from .errors import BeyondLogError, ChecksumError, ConfigError, FlatlogError, NotRetainedError
 from .ledger import Code, Operation, Request, Result
 from .protocol import check_range
@@ -25,13 +26,25 @@ Path = str | os.PathLike[str]
 
 _READ_SIZE_BYTES = 1 << 16
 _MAX_TIMEOUT_MS = 2**32 - 1
+_CARD_OPERATIONS = {"set_account": card.Operation.SET_ACCOUNT, "card_hold": card.Operation.HOLD,
+                    "adjust": card.Operation.ADJUST, "post": card.Operation.POST}
 _REPORT_VARIABLES = {"FLATLOG_REPORT_COMPLETION": "1", "FLATLOG_REPORT_POSITION": "1"}
 
 
 class Account(NamedTuple):
+    """`available` may be negative. In an ExpiryEvent, `currency`, `status` and `version` are not set."""
+
     account_id: int
     available: int
     held: int
+    credit_limit: int = 0
+    currency: int = 0
+    version: int = 0
+    status: card.AccountStatus = card.AccountStatus.ACTIVE
+
+    @property
+    def posted(self) -> int:
+        return self.available + self.held - self.credit_limit
 
 
 class OpenHold(NamedTuple):
@@ -39,6 +52,8 @@ class OpenHold(NamedTuple):
     account_id: int
     amount: int
     deadline_ns: int
+    captured: int = 0
+    is_card_hold: bool = False
 
 
 class ListingTotal(NamedTuple):
@@ -60,8 +75,8 @@ class CommandEvent(NamedTuple):
     timestamp_ns: int
     session_id: int
     sequence: int
-    request: Request | None
-    result: Result
+    request: Request | card.Request | None
+    result: Result | card.Result
 
 
 class ExpiryEvent(NamedTuple):
@@ -86,11 +101,31 @@ def _get_checksum(line: dict[str, Any]) -> int:
 
 
 def _decode_account(line: dict[str, Any]) -> Account:
-    return Account._make(_get_integers(line, "account", "available", "held"))
+    return Account._make([*_get_integers(line, "account", *Account._fields[1:-1]),
+                          card.AccountStatus[line.get("account_status", "active").upper()]])
 
 
 def _decode_hold(line: dict[str, Any]) -> OpenHold:
-    return OpenHold._make(_get_integers(line, "hold_id", "account", "amount", "deadline_ns"))
+    return OpenHold._make([*_get_integers(line, "hold_id", "account", "amount", "deadline_ns", "captured"),
+                           line.get("is_card_hold", False)])
+
+
+def _decode_card_request(line: dict[str, Any]) -> card.Request:
+    return card.Request._make([
+        _CARD_OPERATIONS[line["operation"]],
+        *_get_integers(line, "id", "origin_time_s", "account", "counterparty", "hold_id", "amount", "currency"),
+        card.Flag(sum(card.Flag[name.upper()] for name in line.get("flags", ()))),
+        *_get_integers(line, "timeout_s", "version", "credit_limit"),
+        card.AccountStatus[line.get("account_status", "active").upper()], bytes.fromhex(line.get("user_data_hex", "")),
+    ])
+
+
+def _decode_result(line: dict[str, Any]) -> Result | card.Result:
+    code = Code[line["result"].upper()]
+    if line.get("operation") not in _CARD_OPERATIONS:
+        return Result(code, int(line["available"]), int(line["held"]), int(line["index"]))
+    return card.Result._make([code, line["is_repeat"], line["hold_was_open"], "posted" in line,
+                              *_get_integers(line, *card.Result._fields[4:-1], "index")])
 
 
 def _decode_event(line: dict[str, Any]) -> AuditEvent:
@@ -98,12 +133,14 @@ def _decode_event(line: dict[str, Any]) -> AuditEvent:
     index, timestamp_ns = int(line["index"]), int(line["timestamp_ns"])
     if operation == "expiry":
         return ExpiryEvent(index, timestamp_ns, _decode_hold(line), _decode_account(line))
-    request = None
-    if operation is not None:
+    request: Request | card.Request | None = None
+    if operation in _CARD_OPERATIONS:
+        request = _decode_card_request(line)
+    elif operation is not None:
         request = Request(Operation[operation.upper()], int(line.get("account", 0)),
                           int(line.get("hold_id", line.get("id", 0))), int(line.get("amount", 0)),
                           line.get("timeout_ms", 0), bytes.fromhex(line.get("user_data_hex", "")))
-    result = Result(Code[line["result"].upper()], int(line["available"]), int(line["held"]), index)
+    result = _decode_result(line)
     return CommandEvent(index, timestamp_ns, int(line["session_id"]), int(line["sequence"]), request, result)
 
 

@@ -1,4 +1,4 @@
-"""Requests and results of the ledger state machine, as specified in docs/ledger.md."""
+"""The ledger's result codes and the commands of version 2, as specified in docs/ledger.md."""
 
 import secrets
 import struct
@@ -12,7 +12,7 @@ from .completion import Completion, OutcomeUnknownError
 from .fork_detector import ForkDetector
 from .protocol import check_range
 
-_MAX_REQUEST_BYTES = 512
+MAX_REQUEST_BYTES = 512
 _MAX_U64 = 2**64 - 1
 _REQUEST = struct.Struct("<BB2xIQQQQ")
 _BALANCE = struct.Struct("<BQQ")
@@ -56,6 +56,17 @@ class Code(IntEnum):
     ID_TOO_NEW = 17
     HOLD_MISMATCH = 18
     DEPOSITS_FULL = 19
+    REVERSED = 20
+    IDS_FULL = 21
+    BATCHES_FULL = 22
+    CURRENCY_MISMATCH = 23
+    ACCOUNT_CLOSED = 24
+    ACCOUNT_FROZEN = 25
+    STALE_VERSION = 26
+    ROW_PROCESSED = 27
+    ROW_OUT_OF_ORDER = 28
+    UNKNOWN_MESSAGE = 29
+    UNKNOWN_BATCH = 30
 
 
 class HoldState(IntEnum):
@@ -164,7 +175,7 @@ def encode_request(request: Request) -> bytes:
     check_range("hold_id", hold_id, 0, 2**128 - 1)
     check_range("amount", amount, 0, _MAX_U64)
     check_range("timeout_ms", timeout_ms, 0, 2**32 - 1)
-    check_range("len(user_data)", len(user_data), 0, _MAX_REQUEST_BYTES - _REQUEST.size)
+    check_range("len(user_data)", len(user_data), 0, MAX_REQUEST_BYTES - _REQUEST.size)
     if hold_id == 0 and Operation.HOLD <= operation <= Operation.SETTLE:
         raise ValueError("hold_id=0 is not valid in a hold, release or settle; use generate_id()")
     # Version 1 of the ledger could apply a repeat of these commands, and the flag makes it decline them.
@@ -176,7 +187,7 @@ def encode_request(request: Request) -> bytes:
 
 def decode_request(payload: bytes) -> Request:
     """Decodes a subscribed command. Raises ValueError if it is malformed: the log has declined commands too."""
-    check_range("len(payload)", len(payload), _REQUEST.size, _MAX_REQUEST_BYTES)
+    check_range("len(payload)", len(payload), _REQUEST.size, MAX_REQUEST_BYTES)
     if payload[1] > _REQUIRES_VERSION_2 or any(payload[2:4]):
         raise ValueError(f"the flags and reserved bytes {payload[1:4].hex()} of a ledger request have an unknown bit")
     operation, _, timeout_ms, account_id, hold_id_low, hold_id_high, amount = _REQUEST.unpack_from(payload)

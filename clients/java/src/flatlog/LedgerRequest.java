@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * A command or query of the ledger. docs/ledger.md has the rules.
+ * A command or query of ledger version 2. docs/ledger.md has the rules.
  *
  * @param amount in minor units
  * @param timeoutMillis of a hold; 0 selects the cluster's default
@@ -40,9 +40,10 @@ public record LedgerRequest(Operation operation, LedgerId id, long accountId, lo
     return new LedgerRequest(Operation.GET_HOLD, id, 0, 0, 0);
   }
 
-  /** Decodes the payload of an {@link Event.Command}. Empty if it has no valid size, and so was declined. */
+  /** Decodes the payload of an {@link Event.Command}. Empty for a card command and for an invalid size. */
   public static Optional<LedgerRequest> decode(byte[] payload) {
-    if (payload.length < LedgerEncoder.REQUEST_BYTES || payload.length > 512) {
+    if (payload.length < LedgerEncoder.REQUEST_BYTES || payload.length > 512
+        || CardOperation.decode(payload[0]) != CardOperation.UNRECOGNIZED) {
       return Optional.empty();
     }
     ByteBuffer fields = Native.wrapBytes(payload);

@@ -58,6 +58,13 @@ final class Native {
   static native void encodeRequest(
       byte[] output, int operation, long idLow, long idHigh, long accountId, long amount, int timeoutMillis);
 
+  static native void deriveId(byte[] key, int offset, int length, byte[] output, int outputOffset);
+
+  /** {@code fields} is a flatlog_card_request. Returns why it is not valid, or null. */
+  static native String encodeCardRequest(byte[] fields, byte[] output);
+
+  static native void decodeCardRequest(byte[] payload, byte[] fields);
+
   static native boolean wasApplied(int operation, int code, boolean isFirstAttempt);
 
   static native long openSubscription(

@@ -15,6 +15,8 @@ public final class Subscription implements AutoCloseable {
   // The layout of flatlog_event.
   private static final int EVENT_BYTES = 128;
   private static final int EVENT_TYPE_OFFSET = 112;
+  private static final int IS_CARD_HOLD_OFFSET = 116;
+  private static final int OVERDRAFT_OFFSET = 120;
   private static final int EVENT_TYPE_COMMAND = 1;
 
   private final Path configPath;
@@ -127,7 +129,9 @@ public final class Subscription implements AutoCloseable {
         events.add(new Event.Command(index, timestamp, sessionId, sequence, payload, result));
       } else {
         events.add(new Event.Expiry(index, timestamp, new LedgerId(input.getLong(), input.getLong()), input.getLong(),
-            input.getLong(), Instant.EPOCH.plusNanos(input.getLong()), input.getLong(), input.getLong()));
+            input.getLong(), Instant.EPOCH.plusNanos(input.getLong()),
+            input.getLong() - input.getLong(start + OVERDRAFT_OFFSET), input.getLong(),
+            input.getInt(start + IS_CARD_HOLD_OFFSET) != 0));
       }
       input.position(start + EVENT_BYTES).get(payload).get(result);
     }

@@ -1,0 +1,268 @@
+#include "cli/batch_loader.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "cli/cluster_connection.h"
+#include "cli/ledger_options.h"
+#include "os/linux_clock.h"
+
+namespace flatlog {
+namespace {
+
+namespace card = ledger::card;
+using ledger::ResultCode;
+
+constexpr Nanoseconds kPollTimeoutNs = 100 * kMillisecond;
+constexpr Nanoseconds kBackoffNs = 5 * kMillisecond;
+constexpr std::uint64_t kMinInFlightCount = 16;
+
+// Limits the load's rate while other clients are active. Their commands show as gaps between the rows' indexes.
+class LoadPacer {
+ public:
+  explicit LoadPacer(std::uint64_t shared_rows_per_s) : shared_rows_per_s_(shared_rows_per_s) {}
+
+  void record_row(Index index) {
+    if (last_index_ != 0 && index > last_index_) other_entry_count_ += index - last_index_ - 1;
+    last_index_ = std::max(last_index_, index);
+  }
+  // The entries before the next row include refused and repeated rows.
+  void forget_last_row() { last_index_ = 0; }
+
+  // Returns how many rows may be sent now.
+  std::uint64_t take_allowance(Nanoseconds now_ns) {
+    if (now_ns >= interval_end_ns_ && last_index_ != 0) {
+      const Nanoseconds duration_ns = now_ns - interval_end_ns_ + kIntervalNs;
+      is_shared_ = interval_end_ns_ == 0 || other_entry_count_ * kSecond > kMaxIdleEntriesPerS * duration_ns;
+      other_entry_count_ = 0;
+      interval_end_ns_ = now_ns + kIntervalNs;
+    }
+    if (!is_shared_) return std::numeric_limits<std::uint32_t>::max();
+    const Nanoseconds row_interval_ns =
+        std::max<Nanoseconds>(kSecond / static_cast<Nanoseconds>(shared_rows_per_s_), 1);
+    send_time_ns_ = std::max(send_time_ns_, now_ns - std::max(kMaxBurstNs, row_interval_ns));
+    const Nanoseconds row_count = (now_ns - send_time_ns_) / row_interval_ns;
+    send_time_ns_ += row_count * row_interval_ns;
+    return row_count;
+  }
+  [[nodiscard]] Nanoseconds get_poll_timeout_ns() const { return is_shared_ ? kMaxBurstNs / 4 : kPollTimeoutNs; }
+
+ private:
+  static constexpr Nanoseconds kIntervalNs = 50 * kMillisecond;
+  static constexpr Nanoseconds kMaxBurstNs = 400 * kMicrosecond;
+  static constexpr std::uint64_t kMaxIdleEntriesPerS = 1000;
+
+  std::uint64_t shared_rows_per_s_;
+  bool is_shared_ = true;
+  Index last_index_ = 0;
+  std::uint64_t other_entry_count_ = 0;
+  Nanoseconds interval_end_ns_ = 0;
+  Nanoseconds send_time_ns_ = 0;
+};
+
+// The ledger applies only a batch's next row. So after any refusal or unknown outcome, the loader waits for the rows in
+// flight, reads the next row from the cluster, and continues there.
+class BatchLoader {
+ public:
+  BatchLoader(EventLoop& loop, const ClearingFile& file, const BatchLoaderOptions& options)
+      : loop_(loop),
+        file_(file),
+        options_(options),
+        session_(loop.open_session({.window_size = options.window_size})),
+        pacer_(options.shared_rows_per_s),
+        max_in_flight_count_(options.window_size) {
+    record_progress();
+  }
+
+  BatchLoadResult load_rows() {
+    card::BatchResult batch = read_batch(file_.batch_id);
+    const std::uint64_t earlier_row_count = batch.next_row - 1U;
+    if (earlier_row_count == 0) claim_similarity_ids();
+    while (batch.next_row <= file_.rows.size()) {
+      record_booked_row(batch.next_row - 1);
+      send_rows(batch.next_row);
+      batch = read_batch(file_.batch_id);
+    }
+    return {earlier_row_count, batch};
+  }
+
+ private:
+  // Consecutive rows, which are sent until the first failure.
+  struct Pass {
+    std::uint32_t next_row = 0;
+    std::uint64_t in_flight_count = 0;
+    std::optional<SubmitResult> failure;  // Status::kOk stands for a row that was not the batch's next one.
+  };
+
+  void record_progress() { deadline_ns_ = clock_.get_monotonic_ns() + options_.timeout_ns; }
+
+  void record_booked_row(std::uint64_t row_number) { booked_count_ = std::max(booked_count_, row_number); }
+
+  // Throws Error if the refusal is permanent, or the timeout has passed.
+  void back_off(Status status, Reason reason) {
+    if (status == Status::kInvalidRequest || clock_.get_monotonic_ns() >= deadline_ns_ ||
+        loop_.get_cluster_state().is_rejected) {
+      throw_error("{}{}", status == Status::kOk ? "the batch does not advance" : explain_refusal(status, reason),
+                  status == Status::kNotLeader ? "\n" + loop_.describe_replicas() : "");
+    }
+    clock_.sleep_for(kBackoffNs);
+  }
+
+  // Every request of the loader is safe to repeat.
+  template <typename ResultType>
+  ResultType execute_request(const card::Request& request) {
+    const card::EncodedRequest encoded = card::encode_request(request);
+    for (;;) {
+      const RequestOptions options{.timeout_ns = std::max(deadline_ns_ - clock_.get_monotonic_ns(), kPollTimeoutNs)};
+      const SubmitResult submitted = is_command(request.operation)
+                                         ? loop_.submit_command(session_, get_bytes(encoded), options)
+                                         : loop_.submit_query(session_, get_bytes(encoded), options);
+      std::span<const Completion> completions = loop_.poll(0);
+      if (!submitted.is_accepted()) {
+        back_off(submitted.status, submitted.reason);
+        continue;
+      }
+      while (completions.empty()) completions = loop_.poll(kPollTimeoutNs);
+      if (completions.front().status == Status::kOk) return decode_reply<ResultType>(completions.front());
+      back_off(completions.front().status, completions.front().reason);
+    }
+  }
+
+  // Throws Error for the declines that record nothing, and that no retry changes soon.
+  template <typename ResultType>
+  static ResultType decode_reply(const Completion& completion) {
+    const std::optional<ResultType> result = card::decode_result<ResultType>(completion.get_result());
+    if (!result) throw_error("the reply is not a ledger result; check state_machine in the replicas' configuration");
+    switch (result->code) {
+      case ResultCode::kMalformedRequest:
+      case ResultCode::kIdTooOld:
+      case ResultCode::kIdTooNew:
+      case ResultCode::kBatchesFull:
+      case ResultCode::kHoldsFull:
+        throw_error("the ledger answered {}; {}", get_name(result->code), explain_card_decline(result->code));
+      default:
+        return *result;
+    }
+  }
+
+  card::BatchResult read_batch(card::Id batch_id) {
+    auto batch = execute_request<card::BatchResult>({.operation = card::Operation::kGetBatch, .id = batch_id});
+    batch.next_row = std::max(batch.next_row, 1U);
+    return batch;
+  }
+
+  // Each similarity id names a batch of one row, which lowers a hold that does not exist and so changes nothing. Its
+  // amount stays in the batch's sums, and tells which file claimed the id first.
+  void claim_similarity_ids() {
+    const ledger::Amount fingerprint = file_.batch_id.high >> 1;
+    const auto is_unclaimed = [&](card::Id id) {
+      const card::BatchResult claim = read_batch(id);
+      if (claim.next_row == 1 || claim.applied_sum + claim.declined_sum == fingerprint) return claim.next_row == 1;
+      throw SimilarFileError(
+          "nothing was booked, because another file with the same accounts and amounts, in all rows or in the first "
+          "ones, was loaded before. If this is a copy that was sorted, edited, cut or extended, load the original, and "
+          "put further rows into a new file. If all its rows are new, pass --batch-name with a unique name");
+    };
+    for (const card::Id id : file_.similarity_ids) is_unclaimed(id);
+    for (const card::Id id : file_.similarity_ids) {
+      while (is_unclaimed(id)) {
+        execute_request<card::Result>({.operation = card::Operation::kAdjust,
+                                       .flags = card::kBatch,
+                                       .id = card::make_row_id(id, 1),
+                                       .origin_time_s = options_.origin_time_s,
+                                       .account_id = file_.rows.front().account_id,
+                                       .hold_id = id,
+                                       .amount = fingerprint,
+                                       .currency = file_.rows.front().currency});
+      }
+    }
+  }
+
+  SubmitResult submit_row(std::uint32_t row_number) {
+    const ClearingRow& row = file_.rows[row_number - 1];
+    const auto flags = static_cast<std::uint8_t>(card::kForce | card::kBatch | (row.is_final != 0 ? card::kFinal : 0));
+    store_struct(MutableBytes(payload_), card::encode_request({.operation = card::Operation::kPost,
+                                                               .flags = flags,
+                                                               .id = card::make_row_id(file_.batch_id, row_number),
+                                                               .origin_time_s = options_.origin_time_s,
+                                                               .account_id = row.account_id,
+                                                               .counterparty_id = row.counterparty_id,
+                                                               .hold_id = row.hold_id,
+                                                               .amount = row.amount,
+                                                               .currency = row.currency}));
+    copy_bytes(MutableBytes(payload_).subspan(card::kRequestBytes),
+               std::as_bytes(std::span(file_.references)).subspan(row.reference_offset, row.reference_size_bytes));
+    return loop_.submit_command(session_, Bytes(payload_).first(card::kRequestBytes + row.reference_size_bytes),
+                                {.token = row_number, .timeout_ns = options_.timeout_ns, .defers_send = true});
+  }
+
+  // Returns whether this command booked its row.
+  bool handle_completion(const Completion& completion) {
+    if (completion.status != Status::kOk) return false;
+    const ResultCode code = decode_reply<card::Result>(completion).code;
+    if (code == ResultCode::kRowOutOfOrder || code == ResultCode::kRowProcessed) return false;
+    if (code != ResultCode::kOk) options_.on_decline(file_.rows[completion.token - 1], code);
+    pacer_.record_row(completion.index);
+    record_booked_row(completion.token);
+    if (completion.token % kMinInFlightCount == 0 && max_in_flight_count_ < options_.window_size)
+      ++max_in_flight_count_;
+    return true;
+  }
+
+  void submit_rows(Pass& pass) {
+    for (std::uint64_t allowance = pacer_.take_allowance(clock_.get_monotonic_ns());
+         allowance > 0 && pass.in_flight_count < max_in_flight_count_ && pass.next_row <= file_.rows.size();
+         --allowance) {
+      const SubmitResult submitted = submit_row(pass.next_row);
+      if (!submitted.is_accepted()) {
+        if (pass.in_flight_count == 0) pass.failure = submitted;
+        return;
+      }
+      ++pass.next_row;
+      ++pass.in_flight_count;
+    }
+  }
+
+  // Returns after the last row or a failure, with no row in flight.
+  void send_rows(std::uint32_t first_row) {
+    Pass pass{.next_row = first_row};
+    pacer_.forget_last_row();
+    while (pass.in_flight_count > 0 || (!pass.failure && pass.next_row <= file_.rows.size())) {
+      if (!pass.failure) submit_rows(pass);
+      for (const Completion& completion : loop_.poll(pacer_.get_poll_timeout_ns())) {
+        --pass.in_flight_count;
+        if (!handle_completion(completion) && (!pass.failure || pass.failure->status == Status::kOk)) {
+          pass.failure = {completion.status, completion.reason};
+        }
+      }
+      if (std::exchange(reported_count_, booked_count_) != booked_count_) {
+        record_progress();
+        options_.on_progress(booked_count_);
+      }
+    }
+    if (!pass.failure) return;
+    max_in_flight_count_ = std::max(max_in_flight_count_ / 2, kMinInFlightCount);
+    back_off(pass.failure->status, pass.failure->reason);
+  }
+
+  EventLoop& loop_;
+  const ClearingFile& file_;
+  const BatchLoaderOptions& options_;
+  SessionHandle session_;
+  LinuxClock clock_;
+  LoadPacer pacer_;
+  std::uint64_t max_in_flight_count_;  // Halves at each failure, and grows back slowly.
+  std::uint64_t booked_count_ = 0;
+  std::uint64_t reported_count_ = 0;
+  Nanoseconds deadline_ns_ = 0;
+  std::array<std::byte, ledger::kMaxRequestBytes> payload_{};
+};
+
+}  // namespace
+
+BatchLoadResult load_batch(EventLoop& loop, const ClearingFile& file, const BatchLoaderOptions& options) {
+  return BatchLoader(loop, file, options).load_rows();
+}
+
+}  // namespace flatlog
