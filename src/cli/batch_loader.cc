@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "cli/cluster_connection.h"
 #include "cli/ledger_options.h"
+#include "cli/load_pacer.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
@@ -17,49 +18,6 @@ using ledger::ResultCode;
 constexpr Nanoseconds kPollTimeoutNs = 100 * kMillisecond;
 constexpr Nanoseconds kBackoffNs = 5 * kMillisecond;
 constexpr std::uint64_t kMinInFlightCount = 16;
-
-// Limits the load's rate while other clients are active. Their commands show as gaps between the rows' indexes.
-class LoadPacer {
- public:
-  explicit LoadPacer(std::uint64_t shared_rows_per_s) : shared_rows_per_s_(shared_rows_per_s) {}
-
-  void record_row(Index index) {
-    if (last_index_ != 0 && index > last_index_) other_entry_count_ += index - last_index_ - 1;
-    last_index_ = std::max(last_index_, index);
-  }
-  // The entries before the next row include refused and repeated rows.
-  void forget_last_row() { last_index_ = 0; }
-
-  // Returns how many rows may be sent now.
-  std::uint64_t take_allowance(Nanoseconds now_ns) {
-    if (now_ns >= interval_end_ns_ && last_index_ != 0) {
-      const Nanoseconds duration_ns = now_ns - interval_end_ns_ + kIntervalNs;
-      is_shared_ = interval_end_ns_ == 0 || other_entry_count_ * kSecond > kMaxIdleEntriesPerS * duration_ns;
-      other_entry_count_ = 0;
-      interval_end_ns_ = now_ns + kIntervalNs;
-    }
-    if (!is_shared_) return std::numeric_limits<std::uint32_t>::max();
-    const Nanoseconds row_interval_ns =
-        std::max<Nanoseconds>(kSecond / static_cast<Nanoseconds>(shared_rows_per_s_), 1);
-    send_time_ns_ = std::max(send_time_ns_, now_ns - std::max(kMaxBurstNs, row_interval_ns));
-    const Nanoseconds row_count = (now_ns - send_time_ns_) / row_interval_ns;
-    send_time_ns_ += row_count * row_interval_ns;
-    return row_count;
-  }
-  [[nodiscard]] Nanoseconds get_poll_timeout_ns() const { return is_shared_ ? kMaxBurstNs / 4 : kPollTimeoutNs; }
-
- private:
-  static constexpr Nanoseconds kIntervalNs = 50 * kMillisecond;
-  static constexpr Nanoseconds kMaxBurstNs = 400 * kMicrosecond;
-  static constexpr std::uint64_t kMaxIdleEntriesPerS = 1000;
-
-  std::uint64_t shared_rows_per_s_;
-  bool is_shared_ = true;
-  Index last_index_ = 0;
-  std::uint64_t other_entry_count_ = 0;
-  Nanoseconds interval_end_ns_ = 0;
-  Nanoseconds send_time_ns_ = 0;
-};
 
 // The ledger applies only a batch's next row. So after any refusal or unknown outcome, the loader waits for the rows in
 // flight, reads the next row from the cluster, and continues there.
@@ -230,7 +188,8 @@ class BatchLoader {
     pacer_.forget_last_row();
     while (pass.in_flight_count > 0 || (!pass.failure && pass.next_row <= file_.rows.size())) {
       if (!pass.failure) submit_rows(pass);
-      for (const Completion& completion : loop_.poll(pacer_.get_poll_timeout_ns())) {
+      for (const Completion& completion :
+           loop_.poll(pacer_.is_shared() ? LoadPacer::kMaxBurstNs / 4 : kPollTimeoutNs)) {
         --pass.in_flight_count;
         if (!handle_completion(completion) && (!pass.failure || pass.failure->status == Status::kOk)) {
           pass.failure = {completion.status, completion.reason};

@@ -5,7 +5,7 @@
 
 #include <bit>
 #include <cstdio>
-#include <exception>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -67,9 +67,34 @@ class TextFile {
   std::string input_;
 };
 
+// The rows that end in one chunk of the file, other than the empty ones.
+struct RowBlock {
+  struct Row {
+    std::uint64_t number = 0;
+    std::size_t cell_count = 0;
+  };
+
+  std::string text;  // All cells.
+  std::vector<std::size_t> cell_sizes;
+  std::vector<Row> rows;
+  std::uint64_t invalid_row_number = 0;  // Of a misplaced quote after these rows, or 0.
+  bool is_last = false;
+
+  template <typename Visitor>
+  void visit_rows(const Visitor& visit_row) const {
+    std::vector<std::string_view> cells;
+    const char* start = text.data();
+    auto size = cell_sizes.begin();
+    for (const Row& row : rows) {
+      for (cells.clear(); cells.size() < row.cell_count; start += *size++) cells.emplace_back(start, *size);
+      visit_row(CsvRow{row.number, cells});
+    }
+  }
+};
+
 class CsvParser {
  public:
-  CsvParser(char delimiter, std::function<void(const CsvRow&)> visit_row) : visit_row_(std::move(visit_row)) {
+  explicit CsvParser(char delimiter) {
     CHECK(csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL) == 0);
     csv_set_delim(&parser_, delimiter);
   }
@@ -77,71 +102,63 @@ class CsvParser {
   CsvParser(const CsvParser&) = delete;
   CsvParser& operator=(const CsvParser&) = delete;
 
-  // Empty `text` ends the file. Returns false at a misplaced quote, which is in the row get_row_number().
-  [[nodiscard]] bool parse_text(std::string_view text) {
-    const bool is_valid = text.empty()
-                              ? csv_fini(&parser_, on_cell, on_row_end, this) == 0
-                              : csv_parse(&parser_, text.data(), text.size(), on_cell, on_row_end, this) == text.size();
-    if (error_) std::rethrow_exception(error_);
-    return is_valid;
+  // An empty `chunk` ends the file.
+  RowBlock parse_chunk(std::string_view chunk) {
+    const bool is_valid =
+        chunk.empty() ? csv_fini(&parser_, add_cell, finish_row, this) == 0
+                      : csv_parse(&parser_, chunk.data(), chunk.size(), add_cell, finish_row, this) == chunk.size();
+    block_.invalid_row_number = is_valid ? 0 : row_number_;
+    block_.is_last = chunk.empty() || !is_valid;
+    RowBlock next{.text = block_.text.substr(row_text_offset_),
+                  .cell_sizes = {block_.cell_sizes.begin() + row_cell_offset_, block_.cell_sizes.end()}};
+    next.text.reserve(block_.text.size());
+    next.cell_sizes.reserve(block_.cell_sizes.size());
+    row_text_offset_ = 0;
+    row_cell_offset_ = 0;
+    return std::exchange(block_, std::move(next));
   }
-  [[nodiscard]] std::uint64_t get_row_number() const { return row_number_; }
 
  private:
-  // An exception must not unwind the C library.
-  template <typename Function>
-  static void call_member(void* context, const Function& function) noexcept {
-    auto& self = *static_cast<CsvParser*>(context);
-    try {
-      if (!self.error_) function(self);
-    } catch (...) {
-      self.error_ = std::current_exception();
-    }
-  }
-  static void on_cell(void* bytes, std::size_t size_bytes, void* context) {
-    call_member(context, [&](CsvParser& self) { self.add_cell({static_cast<const char*>(bytes), size_bytes}); });
-  }
-  static void on_row_end(int terminator, void* context) {
-    call_member(context, [&](CsvParser& self) { self.finish_row(terminator); });
-  }
-
-  void add_cell(std::string_view cell) {
+  static void add_cell(void* bytes, std::size_t size_bytes, void* context) noexcept {
+    RowBlock& block = static_cast<CsvParser*>(context)->block_;
+    std::string_view cell(static_cast<const char*>(bytes), size_bytes);
     while (!cell.empty() && (cell.front() == ' ' || cell.front() == '\t')) cell.remove_prefix(1);
     while (!cell.empty() && (cell.back() == ' ' || cell.back() == '\t')) cell.remove_suffix(1);
-    text_ += cell;
-    cell_sizes_.push_back(cell.size());
+    block.text += cell;
+    block.cell_sizes.push_back(cell.size());
   }
 
-  void finish_row(int terminator) {
-    const bool follows_return = std::exchange(last_terminator_, terminator) == '\r';
-    if (follows_return && terminator == '\n' && cell_sizes_.empty()) return;
-    cells_.clear();
-    std::size_t offset = 0;
-    for (const std::size_t size_bytes : cell_sizes_)
-      cells_.emplace_back(text_.data() + std::exchange(offset, offset + size_bytes), size_bytes);
-    if (!text_.empty()) visit_row_({row_number_, cells_});
-    ++row_number_;
-    text_.clear();
-    cell_sizes_.clear();
+  static void finish_row(int terminator, void* context) noexcept {
+    CsvParser& self = *static_cast<CsvParser*>(context);
+    RowBlock& block = self.block_;
+    const std::size_t cell_count = block.cell_sizes.size() - self.row_cell_offset_;
+    const bool follows_return = std::exchange(self.last_terminator_, terminator) == '\r';
+    if (follows_return && terminator == '\n' && cell_count == 0) return;
+    if (block.text.size() > self.row_text_offset_) {
+      block.rows.push_back({self.row_number_, cell_count});
+    } else {
+      block.cell_sizes.resize(self.row_cell_offset_);
+    }
+    ++self.row_number_;
+    self.row_text_offset_ = block.text.size();
+    self.row_cell_offset_ = std::ssize(block.cell_sizes);
   }
 
   csv_parser parser_{};
-  std::function<void(const CsvRow&)> visit_row_;
-  std::exception_ptr error_;
+  RowBlock block_;
   std::uint64_t row_number_ = 1;
   int last_terminator_ = 0;
-  std::string text_;  // The cells of the current row.
-  std::vector<std::size_t> cell_sizes_;
-  std::vector<std::string_view> cells_;
+  // Where the current row starts in block_.
+  std::size_t row_text_offset_ = 0;
+  std::ptrdiff_t row_cell_offset_ = 0;
 };
 
-std::optional<std::uint64_t> find_header(std::string_view text, char delimiter,
+std::optional<std::uint64_t> find_header(const std::string& chunk, char delimiter,
                                          const std::function<bool(const CsvRow&)>& is_header) {
   std::optional<std::uint64_t> row_number;
-  CsvParser parser(delimiter, [&](const CsvRow& row) {
+  CsvParser(delimiter).parse_chunk(chunk + "\n").visit_rows([&](const CsvRow& row) {
     if (!row_number && row.number <= kMaxHeaderRowNumber && is_header(row)) row_number = row.number;
   });
-  std::ignore = parser.parse_text(text) && parser.parse_text({});
   return row_number;
 }
 
@@ -150,17 +167,22 @@ std::optional<std::uint64_t> find_header(std::string_view text, char delimiter,
 bool read_csv_file(const std::filesystem::path& path, const std::function<bool(const CsvRow&)>& is_header,
                    const std::function<void(const CsvRow&)>& visit_row) {
   TextFile file(path);
-  std::string text = file.read_chunk();
+  const std::string first_chunk = file.read_chunk();
   for (const char delimiter : {',', ';', '\t', '|'}) {
-    const std::optional<std::uint64_t> header_number = find_header(text, delimiter, is_header);
+    const std::optional<std::uint64_t> header_number = find_header(first_chunk, delimiter, is_header);
     if (!header_number) continue;
-    CsvParser parser(delimiter, [&](const CsvRow& row) {
-      if (row.number >= *header_number) visit_row(row);
-    });
-    for (; parser.parse_text(text); text = file.read_chunk()) {
-      if (text.empty()) return true;
+    CsvParser parser(delimiter);
+    std::future<RowBlock> next_block;  // Splitting the next chunk takes about as long as visiting this one.
+    for (RowBlock block = parser.parse_chunk(first_chunk);; block = next_block.get()) {
+      if (!block.is_last)
+        next_block = std::async(std::launch::async, [&] { return parser.parse_chunk(file.read_chunk()); });
+      block.visit_rows([&](const CsvRow& row) {
+        if (row.number >= *header_number) visit_row(row);
+      });
+      if (block.invalid_row_number != 0)
+        throw_error("row {} has a misplaced or unclosed quote", block.invalid_row_number);
+      if (block.is_last) return true;
     }
-    throw_error("row {} has a misplaced or unclosed quote", parser.get_row_number());
   }
   return false;
 }
