@@ -167,6 +167,19 @@ TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {
   EXPECT_EQ(ledger.get_account(kCard).held, 0);
 }
 
+TEST(CardTest, BatchThatMovesIntoTheRecordOfItsClosedHoldKeepsItsProgress) {
+  TestCardLedger ledger;
+  create_accounts(ledger);
+  constexpr std::uint64_t kBatchId = std::uint64_t{1} << 32;
+  for (std::uint64_t id = 1; id <= 3; ++id) ledger.execute_request(make_message(Operation::kHold, id, id, 100));
+  for (std::uint64_t row = 1; row <= 3; ++row) {
+    const Request capture = make_message(Operation::kPost, kBatchId + row, row, 100, kForce | kBatch);
+    EXPECT_EQ(ledger.execute_request(capture).code, kOk);
+    EXPECT_EQ(ledger.execute_request(capture).code, kRowProcessed);
+  }
+  EXPECT_EQ(ledger.get_batch({kBatchId}), (BatchResult{.next_row = 4, .applied_count = 3, .applied_sum = 300}));
+}
+
 TEST(CardTest, OtherTrafficDoesNotShortenTheWindow) {
   TestCardLedger ledger({{"max_card_records", 100}});
   create_accounts(ledger);
