@@ -11,7 +11,7 @@ namespace flatlog {
 namespace {
 
 struct FileContent {
-  std::array<char, 4> magic{'F', 'L', 'M', 'R'};
+  std::array<char, 4> magic{'F', 'L', 'M', 'S'};
   std::uint32_t version = 1;
   MembershipRecord record;
   std::uint64_t checksum = 0;  // Of `record`.
