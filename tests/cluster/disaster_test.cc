@@ -8,8 +8,8 @@
 #include "cluster/test_cluster.h"
 #include "flatlog/audit.h"
 #include "flatlog/subscriber.h"
-#include "storage/identity/archive_record.h"
 #include "provision/membership_record_file.h"
+#include "storage/identity/archive_record.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -308,7 +308,8 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   using enum std::filesystem::copy_options;
   std::filesystem::copy(old_copy, data_directory, recursive | overwrite_existing);
   // The record of fix-membership may have been saved after the copy, and would then prevent the election.
-  std::filesystem::remove(get_membership_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, 1));
+  std::filesystem::remove(
+      get_membership_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, 1));
   cluster.get_nodes().start_node(1);
   cluster.wait_for_leader();
   const Arguments arguments = {"archive", "--directory", archive, "--allow-gap"};
