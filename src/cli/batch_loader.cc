@@ -151,8 +151,9 @@ class BatchLoader {
                                                                .currency = row.currency}));
     copy_bytes(MutableBytes(payload_).subspan(card::kRequestBytes),
                std::as_bytes(std::span(file_.references)).subspan(row.reference_offset, row.reference_size_bytes));
+    // send_rows enforces the timeout. Equal deadlines keep the client's timer heap from reordering.
     return loop_.submit_command(session_, Bytes(payload_).first(card::kRequestBytes + row.reference_size_bytes),
-                                {.token = row_number, .timeout_ns = options_.timeout_ns, .defers_send = true});
+                                {.token = row_number, .timeout_ns = kNoDeadline, .defers_send = true});
   }
 
   // Returns whether this command booked its row.
@@ -198,6 +199,8 @@ class BatchLoader {
       if (std::exchange(reported_count_, booked_count_) != booked_count_) {
         record_progress();
         options_.on_progress(booked_count_);
+      } else if (pass.in_flight_count > 0 && clock_.get_monotonic_ns() >= deadline_ns_) {
+        throw_error("no row was booked for {} ms\n{}", options_.timeout_ns / kMillisecond, loop_.describe_replicas());
       }
     }
     if (!pass.failure) return;

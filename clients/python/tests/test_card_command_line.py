@@ -10,7 +10,7 @@ import time
 import unicodedata
 
 import pytest
-from local_cluster import EXECUTABLE, TIMEOUT_S, run_flatlog
+from local_cluster import EXECUTABLE, TIMEOUT_S, run_flatlog, wait_until
 
 from flatlog import CardLedger, Client
 from flatlog.audit import AuditSubscription
@@ -154,6 +154,16 @@ def test_load_resumes_through_kills_of_itself_and_the_leader(open_ledger, tmp_pa
         assert process.returncode == 0 and report["earlier_row_count"] > 0
         assert (report["applied_count"], report["applied_sum"]) == (len(amounts), sum(amounts))
     assert get_posted(ledger) == [-sum(amounts), sum(amounts), 0]
+
+
+def test_load_fails_once_the_cluster_stops_answering(open_ledger, tmp_path):
+    cluster, ledger = open_ledger()
+    (tmp_path / "clearing.csv").write_text(HEADER + "1,2,1,840\n" * 1_000_000)
+    with subprocess.Popen([EXECUTABLE, "ledger", "load", tmp_path / "clearing.csv", "--config", cluster.config_path,
+                           "--timeout-ms=3000"], stderr=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: process.poll() is not None or ledger.get_account(2).posted)
+        cluster.stop()
+        assert "the same command continues it" in process.communicate(timeout=TIMEOUT_S)[1] and process.returncode == 1
 
 
 def test_set_account_keeps_the_settings_without_an_option(open_ledger):
