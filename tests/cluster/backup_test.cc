@@ -130,6 +130,34 @@ TEST(BackupTest, OutdatedCopyOfAnArchiveRestoresOnlyWithAnExplicitEnd) {
   EXPECT_EQ(restored.read_balance(1), 11);
 }
 
+// `format` refuses replicas that have run, so only `init` can give them another history.
+TEST(BackupTest, ObserverOfAnEarlierClusterFeedsNoBackup) {
+  const TestClusterOptions options{.replica_count = 1, .init_arguments = {"--observers=1"}};
+  TestCluster old_cluster(options);
+  old_cluster.start_cluster();
+  old_cluster.deposit_amount(1, 5000);
+  old_cluster.wait_for_convergence();
+  old_cluster.get_nodes().stop_nodes();
+  old_cluster.get_nodes().wipe_node(1);
+  old_cluster.get_nodes().remove_marker(1);
+  EXPECT_THAT(old_cluster.run_command({"format", "--replica", "1"}), FailsWith("has already run"));
+
+  TestCluster cluster(options);
+  LocalCluster& nodes = cluster.get_nodes();
+  nodes.format_replicas({1});
+  std::filesystem::rename(old_cluster.get_node(2).data_directory, cluster.get_node(2).data_directory);
+  nodes.start_node(1);
+  EXPECT_THAT(cluster.run_command({"serve", "--replica", "2"}),
+              FailsWith(std::to_string(old_cluster.get_nodes().get_config().cluster_id)));
+  nodes.wipe_node(2);
+  nodes.start_node(2);
+  cluster.deposit_amount(1, 100);
+  cluster.wait_for_convergence();
+  const std::string backup = cluster.get_directory() / "backup";
+  run_successfully(cluster, {"backup", "--directory", backup});
+  EXPECT_EQ(run_flatlog({"read-archive", "--directory", backup}).parse_json().at("amount"), 100);
+}
+
 TEST(BackupTest, ArchiverWaitsForAStoppedClusterAndFailsIfItIsRejected) {
   const TemporaryDirectory directory;
   TestCluster cluster({.replica_count = 1});

@@ -148,12 +148,40 @@ TEST_F(RecoveryRuleScenario, MovedReplicaCompletesNoBareMajority) {
   commit_commands(1);
 }
 
+TEST_F(RecoveryRuleScenario, RefusedMoveCompletesWithTheAbsentVoterAndSurvivesAReturn) {
+  start_voters(3);
+  crash_nodes({3});
+  const HostImage host = move_with_disk(2);
+  expect_no_service();
+  allow_bare_majority({1, 2});
+  expect_no_service();
+  recover_with({3});
+  crash_nodes({3});
+  wait_for_leader();
+  commit_commands(3);
+  crash_nodes({1, 2});
+  get_node(2).return_to_host(host);
+  start_nodes({2, 3});
+  expect_no_service();
+  recover_with({1});
+}
+
 TEST_F(RecoveryRuleScenario, TwoMovedReplicasNeedThreeOthers) {
   start_voters(5);
   crash_nodes({3, 4, 5});
-  for (const ReplicaId id : {4, 5}) move_with_disk(id);
+  const std::array hosts{move_with_disk(4), move_with_disk(5)};
   expect_no_service();
   recover_with({3});
+
+  // Replica 3 holds the records of both moves, so the previous hosts form no majority with it.
+  crash_nodes({3});
+  wait_for_leader();
+  commit_commands(3);
+  crash_nodes({1, 2, 4, 5});
+  for (const ReplicaId id : {4, 5}) get_node(id).return_to_host(hosts[id - 4]);
+  start_nodes({3, 4, 5});
+  expect_no_service();
+  recover_with({1, 2});
 }
 
 TEST_F(RecoveryRuleScenario, AllVotersMoveTogetherAndAMinorityReturns) {
