@@ -55,15 +55,6 @@ NodeStatuses ClusterConnection::wait_for_statuses(Nanoseconds timeout_ns,
   return client_.wait_for_statuses(timeout_ns, timeout_ns / 4, is_done);
 }
 
-ReplicaId find_serving_leader(const NodeStatuses& nodes) {
-  const NodeStatus* leader = nullptr;
-  for (const NodeStatus& node : nodes) {
-    if (!has_answered(node) || node.status.is_serving == 0) continue;
-    if (leader == nullptr || node.status.term > leader->status.term) leader = &node;
-  }
-  return leader == nullptr ? 0 : leader->id;
-}
-
 std::string explain_missing_leader(const NodeStatuses& nodes) {
   if (std::ranges::none_of(nodes, has_answered)) {
     return fmt::format("no node answers ({}); check that `flatlog serve` runs with this configuration",

@@ -7,11 +7,10 @@
 #include <vector>
 
 #include "client/admin_client.h"
+#include "operations/node_statuses.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
-
-using NodeStatuses = std::vector<NodeStatus>;
 
 class ClusterConnection {
  public:
@@ -27,11 +26,6 @@ class ClusterConnection {
   std::unique_ptr<Network> network_;
   AdminClient client_;
 };
-
-inline bool has_answered(const NodeStatus& node) { return node.reachability == Reachability::kAnswered; }
-
-// Returns the serving leader with the highest term, or 0.
-ReplicaId find_serving_leader(const NodeStatuses& nodes);
 
 // Returns why no leader serves, and what to run.
 std::string explain_missing_leader(const NodeStatuses& nodes);
