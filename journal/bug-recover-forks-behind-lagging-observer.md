@@ -8,6 +8,6 @@ Found by an independent model tester of the operator's tools. The operator's hos
 
 **Cost.** If an observer is ahead, each of the two checks takes 10 more election timeouts.
 
-**Open.** An observer's status does not name its source, so the check ignores one that is behind another survivor: `OperatorCommandTest.KnownIssueRecoverMissesTheSourceOfAnObserverBehindAnotherSurvivor`. Its last index also stays constant during a snapshot download, but `recover` failed in one attempt to show that.
-
 **Tests.** `OperatorCommandTest.RecoverRefusesWhileAnObserverCatchesUp` and `RecoverRefusesWhileAnEmptyReplicaFollowsALeader`.
+
+**Since 0.4.0.** [A probe and a seal](sealing-survivors.md) replace this check and its tests. A stalled or lagging survivor hides no majority, and causes no refusal.

@@ -8,6 +8,6 @@ Found by an independent model tester of the operator's tools. The only reachable
 
 **Cost.** `recover` also refuses after a real loss while a survivor's disk is stalled.
 
-**Open.** A replica reports a stall only after `disk_stall_timeout_ms`: `OperatorCommandTest.KnownIssueRecoverMissesAStallBelowTheDiskStallTimeout`.
-
 **Tests.** `OperatorCommandTest.RecoverRefusesAStalledReplicaThatBackupCanCopy` and `RecoverRefusesAStalledObserverThatBackupCanCopy`.
+
+**Since 0.4.0.** [A probe and a seal](sealing-survivors.md) replace this check and its tests. A stalled or lagging survivor hides no majority, and causes no refusal.

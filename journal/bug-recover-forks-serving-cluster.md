@@ -9,3 +9,5 @@ Found by an independent model tester of the operator's tools. The operator's hos
 **Cost.** Directly after a real loss, `recover` waits for the survivors to notice, for at most 10 election timeouts. The second check takes 2 s if a host is silent. A majority that no answering node reaches remains undetectable.
 
 **Test.** `OperatorCommandTest.RecoverRefusesWhileASurvivorFollowsAnUnreachableLeader`.
+
+**Since 0.4.0.** [A probe and a seal](sealing-survivors.md) replace this check and its tests. A stalled or lagging survivor hides no majority, and causes no refusal.

@@ -7,3 +7,5 @@ Found by an independent model tester of the fixes of `recover`. All replicas wer
 
 **State.** The refusal stays, because accepting such an observer can fork a serving cluster. The message now names this cause. The
 `backup` and `restore` that it advises recovered every deposit.
+
+**Since 0.4.0.** [A probe and a seal](sealing-survivors.md) replace this check and its tests. A stalled or lagging survivor hides no majority, and causes no refusal.

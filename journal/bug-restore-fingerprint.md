@@ -14,3 +14,7 @@ treats a difference as it does another fingerprint.
 **Cost.** A restored cluster needs all founders, or the operator.
 
 **Tests.** `RestoredStateTest`.
+
+**Since 0.4.0.** A replica exited at the first frame of another restored state, so the remaining ones had never heard of it, and `status` only said that
+a founding member was missing. Now both sides wait until one has had a leader, and `status` lists the replicas by state:
+`DisasterTest.StatusNamesTheReplicaThatWasRestoredToAnotherIndex`.

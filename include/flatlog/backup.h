@@ -34,7 +34,8 @@ struct BackupResult {
 
 // Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command
 // that was acknowledged before the call. Unless a majority of the voters answers and has a leader, each replica must
-// send an undamaged log or be in lost_replica_ids. The directory appears only when it is complete and synced.
+// send an undamaged log or be in lost_replica_ids, and no node that answers may reach one that does not. The directory
+// appears only when it is complete and synced.
 BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory,
                            const BackupOptions& options = {});
 

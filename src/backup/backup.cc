@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include "backup/archive_writer.h"
+#include "backup/hidden_nodes.h"
 #include "backup/incomplete_backup.h"
 #include "backup/log_salvage.h"
+#include "base/logging.h"
 #include "config/config_file.h"
 #include "os/private_directory.h"
 #include "os/scoped_directory.h"
@@ -40,6 +42,19 @@ void check_logs_are_complete(const Config& config, const LogEndSet& logs, const 
   throw_error(
       "no majority with a leader answers, and {}{}", missing_logs,
       needs_restart ? "" : "\nTo accept the loss of what cannot be read from them, list them in --lost-replicas");
+}
+
+// A replica that is only unreachable from this host is not lost, and may still acknowledge commands.
+void check_replicas_are_lost(RemoteLog& log, const LogEndSet& logs, const BackupOptions& options) {
+  if (options.lost_replica_ids.empty() || logs.has_majority(log.get_config())) return;
+  std::vector<NodeConfig> nodes;
+  nodes.reserve(logs.log_ends.size());
+  for (const LogEnd& log_end : logs.log_ends) nodes.push_back(log.get_config().get_node(log_end.node_id));
+  // A restart with this version would lose the entries that a node has not written.
+  for (const ReplicaId id : check_no_node_is_hidden(log, nodes)) {
+    log_message(LogLevel::kWarning, "node {} runs version 0.3, and cannot report whether it reaches the lost replicas",
+                id);
+  }
 }
 
 BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs,
@@ -100,6 +115,7 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
   RemoteLog log(load_config(config_path));
   const LogEndSet logs = log.read_log_ends();
   check_logs_are_complete(log.get_config(), logs, options);
+  check_replicas_are_lost(log, logs, options);
   Index min_snapshot_index = 1;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {

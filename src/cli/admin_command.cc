@@ -10,6 +10,7 @@
 #include "cli/certificate_commands.h"
 #include "cli/commands.h"
 #include "cli/member_commands.h"
+#include "cli/seal_commands.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
@@ -231,6 +232,7 @@ void add_admin_command(CLI::App& app) {
   CLI::App* admin = app.add_subcommand("admin", "Operate a running cluster")->require_subcommand(1);
   add_member_subcommands(*admin);
   add_bare_majority_subcommand(*admin);
+  add_seal_subcommands(*admin);
   add_wall_clock_subcommand(*admin);
   add_admin_subcommand(*admin, "snapshot", "Save a snapshot on every reachable node", save_snapshots,
                        kCheckpointTimeoutMs);

@@ -22,9 +22,10 @@ class AdminSession {
         connection_(config_, arguments.certificate_name, Channel::kAdmin) {}
 
   [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] const std::string& get_certificate_name() const { return arguments_.certificate_name; }
+  AdminClient& get_client() { return connection_.get_client(); }
   [[nodiscard]] Nanoseconds get_timeout_ns() const { return arguments_.get_timeout_ns(); }
 
-  AdminClient& get_client() { return connection_.get_client(); }
 
   // Throws Error unless the reply is kOk.
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {

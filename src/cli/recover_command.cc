@@ -14,17 +14,20 @@
 #include "cli/init_options.h"
 #include "config/config_keys.h"
 #include "flatlog/backup.h"
+#include "operations/cluster_seal.h"
 #include "operations/lost_majority.h"
 #include "os/mount_table.h"
 #include "provision/peak_sizing.h"
 #include "provision/restore_intent.h"
 #include "stream/local_state.h"
-#include "stream/remote_log.h"
 
 namespace flatlog {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kCertificateName = "admin";
+constexpr Nanoseconds kSealTimeoutNs = 10 * kSecond;
 
 struct RecoverArguments {
   fs::path config_path;
@@ -93,6 +96,8 @@ void print_result(const RecoverArguments& arguments, const fs::path& config_path
   }
   const std::string directory = arguments.init_options.directory.string();
   fmt::print("Recovered the log up to index {} as the cluster {}.\n", options.last_index, config_path.string());
+  fmt::print(
+      "The old replicas that answered are sealed. If you discard the new cluster, run `flatlog admin unseal`.\n");
   if (is_restored) {
     fmt::print("Stop the old nodes, and start it with: flatlog cluster --directory {}\n", directory);
     return;
@@ -105,7 +110,8 @@ void print_result(const RecoverArguments& arguments, const fs::path& config_path
       config_path.string(), sources, options.last_index);
 }
 
-RecoverResult create_cluster(const RecoverArguments& arguments, const Config& old_config) {
+RecoverResult create_cluster(const RecoverArguments& arguments, const Config& old_config, AdminClient& client,
+                             ClusterSeal& seal) {
   const StateMachineType& type = get_built_in_type(old_config);
   ClusterInitOptions init_options = arguments.init_options;
   std::vector<std::string> settings = get_inherited_settings(old_config, init_options.peak_rate);
@@ -114,14 +120,15 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
   init_options.use_tls |= old_config.tls.is_enabled;
   const fs::path config_path = run_init(init_options);
 
+  seal.seal_replicas();
   const fs::path backup_directory = init_options.directory / "backup";
   RecoverResult result{create_backup(arguments.config_path, backup_directory, arguments.backup_options)};
   const BackupResult& backup = result.backup;
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
-  check_cluster_has_stopped(old_config, ClusterConnection(old_config, "client", Channel::kClient)
-                                            .get_client());  // It may have elected a leader during the backup.
+  check_cluster_has_stopped(old_config, client);  // Replicas may have returned during the backup.
+  seal.check_replicas_are_sealed();
   if (backup.last_index == 0) return result;
   // The backup has all that can be used of --from, which is read again only to report what it lacks. After a hole, it
   // may also have uncommitted entries that the backup has cancelled.
@@ -162,19 +169,21 @@ void run_recover(const RecoverArguments& arguments) {
   const Config old_config = load_checked_config(arguments.config_path);
   const fs::path& directory = arguments.init_options.directory;
   if (fs::exists(fs::symlink_status(directory))) throw_directory_exists(directory);
-  const NodeStatuses nodes =
-      check_cluster_has_stopped(old_config, ClusterConnection(old_config, "client", Channel::kClient).get_client());
+  ClusterConnection connection(old_config, kCertificateName, Channel::kAdmin);
+  const NodeStatuses nodes = check_cluster_has_stopped(old_config, connection.get_client());
   for (const ReplicaId id : arguments.survivor_ids) {
     if (std::ranges::count(nodes, id, &NodeStatus::id) == 0) std::ignore = old_config.get_node(id);
   }
   check_survivors_have_entries(nodes, arguments);
+  ClusterSeal seal(old_config, nodes, kCertificateName, kSealTimeoutNs);
   const fs::path created_path = create_new_directory(directory);
   RecoverResult result;
   try {
     save_restore_intent(created_path / kConfigFileName);
-    result = create_cluster(arguments, old_config);
+    result = create_cluster(arguments, old_config, connection.get_client(), seal);
   } catch (const std::exception&) {
     fs::remove_all(created_path);
+    seal.cancel_seal();
     throw;
   }
   check_backup_is_complete(result.backup);

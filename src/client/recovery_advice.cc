@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 #include <tuple>
 #include <vector>
@@ -22,6 +23,24 @@ auto get_rank(const ReplicaStatus* status) {
                     std::ranges::find(kReasonOrder, status->wait_reason));
 }
 
+// Returns an empty string unless the replicas that wait for their first election hold different restored states.
+std::string describe_restored_states(const std::vector<const ReplicaStatus*>& statuses) {
+  std::map<std::pair<Index, std::uint64_t>, std::vector<ReplicaId>> ids_by_state;
+  for (const ReplicaStatus* status : statuses) {
+    if (status->wait_reason != WaitReason::kFirstElection || status->last_index == 0) continue;
+    ids_by_state[{status->last_index, status->log_checksum}].push_back(status->id);
+  }
+  if (ids_by_state.size() < 2) return {};
+  std::vector<std::string> groups;
+  for (const auto& [state, ids] : ids_by_state) {
+    groups.push_back(fmt::format("index {} on replicas {}", state.first + 1, fmt::join(ids, ", ")));
+  }
+  return fmt::format(
+      "the replicas were restored to different indexes or from different files: as `restore` printed, the new log "
+      "starts at {}. Stop all nodes, run `flatlog init` again, and restore every replica with the same --from and --to",
+      fmt::join(groups, ", and at "));
+}
+
 }  // namespace
 
 std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
@@ -38,6 +57,10 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
     return "no replica answers; check that `flatlog serve` runs for each, and that this client can reach them";
   }
   if (statuses.empty()) return "the leader does not answer this client, or has not started to serve";
+  if (std::ranges::count(statuses, WaitReason::kSealed, &ReplicaStatus::wait_reason) > 0) {
+    return get_explanation(WaitReason::kSealed);
+  }
+  if (std::string states = describe_restored_states(statuses); !states.empty()) return states;
   const ReplicaStatus& reference = *std::ranges::max(statuses, {}, get_rank);
   WaitReason reason = reference.wait_reason;
   // A replica whose disk is stalled does not know that the others wait for it.

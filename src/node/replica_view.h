@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/faults.h"
 #include "io/network.h"
+#include "node/control/seal_state.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
 #include "protocol/membership_record.h"
@@ -61,6 +62,7 @@ struct PublishedState {
 
   // Refreshed with the status.
   Seqlock<KnownMemberships> memberships;
+  Seqlock<PeerContacts> contacts;
   // To be saved once its rank exceeds that of the saved one. Refreshed with the status.
   Seqlock<MembershipRecord> membership_record;
 };
@@ -69,6 +71,7 @@ struct PublishedState {
 struct FetcherState {
   std::atomic<bool> is_fetching = false;
   std::atomic<Nanoseconds> up_to_date_time_ns = 0;  // Monotonic; 0 if it never reached its source.
+  Seqlock<Member> source;  // The last one, whose address may be in neither the log nor the initial configuration.
 };
 
 // The task that checks the files stores this; any thread loads it.
@@ -99,6 +102,7 @@ struct TaskState {
   FileCheckState files;
   ObserverPollState observer_poll;
   NodeLatches latches;
+  SealState seal;
   // The thread that owns the Replica stores this before the recovery, and after each save.
   Seqlock<MembershipRecord> saved_membership_record;
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.

@@ -43,6 +43,7 @@ enum class WaitReason : std::uint8_t {
   kReturnedReplica,  // The same, and a voter is on a host that it had left.
   kLaterLog,         // A replica that cannot be elected has a later log.
   kRemoved,          // This replica knows that its removal is committed.
+  kSealed,           // `recover` or `admin seal` has stopped this replica from taking part in consensus.
 };
 
 const char* get_name(Role role) noexcept;

@@ -48,8 +48,9 @@ const char* get_recovery_state_name(const ReplicaStatus& status) noexcept {
 }
 
 const char* get_name(WaitReason reason) noexcept {
-  return find_name(reason, std::array{"none", "election", "no_majority", "bare_majority", "first_election",
-                                      "awaiting_repair", "moved_replica", "returned_replica", "later_log", "removed"});
+  return find_name(reason,
+                   std::array{"none", "election", "no_majority", "bare_majority", "first_election", "awaiting_repair",
+                              "moved_replica", "returned_replica", "later_log", "removed", "sealed"});
 }
 
 const char* get_explanation(WaitReason reason) noexcept {
@@ -85,6 +86,10 @@ const char* get_explanation(WaitReason reason) noexcept {
       return "a replica was removed from the cluster, or a higher id was added before it, and a log that still lists "
              "it is outdated; use a cluster.toml with the current members, and stop and erase each removed replica. "
              "See \"Removed replica\" in docs/runbook.md";
+    case WaitReason::kSealed:
+      return "`flatlog recover` or `admin seal` has sealed this cluster, so that a new one can replace it; use the new "
+             "cluster's cluster.toml. Only if no new cluster has accepted a command or will, run `flatlog admin "
+             "unseal`. See \"Lost site\" in docs/runbook.md";
   }
   return "unknown";
 }

@@ -30,6 +30,9 @@ enum class StreamFrameType : std::uint16_t {
   // StreamRequest between replicas, whose indexes are ignored. The answer is kRemoval or one heartbeat.
   kQueryRemoval = 7,
   kReportRemoval = 8,  // The same, and the sender knows that the recipient's removal is committed.
+  // StreamRequest between replicas, with the sender's SealGeneration as first_index. Version 0.3 refuses these two.
+  kExchangeSeal = 9,
+  kProbeNodes = 10,  // StreamRequest, whose indexes are ignored. The answer is kProbeResult, after any heartbeats.
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
@@ -41,7 +44,9 @@ enum class StreamFrameType : std::uint16_t {
   kLogEnd = 21,
   // StreamNotice, if the request includes_notices. It is the first frame, and is repeated when the notice changes.
   kNotice = 22,
-  kRemoval = 23,  // RemovalFrame. The node knows that the requester's removal is committed.
+  kRemoval = 23,      // RemovalFrame. The node knows that the requester's removal is committed.
+  kSeal = 24,         // The node's SealGeneration, after it has handled the request.
+  kProbeResult = 25,  // ProbeResult.
 };
 
 struct StreamRequest {
@@ -116,7 +121,7 @@ static_assert(sizeof(StreamError) == 16);
 inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
   return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
-         type <= StreamFrameType::kReportRemoval && request.first_index >= 1 &&
+         type <= StreamFrameType::kProbeNodes && request.first_index >= 1 &&
          (request.first_index <= request.last_index || type == StreamFrameType::kReportArchive) &&
          request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
 }

@@ -85,7 +85,7 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
 
 void Raft::end_cycle() {
   synchronize_with_log();
-  if (context_.options.is_observer || context_.is_vote_unsaved()) return;
+  if (context_.options.is_observer || context_.is_vote_unsaved() || is_sealed_) return;
   if (!is_leader()) {
     if (auto* follower = std::get_if<Follower>(&role_)) {
       follower->run_cycle();
@@ -161,6 +161,12 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame, SenderCertifica
     return InputStatus::kRejected;
   }
   synchronize_with_log();
+  // Nothing waits for the disk here, so a stalled write hides no contact.
+  if (is_sealed_) {
+    if (is_sender_authorized(context_, sender_id, frame, 0))
+      record_message(context_.peers.get_or_add_peer(sender_id), header);
+    return InputStatus::kDone;
+  }
   const PeerMessageType type{header.frame.type};
   if (type == PeerMessageType::kCommitNotice) return commit_notices_.handle_notice(sender_id, frame);
   if (type == PeerMessageType::kCommitNoticeResponse) {
@@ -232,10 +238,13 @@ bool Raft::is_from_other_restore(const PeerHeader& header, Bytes frame) const {
          load_struct<VoteRequest>(frame).last_id != context_.restored_id;
 }
 
-// Two restored states share no history, so Raft would take one for a lagging log and overwrite it. A replica that has
-// only its restored state stops, because it would also serve that state to subscribers and to replicas that catch up.
+// Two restored states share no history, so Raft would take one for a lagging log and overwrite it. Before the first
+// election, neither is known to be the wrong one, and `status` names both. After it, a replica that has only its
+// restored state stops, because it would also serve that state to subscribers and to replicas that catch up.
 void Raft::report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header) {
-  if (context_.log.get_last_index() <= context_.restored_id.index) {
+  const bool has_sender_had_leader = PeerMessageType{header.frame.type} == PeerMessageType::kAppendRequest ||
+                                     (is_vote_request(header) && !header.has_flag(kFoundingLogFlag));
+  if (has_sender_had_leader && context_.log.get_last_index() <= context_.restored_id.index) {
     throw_error(
         "replicas {} and {} were restored from different states; run `flatlog init` again, and restore every replica "
         "with the same --from and --to. To keep a cluster that already has a leader, empty this replica's directories",
@@ -407,6 +416,24 @@ std::uint8_t Raft::get_status_flags(const Peer& peer, Index match_index) const {
   return holds_records && log.find_incarnation_id(peer.id) != 0 ? PeerStatus::kRecordsFlag : 0;
 }
 
+void Raft::set_sealed(bool is_sealed) {
+  if (std::exchange(is_sealed_, is_sealed) == is_sealed) return;
+  log_message(LogLevel::kWarning, "replica {} is {}", context_.options.id,
+              is_sealed ? "sealed, and only serves its log" : "unsealed");
+  context_.is_fetch_needed = false;
+  become_follower(0);
+  timer_.reset_deadline();
+}
+
+PeerContacts Raft::list_contacts() const {
+  static_assert(kPeerSlotCount <= std::tuple_size_v<PeerContacts>);
+  PeerContacts ids{};
+  std::ranges::transform(context_.peers.get_remote_slots(), ids.begin(), [this](const Peer& peer) {
+    return context_.now_ns - peer.last_message_ns < 2 * context_.options.election_timeout_ns ? peer.id : 0;
+  });
+  return ids;
+}
+
 void Raft::fill_status(ReplicaStatus& status) const {
   const RaftOptions& options = context_.options;
   const Membership& membership = context_.log.get_membership();
@@ -417,6 +444,7 @@ void Raft::fill_status(ReplicaStatus& status) const {
   if (options.is_observer) status.role = Role::kObserver;
   status.recovery_state = context_.saved_state.recovery_state;
   status.wait_reason = options.is_observer || status.leader_id != 0 ? WaitReason::kNone : recovery_.get_wait_reason();
+  if (is_sealed_) status.wait_reason = WaitReason::kSealed;
   status.term = context_.saved_state.term;
   status.last_index = context_.log.get_last_index();
   status.durable_index = context_.disk.durable_index;

@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "protocol/admin_messages.h"
+#include "protocol/seal.h"
 #include "raft/availability/election_timer.h"
 #include "raft/candidate.h"
 #include "raft/follower.h"
@@ -102,6 +103,10 @@ class Raft {
   void stop_campaigning();
   // This replica's removal is committed, whatever its log says. It refuses all further requests. Call repeatedly.
   void handle_removal();
+  // A sealed replica follows no leader, sends no frame and discards those that it receives. Call repeatedly.
+  void set_sealed(bool is_sealed);
+  // Returns the replicas that have sent a frame within the last two election timeouts.
+  [[nodiscard]] PeerContacts list_contacts() const;
   // `record` is durable. Call before the first cycle, and after each save.
   void handle_membership_recorded(const MembershipRecord& record);
   void allow_bare_majority(Nanoseconds duration_ns, Permission permission = Permission::kCurrentDisk);
@@ -196,6 +201,7 @@ class Raft {
   std::optional<Term> outdated_candidate_term_;     // The last term in which it refused a pre-vote for an outdated log.
   std::uint64_t refused_voter_incarnation_id_ = 0;  // The last one whose learner's certificate was logged.
   bool is_repair_allowed_ = false;
+  bool is_sealed_ = false;
 };
 
 }  // namespace flatlog

@@ -24,6 +24,7 @@
 #include "provision/format_note.h"
 #include "provision/membership_record_file.h"
 #include "provision/removal_record.h"
+#include "provision/seal_record.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
 #include "runtime/log_queue.h"
@@ -126,6 +127,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   tasks.latches.is_removed = removal_record.load_record();
   MembershipRecordFile membership_file(config_path, config, id);
   tasks.saved_membership_record.store(membership_file.get_saved_record());
+  SealRecord seal_record(config_path, config.cluster_id, id, tasks.seal);
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -167,6 +169,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
+    seal_record.save_generation(clock.get_monotonic_ns());
     if (tasks.latches.is_removed) removal_record.save_record(clock.get_monotonic_ns());
     if (membership_file.save_record(published->membership_record.load(), clock.get_monotonic_ns())) {
       tasks.saved_membership_record.store(membership_file.get_saved_record());

@@ -10,6 +10,7 @@
 #include "flatlog/subscriber.h"
 #include "provision/membership_record_file.h"
 #include "storage/identity/archive_record.h"
+#include "stream/restored_index.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -160,21 +161,29 @@ void restore_replica(const TestCluster& cluster, ReplicaId id, const std::string
               Succeeds());
 }
 
-TEST(DisasterTest, ReplicasRestoredToDifferentIndexesFormNoCluster) {
+TEST(DisasterTest, StatusNamesTheReplicaThatWasRestoredToAnotherIndex) {
   const TemporaryDirectory directory;
   const std::string backup = directory.get_path() / "backup";
   const Index index = std::stoull(create_deposit_backup(backup, 100));
-  TestCluster cluster;
-  for (const ReplicaId id : {1, 2, 3}) restore_replica(cluster, id, backup, fmt::to_string(index + 1 - id));
+  TestCluster cluster({.replica_count = 5});
+  for (const ReplicaId id : {1, 2, 3, 4, 5})
+    restore_replica(cluster, id, backup, fmt::to_string(id == 3 ? index - 1 : index));
   LocalCluster& nodes = cluster.get_nodes();
   nodes.start_nodes();
-  const std::array<ReplicaId, 3> ids = {1, 2, 3};
-  wait_until("two exits",
-             [&] { return std::ranges::count_if(ids, [&](ReplicaId id) { return nodes.is_running(id); }) <= 1; });
-  for (const ReplicaId id : ids) {
-    if (nodes.is_running(id)) continue;
-    EXPECT_THAT(read_file(nodes.get_log_path(id)), testing::HasSubstr("were restored from different states; run"));
-  }
+  const ClusterId cluster_id = nodes.get_config().cluster_id;
+  const auto names_both_states = testing::AllOf(
+      testing::HasSubstr("restored to different indexes"),
+      testing::HasSubstr(
+          fmt::format("index {} on replicas 1, 2, 4, 5", compute_restored_first_index(index + 1, cluster_id))),
+      testing::HasSubstr(fmt::format("index {} on replicas 3", compute_restored_first_index(index, cluster_id))));
+  wait_until("the explanation",
+             [&] { return testing::Value(cluster.get_status().value("explanation", ""), names_both_states); });
+  EXPECT_THAT(cluster.run_command({"status", "--wait-ms", "3000"}), FailsWith("restored to different indexes"));
+
+  cluster.run_request({"admin", "allow-bare-majority"});
+  EXPECT_EQ(nodes.wait_for_exit(3, kTimeoutNs), 1);
+  EXPECT_THAT(read_file(nodes.get_log_path(3)), testing::HasSubstr("were restored from different states; run"));
+  EXPECT_EQ(cluster.read_balance(1), 100);
 }
 
 TEST(DisasterTest, ReplicaRestoredFromAnotherBackupStopsAndTheClusterContinues) {

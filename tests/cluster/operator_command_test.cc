@@ -7,7 +7,6 @@
 
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
-#include "support/known_issue.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -73,10 +72,9 @@ TEST(OperatorCommandTest, RecoverRefusesWhileASurvivorFollowsAnUnreachableLeader
   transfer_leadership(cluster, 1);
   cluster.deposit_amount(1, 1);
   cluster.wait_for_convergence();
-  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2"),
-              FailsWith("has not lost its majority"));
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2"), FailsWith("node 3 reaches node"));
   EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2, 3}, stopped_cluster), "4", "1,2,3"),
-              FailsWith("node 4 still follows a leader"));
+              FailsWith("node 4 reaches node"));
   for (const ReplicaId id : {1, 2}) cluster.get_nodes().kill_node(id);
   wait_until("the survivor not to lead", [&] { return cluster.get_node_status(3).at("role") != "leader"; });
   EXPECT_THAT(run_recover(cluster.get_config_path(), "3,4", "1,2"), Succeeds());
@@ -108,7 +106,7 @@ TEST(OperatorCommandTest, RecoverRefusesWhileAnObserverCatchesUp) {
   EXPECT_THAT(run_recover(hide_nodes(cluster, {1}, stopped_cluster), "2", "1"), FailsWith("check the network"));
 }
 
-TEST(OperatorCommandTest, KnownIssueRecoverMissesTheSourceOfAnObserverBehindAnotherSurvivor) {
+TEST(OperatorCommandTest, RecoverFindsTheSourceOfAnObserverBehindAnotherSurvivor) {
   TestCluster cluster(make_catch_up_options(3));
   const TestCluster stopped_cluster;
   start_slow_catch_up(cluster, 4);
@@ -116,8 +114,8 @@ TEST(OperatorCommandTest, KnownIssueRecoverMissesTheSourceOfAnObserverBehindAnot
   cluster.run_request({"admin", "inject-fault", "--replica", "3", "--partition"});
   wait_until("the election timeout", [&] { return cluster.get_node_status(3).at("leader_id").is_null(); });
   cluster.get_nodes().signal_node(4, SIGCONT);
-  check_known_issue(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3,4", "1,2").exit_status != 0,
-                    "recover copies a cluster from which a lagging observer fetches");
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3,4", "1,2"),
+              FailsWith("node 4 reaches node"));
 }
 
 TEST(OperatorCommandTest, RecoverRefusesWhileAnEmptyReplicaFollowsALeader) {
@@ -129,53 +127,58 @@ TEST(OperatorCommandTest, RecoverRefusesWhileAnEmptyReplicaFollowsALeader) {
   wait_until("the leader's message", [&] { return !cluster.get_node_status(3).at("leader_id").is_null(); });
   // Only the command reads this value, so that its check ends before the download.
   cluster.set_key("election_timeout_ms", "100");
-  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2"),
-              FailsWith("node 3 still follows a leader"));
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2"), FailsWith("node 3 reaches node"));
 }
 
-TEST(OperatorCommandTest, RecoverRefusesAStalledReplicaThatBackupCanCopy) {
-  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=3000"}});
+TEST(OperatorCommandTest, StalledReplicaHidesNoMajorityAndIsRecoveredAfterItsLoss) {
+  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=600000"}});
   TestCluster new_cluster;
   stall_term_write(cluster);
-  wait_until("the disk stall", [&] { return cluster.get_node_status(3).at("disk_stalled") == true; });
-  EXPECT_THAT(run_recover(hide_nodes(cluster, {1, 2}, new_cluster), "3", "1,2"), FailsWith("its disk is stalled"));
+  const std::string config_path = hide_nodes(cluster, {1, 2}, new_cluster);
+  const TemporaryDirectory directory;
+  const fs::path new_directory = directory.get_path() / "new";
+  EXPECT_THAT(run_recover(config_path, "3", "1,2"), FailsWith("node 3 reaches node"));
+  EXPECT_THAT(run_flatlog({"backup", "--config", config_path, "--lost-replicas", "1,2", "--directory", new_directory}),
+              FailsWith("node 3 reaches node"));
+  cluster.deposit_amount(2, 1);
 
   for (const ReplicaId id : {1, 2}) cluster.get_nodes().kill_node(id);
-  const fs::path backup_directory = cluster.get_directory() / "backup";
-  ASSERT_THAT(cluster.run_command({"backup", "--lost-replicas", "1,2", "--directory", backup_directory}), Succeeds());
-  ASSERT_THAT(new_cluster.run_command({"restore", "--from", backup_directory}), Succeeds());
+  ASSERT_THAT(cluster.run_command({"recover", "--survivors", "3", "--lost-replicas", "1,2", "--directory",
+                                   new_directory, "--replicas", "1", "--base-port", "0"}),
+              Succeeds());
+  ASSERT_THAT(new_cluster.run_command({"restore", "--from", new_directory / "backup"}), Succeeds());
   for (const ReplicaId id : {1, 2, 3}) new_cluster.get_nodes().start_node(id);
   EXPECT_EQ(new_cluster.read_balance(1), 7);
 }
 
-TEST(OperatorCommandTest, KnownIssueRecoverMissesAStallBelowTheDiskStallTimeout) {
-  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=600000"}});
-  const TestCluster stopped_cluster;
-  stall_term_write(cluster);
-  check_known_issue(run_recover(hide_nodes(cluster, {1, 2}, stopped_cluster), "3", "1,2").exit_status != 0,
-                    "recover copies a serving cluster while the survivor saves its term");
-}
-
-TEST(OperatorCommandTest, RecoverRefusesAStalledObserverThatBackupCanCopy) {
+TEST(OperatorCommandTest, StalledObserverHidesNoLeaderAndIsRecoveredAfterItsLoss) {
   TestCluster cluster({.replica_count = 1, .overrides = {"segment_count=128"}, .init_arguments = {"--observers", "1"}});
   const TestCluster stopped_cluster;
   cluster.start_cluster();
   cluster.wait_for_convergence();
   stall_disk(cluster, 2);
   run_deposits(cluster, 3 * kLogWrapDepositCount);  // More than the observer's ring holds.
-  cluster.set_key("election_timeout_ms", "100");    // Only the commands read this value.
-  const std::string config_path = hide_nodes(cluster, {1}, stopped_cluster);
-  CommandResult result;
-  wait_until("the observer's last fetch", [&] {
-    result = run_recover(config_path, "2", "1");
-    return !testing::Value(result, FailsWith("check the network"));
-  });
-  EXPECT_THAT(result, FailsWith("its disk is stalled"));
+  EXPECT_THAT(run_recover(hide_nodes(cluster, {1}, stopped_cluster), "2", "1"), FailsWith("node 2 reaches node 1"));
 
   cluster.get_nodes().kill_node(1);
-  result = cluster.run_command({"backup", "--lost-replicas", "1", "--directory", cluster.get_directory() / "backup"});
+  const CommandResult result = run_recover(cluster.get_config_path(), "2", "1");
   ASSERT_THAT(result, Succeeds());
-  EXPECT_EQ(result.parse_json().at("last_index"), cluster.get_node_status(2).at("last_index"));
+  EXPECT_THAT(result.output, testing::HasSubstr("index " + cluster.get_node_status(2).at("last_index").dump() + " "));
+}
+
+TEST(OperatorCommandTest, RecoverFindsTheSourceThatAnObserverKnowsOnlyFromItsReloadedFile) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
+  const TestCluster stopped_cluster;
+  cluster.start_cluster();
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(1);
+  const std::string old_config_path = cluster.get_directory() / "old.toml";
+  fs::copy_file(cluster.get_config_path(), old_config_path);
+  fs::rename(hide_nodes(cluster, {1}, stopped_cluster), cluster.get_config_path());
+  cluster.get_nodes().start_node(1);
+  const Index index = cluster.deposit_amount(1, 1).at("index");
+  wait_until("the observer's fetch", [&] { return cluster.get_node_status(2).at("commit_index") >= index; });
+  EXPECT_THAT(run_recover(old_config_path, "2", "1"), FailsWith("node 2 reaches node 1"));
 }
 
 TEST(OperatorCommandTest, RecoverIgnoresACancelledRemoval) {

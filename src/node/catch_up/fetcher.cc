@@ -165,6 +165,7 @@ void Fetcher::probe_sources() {
 void Fetcher::fetch_entries() {
   stream_->raise_commit_index(replica_.published.freshness.load().leader_commit_index);
   const EntryBatch batch = read_entries();
+  publish_source();
   if (is_partitioned()) throw FetchInterrupted();
   if (!target_.submit_entries(batch.term, batch.entries)) {
     parallel_fetch_.reset();
@@ -228,6 +229,11 @@ EntryBatch Fetcher::read_parallel_entries() {
   return {};
 }
 
+void Fetcher::publish_source() {
+  if (stream_->get_source_id() == 0) return;
+  replica_.tasks.fetcher.source.store({.id = stream_->get_source_id(), .address = stream_->get_source().address});
+}
+
 // The submitted entries may wait in the queue for as long as the ring is full.
 void Fetcher::publish_up_to_date_time() {
   const bool is_parallel = parallel_fetch_ && parallel_fetch_->get_commit_time_ns() != 0;
@@ -239,6 +245,7 @@ void Fetcher::publish_up_to_date_time() {
 
 void Fetcher::fetch_snapshot() {
   const auto info = stream_->download_snapshot([&](Term term, const SnapshotInfo& snapshot, SnapshotReader& input) {
+    publish_source();
     log_message(LogLevel::kInfo, "replica {} downloads a snapshot: index={} size_bytes={}", replica_.id,
                 snapshot.last_id.index, snapshot.size_bytes);
     const auto download = [&](SnapshotOutput& output) { copy_snapshot(snapshot, input, output); };

@@ -32,6 +32,7 @@ class Fetcher final : public Task {
   void fetch_entries();
   EntryBatch read_entries();
   EntryBatch read_parallel_entries();
+  void publish_source();
   void publish_up_to_date_time();
   void fetch_snapshot();
   void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);

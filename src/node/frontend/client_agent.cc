@@ -64,6 +64,8 @@ RequestRule get_request_rule(RequestType type) {
     case RequestType::kAllowBareMajority:
     case RequestType::kAllowMovedReplicas:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(BareMajorityRequest)};
+    case RequestType::kSetSeal:
+      return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(SealRequest)};
     case RequestType::kSetFaults:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(FaultSettings)};
   }
@@ -294,6 +296,9 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_status()));
   } else if (type == RequestType::kGetStatusDetails) {
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_details()));
+  } else if (type == RequestType::kSetSeal) {
+    const SealStatus status = replica_.tasks.seal.handle_request(load_struct<SealRequest>(payload));
+    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status));
   } else {
     forward_request(slot, request, payload);
   }

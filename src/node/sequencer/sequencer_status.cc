@@ -44,6 +44,11 @@ void Sequencer::synchronize_membership_record() {
 void Sequencer::publish_status(Nanoseconds now_ns) {
   synchronize_removals();
   synchronize_membership_record();
+  SealState& seal = parts_.replica.tasks.seal;
+  const SealGeneration seal_generation = seal.generation;
+  raft_.set_sealed(is_sealed(seal_generation) && !is_observer_);
+  seal.applied_generation = seal_generation;
+  parts_.published.contacts.store(raft_.list_contacts());
   raft_.fill_status(status_);
   parts_.published.recovery_state.store(status_.recovery_state, std::memory_order_release);
   parts_.published.min_ring_size_bytes.store(raft_.get_min_ring_size_bytes(), std::memory_order_relaxed);

@@ -45,6 +45,7 @@ struct ConsumerCursor {
   std::unique_ptr<SnapshotReader> snapshot_reader;
   std::uint64_t remaining_snapshot_bytes = 0;
   Index last_uncommitted_index = 0;  // 0 until kLogEnd is sent.
+  std::uint64_t probe_number = 0;    // Of the NodeProber's probe that answers the request; 0 before it is handled.
 };
 
 // Holds at most one frame that the connection did not accept, and an error frame behind it. After its

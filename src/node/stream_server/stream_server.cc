@@ -10,7 +10,9 @@
 
 #include "base/logging.h"
 #include "node/control/archive_monitor.h"
+#include "node/control/node_prober.h"
 #include "node/control/removal_monitor.h"
+#include "node/control/seal_monitor.h"
 #include "node/stream_server/frame_sender.h"
 #include "node/stream_server/offer_sender.h"
 
@@ -165,6 +167,8 @@ class LiveTask final : public ConsumerTask {
         shared_(shared),
         offer_sender_(replica),
         removal_monitor_(replica),
+        seal_monitor_(replica),
+        node_prober_(replica),
         listener_(replica.network.create_listener(std::array{Channel::kStream})) {}
 
  private:
@@ -185,6 +189,8 @@ class LiveTask final : public ConsumerTask {
     }
     offer_connection(round);
     removal_monitor_.poll_requests(round);
+    seal_monitor_.poll_requests(round);
+    node_prober_.poll_dials(round);
     if (round.now_ns >= queue_check_time_ns_) {
       queue_check_time_ns_ = round.now_ns + config.election_timeout_ns;
       shared_.history_queue.remove_closed_consumers();
@@ -273,7 +279,10 @@ class LiveTask final : public ConsumerTask {
       return Outcome::kWaiting;
     }
     if (consumer.is_snapshot_download() || consumer.is_salvage()) return Outcome::kNeedsOtherTask;
-    if (removal_monitor_.try_answer_request(round, consumer)) return Outcome::kWaiting;
+    if (removal_monitor_.try_answer_request(round, consumer) || seal_monitor_.try_answer_request(round, consumer) ||
+        node_prober_.try_answer_request(round, consumer)) {
+      return Outcome::kWaiting;
+    }
     if (consumer.is_offer()) {
       accept_offer(round, consumer);
       return Outcome::kWaiting;
@@ -304,6 +313,8 @@ class LiveTask final : public ConsumerTask {
   SharedState& shared_;
   OfferSender offer_sender_;
   RemovalMonitor removal_monitor_;
+  SealMonitor seal_monitor_;
+  NodeProber node_prober_;
   Nanoseconds queue_check_time_ns_ = 0;
   std::set<ReplicaId> refused_node_ids_;
   std::unique_ptr<Listener> listener_;

@@ -225,7 +225,7 @@ class RestoredStateTest : public RaftTest {
 
 TEST_F(RestoredStateTest, FirstElectionComparesTheWholeEntryId) {
   EXPECT_TRUE(request_pre_vote(2, 2, get_log().get_last_id()));
-  EXPECT_THROW(request_pre_vote(2, 6, kOtherRestoredId), Error);
+  EXPECT_FALSE(request_pre_vote(2, 6, kOtherRestoredId));
 }
 
 TEST_F(RestoredStateTest, RebuiltReplicaVotesForNoRestoredState) {

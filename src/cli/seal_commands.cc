@@ -1,0 +1,48 @@
+// flatlog admin seal and unseal.
+#include "cli/seal_commands.h"
+
+#include "cli/admin_session.h"
+#include "operations/cluster_seal.h"
+#include "operations/lost_majority.h"
+
+namespace flatlog {
+namespace {
+
+void seal_survivors(AdminSession& session) {
+  const Config& config = session.get_config();
+  const NodeStatuses nodes = check_cluster_has_stopped(config, session.get_client());
+  ClusterSeal seal(config, nodes, session.get_certificate_name(), session.get_timeout_ns());
+  const std::vector<ReplicaId>& ids = seal.get_replica_ids();
+  if (ids.empty()) throw_error("no replica answers, so none can be sealed; see `flatlog status`");
+  try {
+    seal.seal_replicas();
+    check_cluster_has_stopped(config, session.get_client());
+  } catch (const std::exception&) {
+    seal.cancel_seal();
+    throw;
+  }
+  session.print_result({{"replicas", ids}},
+                       fmt::format("Replicas {} are sealed, and only serve their logs.", fmt::join(ids, ", ")));
+}
+
+void unseal_replicas(AdminSession& session) {
+  ClusterSeal seal(session.get_config(), session.get_client().get_statuses(kSurvivorStatusTimeoutNs),
+                   session.get_certificate_name(), session.get_timeout_ns());
+  seal.unseal_replicas();
+  session.print_result({{"replicas", seal.get_replica_ids()}},
+                       fmt::format("Replicas {} are not sealed. The others learn that when they reach one of these.",
+                                   fmt::join(seal.get_replica_ids(), ", ")));
+}
+
+}  // namespace
+
+void add_seal_subcommands(CLI::App& admin) {
+  add_admin_subcommand(admin, "seal",
+                       "Stop a cluster that lost its majority from ever committing again, as recover does",
+                       seal_survivors);
+  add_admin_subcommand(admin, "unseal",
+                       "Let a sealed cluster continue; this asserts that no recovered copy of it is used",
+                       unseal_replicas);
+}
+
+}  // namespace flatlog

@@ -1,0 +1,144 @@
+// After `recover`, the old cluster acknowledges no command until an operator unseals it.
+#include "client/endpoint.h"
+#include "cluster/survivors.h"
+#include "net/linux_network.h"
+#include "os/linux_clock.h"
+#include "provision/directory_record_file.h"
+#include "stream/stream_connection.h"
+
+namespace flatlog::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_replica_sealed(const TestCluster& cluster, ReplicaId id) {
+  return cluster.get_node_status(id).at("wait_reason") == "sealed";
+}
+
+void wait_for_seal(const TestCluster& cluster, ReplicaId id) {
+  wait_until("the seal", [&] { return is_replica_sealed(cluster, id); });
+}
+
+// Three replicas with a balance of 100, of which only replica 3 runs.
+class SealTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.start_cluster();
+    cluster_.deposit_amount(1, 100);
+    cluster_.wait_for_convergence();
+    restart_only(cluster_, {3});
+  }
+
+  CommandResult run_recover(const std::string& name = "new", const std::string& lost_ids = "1,2") {
+    return cluster_.run_command({"recover", "--survivors", "3", "--lost-replicas", lost_ids, "--directory",
+                                 directory_.get_path() / name, "--replicas", "1", "--base-port", "0"});
+  }
+
+  // The timeout is longer than an election.
+  void expect_refused_deposit() {
+    EXPECT_THAT(cluster_.run_command({"ledger", "deposit", "--account", "1", "--amount", "1", "--timeout-ms", "4000"}),
+                FailsWith("not_leader"));
+  }
+
+  TestCluster& get_cluster() { return cluster_; }
+  LocalCluster& get_nodes() { return cluster_.get_nodes(); }
+  fs::path get_record_path() {
+    return get_directory_record_path(cluster_.get_config_path(), get_nodes().get_config().cluster_id, 3)
+        .concat(".seal");
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  TestCluster cluster_{{.init_arguments = {"--tls"}}};
+};
+
+TEST_F(SealTest, RestartedSurvivorCompletesNoMajorityUntilItIsUnsealed) {
+  ASSERT_THAT(run_recover(), Succeeds());
+  restart_only(get_cluster(), {1, 3});
+  expect_refused_deposit();
+  EXPECT_THAT(get_cluster().get_status().value("explanation", ""), testing::HasSubstr("`flatlog admin unseal`"));
+
+  get_cluster().run_request({"admin", "unseal"});
+  get_cluster().deposit_amount(1, 10);
+  restart_only(get_cluster(), {1, 3});
+  EXPECT_EQ(get_cluster().read_balance(1), 110);
+}
+
+TEST_F(SealTest, SurvivorSealsAMajorityThatReturns) {
+  ASSERT_THAT(run_recover(), Succeeds());
+  for (const ReplicaId id : {1, 2}) get_nodes().start_node(id);
+  for (const ReplicaId id : {1, 2}) wait_for_seal(get_cluster(), id);
+  get_nodes().kill_node(3);
+  expect_refused_deposit();
+
+  // The survivor misses the unseal, and must not seal the others again.
+  get_cluster().run_request({"admin", "unseal"});
+  get_cluster().deposit_amount(1, 10);
+  get_nodes().start_node(3);
+  get_cluster().wait_for_convergence();
+  EXPECT_EQ(get_cluster().read_balance(1), 110);
+}
+
+TEST_F(SealTest, UnsealPrecedesTheReturnOfTheOnlySealedReplica) {
+  get_cluster().run_request({"admin", "seal"});
+  restart_only(get_cluster(), {1, 2});
+  get_cluster().run_request({"admin", "unseal"});
+  get_cluster().deposit_amount(1, 10);
+  get_nodes().start_node(3);
+  get_cluster().wait_for_convergence();
+  EXPECT_THAT(get_cluster().run_command({"admin", "seal"}), FailsWith("has not lost its majority"));
+  EXPECT_EQ(get_cluster().read_balance(1), 110);
+}
+
+TEST_F(SealTest, FailedRecoverCancelsOnlyItsOwnSeal) {
+  EXPECT_THAT(run_recover("first", "1"), FailsWith("replicas 2 may hold acknowledged commands"));
+  wait_until("the cancellation", [&] { return !is_replica_sealed(get_cluster(), 3); });
+  ASSERT_THAT(run_recover("second"), Succeeds());
+  EXPECT_THAT(run_recover("third", "1"), FailsWith("replicas 2 may hold acknowledged commands"));
+  restart_only(get_cluster(), {3});
+  EXPECT_TRUE(is_replica_sealed(get_cluster(), 3));
+}
+
+TEST_F(SealTest, SealThatCannotBeSavedIsRefused) {
+  fs::create_directories(get_record_path() / "file");
+  EXPECT_THAT(get_cluster().run_command({"admin", "seal", "--timeout-ms", "2000"}), FailsWith("has not saved"));
+  fs::remove_all(get_record_path());
+  EXPECT_THAT(run_recover(), Succeeds());
+}
+
+TEST_F(SealTest, CorruptRecordStopsTheReplica) {
+  ASSERT_THAT(run_recover(), Succeeds());
+  get_nodes().kill_node(3);
+  fs::resize_file(get_record_path(), 0);
+  get_nodes().start_node(3);
+  EXPECT_EQ(get_nodes().wait_for_exit(3, kTimeoutNs), 1);
+  EXPECT_THAT(read_file(get_nodes().get_log_path(3)), testing::HasSubstr("unknown whether replica 3 is sealed"));
+}
+
+TEST_F(SealTest, RequestNeedsTheAdminRole) {
+  EXPECT_THAT(get_cluster().run_command({"admin", "seal", "--certificate", "client"}), testing::Not(Succeeds()));
+  EXPECT_FALSE(is_replica_sealed(get_cluster(), 3));
+}
+
+TEST(SealAuthorityTest, OnlyAVoterSealsAReplica) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  cluster.start_cluster();
+  LinuxClock clock;
+  // A subscriber, an observer, and a replica outside the membership.
+  for (const ReplicaId id : {0, 2, 7}) {
+    const std::unique_ptr<Network> network =
+        create_linux_network({.cluster_id = cluster.get_nodes().get_config().cluster_id, .node_id = id});
+    StreamConnection connection(*network, clock,
+                                {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
+                                {.type = StreamFrameType::kExchangeSeal, .silence_timeout_ns = kTimeoutNs});
+    if (id == 0) {
+      EXPECT_THROW(connection.read_frame(kTimeoutNs), StreamFailure);
+    } else {
+      EXPECT_EQ(load_struct<std::uint64_t>(connection.wait_for_frame(StreamFrameType::kSeal).payload), 0);
+    }
+  }
+  cluster.deposit_amount(1, 5);
+}
+
+}  // namespace
+}  // namespace flatlog::cluster_test
