@@ -87,6 +87,7 @@ struct Config {
   DiskBackend disk_backend = DiskBackend::kAuto;
   Nanoseconds emulated_write_latency_ns = 0;           // Added to each durable write; needs allow_volatile_storage.
   std::size_t snapshot_bytes_per_s = 32 * kMebibyte;   // Raised as needed to finish before the log fills.
+  std::size_t scrub_bytes_per_s = 4 * kMebibyte;       // 0 disables the rereading of the files.
   std::size_t catch_up_bytes_per_s = 256 * kMebibyte;  // Raised as needed to gain on the leader.
 
   // Throws Error, listing the configured ids, if there is no such node.

@@ -221,6 +221,8 @@ std::vector<Key<Config>> make_cluster_keys() {
      "The minimum time of a log write, to emulate a drive on tmpfs. Needs allow_volatile_storage."},
     {"snapshot_mib_per_s", make_integer_codec(FIELD(snapshot_bytes_per_s), 1, 1 << 20, kMebibyte),
      "The rate of snapshot writes. It is raised as needed to finish before the log fills."},
+    {"scrub_mib_per_s", make_integer_codec(FIELD(scrub_bytes_per_s), 0, 1 << 20, kMebibyte),
+     "The rate at which a node rereads its snapshot and log to find corruption. 0 disables that.", true},
     {"catch_up_mib_per_s", make_integer_codec(FIELD(catch_up_bytes_per_s), 1, 1 << 20, kMebibyte),
      "The rate at which a replica that is behind fetches. It is raised as needed to gain on the leader."},
 

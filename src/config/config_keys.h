@@ -25,6 +25,8 @@ struct Key {
   std::string_view name;
   KeyCodec<Target> codec;
   std::string_view comment;
+  // The previous release refuses it, so `init` writes its default as a comment, and older clients can read the file.
+  bool is_new = false;
 };
 
 std::span<const Key<Config>> get_cluster_keys();

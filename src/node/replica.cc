@@ -5,6 +5,7 @@
 #include "node/catch_up/fetcher.h"
 #include "node/control/observer_monitor.h"
 #include "node/frontend/client_service.h"
+#include "node/monitor/storage_monitor.h"
 #include "node/peer/peer_agent.h"
 #include "node/sequencer/sequencer.h"
 #include "node/stream_server/stream_server.h"
@@ -107,6 +108,7 @@ struct Replica::Parts final : StatusSource {
                     {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
     environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
+    if (StorageMonitor::is_needed(view)) agents.tasks.push_back({"storage-monitor", &storage_monitor, true});
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
   }
 
@@ -170,6 +172,7 @@ struct Replica::Parts final : StatusSource {
   FetchReceiver fetch_receiver;
   Fetcher fetcher;
   StreamServer stream_server;
+  StorageMonitor storage_monitor{view};
   ObserverMonitor observer_monitor{view};
   ClientService clients;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;

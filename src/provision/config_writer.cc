@@ -24,7 +24,9 @@ std::string format_config(const Config& config) {
       "# A flatlog cluster. Give each node and client a copy of this file.\n"
       "# Relative paths start at this file's directory. A node reads the file when it starts.\n";
   for (const Key<Config>& key : get_cluster_keys()) {
-    text += fmt::format("\n# {}\n{} = {}\n", key.comment, key.name, key.codec.format_value(config));
+    const std::string value = key.codec.format_value(config);
+    const bool is_omitted = key.is_new && value == key.codec.format_value(Config());
+    text += fmt::format("\n# {}\n{}{} = {}\n", key.comment, is_omitted ? "# " : "", key.name, value);
   }
 
   text +=

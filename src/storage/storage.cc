@@ -130,6 +130,8 @@ class DirectoryStorage final : public Storage {
     return path.empty() ? snapshots_.find_deleted_file() : path;
   }
 
+  void scrub_files(const PaceCallback& pace) override { writer_.get_file_monitor().scrub_files(pace); }
+
   LogWriter& get_log_writer() override { return writer_; }
   SnapshotStore& get_snapshot_store() override { return snapshots_; }
   [[nodiscard]] const StorageStatistics& get_statistics() const override { return log_state_.statistics; }

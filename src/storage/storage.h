@@ -98,6 +98,9 @@ struct StorageStatistics {
   LatencyCounters write_latency;
 };
 
+// Is called with the size of each transfer. It paces by sleeping, and may throw.
+using PaceCallback = std::function<void(std::size_t)>;
+
 enum class ReadStatus : std::uint8_t { kOk, kNotRetained, kCorrupt };
 
 enum class ReadMode : std::uint8_t {
@@ -233,6 +236,9 @@ class Storage {
   // Returns the path of an open file that was deleted, replaced or truncated, or an empty string. Its content ends with
   // the process. Blocks; for one Task. Precondition: !is_read_only.
   [[nodiscard]] virtual std::string find_deleted_file() = 0;
+  // Reads once what the next start needs, because a device fault or a write through mmap causes no event. The next
+  // find_deleted_file reports what is corrupt. Blocks; for any Task. Precondition: !is_read_only.
+  virtual void scrub_files(const PaceCallback& pace) = 0;
 
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;

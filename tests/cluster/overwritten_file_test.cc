@@ -1,10 +1,14 @@
 // Another process writes to the files of a running node.
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <fstream>
 #include <optional>
 #include <thread>
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "os/file_descriptor.h"
 #include "support/system_call_failure.h"
 
 namespace flatlog::cluster_test {
@@ -205,6 +209,21 @@ TEST_F(OverwrittenFileTest, CopyOntoTheCurrentSegmentWithoutHardLinks) {
   forbid_hard_links();
   expect_no_acknowledgement_after_overwrite("segment-0000");
   EXPECT_THAT(read_file(cluster_.get_nodes().get_log_path(1)), testing::HasSubstr("cannot create a hard link"));
+}
+
+TEST_F(OverwrittenFileTest, WriteThroughAMappingThatStaysOpen) {
+  cluster_.start_cluster();
+  cluster_.deposit_amount(DepositLoad::kAccountId, 100);
+  cluster_.run_request({"admin", "checksum"});
+  const FileDescriptor file(open(get_path("segment-0000").c_str(), O_RDWR | O_CLOEXEC));
+  constexpr std::size_t kSizeBytes = 2 * kBatchBodyOffset;
+  void* mapping = mmap(nullptr, kSizeBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  static_cast<std::byte*>(mapping)[kBatchBodyOffset] ^= std::byte{1};
+  EXPECT_EQ(msync(mapping, kSizeBytes, MS_SYNC), 0);
+  munmap(mapping, kSizeBytes);
+  wait_until("a new snapshot", [&] { return cluster_.get_node_status(1).at("snapshot_index") > 0; });
+  expect_intact_start_after_next_command(100);
 }
 
 TEST_F(OverwrittenFileTest, NodeContinuesAfterAWriterThatChangedNothing) {

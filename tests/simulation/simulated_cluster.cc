@@ -49,6 +49,7 @@ Config get_small_config() {
   config.segment_count = 6;
   config.max_write_bytes = 8 * kKibibyte;
   config.transfer_size_bytes = 8 * kKibibyte;
+  config.scrub_bytes_per_s = 0;  // Most scenarios need corruption to stay hidden until a certain read.
   return config;
 }
 

@@ -41,6 +41,7 @@ void ExternalWriteMonitor::start_watching() {
 void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const SegmentSet& segments,
                                             LogPosition durable_position) {
   metadata_ = &metadata;
+  write_generation_ = metadata.get_record().write_generation;
   segments_ = &segments;
   segment_states_ = std::vector<FileState>(segments.get_segments().size());
   durable_position_ = durable_position;
@@ -142,6 +143,24 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
   return {};
 }
 
+// A read can be torn by this process's write, so only the second read in find_corrupt_file decides.
+void ExternalWriteMonitor::scrub_files(const std::function<DurableExtent()>& get_extent, const PaceCallback& pace) {
+  const auto request_check = [](FileState& file, const std::string& path) {
+    if (!file.is_written.exchange(true)) log_message(LogLevel::kWarning, "a periodic read found {} corrupt", path);
+  };
+  if (!is_metadata_readable(get_extent().metadata_sequence)) {
+    request_check(metadata_state_, fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName));
+  }
+  if (const std::size_t slot = snapshots_.get_newest_slot(); !snapshots_.verify_file(slot, pace)) {
+    request_check(snapshot_states_.at(slot), snapshots_.get_path(slot));
+  }
+  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
+    FileState& state = segment_states_[number++];
+    if (!is_segment_needed(segment.sequence, get_extent()) || is_segment_usable(segment, get_extent, pace)) continue;
+    request_check(state, fmt::format("{}/{}", log_disk_.get_path(), segment.name));
+  }
+}
+
 // The block needs space if another process deallocated it. The segment is usable meanwhile, so the next check retries.
 void ExternalWriteMonitor::restore_first_header(const Segment& segment, FileState& state,
                                                 LogPosition durable_position) const {
@@ -157,8 +176,8 @@ void ExternalWriteMonitor::restore_first_header(const Segment& segment, FileStat
 
 // Recovery finds a segment by the sequence in its file. So a needed segment must still have its own, even if the
 // snapshot covers all that it holds so far, and no other file may have a needed one.
-bool ExternalWriteMonitor::is_segment_usable(const Segment& segment,
-                                             const std::function<DurableExtent()>& get_extent) const {
+bool ExternalWriteMonitor::is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent,
+                                             const PaceCallback& pace) const {
   const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
   const std::uint64_t sequence = segment.sequence;
   const DurableExtent extent = get_extent();
@@ -172,7 +191,7 @@ bool ExternalWriteMonitor::is_segment_usable(const Segment& segment,
   if (segment.sequence != sequence) return true;  // Recycled during the read.
   if (found_sequence != sequence)
     return !is_segment_needed(sequence, extent) && !is_segment_needed(found_sequence, extent);
-  return !is_segment_needed(sequence, extent) || is_segment_readable(sequence, extent);
+  return !is_segment_needed(sequence, extent) || is_segment_readable(sequence, extent, pace);
 }
 
 // The snapshot is loaded anew, because a newer one lets the writer recycle the segment during a read.
@@ -183,7 +202,8 @@ bool ExternalWriteMonitor::is_segment_needed(std::uint64_t sequence, const Durab
 
 // As in recovery, a corrupt range does not matter if the next intact batch starts at or below the snapshot's index + 1,
 // but an intact batch that does not chain to the previous one ends the log.
-bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const DurableExtent& extent) const {
+bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const DurableExtent& extent,
+                                               const PaceCallback& pace) const {
   const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
   const LogPosition end_position = std::min((sequence + 1) * segment_size_bytes, extent.end_position);
   const Segment* next_segment = end_position < extent.end_position ? segments_->find_segment(end_position) : nullptr;
@@ -200,6 +220,7 @@ bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const Dur
       previous_checksum = batch->header.prefix.checksum;
       can_skip = can_skip_corruption(batch->header, get_snapshot_index());
       position = batch->header.get_end_position();
+      if (pace) pace(batch->header.size_bytes);
       continue;
     }
     const auto header = reader.find_header(position + segments_->get_block_size_bytes(), end_position);
@@ -226,8 +247,7 @@ bool ExternalWriteMonitor::is_metadata_readable(std::uint64_t min_sequence) cons
     has_identity = has_identity || identity.has_value();
     if (record->sequence >= newest_record.sequence) newest_record = *record;
   }
-  return has_identity && newest_record.sequence >= min_sequence &&
-         newest_record.write_generation == metadata_->get_record().write_generation;
+  return has_identity && newest_record.sequence >= min_sequence && newest_record.write_generation == write_generation_;
 }
 
 }  // namespace flatlog

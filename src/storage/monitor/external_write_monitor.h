@@ -43,6 +43,8 @@ class ExternalWriteMonitor {
   // It restores the first header of a segment that is otherwise usable. `get_extent` must return the current state.
   // Blocks.
   std::string find_corrupt_file(const std::function<DurableExtent()>& get_extent);
+  // Any Task. Reads all files that the next start needs, and leaves the corrupt ones to find_corrupt_file.
+  void scrub_files(const std::function<DurableExtent()>& get_extent, const PaceCallback& pace);
   // Returns whether the host record's file has had an event since the previous call.
   bool take_host_file_event() { return has_host_file_event_.exchange(false); }
 
@@ -59,9 +61,11 @@ class ExternalWriteMonitor {
   void record_snapshot_event(const FileEvent& event);
   void restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position) const;
   [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }
-  [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent) const;
+  [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent,
+                                       const PaceCallback& pace = {}) const;
   [[nodiscard]] bool is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const;
-  [[nodiscard]] bool is_segment_readable(std::uint64_t sequence, const DurableExtent& extent) const;
+  [[nodiscard]] bool is_segment_readable(std::uint64_t sequence, const DurableExtent& extent,
+                                         const PaceCallback& pace) const;
   [[nodiscard]] bool is_metadata_readable(std::uint64_t min_sequence) const;
 
   const Disk& log_disk_;
@@ -71,6 +75,7 @@ class ExternalWriteMonitor {
   StorageStatistics& statistics_;
   const std::array<std::string, kSnapshotSlotCount> snapshot_names_{get_snapshot_name(0), get_snapshot_name(1)};
   const MetadataFile* metadata_ = nullptr;
+  std::uint64_t write_generation_ = 0;  // A copy, because the disk thread changes the record.
   const SegmentSet* segments_ = nullptr;
   std::vector<FileState> segment_states_;  // By file number.
   FileState metadata_state_;

@@ -71,10 +71,7 @@ std::string OpenFileMonitor::check_all_files(Index snapshot_index) {
   if (name == nullptr && is_metadata_overwritten()) name = &metadata_name_;
   if (name != nullptr) truncated_name_ = name;
   if (name == nullptr) name = find_missing_file();
-  const auto get_extent = [this] {
-    const BatchProbe last_probe = last_probe_.load();
-    return DurableExtent{last_probe.end_position, last_probe.last_index, metadata_sequence_};
-  };
+  const auto get_extent = [this] { return get_durable_extent(); };
   std::string path =
       name != nullptr ? fmt::format("{}/{}", disk_.get_path(), *name) : external_writes_.find_corrupt_file(get_extent);
   if (path.empty()) {
@@ -84,6 +81,11 @@ std::string OpenFileMonitor::check_all_files(Index snapshot_index) {
   }
   checked_write_count_ = write_count;
   return path;
+}
+
+DurableExtent OpenFileMonitor::get_durable_extent() const {
+  const BatchProbe last_probe = last_probe_.load();
+  return {last_probe.end_position, last_probe.last_index, metadata_sequence_};
 }
 
 bool OpenFileMonitor::check_file(const std::string& name, const File& file, std::uint64_t size_bytes) {

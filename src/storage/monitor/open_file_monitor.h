@@ -47,6 +47,11 @@ class OpenFileMonitor {
   std::string check_all_files(Index snapshot_index);
   bool take_host_file_event() { return external_writes_.take_host_file_event(); }
 
+  // As Storage::scrub_files.
+  void scrub_files(const PaceCallback& pace) {
+    external_writes_.scrub_files([this] { return get_durable_extent(); }, pace);
+  }
+
   // Any thread.
   [[nodiscard]] bool has_deleted_file() const { return failure_count_ != cleared_failure_count_; }
   [[nodiscard]] std::uint64_t get_external_write_count() const { return external_writes_.get_write_count(); }
@@ -67,6 +72,7 @@ class OpenFileMonitor {
     return {header.position, header.prefix.checksum, header.body_checksum, header.last_index,
             header.get_end_position()};
   }
+  [[nodiscard]] DurableExtent get_durable_extent() const;
   void store_segment_probe(const BatchHeader& header);
   bool check_file(const std::string& name, const File& file, std::uint64_t size_bytes);
   bool check_metadata() { return check_file(metadata_name_, metadata_->get_file(), metadata_->get_size_bytes()); }

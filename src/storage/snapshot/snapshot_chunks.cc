@@ -45,8 +45,11 @@ void ChunkReader::read_bytes(MutableBytes bytes) {
   unread_bytes_ = unread_bytes_.subspan(bytes.size());
 }
 
-void ChunkReader::verify_chunks() {
-  while (unloaded_bytes_ > 0) load_chunk();
+void ChunkReader::verify_chunks(const PaceCallback& pace) {
+  while (unloaded_bytes_ > 0) {
+    load_chunk();
+    if (pace) pace(header_.chunk_size_bytes);
+  }
 }
 
 void ChunkReader::load_chunk() {

@@ -28,8 +28,8 @@ class ChunkReader final : public SnapshotReader {
   [[nodiscard]] const SnapshotInfo& get_info() const override { return header_.info; }
   [[nodiscard]] TermStarts read_term_starts() const override;
   void read_bytes(MutableBytes bytes) override;
-  // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one.
-  void verify_chunks();
+  // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one. `pace` may be empty.
+  void verify_chunks(const PaceCallback& pace);
 
  private:
   void load_chunk();

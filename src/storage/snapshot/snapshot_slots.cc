@@ -119,19 +119,19 @@ std::string SnapshotSlots::get_path(std::size_t slot) const {
 
 std::string SnapshotSlots::verify_slot(std::size_t slot) const { return verify_chunks({slot, headers_.at(slot)}); }
 
-bool SnapshotSlots::verify_file(std::size_t slot) const {
+bool SnapshotSlots::verify_file(std::size_t slot, const PaceCallback& pace) const {
   const SlotContents newest = newest_.load();
   if (slot != newest.slot || newest.header.sequence == 0) {
     const auto header = read_header(slot);
     return !header || !is_foreign(*header);
   }
   // The slot may have been reused during the read.
-  return (!is_newest_lost() && verify_chunks(newest).empty()) || get_newest_sequence() != newest.header.sequence;
+  return (!is_newest_lost() && verify_chunks(newest, pace).empty()) || get_newest_sequence() != newest.header.sequence;
 }
 
-std::string SnapshotSlots::verify_chunks(const SlotContents& contents) const {
+std::string SnapshotSlots::verify_chunks(const SlotContents& contents, const PaceCallback& pace) const {
   try {
-    ChunkReader(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header).verify_chunks();
+    ChunkReader(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header).verify_chunks(pace);
     return {};
   } catch (const SnapshotUnreadable& error) {
     return error.what();

@@ -40,7 +40,7 @@ class SnapshotSlots final : public SnapshotStore {
   [[nodiscard]] std::size_t get_newest_slot() const { return newest_.load().slot; }
   [[nodiscard]] std::string get_path(std::size_t slot) const;
   // Reads all of the newest snapshot, or the header of the other one. Returns whether the next start can use the file.
-  [[nodiscard]] bool verify_file(std::size_t slot) const;
+  [[nodiscard]] bool verify_file(std::size_t slot, const PaceCallback& pace = {}) const;
   // Makes the existing files durable.
   void sync_files();
   // Durably creates the missing files.
@@ -76,7 +76,7 @@ class SnapshotSlots final : public SnapshotStore {
   }
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
   // Returns why the content is unreadable, or an empty string.
-  [[nodiscard]] std::string verify_chunks(const SlotContents& contents) const;
+  [[nodiscard]] std::string verify_chunks(const SlotContents& contents, const PaceCallback& pace = {}) const;
   [[nodiscard]] bool is_newest_truncated() const;
   // Reads only the header.
   [[nodiscard]] bool is_newest_overwritten() const;

@@ -68,6 +68,21 @@ TEST_F(DiskErrorScenario, RunningReplicaTakesUnreadableEntriesFromOthers) {
   EXPECT_EQ(get_node(3).get_start_count(), 1);
 }
 
+TEST_F(DiskErrorScenario, ScrubRepairsAllReplicasBeforeTheyRestart) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.scrub_bytes_per_s = 64 * kKibibyte;
+  start_cluster(options);
+  commit_commands(200, 1000);
+  converge_cluster();
+  advance_time(kSecond);
+  for (const ReplicaId id : kAllIds) fail_reads(id, "snapshot-");
+  advance_time(5 * kSecond);
+  crash_nodes(kAllIds);
+  start_nodes(kAllIds);
+  commit_commands(1);
+  converge_cluster();
+}
+
 TEST_F(DiskErrorScenario, UnreadableSnapshotsAreSavedAgainForAReplicaThatNeedsOne) {
   start_cluster({.replica_count = 3});
   crash_nodes({3});

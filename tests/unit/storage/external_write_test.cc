@@ -111,6 +111,64 @@ class ExternalWriteTest : public testing::Test, public StorageHarness {
   }
 };
 
+class ScrubTest : public ExternalWriteTest {
+ protected:
+  // Returns the file that the following check reports.
+  std::string scrub_and_check(const PaceCallback& pace = [](std::size_t) {}) {
+    storage->scrub_files(pace);
+    return storage->find_deleted_file();
+  }
+};
+
+TEST_F(ScrubTest, ReadsOnlyWhatTheNextStartNeeds) {
+  std::size_t read_bytes = 0;
+  const auto count_bytes = [&](std::size_t size_bytes) { read_bytes += size_bytes; };
+  EXPECT_EQ(scrub_and_check(count_bytes), "");
+  EXPECT_GT(std::exchange(read_bytes, 0), options.segment_size_bytes);
+  save_snapshot(ring->get_last_id());
+  corrupt_batch(10);
+  EXPECT_EQ(scrub_and_check(count_bytes), "");
+  EXPECT_LT(read_bytes, options.segment_size_bytes);
+}
+
+TEST_F(ScrubTest, CorruptBatchIsReportedWithoutAnEventUntilASnapshotCoversIt) {
+  corrupt_batch(10);
+  ASSERT_EQ(storage->find_deleted_file(), "");
+  EXPECT_THAT(scrub_and_check(), EndsWith("segment-0000"));
+  EXPECT_GT(get_statistics().corrupt_read_count, 0);
+  save_snapshot(ring->get_last_id());
+  EXPECT_EQ(scrub_and_check(), "");
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ScrubTest, CorruptSnapshotIsReportedWithoutAnEvent) {
+  write_unpublished_snapshot()->publish_snapshot();
+  disk.flip_bit("snapshot-0", 10'000);
+  ASSERT_EQ(storage->find_deleted_file(), "");
+  EXPECT_THAT(scrub_and_check(), EndsWith("snapshot-0"));
+}
+
+TEST_F(ScrubTest, CorruptMetadataRecordIsReportedWithoutAnEvent) {
+  disk.flip_bit("metadata", (2 * get_slot_size_bytes(disk)) + sizeof(RecordPrefix));
+  ASSERT_EQ(storage->find_deleted_file(), "");
+  EXPECT_THAT(scrub_and_check(), EndsWith("metadata"));
+}
+
+TEST_F(ScrubTest, FilesThatAreReusedDuringAPassAreNotReported) {
+  write_unpublished_snapshot()->publish_snapshot();
+  int pause_count = 0;
+  const auto reuse_all_files = [&](std::size_t /*size_bytes*/) {
+    ++pause_count;
+    for (std::size_t count = 0; count < options.segment_count; ++count) {
+      commit_batches(70);
+      save_snapshot(ring->get_last_id());
+    }
+  };
+  EXPECT_EQ(scrub_and_check(reuse_all_files), "");
+  EXPECT_GE(pause_count, 2);
+  EXPECT_EQ(get_statistics().corrupt_read_count, 0);
+}
+
 TEST_F(ExternalWriteTest, CorruptBatchIsReportedUntilASnapshotCoversIt) {
   corrupt_batch(10);
   disk.add_file_event({kExternalWrite, "segment-0000"});

@@ -62,6 +62,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
   void save_archive_report(const ArchiveReport& /*report*/) override { ++archive_save_count; }
   [[nodiscard]] std::string find_deleted_file() override { return {}; }
+  void scrub_files(const PaceCallback& /*pace*/) override {}
   [[nodiscard]] bool has_deleted_file() const override { return false; }
   void restore_deleted_files() override {}
   LogWriter& get_log_writer() override { return *this; }
