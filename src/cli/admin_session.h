@@ -26,7 +26,6 @@ class AdminSession {
   AdminClient& get_client() { return connection_.get_client(); }
   [[nodiscard]] Nanoseconds get_timeout_ns() const { return arguments_.get_timeout_ns(); }
 
-
   // Throws Error unless the reply is kOk.
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
     // After an election or a member's restart, the leader must first measure that member's apply delay.

@@ -108,7 +108,7 @@ struct Replica::Parts final : StatusSource {
                     {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
     environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
-    if (StorageMonitor::is_needed(view)) agents.tasks.push_back({"storage-monitor", &storage_monitor, true});
+    agents.tasks.push_back({"storage-monitor", &storage_monitor});
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
   }
 
@@ -142,7 +142,7 @@ struct Replica::Parts final : StatusSource {
     result.host = process.host.load();
     result.log_written_bytes = storage->get_statistics().written_bytes.get();
     result.snapshot_written_bytes = snapshotter.get_written_bytes();
-    result.has_deleted_file = snapshotter.has_deleted_file() ? 1 : 0;
+    result.has_deleted_file = view.tasks.files.has_deleted_file ? 1 : 0;
     result.is_read_only = storage->is_read_only() ? 1 : 0;
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     if (const NodeConfig& node = config.get_node(view.id); node.is_observer) {
@@ -172,7 +172,7 @@ struct Replica::Parts final : StatusSource {
   FetchReceiver fetch_receiver;
   Fetcher fetcher;
   StreamServer stream_server;
-  StorageMonitor storage_monitor{view};
+  StorageMonitor storage_monitor{view, snapshotter};
   ObserverMonitor observer_monitor{view};
   ClientService clients;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;

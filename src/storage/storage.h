@@ -178,8 +178,9 @@ class SnapshotStore {
   virtual std::unique_ptr<SnapshotReader> open_for_salvage(Index /*max_index*/) { return nullptr; }
   // `before_write` is called with the size of each disk write. It paces by sleeping, and may throw.
   virtual std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) = 0;
-  // Durably copies each file that was deleted while open back to its name. Counts as a writer.
-  virtual void restore_deleted_files() = 0;
+  // Durably copies each file that was deleted while open back to its name. Returns whether there was one. No
+  // SnapshotWriter may write meanwhile.
+  virtual bool restore_deleted_files() = 0;
 };
 
 // Receives the durable state in order during Storage::recover.

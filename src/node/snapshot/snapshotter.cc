@@ -7,8 +7,6 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
-constexpr Nanoseconds kFileCheckIntervalNs = kSecond;
-constexpr int kMaxRestoreAttemptCount = 3;
 
 struct SaveAborted {};
 
@@ -16,10 +14,7 @@ struct SaveAborted {};
 
 Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(snapshotter) {
   snapshotter.is_writer_requested_ = true;
-  for (Owner owner = Owner::kNone; !snapshotter.writer_owner_.compare_exchange_strong(owner, Owner::kOther);) {
-    snapshotter.replica_.clock.sleep_for(snapshotter.replica_.config.heartbeat_interval_ns);
-    owner = Owner::kNone;
-  }
+  snapshotter.take_writer(Owner::kNone, Owner::kOther);
   snapshotter.is_writer_requested_ = false;
 }
 
@@ -33,10 +28,8 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state, boo
       snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
-  if (replica_.storage.is_read_only()) return begin_repair_if_allowed();
+  if (replica_.storage.is_read_only()) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
-  if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion()) check_for_deleted_files();
-  save_min_ring_size();
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
   if (replica_.tasks.latches.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
@@ -62,66 +55,19 @@ Index Snapshotter::get_last_applicable_index() const {
   return std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
 }
 
-void Snapshotter::begin_repair_if_allowed() {
-  if (!replica_.tasks.latches.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
-  log_message(LogLevel::kInfo, "replica {} begins the repair of its directory", replica_.id);
-  replica_.storage.begin_repair();
-}
-
-void Snapshotter::save_min_ring_size() {
-  const std::size_t size_bytes = replica_.published.min_ring_size_bytes;
-  const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
-  if (size_bytes == 0 || has_deleted_file() || now_ns < min_ring_retry_time_ns_) return;
-  try {
-    replica_.storage.save_min_ring_size(size_bytes);
-  } catch (const Error& error) {
-    if (std::exchange(min_ring_retry_time_ns_, now_ns + kMinRetryIntervalNs) != 0) return;
-    log_message(LogLevel::kWarning, "replica {} cannot save min_ring_size_bytes={}, and retries: {}", replica_.id,
-                size_bytes, error.what());
+void Snapshotter::take_writer(Owner expected_owner, Owner new_owner) {
+  for (Owner owner = expected_owner; !writer_owner_.compare_exchange_strong(owner, new_owner); owner = expected_owner) {
+    replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   }
 }
 
-// The replica keeps running, because its descriptors may be the only way to the data. Its log counts as full.
-void Snapshotter::check_for_deleted_files() {
-  std::string path = replica_.storage.find_deleted_file();
-  // A file that is deleted during a restore must not end the wait for a result record.
-  const bool is_awaiting_record = writer_owner_ == Owner::kSnapshotter;
-  const int attempt_count = is_awaiting_record ? kMaxRestoreAttemptCount : 1;
-  for (int attempt = 0; attempt < attempt_count && !path.empty(); ++attempt) {
-    if (is_awaiting_record) {
-      restore_snapshot_files();
-    } else {
-      run_as_owner(&Snapshotter::restore_snapshot_files);
-    }
-    path = replica_.storage.find_deleted_file();
-  }
-  report_deleted_file(path);
-  file_check_time_ns_ = replica_.clock.get_monotonic_ns() + kFileCheckIntervalNs;
-}
-
-bool Snapshotter::has_unreported_deletion() const {
-  const auto& writer = replica_.storage.get_log_writer();
-  return writer.is_file_check_due() || (writer.has_deleted_file() && !has_deleted_file());
-}
-
-void Snapshotter::report_deleted_file(const std::string& path) {
-  if (!path.empty() && !has_deleted_file()) {
-    log_message(LogLevel::kError,
-                "{} was deleted while in use, or replaced, truncated, mounted over or made inaccessible, and replica "
-                "{} loses it when it "
-                "stops; run `flatlog backup`, and then follow the advice of `flatlog status`",
-                path, replica_.id);
-  }
-  replica_.tasks.files.has_deleted_file = !path.empty();
-}
-
-void Snapshotter::restore_snapshot_files() {
-  try {
-    replica_.storage.get_snapshot_store().restore_deleted_files();
-  } catch (const Error& error) {
-    if (has_deleted_file()) return;
-    log_message(LogLevel::kError, "replica {} cannot restore a deleted snapshot: {}", replica_.id, error.what());
-  }
+bool Snapshotter::try_run_between_writes(const std::function<void()>& action) {
+  Owner owner = writer_owner_;
+  if (owner != Owner::kNone && owner != Owner::kWaitingSnapshotter) return false;
+  if (!writer_owner_.compare_exchange_strong(owner, Owner::kOther)) return false;
+  action();
+  writer_owner_ = owner;
+  return true;
 }
 
 void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
@@ -233,7 +179,6 @@ void Snapshotter::write_snapshot() {
                       previous.size_bytes + dry_run.get_size_bytes());
   const std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t size_bytes) {
     if (is_writer_requested_) throw SaveAborted();
-    if (has_unreported_deletion()) report_deleted_file(replica_.storage.find_deleted_file());
     pacer.wait_before_write(size_bytes);
     written_bytes_.add(size_bytes);
   });
@@ -260,22 +205,21 @@ void Snapshotter::wait_for_result_record() {
   const ResultProbe saved = state_.get_applied_results();
   const ResultChecker& checker = state_.get_result_checker();
   const StorageStatistics& statistics = replica_.storage.get_statistics();
+  writer_owner_ = Owner::kWaitingSnapshotter;
   while (checker.get_last_matching_index() < saved.index && checker.get_recorded_checksum() != saved.checksum &&
-         !replica_.tasks.latches.has_diverged) {
-    if (is_writer_requested_) throw SaveAborted();
-    // write_snapshot reports a deleted file without restoring it.
-    if (replica_.clock.get_monotonic_ns() >= file_check_time_ns_ || has_unreported_deletion() || has_deleted_file()) {
-      check_for_deleted_files();
-    }
+         !replica_.tasks.latches.has_diverged && !is_writer_requested_) {
     // A full log could not store the record, and a damaged one may have lost entries that only this snapshot covers.
-    if (is_log_space_low(statistics) || statistics.corrupt_read_count != repaired_read_count_ || has_deleted_file())
-      return;
-    save_min_ring_size();
+    if (is_log_space_low(statistics) || statistics.corrupt_read_count != repaired_read_count_ ||
+        has_unrestorable_file_) {
+      break;
+    }
     const Index last_index = get_last_applicable_index();
     if (last_index <= state_.get_applied_id().index || !apply_entries(last_index)) {
       replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
     }
   }
+  take_writer(Owner::kWaitingSnapshotter, Owner::kSnapshotter);
+  if (is_writer_requested_) throw SaveAborted();
 }
 
 void Snapshotter::fill_status(ReplicaStatus& status, Nanoseconds now_ns) const {

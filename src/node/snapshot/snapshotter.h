@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/agent.h"
@@ -15,7 +16,7 @@
 namespace flatlog {
 
 // Applies the committed, durable log to a second instance of the state, and stops only that instance
-// to save a snapshot. While the storage is read-only, it waits to begin the repair instead.
+// to save a snapshot. It waits while the storage is read-only.
 class Snapshotter final : public Task {
  public:
   // Exclusive use of the snapshot store's writer by another Task. It aborts a save in progress.
@@ -39,24 +40,25 @@ class Snapshotter final : public Task {
   void fill_status(ReplicaStatus& status, Nanoseconds now_ns) const;
   // Of all saves, aborted ones included.
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_.get(); }
-  [[nodiscard]] bool has_deleted_file() const { return replica_.tasks.files.has_deleted_file; }
+  // Whether it is loading or writing a snapshot, as opposed to waiting for the record that confirms one.
+  [[nodiscard]] bool is_using_files() const { return writer_owner_ == Owner::kSnapshotter; }
+  // Runs `action` while no Task writes a snapshot file. Returns false, without calling it, if one does.
+  bool try_run_between_writes(const std::function<void()>& action);
+  // Whether a file stayed deleted after the snapshot files were restored. No result record can be stored then.
+  [[nodiscard]] bool has_unrestorable_file() const { return has_unrestorable_file_; }
+  void set_unrestorable_file(bool is_present) { has_unrestorable_file_ = is_present; }
   [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:
-  enum class Owner : std::uint8_t { kNone, kSnapshotter, kOther };
+  enum class Owner : std::uint8_t { kNone, kSnapshotter, kWaitingSnapshotter, kOther };
 
   struct StateChecksum {
     Index index = 0;
     std::uint64_t checksum = 0;
   };
 
-  void begin_repair_if_allowed();
-  void save_min_ring_size();
-  void check_for_deleted_files();
-  [[nodiscard]] bool has_unreported_deletion() const;
-  // An empty `path` reports that no file is deleted.
-  void report_deleted_file(const std::string& path);
-  void restore_snapshot_files();
+  // Waits until `expected_owner` has the writer, and replaces it.
+  void take_writer(Owner expected_owner, Owner new_owner);
   // Runs `action` as the writer's owner, unless another Task owns or requests it.
   void run_as_owner(void (Snapshotter::*action)());
   void load_snapshot();
@@ -85,11 +87,10 @@ class Snapshotter final : public Task {
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
   Nanoseconds retry_time_ns_ = 0;          // When a failed save is repeated, or 0.
   std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
-  Nanoseconds file_check_time_ns_ = 0;
-  Nanoseconds min_ring_retry_time_ns_ = 0;  // 0 until save_min_ring_size fails.
 
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;
+  std::atomic<bool> has_unrestorable_file_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<Nanoseconds> snapshot_time_ns_;
   Counter snapshot_count_;

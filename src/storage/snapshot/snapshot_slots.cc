@@ -206,10 +206,11 @@ bool SnapshotSlots::is_newest_overwritten() const {
   return !is_unchanged && get_newest_sequence() == newest.header.sequence;
 }
 
-void SnapshotSlots::restore_deleted_files() {
+bool SnapshotSlots::restore_deleted_files() {
   // Only a new snapshot can replace a truncated or overwritten one.
   if (statistics_ != nullptr && is_newest_lost()) ++statistics_->corrupt_read_count;
   const AlignedBuffer buffer(get_chunk_size_bytes());
+  bool has_restored_file = false;
   for (const std::size_t slot : {newest_.load().slot, 1 - newest_.load().slot}) {
     const std::string name = get_snapshot_name(slot);
     File& file = *files_.at(slot);
@@ -225,7 +226,9 @@ void SnapshotSlots::restore_deleted_files() {
     disk_.sync_directory();
     file.redirect_to(*copy);
     log_message(LogLevel::kWarning, "restored {}/{}, which was deleted while in use", disk_.get_path(), name);
+    has_restored_file = true;
   }
+  return has_restored_file;
 }
 
 std::size_t SnapshotSlots::get_chunk_size_bytes() const {

@@ -59,7 +59,7 @@ class SnapshotSlots final : public SnapshotStore {
   std::unique_ptr<SnapshotReader> open_previous() override { return open_slot(previous_.load()); }
   std::unique_ptr<SnapshotReader> open_for_salvage(Index max_index) override;
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
-  void restore_deleted_files() override;
+  bool restore_deleted_files() override;
 
  private:
   class SlotWriter;

@@ -64,7 +64,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   [[nodiscard]] std::string find_deleted_file() override { return {}; }
   void scrub_files(const PaceCallback& /*pace*/) override {}
   [[nodiscard]] bool has_deleted_file() const override { return false; }
-  void restore_deleted_files() override {}
+  bool restore_deleted_files() override { return false; }
   LogWriter& get_log_writer() override { return *this; }
   SnapshotStore& get_snapshot_store() override { return *this; }
   [[nodiscard]] SegmentCounts count_segments_above(Index /*index*/) const override { return {.total_count = 8}; }
