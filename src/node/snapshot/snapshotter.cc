@@ -28,8 +28,9 @@ Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state, boo
       snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
-  if (replica_.storage.is_read_only()) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  // Entries can become durable as soon as the storage monitor has begun a repair.
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
+  if (replica_.storage.is_read_only()) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
   if (replica_.tasks.latches.has_diverged) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   const Index applied_index = state_.get_applied_id().index;
