@@ -75,7 +75,10 @@ TEST_F(DiskErrorScenario, ScrubRepairsAllReplicasBeforeTheyRestart) {
   commit_commands(200, 1000);
   converge_cluster();
   advance_time(kSecond);
-  for (const ReplicaId id : kAllIds) fail_reads(id, "snapshot-");
+  // In the first chunk, because the periodic check reads the header.
+  for (const ReplicaId id : kAllIds) {
+    for (const char* name : {"snapshot-0", "snapshot-1"}) get_node(id).get_disk().flip_bit(name, kDiskBufferAlignment);
+  }
   advance_time(5 * kSecond);
   crash_nodes(kAllIds);
   start_nodes(kAllIds);
