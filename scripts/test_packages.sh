@@ -102,7 +102,7 @@ git clone --quiet "file://$checkout" clone
 # Unoptimized, which halves the build time.
 (cd clone && cmake --preset clients --log-level=WARNING -DFLATLOG_BUILD_JAVA=ON -DCMAKE_CXX_FLAGS_RELEASE= > /dev/null)
 clone/scripts/build_clients.sh --java > /dev/null
-expect_output '^$' find clone/build/clients -name 'libflatlog_raft*' -o -name 'libflatlog_node*'
+expect_output '^$' find clone/build/clients -name 'libflatlog_raft*' -o -name 'libflatlog_replica*'
 cpack --config clone/build/clients/CPackConfig.cmake -B "$PWD/package" > /dev/null
 dpkg-deb --extract package/flatlog-client_*.deb client_root
 FLATLOG_PREFIX=$PWD/client_root/usr FLATLOG_EXECUTABLE=$PWD/root/usr/bin/flatlog PYTHONPATH=$PWD/clone/clients/python \
