@@ -32,6 +32,7 @@ std::string describe_restored_states(const std::vector<const ReplicaStatus*>& st
   }
   if (ids_by_state.size() < 2) return {};
   std::vector<std::string> groups;
+  groups.reserve(ids_by_state.size());
   for (const auto& [state, ids] : ids_by_state) {
     groups.push_back(fmt::format("index {} on replicas {}", state.first + 1, fmt::join(ids, ", ")));
   }
@@ -39,6 +40,12 @@ std::string describe_restored_states(const std::vector<const ReplicaStatus*>& st
       "the replicas were restored to different indexes or from different files: as `restore` printed, the new log "
       "starts at {}. Stop all nodes, run `flatlog init` again, and restore every replica with the same --from and --to",
       fmt::join(groups, ", and at "));
+}
+
+// Returns a cause that no other remedy would end, or an empty string.
+std::string describe_overriding_cause(const std::vector<const ReplicaStatus*>& statuses) {
+  const bool is_sealed = std::ranges::count(statuses, WaitReason::kSealed, &ReplicaStatus::wait_reason) > 0;
+  return is_sealed ? get_explanation(WaitReason::kSealed) : describe_restored_states(statuses);
 }
 
 }  // namespace
@@ -57,10 +64,7 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
     return "no replica answers; check that `flatlog serve` runs for each, and that this client can reach them";
   }
   if (statuses.empty()) return "the leader does not answer this client, or has not started to serve";
-  if (std::ranges::count(statuses, WaitReason::kSealed, &ReplicaStatus::wait_reason) > 0) {
-    return get_explanation(WaitReason::kSealed);
-  }
-  if (std::string states = describe_restored_states(statuses); !states.empty()) return states;
+  if (std::string cause = describe_overriding_cause(statuses); !cause.empty()) return cause;
   const ReplicaStatus& reference = *std::ranges::max(statuses, {}, get_rank);
   WaitReason reason = reference.wait_reason;
   // A replica whose disk is stalled does not know that the others wait for it.

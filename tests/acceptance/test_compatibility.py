@@ -25,6 +25,7 @@ EXPECTED_TOTALS = {1: 880, 2: 350, 3: 2**62, 4: 44}
 
 @dataclass
 class Release:
+    version: str
     directory: Path
     expected: dict[str, Any]
     cluster: LocalCluster  # The release's replicas, stopped.
@@ -44,7 +45,8 @@ def release(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Release]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as marker_directory:
         config_path.write_text(text.replace('"/dev/shm"', f'"{marker_directory}"'))
         clusters = [LocalCluster(EXECUTABLE, path) for path in (config_path, new_config_path)]
-        yield Release(directory, json.loads((directory / "expected.json").read_text()), *clusters)
+        version = request.param.name.removesuffix(".tar.xz")
+        yield Release(version, directory, json.loads((directory / "expected.json").read_text()), *clusters)
         for cluster in clusters:
             cluster.kill_nodes_and_remove_markers()
 
@@ -93,4 +95,15 @@ def test_restore_reproduces_the_state(release: Release, source_name: str) -> Non
     source = release.directory / source_name
     checksum = restore_state_checksum(release.new_cluster, source, release.expected["last_index"])
     assert checksum == release.expected["state_checksum"]
+    start_and_check_balances(release.new_cluster)
+
+
+@pytest.mark.parametrize("source_name", ["backup", "archive"])
+def test_files_without_a_recorded_end_restore_to_latest(release: Release, source_name: str) -> None:
+    source_option = f"--from={release.directory / source_name}"
+    release_version = tuple(map(int, release.version.split(".")))
+    if source_name == "archive" or release_version < (0, 3, 0):
+        assert "does not record its end" in release.new_cluster.run_command("restore", source_option).stderr
+    result = run_json_command(release.new_cluster, "restore", source_option, "--to=latest")[-1]
+    assert result["last_index"] >= release.expected["last_index"]
     start_and_check_balances(release.new_cluster)

@@ -165,6 +165,12 @@ TEST_F(DiskErrorScenario, QueryAfterADeadlineNeedsALaterEntry) {
   RawClient leader_client(get_cluster(), wait_for_leader(), 301);
   leader_client.send_request(RequestType::kQuery, {});
   EXPECT_EQ(leader_client.receive_reply().header.reason, Reason::kLogFull);
+
+  set_snapshot_volumes_full(kAllIds, false);
+  wait_until("the query is answered", [&] {
+    leader_client.send_request(RequestType::kQuery, {});
+    return leader_client.receive_reply().header.status == Status::kOk;
+  });
 }
 
 TEST_F(DiskErrorScenario, DownloadToAFullSnapshotVolumeIsRetried) {
