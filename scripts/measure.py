@@ -56,6 +56,7 @@ def format_report(report: Report) -> str:
         for phase in report["phases"]:
             text += (
                 f"\n  phase {format_latency(phase['client_us'])} rate {phase['achieved_rate']:.0f}"
+                f" ok {format_latency(phase.get('ok_us', phase['client_us']))}"
                 f" miss {phase['miss_count']} busy {format_latency(phase['busy_us'])}"
                 f" server-busy {phase['server_busy_count']}"
                 f" all-busy {format_latency(phase.get('all_busy_us', phase['busy_us']))}"

@@ -56,6 +56,7 @@ void RequestStatistics::record_sample(const Sample& sample) {
   generator_lag.record_duration(sample.send_time_ns - sample.due_time_ns);
   if (sample.is_retransmitted) ++retransmitted_count;
   if (sample.status == Status::kOk) {
+    ok.record_duration(sample.get_latency_ns());
     if (sample.commit_delay_ns > 0) commit.record_duration(sample.commit_delay_ns);
     if (sample.is_declined) ++declined_count;
     return;
@@ -70,6 +71,7 @@ void RequestStatistics::record_sample(const Sample& sample) {
 
 void RequestStatistics::merge_statistics(const RequestStatistics& other) {
   client.merge_histogram(other.client);
+  ok.merge_histogram(other.ok);
   wire.merge_histogram(other.wire);
   commit.merge_histogram(other.commit);
   busy.merge_histogram(other.busy);
@@ -95,6 +97,7 @@ Json RequestStatistics::format_report() const {
           {"server_busy_count", busy.get_count()},
           {"misses", misses},
           {"client_us", client.format_percentiles()},
+          {"ok_us", ok.format_percentiles()},
           {"wire_us", wire.format_percentiles()},
           {"commit_us", commit.format_percentiles()},
           {"busy_us", busy.format_percentiles()},

@@ -22,6 +22,7 @@ struct RequestStatistics {
   [[nodiscard]] Json format_report() const;
 
   Histogram client;
+  Histogram ok;
   Histogram wire;
   Histogram commit;
   Histogram busy;
