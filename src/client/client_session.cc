@@ -42,9 +42,7 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
   RequestWindow& window = get_window(is_query);
   if (payload.size() > kMaxCommandBytes) return {Status::kInvalidRequest, Reason::kCommandTooLarge};
   if (window.is_full()) return {Status::kBusy, Reason::kWindowFull};
-  // In an overload, the session sends nothing until its datagrams are answered and it can change to the connection.
-  if (overload_limit_.is_active(context_.now_ns) &&
-      (overload_limit_.is_reached() || datagrams_.is_awaiting_replies())) {
+  if (!context_.throttle.try_admit_request(throttle_state_, is_query, context_.now_ns)) {
     return {Status::kBusy, Reason::kQueueFull};
   }
   Request* request = context_.pool.allocate_request(payload);
@@ -56,7 +54,6 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
   request->completion = {
       .token = options.token, .status = Status::kNotLeader, .is_query = is_query, .sequence = sequence};
   requests_.push_back(*request);
-  overload_limit_.add_request();
   if (first_unsent_ == nullptr) first_unsent_ = request;
   context_.request_timers.schedule_no_later_than(*request, compute_deadline(context_.now_ns, options.timeout_ns));
   return {.sequence = sequence};
@@ -313,7 +310,7 @@ bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds 
   switch (static_cast<RequestType>(header.frame.type)) {
     case RequestType::kCommand:
     case RequestType::kQuery:
-      datagrams_.detect_overload(header);
+      context_.throttle.record_reply(header.request_interval, context_.now_ns);
       handle_request_reply(header, payload, arrival_time_ns);
       return true;
     case RequestType::kOpenDatagramChannel:
@@ -436,7 +433,6 @@ void ClientSession::finish_request(Request& request) {
     completion.status = Status::kOutcomeUnknown;
     completion.reason = Reason::kNone;
   }
-  overload_limit_.finish_request(completion.status, completion.reason, context_.now_ns);
   if (first_unsent_ == &request) first_unsent_ = requests_.get_next(request);
   get_window(completion.is_query).remove_request(completion.sequence);
   context_.request_timers.cancel_timer(request);

@@ -2,7 +2,6 @@
 
 #include "client/datagram_channel.h"
 #include "client/loop_context.h"
-#include "client/overload_limit.h"
 #include "client/session_transport.h"
 
 namespace flatlog {
@@ -102,7 +101,7 @@ class ClientSession : public ListNode, public TimerNode {
   IntrusiveList<Request> requests_;           // Unfinished, in submit order.
   Request* first_unsent_ = nullptr;           // No earlier request has an unsent attempt.
   std::uint64_t submit_count_ = 0;
-  OverloadLimit overload_limit_;
+  RequestThrottle::SessionState throttle_state_;
   // After a retryable refusal, sending waits for the other replies, so that all retries keep their order.
   bool is_draining_ = false;
   Nanoseconds resume_time_ns_ = 0;  // After a kBusy that must be retried.

@@ -4,8 +4,6 @@
 #include <bit>
 #include <cstring>
 
-#include "client/overload_limit.h"
-
 namespace flatlog {
 namespace {
 
@@ -16,6 +14,8 @@ constexpr std::size_t kInitialWindowBytes = 10 * kMaxPacketBodyBytes;
 constexpr std::size_t kMinWindowBytes = 2 * kMaxPacketBodyBytes;
 constexpr std::size_t kMaxWindowBytes = 24 * kMaxPacketBodyBytes;  // Within the leader's replay window.
 constexpr Nanoseconds kMaxBackoffNs = 32 * kMillisecond;
+// An overloaded leader's delay varies quickly, and each needless copy takes the capacity of a request.
+constexpr Nanoseconds kMinOverloadTimeoutNs = 10 * kMillisecond;
 constexpr Nanoseconds kMaxPingIntervalNs = 30 * kSecond;
 constexpr int kSilenceTimeoutCount = 8;
 
@@ -129,10 +129,6 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
   return true;
 }
 
-void DatagramChannel::detect_overload(const ReplyHeader& reply) {
-  if (is_overload_refusal(reply.status, reply.reason)) overload_end_ns_ = context_.now_ns + OverloadLimit::kDurationNs;
-}
-
 void DatagramChannel::finish_attempt(Attempt& attempt) {
   in_flight_bytes_ -= std::exchange(attempt.size_bytes, 0);
   if (get_attempt(first_number_).size_bytes != 0) return;
@@ -145,7 +141,8 @@ void DatagramChannel::finish_attempt(Attempt& attempt) {
 
 // At the maximum, the second timeout ends the channel when a silent connection would be replaced.
 Nanoseconds DatagramChannel::get_base_timeout_ns() const {
-  return std::min(context_.datagrams.get_retransmission_timeout_ns(),
+  const Nanoseconds min_timeout_ns = context_.throttle.is_active(context_.now_ns) ? kMinOverloadTimeoutNs : 0;
+  return std::min(std::max(context_.datagrams.get_retransmission_timeout_ns(), min_timeout_ns),
                   context_.options.retransmission_timeout_ns / 3 + 1);
 }
 

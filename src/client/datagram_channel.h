@@ -28,9 +28,7 @@ class DatagramChannel : public TimerNode {
     return std::max<std::uint64_t>(next_number_, packet_number_) >= context_.channel_number_limit;
   }
   // Whether it takes new attempts, once they fit in its window.
-  [[nodiscard]] bool is_ready() const {
-    return is_validated_ && !is_exhausted() && context_.now_ns >= overload_end_ns_;
-  }
+  [[nodiscard]] bool is_ready() const { return is_validated_ && !is_exhausted(); }
   [[nodiscard]] static bool fits_in_packet(const Request& request) {
     return get_frame_size(request) <= kMaxPacketBodyBytes;
   }
@@ -52,10 +50,6 @@ class DatagramChannel : public TimerNode {
   Bytes receive_packet(const Datagram& datagram);
   // Returns false unless `reply` is the first answer to an attempt.
   bool accept_reply(const ReplyHeader& reply, DatagramEndpoint::Socket socket, Nanoseconds arrival_time_ns);
-
-  // Call for each reply to a command or query, from either carrier. While the leader is overloaded, the channel is not
-  // ready: a connection loses nothing, and its cost per request falls as the backlog grows. See journal/overload.md.
-  void detect_overload(const ReplyHeader& reply);
 
   // Retransmits. Returns false instead if the leader has been silent for so long that the channel counts as broken.
   bool handle_timer();
@@ -111,7 +105,6 @@ class DatagramChannel : public TimerNode {
   std::uint32_t first_sampled_number_ = 1;
   std::uint32_t timed_out_number_ = 0;
   bool has_loss_ = false;  // A retransmission was answered, and attempts from before it are still unanswered.
-  Nanoseconds overload_end_ns_ = 0;
 };
 
 }  // namespace flatlog

@@ -6,6 +6,7 @@
 #include "client/datagram_endpoint.h"
 #include "client/leader_tracker.h"
 #include "client/request_pool.h"
+#include "client/request_throttle.h"
 #include "client/session_dialer.h"
 
 namespace flatlog {
@@ -42,6 +43,7 @@ struct LoopContext {
   SessionDialer dialer;
   DatagramEndpoint datagrams;
   RequestPool pool;
+  RequestThrottle throttle;
   IntrusiveList<Request> finished_requests;
   TimerHeap<Request> request_timers;
   TimerHeap<ClientSession> session_timers;

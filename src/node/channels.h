@@ -32,8 +32,7 @@ struct Requester {
   std::uint16_t remote_port = 0;            // Of its datagram.
   std::uint32_t channel_index = 0;          // Of its client agent.
   RequestType type{};
-  std::uint8_t is_late = 0;    // This datagram waited in the socket of an overloaded worker.
-  std::uint8_t is_repeat = 0;  // Another copy of this datagram request may have been appended.
+  std::uint16_t is_repeat = 0;  // Another copy of this datagram request may have been appended.
 };
 
 // Followed by the request's payload, whose size the client agent has validated.
@@ -42,6 +41,7 @@ struct RequestRecord {
   std::uint64_t identity = 0;
   Sequence mark = 0;
   std::uint64_t connection_token = 0;  // For a datagram, of the connection that opened its channel.
+  Nanoseconds wait_start_ns = 0;       // Since when it has waited for this node, other than by flow control.
 };
 
 // Followed by at most kMaxResultBytes.
@@ -70,6 +70,11 @@ struct ClientChannel {
   RecordQueue replies;
 };
 
+// The value of ReplyHeader::request_interval. The sequencer writes it, and the agents that send replies read it.
+struct alignas(kCacheLineBytes) SharedRequestInterval {
+  std::atomic<std::uint16_t> code = 0;
+};
+
 class ConnectionTable;
 class SharedReplyQueue;
 
@@ -79,6 +84,7 @@ struct ClientQueues {
   std::vector<RecordQueue*> requests;  // Of the channels and of the datagram workers.
   ConnectionTable& connections;
   SharedReplyQueue& datagram_replies;
+  SharedRequestInterval& request_interval;
   Counter& repeat_count;               // Further copies of datagram requests.
   std::size_t channel_slot_count = 0;  // Of the DatagramChannelTable.
 };

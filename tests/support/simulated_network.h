@@ -76,6 +76,9 @@ class SimulatedNetwork {
   // Delays everything that `host_id` sends by `delay_ns` more.
   void set_host_delay(HostId host_id, Nanoseconds delay_ns) { host_delays_ns_[host_id] = delay_ns; }
 
+  // All connections of `host_id` then share one link with an unlimited queue. Datagrams bypass it.
+  void set_host_rate(HostId host_id, std::int64_t bytes_per_s) { host_links_[host_id].bytes_per_s = bytes_per_s; }
+
   // Delays the bytes of all peer connections, as a retransmission timeout does. Datagrams still pass.
   void stall_peer_connections(Nanoseconds duration_ns) { peer_stall_end_ns_ = scheduler_.get_now_ns() + duration_ns; }
 
@@ -107,6 +110,11 @@ class SimulatedNetwork {
   friend class SimulatedSocket;
   using Link = std::pair<HostId, HostId>;
 
+  struct HostLink {
+    std::int64_t bytes_per_s = 0;
+    Nanoseconds idle_time_ns = 0;
+  };
+
   // Returns whether the frame continues in its stream.
   bool apply_frame_faults(HostId source, HostId destination, Bytes frame);
   void resume_deliveries();
@@ -123,6 +131,7 @@ class SimulatedNetwork {
   std::set<Link> blocked_links_;
   std::set<HostId> powered_off_hosts_;
   std::map<HostId, Nanoseconds> host_delays_ns_;
+  std::map<HostId, HostLink> host_links_;
   std::vector<std::pair<Address, HostId>> known_addresses_;
   std::vector<SimulatedEndpoint*> endpoints_;
   std::vector<SimulatedSocket*> sockets_;

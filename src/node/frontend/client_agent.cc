@@ -13,8 +13,6 @@ namespace {
 // Reads and sends alternate in small groups, so that neither waits long for the other.
 constexpr std::size_t kMaxReadsPerPoll = 8;
 constexpr std::size_t kMaxSendsPerPoll = 8;
-// In an overload a refusal is sent right after its read. Other sends would delay the reads, and gain from batching.
-constexpr std::size_t kMaxSendsPerOverloadedPoll = 1;
 // Larger groups leave less of a saturated thread's time to the fixed costs of its other agents.
 constexpr std::size_t kSaturatedGroupFactor = 8;
 constexpr std::size_t kMaxRepliesPerPoll = 4096;
@@ -103,10 +101,12 @@ std::size_t ClientAgent::poll(Nanoseconds now_ns) {
     flow_control_.record_replica_load(shared_.count_datagram_requests(),
                                       is_log_space_low(replica_.storage.get_statistics()));
   }
+  request_interval_ = shared_.request_interval.code.load(std::memory_order_relaxed);
+  if (request_interval_ != 0) flow_control_.report_overload();
   std::size_t work_count = collect_replies();
   work_count += refresh_notice();
   work_count += send_replies(now_ns);
-  work_count += read_requests();
+  work_count += read_requests(now_ns);
   const std::size_t accept_count = accept_connection(now_ns);
   next_poll_ns_.store(
       ready_slots_.empty() && !has_read_backlog_ && accept_count == 0 ? now_ns + kIdlePollIntervalNs : 0,
@@ -118,6 +118,8 @@ bool ClientAgent::has_work(Nanoseconds now_ns) const {
   return now_ns >= next_poll_ns_.load(std::memory_order_relaxed) || channel_.replies.has_records() ||
          poller_->has_input();
 }
+
+std::size_t ClientAgent::get_group_factor() const { return request_interval_ != 0 ? kSaturatedGroupFactor : 1; }
 
 ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
   Slot& slot = slots_[ConnectionTable::get_slot_index(token) - channel_.index * slots_.size()];
@@ -209,9 +211,9 @@ void ClientAgent::queue_notice(Slot& slot) {
   answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
 }
 
-std::size_t ClientAgent::read_requests() {
+std::size_t ClientAgent::read_requests(Nanoseconds now_ns) {
   std::array<std::uint64_t, kMaxReadsPerPoll * kSaturatedGroupFactor> token_buffer;
-  const std::span tokens(token_buffer.data(), flow_control_.is_saturated() ? token_buffer.size() : kMaxReadsPerPoll);
+  const std::span tokens(token_buffer.data(), kMaxReadsPerPoll * get_group_factor());
   const std::size_t ready_count = poller_->wait_readable(tokens, 0);
   std::size_t postponed_count = 0;
   for (const std::uint64_t token : tokens.first(ready_count)) {
@@ -221,15 +223,11 @@ std::size_t ClientAgent::read_requests() {
       ++postponed_count;
       continue;
     }
-    const std::size_t unsent_bytes = slot->output.size_bytes;
     read_connection(*slot);
     channel_.requests.publish_records();
-    // Refusals do not wait behind the replies of all other connections.
-    if ((flow_control_.is_overloaded() || is_request_late_) && slot->output.size_bytes > unsent_bytes)
-      send_output(*slot);
   }
   has_read_backlog_ = ready_count >= kMaxReadsPerPoll;
-  flow_control_.record_poll(has_read_backlog_);
+  socket_wait_.record_poll(now_ns, has_read_backlog_);
   return ready_count - postponed_count;
 }
 
@@ -240,14 +238,13 @@ void ClientAgent::read_connection(Slot& slot) {
   const std::size_t allowed_bytes = std::min(free_space.size(), flow_control_.get_read_size_bytes(slot.load));
   const TransferResult result = slot.connection->read_bytes(free_space.first(allowed_bytes));
   if (result.is_closed) return close_connection(slot);
-  read_time_ns_ = result.arrival_time_ns != 0 ? result.arrival_time_ns : replica_.clock.get_monotonic_ns();
+  const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
+  read_time_ns_ = result.arrival_time_ns != 0 ? result.arrival_time_ns : now_ns;
+  wait_start_ns_ = now_ns - socket_wait_.record_read(slot.last_read_ns, now_ns);
   Bytes input = input_buffer_.first(slot.partial_size_bytes + result.size_bytes);
-  const std::size_t input_size_bytes = input.size();
-  const std::size_t timely_bytes = flow_control_.get_timely_bytes(slot.load, input_size_bytes);
   while (slot.connection != nullptr) {
     const FrameResult next = peek_frame(input, sizeof(RequestHeader), kMaxRequestBytes);
     if (next.status == FrameStatus::kComplete) {
-      is_request_late_ = input_size_bytes - input.size() > timely_bytes;
       handle_request(slot, next.frame);
       input = input.subspan(next.frame.size());
     } else if (next.status == FrameStatus::kIncomplete) {
@@ -323,7 +320,7 @@ void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request
 }
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
-  if (is_request_late_ || flow_control_.refuse_excess(slot.load)) {
+  if (flow_control_.must_refuse(slot.load)) {
     return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
   const RequestRecord record{{.connection_token = slot.token,
@@ -335,7 +332,8 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
                               .type = RequestType{request.frame.type}},
                              slot.identity,
                              request.mark,
-                             slot.token};
+                             slot.token,
+                             wait_start_ns_};
   if (!flow_control_.is_full() && channel_.requests.push_record(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
@@ -353,7 +351,8 @@ void ClientAgent::answer_request(Slot& slot, const RequestHeader& request, Statu
                .read_time_ns = read_time_ns_,
                .leader_id = notice_.leader_id,
                .status = status,
-               .reason = reason},
+               .reason = reason,
+               .request_interval = request_interval_},
               payload);
 }
 
@@ -366,6 +365,7 @@ std::size_t ClientAgent::collect_replies() {
     if (count == 0) now_ns = replica_.clock.get_monotonic_ns();
     auto record = load_struct<ReplyRecord>(bytes);
     record.header.send_delay_ns = get_delay_ns(record.header.read_time_ns, now_ns);
+    record.header.request_interval = request_interval_;
     if (record.header.reason == Reason::kRingFull || record.header.reason == Reason::kLogFull) {
       flow_control_.report_overload();
     }
@@ -414,10 +414,7 @@ std::size_t ClientAgent::send_replies(Nanoseconds now_ns) {
       ready_slots_.push(blocked_slots_.pop());
     }
   }
-  const bool prefers_reads = has_read_backlog_ && flow_control_.is_overloaded();
-  const std::size_t send_count =
-      std::min(ready_slots_.size(), (prefers_reads ? kMaxSendsPerOverloadedPoll : kMaxSendsPerPoll) *
-                                        (flow_control_.is_saturated() ? kSaturatedGroupFactor : 1));
+  const std::size_t send_count = std::min(ready_slots_.size(), kMaxSendsPerPoll * get_group_factor());
   for (std::size_t count = 0; count < send_count; ++count) {
     Slot& slot = slots_[ready_slots_.pop()];
     if (slot.is_notice_due) queue_notice(slot);

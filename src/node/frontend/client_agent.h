@@ -16,6 +16,7 @@
 #include "node/frontend/flow_control.h"
 #include "node/frontend/output_pool.h"
 #include "node/frontend/reply_counters.h"
+#include "node/frontend/socket_wait_estimator.h"
 #include "node/replica_view.h"
 #include "node/status_source.h"
 
@@ -31,6 +32,7 @@ class ClientAgent final : public Agent {
     ConnectionTable& connections;              // Has Limits::get_slot_count slots for each agent.
     std::atomic<std::size_t>& admitted_count;  // The client connections that count toward Config::max_connections.
     std::atomic<std::size_t>& active_count;    // The connections that have just sent a request.
+    const SharedRequestInterval& request_interval;
     DatagramChannelTable* datagram_channels = nullptr;  // Has the same slots. Null without UDP.
     std::function<std::uint64_t()> count_datagram_requests = [] { return 0; };
   };
@@ -65,6 +67,7 @@ class ClientAgent final : public Agent {
     std::uint64_t token = 0;  // In the ConnectionTable. 0 after the close, so that a late reply reaches nobody.
     std::uint32_t partial_size_bytes = 0;
     ConnectionLoad load;
+    Nanoseconds last_read_ns = 0;
     bool is_paused = false;  // Not in the poller, because of flow control.
     bool is_admin = false;
     bool is_admitted = false;  // Any other client connection gets kBusy for the requests that need a leader.
@@ -80,6 +83,8 @@ class ClientAgent final : public Agent {
   [[nodiscard]] std::size_t get_channel_slot_index(const Slot& slot) const {
     return channel_.index * slots_.size() + get_index(slot);
   }
+  // Returns the number by which the limits of a poll's reads and sends are multiplied.
+  [[nodiscard]] std::size_t get_group_factor() const;
   Slot* find_slot(std::uint64_t token);
 
   std::size_t accept_connection(Nanoseconds now_ns);
@@ -91,7 +96,7 @@ class ClientAgent final : public Agent {
   std::size_t refresh_notice();
   void queue_notice(Slot& slot);
 
-  std::size_t read_requests();
+  std::size_t read_requests(Nanoseconds now_ns);
   void read_connection(Slot& slot);
   void handle_request(Slot& slot, Bytes frame);
   void open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload);
@@ -112,6 +117,7 @@ class ClientAgent final : public Agent {
   ExcessConnections excess_;  // Client connections that are not admitted.
   ClientChannel channel_;
   FlowControl flow_control_;
+  SocketWaitEstimator socket_wait_;
   OutputPool output_pool_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Poller> poller_;
@@ -124,8 +130,9 @@ class ClientAgent final : public Agent {
   MutableBytes output_buffer_;
   LeaderNotice notice_;
   std::uint64_t notice_version_ = 0;
-  bool has_read_backlog_ = false;  // The last poll read kMaxReadsPerPoll connections.
-  bool is_request_late_ = false;   // The current request is beyond FlowControl::get_timely_bytes.
+  bool has_read_backlog_ = false;       // The last poll read kMaxReadsPerPoll connections.
+  std::uint16_t request_interval_ = 0;  // The leader's, at the start of this poll.
+  Nanoseconds wait_start_ns_ = 0;       // Of the requests that are being read.
   Nanoseconds read_time_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;

@@ -5,8 +5,6 @@ namespace {
 
 // A socket whose datagrams have waited this long has a backlog.
 constexpr Nanoseconds kBacklogAgeNs = 30 * kMicrosecond;
-// In an overload, a request that has waited this long is refused, which moves its session to TCP.
-constexpr Nanoseconds kMaxRequestAgeNs = 2 * kMillisecond;
 // Any worker reads a socket that has not been read for this long, which is about the time of one send. Polling the
 // other sockets all the time would contend for their locks and reference counts in the kernel.
 constexpr Nanoseconds kSocketTimeoutNs = 6 * kMicrosecond;
@@ -30,20 +28,33 @@ DatagramWorker::DatagramWorker(const ReplicaView& replica, const DatagramService
       packet_number_(std::uint64_t{worker_index} << kWorkerIndexShift) {}
 
 std::size_t DatagramWorker::poll(Nanoseconds now_ns) {
-  std::size_t work_count = receive_requests(index_, now_ns);
-  work_count += send_replies();
-  return work_count + receive_from_neglected_socket(now_ns);
+  const std::size_t own_count = receive_requests(index_, now_ns);
+  std::size_t reply_count = send_replies(own_count);
+  const std::size_t other_count = receive_from_neglected_socket(now_ns);
+  if (other_count > 1) reply_count += send_replies(other_count);
+  return own_count + other_count + reply_count;
 }
 
 std::size_t DatagramWorker::receive_from_neglected_socket(Nanoseconds now_ns) {
   const std::size_t socket_count = service_.read_times.size();
+  // Clients are not spread evenly, so the socket with the oldest backlog is read more often than the others.
+  std::size_t oldest_index = socket_count;
+  Nanoseconds oldest_time_ns = kNoDeadline;
+  for (std::size_t index = 0; index < socket_count; ++index) {
+    const Nanoseconds time_ns = service_.read_times[index].backlog_time_ns.load(std::memory_order_relaxed);
+    if (time_ns == 0 || time_ns >= oldest_time_ns) continue;
+    oldest_index = index;
+    oldest_time_ns = time_ns;
+  }
+  const std::size_t count = oldest_index < socket_count ? receive_requests(oldest_index, now_ns) : 0;
   for (std::size_t step = 1; step < socket_count; ++step) {
     const std::size_t socket_index = (index_ + step) % socket_count;
     if (now_ns - service_.read_times[socket_index].time_ns.load(std::memory_order_relaxed) <= kSocketTimeoutNs)
       continue;
-    if (const std::size_t count = receive_requests(socket_index, now_ns); count > 0) return count;
+    if (const std::size_t read_count = receive_requests(socket_index, now_ns); read_count > 0)
+      return count + read_count;
   }
-  return 0;
+  return count;
 }
 
 std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanoseconds now_ns) {
@@ -51,7 +62,12 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   if (now_ns - read_time_ns.load(std::memory_order_relaxed) > kSocketTimeoutNs / 3) {
     read_time_ns.store(now_ns, std::memory_order_relaxed);
   }
-  const std::span<Datagram> batch = std::span(input_).first(receive_batch_size_);
+  std::atomic<Nanoseconds>& backlog_time_ns = service_.read_times[socket_index].backlog_time_ns;
+  // Without a backlog, a worker that stalls holds only one datagram.
+  const Nanoseconds previous_time_ns = backlog_time_ns.load(std::memory_order_relaxed);
+  const auto batch_size =
+      previous_time_ns == 0 ? 1 : std::max<Nanoseconds>(now_ns - previous_time_ns, 0) / kBacklogAgeNs + 1;
+  const std::span<Datagram> batch = std::span(input_).first(std::min<std::size_t>(batch_size, kMaxDatagramBatch));
   for (std::size_t index = 0; index < batch.size(); ++index) batch[index] = {input_buffers_[index]};
   const std::size_t count = service_.sockets.receive_datagrams(socket_index, batch);
   for (Datagram& datagram : batch.first(count)) {
@@ -60,13 +76,10 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   }
   requests_.publish_records();
   flush_packets();
-  if (socket_index == index_) {
-    backlog_.record_poll(now_ns,
-                         count == kMaxDatagramBatch && now_ns - batch.back().arrival_time_ns > kMaxRequestAgeNs);
-  }
   const bool has_backlog = count == batch.size() && now_ns - batch.back().arrival_time_ns > kBacklogAgeNs;
-  receive_batch_size_ = has_backlog ? std::min(2 * count, kMaxDatagramBatch) : 1;
-  if (has_backlog) read_time_ns.store(0, std::memory_order_relaxed);  // The other workers help at once.
+  if (has_backlog || previous_time_ns != 0) {
+    backlog_time_ns.store(has_backlog ? batch.back().arrival_time_ns : 0, std::memory_order_relaxed);
+  }
   return count;
 }
 
@@ -106,15 +119,16 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
               .request_number = header.min_request_number + request.frame.reserved,
               .request_number_offset = request.frame.reserved,
               .remote_port = datagram.remote.port,
-              .type = type,
-              .is_late = static_cast<std::uint8_t>(backlog_.is_overloaded())},
+              .type = type},
              channel.identity,
              request.mark,
-             channel.connection_token};
+             channel.connection_token,
+             datagram.arrival_time_ns};
 }
 
-std::size_t DatagramWorker::send_replies() {
-  const std::size_t count = service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size());
+std::size_t DatagramWorker::send_replies(std::size_t received_count) {
+  const std::size_t count =
+      service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size(), received_count);
   if (count == 0) return 0;
   std::span<DatagramReply> replies = replies_.first(count);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
@@ -135,6 +149,7 @@ std::size_t DatagramWorker::queue_replies(std::span<DatagramReply> replies, Nano
       break;
     }
     header.send_delay_ns = get_delay_ns(header.read_time_ns, now_ns);
+    header.request_interval = service_.request_interval.code.load(std::memory_order_relaxed);
     reply_counters_.count_reply(header);
     copy_bytes(body.subspan(size_bytes), reply.get_frame());
     size_bytes += header.frame.size_bytes;

@@ -8,7 +8,6 @@
 #include "node/frontend/datagram_channel_table.h"
 #include "node/frontend/reply_counters.h"
 #include "node/frontend/shared_reply_queue.h"
-#include "node/frontend/socket_backlog.h"
 #include "node/replica_view.h"
 
 namespace flatlog {
@@ -16,6 +15,8 @@ namespace flatlog {
 // When a worker last read a socket, to within a few microseconds.
 struct alignas(kCacheLineBytes) SocketReadTime {
   std::atomic<Nanoseconds> time_ns;
+  std::atomic<Nanoseconds>
+      backlog_time_ns;  // When the last datagram that was read had arrived, or 0 without a backlog.
 };
 
 // What all workers of a replica share. It outlives them.
@@ -23,6 +24,7 @@ struct DatagramService {
   DatagramSockets& sockets;  // One per worker.
   DatagramChannelTable& channels;
   SharedReplyQueue& replies;
+  const SharedRequestInterval& request_interval;
   std::span<SocketReadTime> read_times;  // By socket.
 };
 
@@ -47,7 +49,8 @@ class DatagramWorker final : public Agent {
   void forward_request(const DatagramChannelInfo& channel, const PacketHeader& header, const Datagram& datagram,
                        Bytes frame);
 
-  std::size_t send_replies();
+  // Sends as many as were just received, so that a saturated worker's queue is in its socket, where it is measured.
+  std::size_t send_replies(std::size_t received_count);
   // Packs the first of `replies` and those that follow for the same client. Returns their count.
   std::size_t queue_replies(std::span<DatagramReply> replies, Nanoseconds now_ns);
   void queue_packet(const DatagramChannelInfo& channel, std::uint16_t remote_port, std::size_t body_size_bytes);
@@ -58,7 +61,6 @@ class DatagramWorker final : public Agent {
   const std::size_t index_;
   std::unique_ptr<PacketCipher> cipher_;
   RecordQueue requests_;
-  SocketBacklog backlog_;
   std::span<PacketBuffer> input_buffers_;
   std::span<PacketBuffer> output_buffers_;
   std::span<DatagramReply> replies_;
@@ -66,7 +68,6 @@ class DatagramWorker final : public Agent {
   std::array<Datagram, kMaxDatagramBatch> output_;
   std::size_t output_count_ = 0;
   std::uint64_t packet_number_;  // Its top byte is index_, so that no two workers use one nonce.
-  std::size_t receive_batch_size_ = 1;
   ReplyCounters reply_counters_;
   Counter request_count_;  // Commands and queries.
 };

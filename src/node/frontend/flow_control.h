@@ -7,7 +7,6 @@
 
 #include "base/units.h"
 #include "config/config.h"
-#include "node/frontend/socket_backlog.h"
 #include "protocol/client_messages.h"
 
 namespace flatlog {
@@ -17,19 +16,16 @@ struct ConnectionLoad {
   std::uint32_t request_count = 0;
   std::uint32_t size_bytes = 0;
   std::uint64_t period_number = 0;  // In which it last sent a request.
-  Nanoseconds last_read_ns = 0;
   Nanoseconds next_read_ns = 0;
   Nanoseconds pacing_end_ns = 0;  // Until then, a read takes at most one quantum.
 };
 
-// Divides a client agent's capacity among its connections.
+// Keeps a bulk connection from crowding out the others of its client agent. OverloadController handles the rest.
 // - A connection that dominates the agent is paused at its limit, so that it cannot crowd out the others.
 // - While many clients are active, every connection is read at a limited rate, and a dominant one in small quanta, so
 //   that no command waits behind a large batch. While log space is low, a dominant connection's rate is much lower,
 //   and the rest of the log is left to the others.
-// - No other connection is paused. A general overload therefore fills the replica's queues, not the sockets.
-// - Once the backlog is large or a queue is full, no connection is paused, and what exceeds its fair share is refused.
-// - If the agent cannot keep up with its sockets, it refuses what has waited in them for too long.
+// - While the leader refuses requests, no connection is paused, and what exceeds its limit is refused too.
 class FlowControl {
  public:
   FlowControl(const Config& config, std::size_t max_request_count)
@@ -44,7 +40,6 @@ class FlowControl {
     if (now_ns < period_end_ns_) return false;
     period_end_ns_ = now_ns + kPeriodNs;
     ++period_number_;
-    previous_min_read_gap_ns_ = std::exchange(min_read_gap_ns_, kNoDeadline);
     previous_active_count_ = std::exchange(active_count_, 0);
     return true;
   }
@@ -80,19 +75,8 @@ class FlowControl {
     const std::size_t size_bytes = get_allowance_bytes(load) + kMaxRequestBytes;
     return now_ns_ < load.pacing_end_ns ? std::min(size_bytes, quantum_bytes_) : size_bytes;
   }
-  void record_poll(bool has_read_backlog) { backlog_.record_poll(now_ns_, has_read_backlog); }
-  [[nodiscard]] bool is_saturated() const { return backlog_.is_overloaded(); }
-  // Returns how many of the `size_bytes` just read may be forwarded. Connections are read in turn, so the shortest
-  // recent gap between two reads of any one shows how long input waits.
-  [[nodiscard]] std::size_t get_timely_bytes(const ConnectionLoad& load, std::size_t size_bytes) const {
-    const Nanoseconds wait_ns = std::min({get_read_gap_ns(load), min_read_gap_ns_, previous_min_read_gap_ns_});
-    if (!backlog_.is_overloaded() || wait_ns <= kMaxSocketWaitNs) return SIZE_MAX;
-    return size_bytes * kMaxSocketWaitNs / wait_ns;
-  }
   // Call after adding the requests that were read. Each connection has a token bucket of one quantum.
   void record_read(ConnectionLoad& load, std::size_t size_bytes) {
-    min_read_gap_ns_ = std::min(min_read_gap_ns_, get_read_gap_ns(load));
-    load.last_read_ns = now_ns_;
     const bool saves_log_space = is_log_space_low_ && is_dominant(load) && !is_overloaded();
     if (count_used_shares() < (saves_log_space ? 2 : kShareCount)) return;
     const Nanoseconds interval_ns = saves_log_space ? kLowSpaceReadIntervalNs : kReadIntervalNs;
@@ -105,21 +89,12 @@ class FlowControl {
     return is_overloaded() || !is_dominant(load) || load.size_bytes <= get_limit_bytes() / 4 * 3;
   }
 
-  // Returns whether the connection's next request must be refused. The overload lasts as long as there is a backlog,
-  // and connections that could not be paused instead exceed their share. Without a backlog, the shares do not apply:
-  // a busy connection exceeds its share at any rate near the capacity.
-  [[nodiscard]] bool refuse_excess(const ConnectionLoad& load) {
-    if (!is_overloaded()) return false;
-    const bool has_backlog = request_count_ > max_request_count_ / kBacklogDivisor;
-    const bool exceeds_share =
-        has_backlog && load.request_count * get_active_count() > max_request_count_ / kOverloadShareDivisor;
-    if (!exceeds_share && load.size_bytes < get_limit_bytes()) return false;
-    if (has_backlog && !is_dominant(load)) report_overload();
-    return true;
+  [[nodiscard]] bool must_refuse(const ConnectionLoad& load) const {
+    return is_overloaded() && load.size_bytes >= get_limit_bytes();
   }
 
   void add_request(ConnectionLoad& load, std::size_t size_bytes) {
-    if (++request_count_ > max_request_count_ / kOverloadStartDivisor) report_overload();
+    ++request_count_;
     ++load.request_count;
     load.size_bytes += size_bytes;
     if (std::exchange(load.period_number, period_number_) != period_number_) ++active_count_;
@@ -144,15 +119,7 @@ class FlowControl {
   static constexpr Nanoseconds kReadIntervalNs = 100 * kMicrosecond;
   static constexpr Nanoseconds kLowSpaceReadIntervalNs = 2 * kMillisecond;
   static constexpr Nanoseconds kPacingDurationNs = 2 * kMillisecond;
-  static constexpr Nanoseconds kMaxSocketWaitNs = 25 * kMillisecond;
-  // Fractions of max_request_count: where an overload starts, what the connections then divide, and a backlog.
-  static constexpr std::size_t kOverloadStartDivisor = 4;
-  static constexpr std::size_t kOverloadShareDivisor = 8;
-  static constexpr std::size_t kBacklogDivisor = 16;
 
-  [[nodiscard]] Nanoseconds get_read_gap_ns(const ConnectionLoad& load) const {
-    return now_ns_ - std::max(load.last_read_ns, backlog_.get_start_time());
-  }
   [[nodiscard]] std::size_t get_active_count() const {
     return std::max({active_count_, previous_active_count_, std::size_t{1}});
   }
@@ -179,9 +146,6 @@ class FlowControl {
   std::size_t other_agents_active_count_ = 0;
   std::uint64_t datagram_request_count_ = 0;
   std::size_t datagram_client_count_ = 0;
-  SocketBacklog backlog_;
-  Nanoseconds min_read_gap_ns_ = kNoDeadline;  // In this period.
-  Nanoseconds previous_min_read_gap_ns_ = kNoDeadline;
   bool is_log_space_low_ = false;
 };
 

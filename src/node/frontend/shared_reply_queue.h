@@ -50,9 +50,9 @@ class SharedReplyQueue {
     }
   }
 
-  // Any thread. Takes one reply, or the fraction 1 / `share_divisor` of the waiting ones, and then those that follow
-  // for the same channel. Returns their count.
-  std::size_t take_replies(std::span<DatagramReply> replies, std::size_t share_divisor) {
+  // Any thread. Takes the fraction 1 / `share_divisor` of the waiting replies, but at least one and `min_count`, and
+  // then those that follow for the same channel. Returns their count.
+  std::size_t take_replies(std::span<DatagramReply> replies, std::size_t share_divisor, std::size_t min_count = 1) {
     for (std::uint64_t head = head_.load(std::memory_order_acquire);;) {
       const std::uint64_t waiting_count = tail_.load(std::memory_order_acquire) - head;
       if (waiting_count == 0) return 0;
@@ -62,7 +62,7 @@ class SharedReplyQueue {
         copy_slot(get_slot(head + count), replies[count]);
         ++count;
       } while (count < max_count &&
-               (count < waiting_count / share_divisor ||
+               (count < std::max(waiting_count / share_divisor, min_count) ||
                 get_slot(head + count).words[0].load(std::memory_order_relaxed) == replies[count - 1].channel_id));
       if (head_.compare_exchange_strong(head, head + count, std::memory_order_acq_rel)) return count;
     }

@@ -18,7 +18,9 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
       orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes, queues.repeat_count),
       connections_(queues.connections),
       evictor_(state.get_sessions(), connections_, 2 * replica.config.election_timeout_ns,
-               replica.config.session_timeout_ns) {}
+               replica.config.session_timeout_ns),
+      overload_(arena, queues.channel_slot_count),
+      request_interval_(queues.request_interval) {}
 
 bool Admission::has_applied_term_start() const {
   return raft_.can_serve() && state_.get_applied_id().index >= raft_.get_term_start_index();
@@ -64,7 +66,34 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
     queue->release_records();
   }
   if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
+  update_overload();
   return request_count + drain_overdue_timers();
+}
+
+void Admission::update_overload() {
+  const Term term = is_serving() ? raft_.get_vote_state().term : 0;
+  const Nanoseconds previous_interval_ns = overload_.get_request_interval_ns();
+  if (std::exchange(overload_term_, term) != term) {
+    overload_.restart(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  } else if (term != 0) {
+    overload_.record_cycle(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  }
+  const Nanoseconds interval_ns = overload_.get_request_interval_ns();
+  if (interval_ns == previous_interval_ns) return;
+  request_interval_.code.store(encode_request_interval(interval_ns), std::memory_order_relaxed);
+}
+
+OverloadController::Request Admission::describe_load(const RequestRecord& record) const {
+  return {.connection_index = ConnectionTable::get_slot_index(record.connection_token),
+          .input_delay_ns = std::max<Nanoseconds>(now_ns_ - record.wait_start_ns, 0),
+          .is_query = record.requester.type == RequestType::kQuery};
+}
+
+bool Admission::check_overload(const RequestRecord& record) {
+  const Index in_flight_count = log_.get_last_index() - state_.get_applied_id().index;
+  if (overload_.try_admit_request(describe_load(record), in_flight_count, now_ns_)) return true;
+  replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
+  return false;
 }
 
 std::size_t Admission::admit_group(RecordQueue& queue) {
@@ -83,6 +112,10 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
     // The next group's cache misses overlap with this one's work.
     queue.prefetch_records(admitted_bytes += bytes.size());
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
+    const RequestType type = record.requester.type;
+    if (admits_commands_ && (type == RequestType::kCommand || type == RequestType::kQuery)) {
+      overload_.record_request(describe_load(record));
+    }
     if (record.requester.is_datagram()) {
       admit_datagram_request(bytes);
     } else {
@@ -99,7 +132,6 @@ void Admission::admit_datagram_request(Bytes record) {
     admit_record(header, record.subspan(sizeof(header)));
   } else if (position == RequestOrderer::Position::kRepeat) {
     RequestRecord repeat = header;
-    repeat.requester.is_late = 0;
     repeat.requester.is_repeat = header.requester.type == RequestType::kCommand ? 1 : 0;
     admit_record(repeat, record.subspan(sizeof(header)));
   }
@@ -110,9 +142,6 @@ void Admission::admit_datagram_request(Bytes record) {
 }
 
 void Admission::admit_record(const RequestRecord& record, Bytes payload) {
-  if (record.requester.is_late != 0 && admits_commands_) {
-    return replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
-  }
   if (admits_commands_ && record.requester.type == RequestType::kCommand) return admit_session_request(record, payload);
   admit_request(record, payload);
   admits_commands_ = is_serving();
@@ -131,7 +160,7 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
     case RequestType::kCloseSession:
       return admit_session_request(record, payload);
     case RequestType::kQuery:
-      return admit_query(requester, payload);
+      return admit_query(record, payload);
     case RequestType::kRegisterSession:
       return admit_registration(requester, record.identity, load_struct<RegisterRequest>(payload));
     case RequestType::kCheckpoint:
@@ -144,8 +173,10 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
   }
 }
 
-void Admission::admit_query(const Requester& requester, Bytes payload) {
+void Admission::admit_query(const RequestRecord& record, Bytes payload) {
+  const Requester& requester = record.requester;
   if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
+  if (!check_overload(record)) return;
   Index index = log_.get_commit_index();
   // A query sees the time of the last applied entry. So after a deadline, it waits for an entry with the present time.
   if (const Nanoseconds time_ns = raft_.get_log_time_ns(); state_.get_query_deadline(payload) <= time_ns) {
@@ -188,7 +219,7 @@ void Admission::adopt_idle_session(Session& session) {
   session->last_request_ns = raft_.get_running_time_ns();
   evictor_.record_connection(*session, record.connection_token);
   if (requester.type == RequestType::kCommand) {
-    admit_command(requester, *session, record.mark, payload);
+    admit_command(record, *session, payload);
   } else if (requester.type == RequestType::kKeepAlive) {
     replies_.send_reply(requester, Status::kOk);
   } else if (reserve_space(requester, 0)) {
@@ -196,7 +227,9 @@ void Admission::adopt_idle_session(Session& session) {
   }
 }
 
-void Admission::admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload) {
+void Admission::admit_command(const RequestRecord& record, Session& session, Bytes payload) {
+  const Requester& requester = record.requester;
+  Sequence mark = record.mark;
   const Sequence sequence = requester.sequence;
   if (mark == 0 || mark > sequence || sequence >= Session::kClosingMark - kMaxWindowSize) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
@@ -218,7 +251,7 @@ void Admission::admit_command(const Requester& requester, Session& session, Sequ
   }
   if (is_appended) return replies_.defer_reply(requester, log_.get_last_index());
   if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
-  if (!reserve_space(requester, payload.size())) return;
+  if (!reserve_space(requester, payload.size()) || !check_overload(record)) return;
   session.admitted_mark = mark;
   slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
                                             .sequence = sequence,

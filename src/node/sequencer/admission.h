@@ -5,6 +5,7 @@
 
 #include "node/apply/reply_router.h"
 #include "node/replica_view.h"
+#include "node/sequencer/overload_controller.h"
 #include "node/sequencer/request_orderer.h"
 #include "node/sequencer/session_evictor.h"
 #include "node/sequencer/timer_pacer.h"
@@ -40,14 +41,18 @@ class Admission {
   void admit_datagram_request(Bytes record);
   void admit_record(const RequestRecord& record, Bytes payload);
   void admit_request(const RequestRecord& record, Bytes payload);
-  void admit_query(const Requester& requester, Bytes payload);
+  void admit_query(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
-  void admit_command(const Requester& requester, Session& session, Sequence mark, Bytes payload);
+  void admit_command(const RequestRecord& record, Session& session, Bytes payload);
   [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
   void admit_wall_clock_request(const Requester& requester, const WallClockRequest& request);
   void admit_local_request(const Requester& requester, Bytes payload);
+  [[nodiscard]] OverloadController::Request describe_load(const RequestRecord& record) const;
+  // Returns false, after answering busy, if the request would wait too long.
+  bool check_overload(const RequestRecord& record);
+  void update_overload();
   // Returns false, after answering busy, if an entry of this size does not fit.
   bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
   void defer_appended(const Requester& requester, Index index);
@@ -83,6 +88,9 @@ class Admission {
   RequestOrderer orderer_;
   ConnectionTable& connections_;
   SessionEvictor evictor_;
+  OverloadController overload_;
+  SharedRequestInterval& request_interval_;
+  Term overload_term_ = 0;               // In which overload_ measures, or 0 while this replica does not serve.
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;
   Index durable_index_ = 0;

@@ -18,6 +18,9 @@ constexpr Index kApplyDivisor = 8;
 constexpr Index kMinAppliesPerPoll = 16;
 // But it leaves at most this many, because entries that wait longer leave the cache.
 constexpr Index kMaxPostponedCount = 256;
+// A leader whose polls are further apart leaves none, because they would wait for several such intervals.
+// The polls of an embedded state machine may be far apart because of its own commands.
+constexpr Nanoseconds kRarePollIntervalNs = 200 * kMicrosecond;
 constexpr Index kAppliesPerClockRead = 32;
 // A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
 // pause of 2.5 times its duration, up to this. See journal/median-and-serial-step.md.
@@ -155,6 +158,8 @@ void Sequencer::replay_entry(const Entry& entry) {
 }
 
 std::size_t Sequencer::poll(Nanoseconds now_ns) {
+  are_polls_rare_ =
+      now_ns - std::exchange(poll_time_ns_, now_ns) > kRarePollIntervalNs && leader_term_ != 0 && !parts_.is_embedded;
   const Index previous_last_index = log_.get_last_index();
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
@@ -292,7 +297,7 @@ std::size_t Sequencer::apply_entries() {
   const Index backlog_count = log_.get_commit_index() - applied_index_;
   if (backlog_count == 0) return 0;
   // A transferring leader must answer its committed commands before it steps down.
-  const Index max_postponed_count = raft_.is_transferring() ? 0 : kMaxPostponedCount;
+  const Index max_postponed_count = raft_.is_transferring() || are_polls_rare_ ? 0 : kMaxPostponedCount;
   const Index due_count =
       std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, max_postponed_count));
   const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));

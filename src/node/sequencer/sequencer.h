@@ -99,6 +99,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Index overflow_commit_limit_ = 0;
   bool is_saving_hard_state_ = false;
   bool is_installing_ = false;  // The fetcher owns the serving state.
+  bool are_polls_rare_ = false;
+  Nanoseconds poll_time_ns_ = 0;
   Index applied_index_ = 0;
   Index prefetched_index_ = 0;
   Term leader_term_ = 0;  // 0 unless this replica leads.

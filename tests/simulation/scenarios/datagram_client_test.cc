@@ -125,15 +125,13 @@ TEST_F(DatagramClientScenario, CommandsThatWaitForALostOneDoNotRaiseTheTimeout) 
   }
 }
 
-TEST_F(DatagramClientScenario, RefusedSessionUsesTheConnectionForAWhile) {
+TEST_F(DatagramClientScenario, RefusedSessionKeepsUsingDatagrams) {
   start_client();
   stall_disks({2, 3}, 30 * kMillisecond);
   for (int count = 0; count < 64; ++count) get_client().submit_command(kLargestDatagramCommandBytes + 1);
   advance_time(10 * kMillisecond);
   EXPECT_EQ(wait_for_outcome(client_->submit_command(kLargestDatagramCommandBytes)), Status::kBusy);
   advance_time(100 * kMillisecond);
-  EXPECT_EQ(commit_batch(1), 0);
-  advance_time(500 * kMillisecond);
   EXPECT_EQ(commit_batch(1), 1);
 }
 

@@ -1,9 +1,7 @@
 // The limits on unanswered requests.
-#include "node/frontend/socket_backlog.h"
 #include "protocol/datagram_messages.h"
-#include "simulation/raw_datagram_client.h"
+#include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -119,48 +117,6 @@ TEST_F(RingLimitScenario, RequestsOfOneGroupStopAtTheLimitOfUncommittedEntries) 
   for (Sequence count = 0; count < kCommandCount; ++count) ++counts[client.receive_reply().header.reason];
   EXPECT_EQ(counts[Reason::kNone], 16);  // 1/8 of the ring.
   EXPECT_EQ(counts[Reason::kRingFull], 16);
-}
-
-using SocketBacklogScenario = Scenario;
-
-// The input of an overload differs from that of a tolerated burst only after about 40 ms.
-TEST(SocketBacklogTest, KnownIssueOverloadIsDetectedLate) {
-  SocketBacklog backlog;
-  backlog.record_poll(kSecond, false);
-  for (int elapsed_ms = 1; elapsed_ms <= 50; ++elapsed_ms)
-    backlog.record_poll(kSecond + elapsed_ms * kMillisecond, true);
-  check_known_issue(backlog.is_overloaded(), "a backlog of 50 ms causes no refusal");
-}
-
-TEST_F(SocketBacklogScenario, DatagramsOfALastingBacklogAreRefusedAndNotApplied) {
-  constexpr std::uint32_t kCommandCount = 3000;
-  ClusterOptions options{.replica_count = 1};
-  options.config.queue_size_bytes = kMebibyte;
-  options.config.max_window_slots = 8192;
-  options.node.client_agent_count = 1;
-  options.network.has_datagram_timestamps = true;
-  options.network.max_queued_datagram_count = kCommandCount;
-  options.network.max_delay_ns = options.network.min_delay_ns;
-  start_cluster(options);
-  RawDatagramClient client(get_cluster(), 1, 300, 4096);
-  std::vector<CommandId> ids;
-  for (std::uint32_t number = 1; number <= kCommandCount; ++number) {
-    const CommandId id = ids.emplace_back(get_history().create_command(64));
-    client.send_request(
-        {.number = number, .min_request_number = number, .sequence = number, .payload = get_history().get_payload(id)});
-  }
-  for (int count = 0; count < 40; ++count) {
-    get_node(1).pause_process(5 * kMillisecond);
-    advance_time(5 * kMillisecond + 1);
-  }
-  std::size_t refusal_count = 0;
-  for (const ReplyHeader& reply : client.collect_replies(kSecond)) {
-    EXPECT_EQ(reply.status, get_history().is_applied(ids.at(reply.sequence - 1)) ? Status::kOk : Status::kBusy);
-    if (reply.reason != Reason::kQueueFull) continue;
-    ++refusal_count;
-    EXPECT_GE(reply.send_delay_ns, 100 * kMillisecond);
-  }
-  EXPECT_GT(refusal_count, kCommandCount / 3);
 }
 
 }  // namespace

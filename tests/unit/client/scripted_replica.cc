@@ -111,8 +111,12 @@ void ScriptedReplica::answer_as_leader(ClientConnection& client, const RequestHe
   }
   if (type == RequestType::kCloseSession) log_.open_sessions.erase(request.session_id);
   const Index index = type == RequestType::kCommand ? apply_command(request, payload) : log_.commands.size();
-  const ReplyHeader reply{
-      .index = index, .read_time_ns = 1, .append_delay_ns = 2, .commit_delay_ns = 3, .send_delay_ns = 4};
+  const ReplyHeader reply{.index = index,
+                          .read_time_ns = 1,
+                          .append_delay_ns = 2,
+                          .commit_delay_ns = 3,
+                          .send_delay_ns = 4,
+                          .request_interval = request_interval_};
   send_reply(client.connection, request, reply, payload.first(std::min(payload.size(), kMaxResultBytes)));
 }
 

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "io/frame_connection.h"
 #include "protocol/admin_messages.h"
+#include "protocol/request_interval.h"
 
 namespace flatlog {
 
@@ -47,6 +48,7 @@ class ScriptedReplica {
   void serve_requests(Nanoseconds timeout_ns = 0);
   void announce_leader(Term term, ReplicaId leader_id);
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void set_request_interval(Nanoseconds interval_ns) { request_interval_ = encode_request_interval(interval_ns); }
   void set_closes_new_connections(bool closes) { closes_new_connections_ = closes; }
   void script_reply(RequestType type, const ScriptedReply& reply) { scripts_[type].push_back(reply); }
   void close_watches() {
@@ -81,6 +83,7 @@ class ScriptedReplica {
   std::map<std::uint64_t, ClientConnection> clients_;
   std::uint64_t accepted_count_ = 0;
   LeaderNotice notice_;
+  std::uint16_t request_interval_ = 0;
   bool is_paused_ = false;
   bool closes_new_connections_ = false;
   std::map<RequestType, std::deque<ScriptedReply>> scripts_;

@@ -2,7 +2,6 @@
 #include "node/frontend/client_agent.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -33,8 +32,9 @@ class ClientAgentTest : public testing::Test {
     published_.leader_notice.store({.term = 1, .leader_id = 1, .is_serving = 1});
     const ReplicaView view{config_, 1, published_, tasks_, *harness_.ring, *harness_.storage, server_, clock_};
     for (std::uint32_t index = 0; index < 2; ++index) {
-      agents_.emplace_back(view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_},
-                           limits, index, arena_);
+      agents_.emplace_back(
+          view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_, request_interval_},
+          limits, index, arena_);
     }
     server_.start_listening();
     connection_ = dial_connection();
@@ -66,13 +66,12 @@ class ClientAgentTest : public testing::Test {
   TransferResult read_input(Connection& connection) { return connection.read_bytes(input_); }
 
   // Polls agent 1 once per millisecond, and answers its requests. Each connection sends a query every 4 ms.
-  // Returns the number of refusals.
-  std::size_t run_query_load(std::span<const ConnectionPointer> connections, int duration_ms) {
-    std::size_t refusal_count = 0;
+  // Returns the wait that the agent reported for its last request.
+  Nanoseconds run_query_load(std::span<const ConnectionPointer> connections, int duration_ms) {
     for (int time_ms = 0; time_ms < duration_ms; ++time_ms) {
       for (const ConnectionPointer& connection : connections) {
         if (time_ms % 4 == 0) send_request(*connection, RequestType::kQuery);
-        refusal_count += count_refusals(*connection);
+        read_input(*connection);
       }
       scheduler_.sleep_for(kMillisecond);
       agents_[1].poll(clock_.get_monotonic_ns());
@@ -80,16 +79,7 @@ class ClientAgentTest : public testing::Test {
       agents_[1].get_channel().requests.release_records();
       while (!unanswered_.empty()) queue_oldest_reply(Reason::kNone);
     }
-    return refusal_count;
-  }
-
-  std::size_t count_refusals(Connection& connection) {
-    std::size_t count = 0;
-    for (Bytes input = Bytes(input_).first(read_input(connection).size_bytes); !input.empty();
-         input = input.subspan(sizeof(ReplyHeader))) {
-      if (load_struct<ReplyHeader>(input).reason == Reason::kQueueFull) ++count;
-    }
-    return count;
+    return last_wait_ns_;
   }
 
   // Polls for 20 ms.
@@ -109,7 +99,10 @@ class ClientAgentTest : public testing::Test {
     std::vector<Sequence> sequences;
     RecordQueue& queue = agents_[agent_index].get_channel().requests;
     for (; !queue.peek_record().empty(); queue.pop_record()) {
-      sequences.push_back(unanswered_.emplace_back(load_struct<RequestRecord>(queue.peek_record()).requester).sequence);
+      const auto record = load_struct<RequestRecord>(queue.peek_record());
+      sequences.push_back(unanswered_.emplace_back(record.requester).sequence);
+      last_wait_ns_ = clock_.get_monotonic_ns() - record.wait_start_ns;
+      max_wait_ns_ = std::max(max_wait_ns_, last_wait_ns_);
     }
     return sequences;
   }
@@ -138,6 +131,7 @@ class ClientAgentTest : public testing::Test {
   EmptyStatusSource status_;
   std::atomic<std::size_t> admitted_count_ = 0;
   std::atomic<std::size_t> active_count_ = 0;
+  SharedRequestInterval request_interval_;
   StorageHarness harness_;
   Config config_;
   Arena arena_{kGibibyte};
@@ -145,6 +139,8 @@ class ClientAgentTest : public testing::Test {
   std::deque<ClientAgent> agents_;
   ConnectionPointer connection_;
   std::deque<Requester> unanswered_;
+  Nanoseconds last_wait_ns_ = 0;
+  Nanoseconds max_wait_ns_ = 0;
   std::vector<std::byte> input_{kMebibyte};
 };
 
@@ -169,32 +165,15 @@ TEST_F(SmallClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
   EXPECT_TRUE(agent.has_work(now_ns));
 }
 
-TEST_F(SmallClientAgentTest, RepliesYieldToAReadBacklogOnlyInAnOverload) {
-  std::vector<ConnectionPointer> connections;
-  connections.push_back(std::move(connection_));
-  while (connections.size() < kMaxConnections) {
-    const ConnectionPointer connection_of_agent_1 = dial_connection();
-    connections.push_back(dial_connection());
-  }
+TEST_F(SmallClientAgentTest, RepliesCarryTheRequestInterval) {
+  request_interval_.code = 1234;
+  connection_->write_bytes(view_bytes(make_request(1)));
   poll_agents({0});
-  const auto count_replies_after_poll = [&] {
-    agents_[0].poll(clock_.get_monotonic_ns());
-    scheduler_.sleep_for(kMillisecond);
-    return std::ranges::count_if(connections, [](const ConnectionPointer& connection) {
-      ReplyHeader reply;
-      return connection->read_bytes(view_mutable_bytes(reply)).size_bytes > 0;
-    });
-  };
-  for (const Reason reason : {Reason::kNone, Reason::kRingFull}) {
-    for (const ConnectionPointer& connection : connections) connection->write_bytes(view_bytes(make_request(1)));
-    scheduler_.sleep_for(kMillisecond);
-    ASSERT_EQ(count_replies_after_poll(), 0);
-    ASSERT_EQ(take_requests(0).size(), kMaxConnections);
-    while (!unanswered_.empty()) queue_oldest_reply(reason);
-    const std::size_t first_count = count_replies_after_poll();
-    EXPECT_EQ(first_count, reason == Reason::kNone ? kMaxConnections : 1);
-    EXPECT_EQ(first_count + count_replies_after_poll(), kMaxConnections);
-  }
+  take_requests(0);
+  queue_oldest_reply(Reason::kNone);
+  poll_agents({0});
+  ASSERT_EQ(read_input(*connection_).size_bytes, sizeof(ReplyHeader));
+  EXPECT_EQ(load_struct<ReplyHeader>(input_).request_interval, 1234);
 }
 
 TEST_F(ClientAgentTest, PartialWriteIsContinuedWhileOtherConnectionsSaturateTheAgent) {
@@ -287,25 +266,19 @@ TEST_F(ClientAgentTest, FloodIsLimitedBesideTheClientsOfAnotherAgent) {
   EXPECT_NEAR(run_flood_for_30_ms(), 82e6, 3e6);
 }
 
-TEST_F(ClientAgentTest, LastingBacklogInTheSocketsIsRefused) {
+// The agent reads 8 connections per millisecond, so a round takes 50 ms.
+TEST_F(ClientAgentTest, BacklogInTheSocketsIsReportedAsItBuildsUp) {
   const std::vector<ConnectionPointer> connections = connect_to_second_agent(400);
-  EXPECT_EQ(run_query_load(connections, 90), 0);
-  EXPECT_GT(run_query_load(connections, 30), 0);
+  EXPECT_NEAR(run_query_load(connections, 12), 10 * kMillisecond, kMillisecond);
+  EXPECT_NEAR(run_query_load(connections, 100), 50 * kMillisecond, kMillisecond);
 }
 
-// An expected failure; see journal/bug-slow-busy-on-compact-thread.md.
-TEST_F(ClientAgentTest, BacklogInTheSocketsIsRefusedWithin50Ms) {
-  const std::vector<ConnectionPointer> connections = connect_to_second_agent(400);
-  const std::size_t refusal_count = run_query_load(connections, 50);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(refusal_count, 0), "refusal_count");
-}
-
-TEST_F(ClientAgentTest, BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly) {
+TEST_F(ClientAgentTest, BurstOfAnIdleConnectionHasTheWaitOfTheBusyOnes) {
   const std::vector<ConnectionPointer> connections = connect_to_second_agent(65);
-  EXPECT_EQ(run_query_load(std::span(connections).subspan(1), 300), 0);
+  run_query_load(std::span(connections).subspan(1), 300);
   for (int count = 0; count < 20; ++count) send_request(*connections[0], RequestType::kQuery);
-  EXPECT_EQ(run_query_load(std::span(connections).subspan(1), 30), 0);
-  EXPECT_EQ(count_refusals(*connections[0]), 0);
+  run_query_load(std::span(connections).subspan(1), 30);
+  EXPECT_LE(max_wait_ns_, 9 * kMillisecond);
 }
 
 }  // namespace

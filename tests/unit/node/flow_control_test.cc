@@ -17,7 +17,7 @@ class FlowControlTest : public ::testing::Test {
   std::size_t offer_requests(ConnectionLoad& load, std::size_t request_count) {
     std::size_t accepted_count = 0;
     for (; request_count > 0 && !flow_control_.must_pause(load); --request_count) {
-      if (flow_control_.refuse_excess(load)) continue;
+      if (flow_control_.must_refuse(load)) continue;
       flow_control_.add_request(load, kRequestBytes);
       ++accepted_count;
     }
@@ -99,43 +99,11 @@ TEST_F(FlowControlTest, StallOfAllConnectionsPausesAndRefusesNone) {
   for (const ConnectionLoad& load : loads_) EXPECT_EQ(load.request_count, 700);
 }
 
-TEST_F(FlowControlTest, GeneralOverloadRefusesOnlyTheExcessAndPausesNobody) {
-  offer_on_all_connections(2'000);
-  for (const ConnectionLoad& load : loads_) {
-    EXPECT_LE(load.request_count, (kMaxRequestCount / 4 / loads_.size()) + 1);
-    EXPECT_FALSE(flow_control_.must_pause(load));
-  }
-  ConnectionLoad new_load;
-  EXPECT_EQ(offer_requests(new_load, 10), 10);
-}
-
-TEST_F(FlowControlTest, OverloadLastsWhileOrdinaryConnectionsAreRefused) {
-  offer_on_all_connections(2'000);
-  flow_control_.advance_time(config_.election_timeout_ns - 1);
-  EXPECT_EQ(offer_requests(loads_[0], 1), 0);
-  flow_control_.advance_time(config_.election_timeout_ns + 1);
-  EXPECT_TRUE(flow_control_.is_overloaded());
-  flow_control_.advance_time(2 * config_.election_timeout_ns);
-  EXPECT_FALSE(flow_control_.is_overloaded());
-}
-
-TEST_F(FlowControlTest, BusyConnectionsAreNotRefusedAfterTheBacklogHasDrained) {
-  loads_.resize(400);  // The share of each is 20 requests.
-  offer_on_all_connections(100);
-  for (ConnectionLoad& load : loads_) answer_requests(load);
-  offer_on_all_connections(4);
-  ASSERT_TRUE(flow_control_.is_overloaded());
-  flow_control_.advance_time(config_.election_timeout_ns - 1);
-  EXPECT_EQ(offer_requests(loads_[0], 60), 60);
-  EXPECT_LT(offer_requests(loads_[0], 100), 100);  // Reaches max_in_flight_bytes.
-  flow_control_.advance_time(config_.election_timeout_ns);
-  EXPECT_FALSE(flow_control_.is_overloaded());
-}
-
-TEST_F(FlowControlTest, DominantConnectionDoesNotProlongAnOverload) {
+TEST_F(FlowControlTest, ExcessIsRefusedInAnOverloadAndPausedAfterIt) {
   flow_control_.report_overload();
   flow_control_.advance_time(config_.election_timeout_ns - 1);
-  EXPECT_LT(offer_requests(loads_[0], 10'000), 10'000);
+  EXPECT_EQ(offer_requests(loads_[0], 10'000), 12 * config_.max_in_flight_bytes / kRequestBytes);
+  EXPECT_FALSE(flow_control_.must_pause(loads_[0]));
   flow_control_.advance_time(config_.election_timeout_ns);
   EXPECT_FALSE(flow_control_.is_overloaded());
   EXPECT_TRUE(flow_control_.must_pause(loads_[0]));

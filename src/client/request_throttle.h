@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "protocol/request_interval.h"
+
+namespace flatlog {
+
+// Holds the sessions of one event loop to the request interval that an overloaded leader states in its replies, so
+// that the excess is refused without a packet. See journal/overload.md.
+class RequestThrottle {
+ public:
+  // The part that each session has.
+  struct SessionState {
+    RequestPacer pacer;
+    Nanoseconds submit_time_ns = INT64_MIN / 2;
+    std::uint64_t overload_number = 0;  // Of the overload in which it last submitted a request.
+  };
+
+  // `request_interval` is that of a reply to a command or query.
+  void record_reply(std::uint16_t request_interval, Nanoseconds now_ns) {
+    if (request_interval != 0 && !is_active(now_ns)) ++overload_number_;
+    interval_ns_ = decode_request_interval(request_interval);
+    end_time_ns_ = request_interval == 0 ? 0 : now_ns + kLifetimeNs;
+  }
+
+  [[nodiscard]] bool is_active(Nanoseconds now_ns) const { return now_ns < end_time_ns_; }
+
+  // A command always passes if the session has submitted nothing for kMaxRequestIntervalNs.
+  // A query passes only if the session's commands leave a part of its share unused.
+  bool try_admit_request(SessionState& session, bool is_query, Nanoseconds now_ns) {
+    const Nanoseconds previous_time_ns = std::exchange(session.submit_time_ns, now_ns);
+    if (!is_active(now_ns)) return true;
+    end_time_ns_ = now_ns + kLifetimeNs;  // A leader that answers nothing has not recovered.
+    const Nanoseconds burst_ns = RequestPacer::get_burst_ns(interval_ns_);
+    if (session.overload_number != overload_number_) {
+      // All sessions learn of an overload at once. Equal phases would cause a burst in every
+      // interval, so a hash of the time selects the phase.
+      constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
+      const auto phase = static_cast<Nanoseconds>(static_cast<std::uint64_t>(now_ns) * kGoldenRatio >> 32U);
+      session.pacer.set_next_time(previous_time_ns + phase % (interval_ns_ + 1));
+      session.overload_number = overload_number_;
+    }
+    return session.pacer.try_pass_request(now_ns, interval_ns_, burst_ns, is_query ? interval_ns_ : 0);
+  }
+
+ private:
+  // A loop forgets the interval after this time without a request or a reply.
+  static constexpr Nanoseconds kLifetimeNs = kMaxRequestIntervalNs;
+
+  Nanoseconds interval_ns_ = 0;
+  Nanoseconds end_time_ns_ = 0;
+  std::uint64_t overload_number_ = 0;
+};
+
+}  // namespace flatlog

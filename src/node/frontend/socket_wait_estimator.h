@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.h"
+#include "flatlog/types.h"
+
+namespace flatlog {
+
+// Estimates how long requests wait in the sockets of a client agent. The kernel's timestamp cannot tell, because it
+// belongs to the last segment of a read. An agent with a backlog reads its connections in turn, so the shortest recent
+// time between two reads of any one is the duration of a round. A paused or idle connection does not lengthen it.
+class SocketWaitEstimator {
+ public:
+  // Call after each poll of the sockets. `has_backlog` is whether input was left waiting.
+  void record_poll(Nanoseconds now_ns, bool has_backlog) {
+    if (!has_backlog) backlog_start_ns_ = kNoDeadline;
+    if (has_backlog && backlog_start_ns_ == kNoDeadline) backlog_start_ns_ = now_ns;
+    if (now_ns < period_end_ns_) return;
+    period_end_ns_ = now_ns + kPeriodNs;
+    previous_round_ns_ = std::exchange(round_ns_, kNoDeadline);
+  }
+
+  // Returns the mean wait of the requests that are read now, and of their replies: half of a round each.
+  // Updates the connection's `last_read_ns`.
+  Nanoseconds record_read(Nanoseconds& last_read_ns, Nanoseconds now_ns) {
+    const Nanoseconds gap_ns = now_ns - std::exchange(last_read_ns, now_ns);
+    round_ns_ = std::min(round_ns_, gap_ns);
+    return backlog_start_ns_ > now_ns ? 0 : std::min({round_ns_, previous_round_ns_, now_ns - backlog_start_ns_});
+  }
+
+ private:
+  static constexpr Nanoseconds kPeriodNs = kMillisecond;
+
+  Nanoseconds backlog_start_ns_ = kNoDeadline;
+  Nanoseconds period_end_ns_ = 0;
+  Nanoseconds round_ns_ = kNoDeadline;  // In this period.
+  Nanoseconds previous_round_ns_ = kNoDeadline;
+};
+
+}  // namespace flatlog

@@ -1,0 +1,201 @@
+// Rates are a tenth of production's and come from a tenth of its gateways, so all times are realistic.
+#include "simulation/overload_model.h"
+
+#include <gtest/gtest.h>
+
+namespace flatlog {
+namespace {
+
+using Conditions = OverloadModel::Conditions;
+using Result = OverloadModel::Result;
+
+constexpr double kPeakRate = 30'000;
+constexpr double kCapacity = 70'000;
+
+class OverloadControllerTest : public testing::Test {
+ protected:
+  // Returns when the allowance of a new leader has ended.
+  void start_model(const Conditions& conditions) {
+    model_.conditions = conditions;
+    ASSERT_EQ(model_.run_for(kSecond).count_refusals(), 0);
+  }
+
+  Result run_at(double offered_rate, Nanoseconds duration_ns) {
+    model_.conditions.offered_rate = offered_rate;
+    return model_.run_for(duration_ns);
+  }
+
+  // Returns the number of refusals.
+  std::size_t stall_for(bool Conditions::* flag, Nanoseconds duration_ns, Nanoseconds recovery_ns) {
+    model_.conditions.*flag = true;
+    const std::size_t count = model_.run_for(duration_ns).count_refusals();
+    model_.conditions.*flag = false;
+    return count + model_.run_for(recovery_ns).count_refusals();
+  }
+
+  [[nodiscard]] bool is_overloaded() const { return model_.get_controller().get_request_interval_ns() != 0; }
+
+  OverloadModel model_{200};
+};
+
+struct Bottleneck {
+  const char* name;
+  Conditions conditions;
+  double overload_factor = 10;  // Of the normal rate.
+  Nanoseconds max_p99_ns = 5 * kMillisecond;
+  Nanoseconds max_recovery_ns = 100 * kMillisecond;
+};
+
+void PrintTo(const Bottleneck& bottleneck, std::ostream* stream) { *stream << bottleneck.name; }
+
+class BottleneckTest : public OverloadControllerTest, public testing::WithParamInterface<Bottleneck> {};
+
+TEST_P(BottleneckTest, WaitIsBoundedAtNearlyFullGoodputAndRefusalsEndSoon) {
+  const auto& [name, conditions, overload_factor, max_p99_ns, max_recovery_ns] = GetParam();
+  start_model(conditions);
+  run_at(overload_factor * conditions.offered_rate, 300 * kMillisecond);
+  const Result result = model_.run_for(kSecond);
+  EXPECT_LE(result.ok_p99_ns, max_p99_ns);
+  EXPECT_GE(result.goodput, 0.9 * std::min(conditions.input_capacity, conditions.commit_capacity));
+  EXPECT_GT(result.count_refusals(), 0);
+
+  run_at(conditions.offered_rate, max_recovery_ns);
+  EXPECT_EQ(model_.run_for(500 * kMillisecond).count_refusals(), 0);
+  EXPECT_FALSE(is_overloaded());
+}
+
+const Bottleneck kBottlenecks[] = {
+    {"Worker", {.input_capacity = kCapacity}},
+    {"WorkerJustBelowTheRate", {.input_capacity = kCapacity}, 2.6},
+    {"Sequencer", {.input_capacity = 200'000, .commit_capacity = kCapacity}},
+    {"Link", {.offered_rate = 10'000, .commit_capacity = 20'000}},
+    // A gateway hears from the leader only every 25 ms.
+    {"SlowLink", {.offered_rate = 4'000, .commit_capacity = 7'500}, 10, 5 * kMillisecond, 200 * kMillisecond},
+    {"Disk", {.commit_capacity = kCapacity, .write_duration_ns = 500 * kMicrosecond}},
+    // Without load, a commit takes 3 to 6 ms.
+    {"SlowDisk", {.commit_capacity = kCapacity, .write_duration_ns = 3 * kMillisecond}, 10, 16 * kMillisecond},
+    {"LinkWithGatewaysThatIgnoreTheInterval",
+     {.offered_rate = 10'000, .commit_capacity = 20'000, .follows_interval = false}},
+};
+
+INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, testing::ValuesIn(kBottlenecks), testing::PrintToStringParamName());
+
+TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalAt75PercentOfTheCapacity) {
+  for (const Conditions& conditions :
+       {Conditions{.input_capacity = kPeakRate / 0.75}, Conditions{.commit_capacity = kPeakRate / 0.75}}) {
+    start_model(conditions);
+    EXPECT_EQ(stall_for(&Conditions::is_leader_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
+    EXPECT_EQ(stall_for(&Conditions::is_disk_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
+    model_.conditions.offered_rate = kPeakRate * 2 / 3;  // The gateways' burst arrives at once.
+    EXPECT_EQ(stall_for(&Conditions::are_gateways_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
+  }
+}
+
+TEST_F(OverloadControllerTest, RepeatedStallsAndBurstsCauseNoRefusal) {
+  start_model({.input_capacity = kCapacity});
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(stall_for(&Conditions::is_disk_paused, 40 * kMillisecond, 10 * kMillisecond), 0);
+  }
+  for (int count = 0; count < 50; ++count) {
+    EXPECT_EQ(stall_for(&Conditions::are_gateways_paused, 20 * kMillisecond, 100 * kMicrosecond), 0);
+  }
+}
+
+TEST_F(OverloadControllerTest, LongerCommitsWithSpareCapacityCauseNoRefusal) {
+  start_model({});
+  for (const Nanoseconds round_trip_ns : {10 * kMillisecond, 18 * kMillisecond, 60 * kMillisecond, kMillisecond}) {
+    model_.conditions.round_trip_ns = round_trip_ns;
+    EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0) << round_trip_ns;
+  }
+  model_.conditions.write_duration_ns = 40 * kMillisecond;
+  EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
+  start_model({});
+  model_.conditions.is_disk_paused = true;
+  EXPECT_EQ(model_.run_for(200 * kMillisecond).count_refusals(), 0);
+  model_.run_for(20 * kMillisecond);
+  const Result result = model_.run_for(kSecond);
+  EXPECT_EQ(result.commands.refused_count, result.commands.offered_count);
+  model_.conditions.is_disk_paused = false;
+  model_.run_for(kSecond);
+  EXPECT_FALSE(is_overloaded());
+}
+
+TEST_F(OverloadControllerTest, OverloadEndsOnAHostThatKeepsStalling) {
+  for (const auto flag : {&Conditions::is_leader_paused, &Conditions::is_disk_paused}) {
+    start_model({.input_capacity = kCapacity});
+    run_at(10 * kPeakRate, 300 * kMillisecond);
+    ASSERT_TRUE(is_overloaded());
+    model_.conditions.offered_rate = kPeakRate;
+    for (int count = 0; count < 40; ++count) stall_for(flag, 5 * kMillisecond, 10 * kMillisecond);
+    EXPECT_FALSE(is_overloaded());
+  }
+}
+
+TEST_F(OverloadControllerTest, OverloadEndsOnADiskWhoseDelayRisesWithTheLoad) {
+  // A write takes 2.7 ms at the peak, and 0.3 ms without load.
+  start_model({.commit_capacity = kCapacity, .write_growth_ns = 300 * kMicrosecond});
+  model_.run_for(kSecond);
+  EXPECT_GT(run_at(10 * kPeakRate, 500 * kMillisecond).count_refusals(), 0);
+  run_at(kPeakRate, 200 * kMillisecond);
+  EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST_F(OverloadControllerTest, StallAtTheStartOfAnOverloadDoesNotRaiseTheBoundForLong) {
+  start_model({.commit_capacity = kCapacity});
+  model_.conditions.offered_rate = 4 * kPeakRate;
+  stall_for(&Conditions::is_disk_paused, 30 * kMillisecond, 1500 * kMillisecond);
+  EXPECT_LE(model_.run_for(500 * kMillisecond).ok_p99_ns, 5 * kMillisecond);
+}
+
+TEST_F(OverloadControllerTest, GoodputReturnsWhenCommitsBecomeLongerInAnOverload) {
+  start_model({.commit_capacity = kCapacity});
+  run_at(4 * kPeakRate, 300 * kMillisecond);
+  model_.conditions.round_trip_ns = 10 * kMillisecond;
+  model_.run_for(2 * kSecond);
+  EXPECT_GE(model_.run_for(kSecond).goodput, 0.9 * kCapacity);
+}
+
+TEST_F(OverloadControllerTest, BulkGatewayGivesWayWhetherOrNotItFollowsTheInterval) {
+  for (const bool follows_interval : {true, false}) {
+    start_model({.offered_rate = 10'000, .commit_capacity = kCapacity, .follows_interval = follows_interval});
+    model_.conditions.bulk_rate = 3 * kCapacity;
+    model_.run_for(500 * kMillisecond);
+    const Result result = model_.run_for(kSecond);
+    EXPECT_LE(result.commands.refused_count, result.commands.offered_count / 100) << follows_interval;
+    EXPECT_GE(result.goodput, 0.9 * kCapacity) << follows_interval;
+    EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond) << follows_interval;
+    model_.conditions.bulk_rate = 0;
+    model_.run_for(500 * kMillisecond);
+  }
+}
+
+TEST_F(OverloadControllerTest, QueriesGiveWayToCommands) {
+  start_model({.query_fraction = 0.5, .input_capacity = kCapacity});
+  run_at(10 * kPeakRate, 300 * kMillisecond);
+  const Result result = model_.run_for(kSecond);
+  const auto count_served = [](const OverloadModel::Counts& counts) {
+    return counts.offered_count - counts.refused_count;
+  };
+  EXPECT_GT(count_served(result.commands), 5 * count_served(result.queries));
+  EXPECT_GE(result.goodput, 0.9 * kCapacity);
+}
+
+TEST_F(OverloadControllerTest, OverloadOfOnlyQueriesIsBounded) {
+  start_model({.query_fraction = 1, .input_capacity = kCapacity});
+  run_at(10 * kPeakRate, kSecond);
+  const Result result = model_.run_for(kSecond);
+  EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond);
+  EXPECT_GE(result.goodput, 0.9 * kCapacity);
+}
+
+TEST(OverloadControllerFewGatewaysTest, PipeliningOfAFewGatewaysIsNotRefused) {
+  OverloadModel model(8);
+  model.conditions = {.commit_capacity = kPeakRate / 2};
+  EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0);
+}
+
+}  // namespace
+}  // namespace flatlog

@@ -1,0 +1,133 @@
+// Gateways with the real client library offer more than one resource of the cluster can carry.
+#include <list>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+class OverloadScenario : public Scenario {
+ protected:
+  static constexpr std::size_t kGatewayCount = 64;  // A few would batch their commands on their connections.
+
+  struct LoadResult {
+    std::size_t ok_count = 0;
+    std::size_t busy_count = 0;
+    Nanoseconds p99_ns = 0;  // Of all outcomes but the immediate refusals.
+  };
+
+  // No buffer or log fills, so only the delay can cause a refusal.
+  static ClusterOptions get_options() {
+    ClusterOptions options{.replica_count = 3};
+    options.config.max_sessions = 2 * kGatewayCount;
+    options.config.max_connections = 4 * kGatewayCount;
+    options.config.max_window_slots = 256 * (kGatewayCount + 1);
+    options.config.ring_size_bytes = 32 * kMebibyte;
+    options.config.queue_size_bytes = kMebibyte;
+    options.config.segment_size_bytes = 4 * kMebibyte;
+    options.config.write_depth = 1;
+    options.network.has_datagram_timestamps = true;
+    options.network.max_queued_datagram_count = 4096;
+    return options;
+  }
+
+  // Returns when the allowance of a new leader has ended.
+  void start_gateways(const ClusterOptions& options) {
+    start_cluster(options);
+    while (gateways_.size() < kGatewayCount) gateways_.push_back(&get_cluster().add_client({.window_size = 256}));
+    advance_time(kSecond);
+    ASSERT_EQ(offer_load(1'000, 200 * kMillisecond).busy_count, 0);
+  }
+
+  // Counts the outcomes that arrive meanwhile.
+  LoadResult offer_load(std::int64_t rate, Nanoseconds duration_ns) {
+    LoadResult result;
+    std::vector<Nanoseconds> latencies_ns;
+    for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns; advance_time(kSecond / rate)) {
+      const auto index = draw_uniform<std::size_t>(get_cluster().get_scheduler().get_random(), 0, kGatewayCount - 1);
+      unfinished_.emplace_back(gateways_[index]->submit_command(command_size_bytes_), get_now_ns());
+      std::erase_if(unfinished_, [&](const auto& command) {
+        const std::optional<Status> outcome = get_history().get_outcome(command.first);
+        if (!outcome) return false;
+        EXPECT_TRUE(*outcome == Status::kOk || *outcome == Status::kBusy);
+        ++(*outcome == Status::kOk ? result.ok_count : result.busy_count);
+        if (command.second < get_now_ns()) latencies_ns.push_back(get_now_ns() - command.second);
+        return true;
+      });
+    }
+    std::ranges::sort(latencies_ns);
+    if (!latencies_ns.empty()) result.p99_ns = latencies_ns[latencies_ns.size() * 99 / 100];
+    return result;
+  }
+
+  // `capacity` is per second.
+  void expect_bounded_overload(std::int64_t capacity, Nanoseconds max_p99_ns) {
+    offer_load(capacity / 2, 150 * kMillisecond);
+    offer_load(2 * capacity, 400 * kMillisecond);
+    const LoadResult result = offer_load(2 * capacity, 250 * kMillisecond);
+    EXPECT_LE(result.p99_ns, max_p99_ns);
+    EXPECT_GE(4 * result.ok_count, capacity * 9 / 10);
+    EXPECT_GT(result.busy_count, 0);
+
+    offer_load(capacity / 3, 100 * kMillisecond);
+    EXPECT_EQ(offer_load(capacity / 3, 200 * kMillisecond).busy_count, 0);
+    EXPECT_EQ(get_history().get_leader_count(), 1);
+    converge_cluster();
+  }
+
+  std::vector<SimulatedClient*> gateways_;
+  std::size_t command_size_bytes_ = 448;  // An entry of 512 bytes.
+  std::list<std::pair<CommandId, Nanoseconds>> unfinished_;
+};
+
+TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedLink) {
+  start_gateways(get_options());
+  get_network().set_host_rate(1, 10'000'000);
+  expect_bounded_overload(8'000, 5 * kMillisecond);
+}
+
+TEST_F(OverloadScenario, WaitIsBoundedOnSaturatedDisks) {
+  ClusterOptions options = get_options();
+  options.node.disk = {.min_latency_ns = kMillisecond, .max_latency_ns = kMillisecond};
+  command_size_bytes_ = 960;
+  start_gateways(options);
+  expect_bounded_overload(7'000, 8 * kMillisecond);  // A write has up to 7 entries.
+}
+
+// The leader polls its agents every 2 ms, and a poll reads at most 64 datagrams of one command each.
+TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedThread) {
+  ClusterOptions options = get_options();
+  options.replica_count = 1;
+  options.config.max_write_bytes = 256 * kKibibyte;
+  options.config.segment_size_bytes = 16 * kMebibyte;
+  command_size_bytes_ = 704;
+  start_gateways(options);
+  std::function<void()> pause_leader = [&] {
+    get_node(1).pause_process(2 * kMillisecond);
+    get_cluster().get_scheduler().schedule_after(2 * kMillisecond + 1, pause_leader);
+  };
+  pause_leader();
+  expect_bounded_overload(30'000, 20 * kMillisecond);  // Without load, a command takes up to 5 rounds.
+}
+
+TEST_F(OverloadScenario, PausesOf40MsAndAFailoverCauseNoRefusal) {
+  constexpr std::int64_t kRate = 4'000;
+  start_gateways(get_options());
+  get_network().set_host_rate(1, 10'000'000);
+  const std::function<void()> faults[] = {
+      [this] { get_node(1).pause_process(40 * kMillisecond); },
+      [this] { stall_disks({1, 2, 3}, 40 * kMillisecond); },
+      [this] {
+        for (SimulatedClient* gateway : gateways_) gateway->pause_process(40 * kMillisecond);
+      },
+      [this] { get_node(1).lose_power(); },
+  };
+  for (const std::function<void()>& inject_fault : faults) {
+    inject_fault();
+    EXPECT_EQ(offer_load(kRate, 500 * kMillisecond).busy_count, 0) << &inject_fault - faults;
+  }
+  EXPECT_LE(unfinished_.size(), 20);
+}
+
+}  // namespace
+}  // namespace flatlog
