@@ -162,7 +162,8 @@ Result Ledger::credit_account(const Request& request) {
     slot = accounts_.create_account(request.account_id);
   }
   const Account& account = accounts_.get_account(slot);
-  if (request.amount > account.get_max_credit()) return make_result(kBalanceOverflow, account);
+  // The maximum credit of an overdrawn account does not fit a Balance.
+  if (request.amount > std::min(account.get_max_credit(), kMaxBalance)) return make_result(kBalanceOverflow, account);
   accounts_.post_external(slot, static_cast<Balance>(request.amount));
   return make_result(kOk, account);
 }

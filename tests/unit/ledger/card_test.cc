@@ -247,6 +247,15 @@ TEST(CardTest, ExternalBalanceHoldsMoreThan64BitsAndFollowsTheCurrency) {
   EXPECT_TRUE(balances[1].currency == 840 && balances[1].posted == 100 - __int128_t{kMaxBalance});
 }
 
+TEST(CardTest, DepositAboveTheHighestAmountIsDeclinedOnAnOverdrawnAccount) {
+  TestCardLedger ledger;
+  create_accounts(ledger);
+  ledger.execute_request(make_message(Operation::kPost, 1, 0, 200'000, kForce));
+  EXPECT_EQ(ledger.apply_request(make_deposit(kCard, kMaxBalance + 1)).code, kBalanceOverflow);
+  EXPECT_EQ(ledger.apply_request(make_deposit(kCard, kMaxBalance)).code, kOk);
+  EXPECT_NO_THROW(ledger.load_snapshot(ledger.save_snapshot()));
+}
+
 TEST(CardTest, SnapshotWithAnUnbalancedAmountIsRefused) {
   TestCardLedger ledger;
   create_accounts(ledger);
