@@ -37,6 +37,8 @@ SETTINGS: dict[str, object] = {
 SPARE_SETTINGS: dict[str, object] = {f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)}
 # Spare replicas would take the CPUs of the leader's client threads.
 OVERLOAD_SETTINGS: dict[str, object] = {"thread_mode": "dedicated", "max_connections": 1024}
+# By seed, the card table is never full, sometimes full, or mostly full.
+CARD_RECORD_COUNTS = (100_000, 2000, 300)
 FLOOD_PROCESS_COUNT = 6
 PORT_SELECTION_LOCK = threading.Lock()
 
@@ -71,6 +73,8 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     init_options = [f"--replicas={5 if options.is_overloaded else 8}", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
     settings = SETTINGS | (OVERLOAD_SETTINGS if options.is_overloaded else SPARE_SETTINGS) | options.settings
     settings.setdefault("max_remembered_ids", 256)
+    if not options.previous_executable:  # 0.3.0 refuses these keys.
+        settings = {"max_card_records": CARD_RECORD_COUNTS[seed % 3], "id_retention_s": 2} | settings
     first_executable = options.previous_executable or options.executable
     with PORT_SELECTION_LOCK:
         config_path = create_cluster(first_executable, directory, init_options, settings)
@@ -84,6 +88,7 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
         nemesis_options.append(f"--previous-executable={options.previous_executable}")
     nemesis_command = build_command("nemesis.py", *arguments, *nemesis_options)
     recorder_options = [f"--output={history_path}", f"--rate={options.rate_per_s}"]
+    recorder_options.append(f"--audit-executable={options.executable}")
     if options.has_product_clients:
         recorder_options.append(f"--executable={options.executable}")
     recorder_command = build_command("recorder.py", *arguments, *recorder_options)

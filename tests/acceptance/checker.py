@@ -17,8 +17,10 @@ from pathlib import Path
 
 import xxhash
 
+from audit_checker import AuditChecker
+from card_model import CARD_RESULT, IS_REPEAT, CardModel, CardOperation, Flag, decode_card_request
 from history import Attempt, History, load_history
-from ledger_model import REQUEST, Code, LedgerModel, Operation
+from ledger_model import REQUEST, Code, Operation
 from wire import (
     ENTRY_HEADER, MAX_WINDOW_SIZE, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries,
 )
@@ -73,6 +75,8 @@ class Checker:
                 self.attempts_by_command[attempt.session_id, attempt.sequence].append(attempt)
             if attempt.request_type in (RequestType.COMMAND, RequestType.QUERY):
                 self.acknowledged += [each for each in iterate_replies(attempt) if each[1].status == Status.OK]
+        self.audit = AuditChecker(history)
+        self.card_result_counts: Counter[str] = Counter()
         self.max_log_time_drift_ns = 0
         self.library_session_ids: set[int] = set()
 
@@ -88,6 +92,8 @@ class Checker:
         yield from self.check_discards()
         yield from self.check_results()
         yield from self.check_ledger_ids()
+        yield from self.check_message_ids()
+        yield from self.audit.check_sums()
         yield from self.check_log_time()
         yield from self.check_real_time_order()
         yield from self.check_send_order()
@@ -179,6 +185,8 @@ class Checker:
         """The final entry's checksum covers the whole log, so a node that serves it has lost nothing."""
         if not self.history.final_index:
             yield "no_recovery", "the cluster acknowledged no command after the last fault"
+        if self.history.is_final_listing_missing:
+            yield "no_recovery", "`ledger list` did not succeed after the last fault"
         complete_node_ids = {
             subscription.node_id
             for subscription in self.history.final_subscriptions
@@ -234,12 +242,16 @@ class Checker:
         replies_by_index = defaultdict(list)
         for attempt, reply in self.acknowledged:
             replies_by_index[reply.log_index].append((attempt, reply))
-        model = LedgerModel()
+        model = CardModel()
         for entry in self.log:
             model.advance_time(entry.timestamp_ns)
             if entry.entry_type == EntryType.SETTINGS:
                 model.apply_settings(entry.payload)
-            result = model.apply_command(entry.payload) if entry.entry_type == EntryType.COMMAND else None
+            is_command = entry.entry_type == EntryType.COMMAND
+            result = model.apply_command(entry.payload, entry.log_index) if is_command else None
+            if result and len(result) == CARD_RESULT.size:
+                self.card_result_counts[Code(result[0]).name] += 1
+            yield from self.audit.check_entry(entry.log_index, model, result)
             for attempt, reply in replies_by_index.pop(entry.log_index, []):
                 command = (attempt.session_id, attempt.sequence, attempt.payload)
                 if attempt.request_type == RequestType.QUERY:
@@ -262,6 +274,19 @@ class Checker:
             if has_id and any(id_bytes) and reply.payload[0] == Code.OK:
                 if (index := indexes.setdefault((operation, id_bytes), reply.log_index)) != reply.log_index:
                     yield "id_applied_twice", f"{describe_attempt(attempt)} repeats the id of index={index}"
+
+    def check_message_ids(self) -> Violations:
+        """Uses no model: a card hold or post takes effect at one index at most, and never after its reversal."""
+        indexes: dict[tuple[int, int, int], dict[int, int]] = defaultdict(dict)  # By message and flag `reverse`.
+        for attempt, reply in sorted(self.acknowledged, key=lambda each: each[1].log_index):
+            message = decode_card_request(attempt.payload)
+            if not message or message.operation not in (CardOperation.HOLD, CardOperation.POST):
+                continue
+            if reply.payload[0] == Code.OK and not reply.payload[1] & IS_REPEAT:
+                earlier = indexes[message.flags & Flag.BATCH, message.origin_time_s, message.message_id]
+                first_index = earlier.setdefault(message.flags & Flag.REVERSE, reply.log_index)
+                if min(first_index, earlier.get(Flag.REVERSE, first_index)) < reply.log_index:
+                    yield "id_applied_twice", f"{describe_attempt(attempt)} follows indexes {list(earlier.values())}"
 
     def check_log_time(self) -> Violations:
         """A command's timestamp is taken between its first attempt and its reply, which bounds the clocks' offset."""
@@ -346,6 +371,9 @@ class Checker:
             "entries": len(self.log),
             "terms": len({entry.term for entry in self.log}),
             "replies_by_status_and_reason": {f"{key[0]}/{key[1]}": count for key, count in sorted(replies.items())},
+            "card_results": self.card_result_counts,
+            "listings": len(self.history.listings),
+            "audited_entries": len(self.audit.events),
             "library_outcomes": library_outcomes,
             "archive_gaps": sum(name.endswith(".gap") for name in self.history.archive_files or ()),
             "median_refusal_ms": round(delays_ns[len(delays_ns) // 2] / 1e6, 2) if delays_ns else None,

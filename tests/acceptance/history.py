@@ -49,6 +49,9 @@ class History:
     library_calls: list[Attempt] = field(default_factory=list)
     archive_files: dict[str, bytes] | None = None  # By name. None if no archiver ran.
     archiver_failures: list[str] = field(default_factory=list)
+    listings: list[bytes] = field(default_factory=list)  # Outputs of `flatlog ledger list`.
+    result_tails: list[tuple[range, bytes]] = field(default_factory=list)  # Indexes, and their `tail --results`.
+    is_final_listing_missing: bool = False
     # After the last fault: the index of one more command, and new subscriptions to every voter and observer.
     final_index: int = 0
     final_node_ids: list[int] = field(default_factory=list)

@@ -1,7 +1,7 @@
-"""Both versions of the ledger of docs/ledger.md.
+"""The accounts of docs/ledger.md, and its commands of versions 1 and 2.
 
-The only limit is max_remembered_ids. The recorder's workload reaches neither the other capacities, nor the limit on
-sources, nor the retention time of version 1.
+The only limits are max_accounts and max_remembered_ids. The recorder's workload reaches neither the other capacities,
+nor the limit on sources, nor the retention time of version 1.
 """
 
 import heapq
@@ -9,24 +9,28 @@ import struct
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import NamedTuple
 
 import xxhash
 
 REQUEST = struct.Struct("<BB2xIQ16sQ")
-SETTINGS = struct.Struct("<Q48xQ")  # state_machine_id and max_remembered_ids.
+RESULT = struct.Struct("<BQQ")
+SETTINGS = struct.Struct("<Q16xQ24x2Q8x2Q")  # state_machine_id and the fields of Settings.
 VERSION_1_ID = xxhash.xxh3_64_intdigest(b"ledger") | 1
 TIME_ORDERED_MARKER = 0xF1A71D
 MAX_BALANCE = 2**63 - 1
-DEFAULT_HOLD_TIMEOUT_MS = 604_800_000
 MAX_EXPIRIES_PER_ENTRY = 4
 
 Operation = IntEnum("Operation", "DEPOSIT HOLD RELEASE SETTLE BALANCE GET_HOLD")
-HoldState = IntEnum("HoldState", "OPEN RELEASED SETTLED EXPIRED RELEASED_EARLY")
+HoldState = IntEnum("HoldState", "OPEN RELEASED SETTLED EXPIRED RELEASED_EARLY CONVERTED")
+AccountStatus = IntEnum("AccountStatus", "ACTIVE FROZEN CLOSED", start=0)
 Code = IntEnum(
     "Code",
     "OK MALFORMED_REQUEST UNKNOWN_ACCOUNT INSUFFICIENT_FUNDS BALANCE_OVERFLOW DUPLICATE_HOLD UNKNOWN_HOLD "
     "HOLD_RELEASED HOLD_SETTLED HOLD_EXPIRED SETTLE_ABOVE_HOLD ACCOUNTS_FULL HOLDS_FULL EARLY_RELEASES_FULL "
-    "DUPLICATE_DEPOSIT ID_CONFLICT ID_TOO_OLD ID_TOO_NEW HOLD_MISMATCH",
+    "DUPLICATE_DEPOSIT ID_CONFLICT ID_TOO_OLD ID_TOO_NEW HOLD_MISMATCH DEPOSITS_FULL REVERSED IDS_FULL BATCHES_FULL "
+    "CURRENCY_MISMATCH ACCOUNT_CLOSED ACCOUNT_FROZEN STALE_VERSION ROW_PROCESSED ROW_OUT_OF_ORDER UNKNOWN_MESSAGE "
+    "UNKNOWN_BATCH",
     start=0,
 )
 CLOSED_HOLD_CODES = {
@@ -37,10 +41,35 @@ CLOSED_HOLD_CODES = {
 }
 
 
+class Settings(NamedTuple):
+    max_accounts: int = 0
+    max_remembered_ids: int = 0
+    max_card_records: int = 0
+    default_hold_timeout_ms: int = 0
+    id_retention_s: int = 600
+
+
+class HoldRecord(NamedTuple):
+    """A hold, as a listing or an expiry reports it."""
+
+    account_id: int
+    hold_id: int
+    amount: int
+    deadline_ns: int
+    captured: int | None = None  # None for a version 2 hold.
+
+
 @dataclass(slots=True)
 class Account:
-    available: int = 0
+    posted: int = 0
     held: int = 0
+    credit_limit: int = 0
+    currency: int = 0
+    status: int = AccountStatus.ACTIVE
+    version: int = 0
+
+    def get_available(self) -> int:
+        return self.posted + self.credit_limit - self.held
 
 
 @dataclass(slots=True)
@@ -75,14 +104,16 @@ def are_set_and_different(left: int, right: int) -> bool:
 
 
 def encode_result(code: Code, account: Account | None = None) -> bytes:
-    return struct.pack("<BQQ", code, account.available, account.held) if account else struct.pack("<B16x", code)
+    return RESULT.pack(code, max(account.get_available(), 0), account.held) if account else RESULT.pack(code, 0, 0)
 
 
 class LedgerModel:
     def __init__(self) -> None:
         self.version = 1
-        self.max_remembered_ids = 0
+        self.settings = Settings()
         self.accounts: dict[int, Account] = {}
+        self.external_balances: dict[int, int] = defaultdict(int)  # By currency.
+        self.expiries: list[HoldRecord] = []  # Of the current entry.
         self.records: dict[RecordKey, Record] = {}
         self.remembered: deque[RecordKey] = deque()
         self.watermarks: dict[int, int] = defaultdict(int)  # The highest forgotten id of each source.
@@ -91,20 +122,20 @@ class LedgerModel:
         self.last_start_ns = 0
 
     def apply_settings(self, payload: bytes) -> None:
-        state_machine_id, self.max_remembered_ids = SETTINGS.unpack_from(payload)
+        state_machine_id, *values, id_retention_s = SETTINGS.unpack_from(payload)
+        self.settings = Settings._make((*values, id_retention_s or Settings().id_retention_s))
         self.version = 1 + (state_machine_id - VERSION_1_ID) // 2
 
     def advance_time(self, time_ns: int) -> None:
         """Runs the sweep that precedes each log entry."""
         self.time_ns = time_ns
-        expiry_count = 0
-        while self.deadlines and self.deadlines[0][0] <= time_ns and expiry_count < MAX_EXPIRIES_PER_ENTRY:
+        self.expiries = []
+        while self.deadlines and self.deadlines[0][0] <= time_ns and len(self.expiries) < MAX_EXPIRIES_PER_ENTRY:
             hold_id = heapq.heappop(self.deadlines)[1]
             if (hold := self.records.get((False, hold_id))) and hold.state == HoldState.OPEN:
                 self._close_hold(hold_id, HoldState.EXPIRED)
-                expiry_count += 1
 
-    def apply_command(self, command: bytes) -> bytes:
+    def apply_command(self, command: bytes, log_index: int) -> bytes:
         operation, flags, timeout_ms, account_id, id_bytes, amount = REQUEST.unpack_from(command)
         if operation > Operation.SETTLE or flags >= min(self.version, 2):
             return encode_result(Code.MALFORMED_REQUEST)
@@ -127,7 +158,7 @@ class LedgerModel:
         elif is_deposit:
             result = self._apply_deposit(account_id, amount)
         else:
-            result = self._apply_hold(hold_id, record, timeout_ms or DEFAULT_HOLD_TIMEOUT_MS)
+            result = self._apply_hold(hold_id, record, timeout_ms or self.settings.default_hold_timeout_ms)
         record.code = Code(result[0])
         if record.code == Code.OK or self.version >= 2:
             self.records[key] = record
@@ -137,12 +168,14 @@ class LedgerModel:
 
     def execute_query(self, query: bytes) -> bytes:
         operation, _, _, account_id, id_bytes, _ = REQUEST.unpack_from(query)
+        if operation not in (Operation.BALANCE, Operation.GET_HOLD):
+            return encode_result(Code.MALFORMED_REQUEST)
         if operation == Operation.BALANCE:
             account = self.accounts.get(account_id)
             return encode_result(Code.OK if account else Code.UNKNOWN_ACCOUNT, account)
         hold_id = int.from_bytes(id_bytes, "little")
         hold = self.records.get((False, hold_id))
-        if hold is None or hold.state is None:
+        if hold is None or hold.state in (None, HoldState.CONVERTED):
             return encode_result(Code.ID_TOO_OLD if hold is None and self._is_too_old(hold_id) else Code.UNKNOWN_HOLD)
         state = HoldState.EXPIRED if self._is_overdue(hold) else hold.state
         if state != HoldState.OPEN:
@@ -165,7 +198,7 @@ class LedgerModel:
             record.has_fields, record.account_id, record.amount = False, 0, 0
         if record.is_forgettable:
             self.remembered.append(key)
-        if len(self.remembered) > self.max_remembered_ids:
+        if len(self.remembered) > self.settings.max_remembered_ids:
             oldest_key = self.remembered.popleft()
             del self.records[oldest_key]
             source = oldest_key[1] % 2**40
@@ -175,25 +208,37 @@ class LedgerModel:
         hold = self.records[False, hold_id]
         account = self.accounts[hold.account_id]
         account.held -= hold.amount
-        account.available += hold.amount - debit
+        self._book_external_amount(account, -debit)
+        if state == HoldState.EXPIRED:
+            self.expiries.append(HoldRecord(hold.account_id, hold_id, hold.amount, hold.deadline_ns))
         hold.state, hold.debit = state, debit
         self._remember_record((False, hold_id))
 
+    def _book_external_amount(self, account: Account, amount: int) -> None:
+        account.posted += amount
+        self.external_balances[account.currency] -= amount
+
+    def _insert_account(self, account_id: int, account: Account) -> bool:
+        if account_id not in self.accounts and len(self.accounts) >= self.settings.max_accounts:
+            return False
+        self.accounts[account_id] = account
+        return True
+
     def _apply_deposit(self, account_id: int, amount: int) -> bytes:
         account = self.accounts.get(account_id, Account())
-        if account.available + account.held + amount > MAX_BALANCE:
+        if max(account.posted + account.credit_limit, 0) + amount > MAX_BALANCE:
             return encode_result(Code.BALANCE_OVERFLOW, account)
-        account.available += amount
-        self.accounts[account_id] = account
+        if not self._insert_account(account_id, account):
+            return encode_result(Code.ACCOUNTS_FULL)
+        self._book_external_amount(account, amount)
         return encode_result(Code.OK, account)
 
     def _apply_hold(self, hold_id: int, hold: Record, timeout_ms: int) -> bytes:
         account = self.accounts.get(hold.account_id)
         if account is None:
             return encode_result(Code.UNKNOWN_ACCOUNT)
-        if hold.amount > account.available:
+        if hold.amount > max(account.get_available(), 0) or account.status != AccountStatus.ACTIVE:
             return encode_result(Code.INSUFFICIENT_FUNDS, account)
-        account.available -= hold.amount
         account.held += hold.amount
         self.last_start_ns = max(self.time_ns, self.last_start_ns + 1)
         hold.state, hold.deadline_ns = HoldState.OPEN, self.last_start_ns + timeout_ms * 1_000_000
@@ -208,7 +253,7 @@ class LedgerModel:
             return encode_result(Code.ID_CONFLICT)
         if original.code == Code.OK:
             return encode_result(Code.DUPLICATE_DEPOSIT if is_deposit else Code.DUPLICATE_HOLD)
-        has_amounts = original.code != Code.UNKNOWN_ACCOUNT
+        has_amounts = original.code not in (Code.UNKNOWN_ACCOUNT, Code.ACCOUNTS_FULL)
         return encode_result(original.code, self.accounts.get(account_id) if has_amounts else None)
 
     def _find_contradiction(self, hold: Record, is_settle: bool, account_id: int, amount: int) -> bytes | None:
@@ -227,6 +272,8 @@ class LedgerModel:
         hold = self.records[False, hold_id]
         if hold.state is None and is_settle:
             return encode_result(Code.UNKNOWN_HOLD)
+        if hold.state == HoldState.CONVERTED:
+            return encode_result(Code.HOLD_MISMATCH)
         if self.version >= 2 and hold.has_fields:
             if decline := self._find_contradiction(hold, is_settle, account_id, amount):
                 return decline

@@ -1,7 +1,8 @@
-"""Runs the product's client library (docs/c.md) and archiver (docs/backup.md), and records what they report."""
+"""Records the product's client library (docs/c.md), archiver (docs/backup.md) and audit (docs/audit.md)."""
 
 import asyncio
 import ctypes
+import json
 import math
 import struct
 import subprocess
@@ -21,6 +22,7 @@ SUBMIT_DEFERRED = 2
 BURST_SIZES = (1, 8, 30, 1000)
 # The shorter timeouts end during an outage, when the library must tell a refusal from an unknown outcome.
 TIMEOUTS_NS = (3_000_000, 100_000_000, 5_000_000_000)
+AUDITED_ENTRY_COUNT = 300  # Before each listing.
 
 
 class LibraryClient:
@@ -120,3 +122,45 @@ class Archiver:
         await self._run_process(math.inf, f"--to={self.history.final_index}")
         paths = (path for path in self.directory.iterdir() if path.suffix in (".entries", ".gap"))
         self.history.archive_files = {path.name: path.read_bytes() for path in paths}
+
+
+class Auditor:
+    """Reads listings, and the results before each. Both replay a snapshot, and either may fail during a fault."""
+
+    def __init__(self, executable: Path, config_path: Path, history: History) -> None:
+        self.executable = executable
+        self.config_path = config_path
+        self.history = history
+        history.is_final_listing_missing = True
+
+    async def _run_command(self, *arguments: str) -> bytes | None:
+        process = await asyncio.create_subprocess_exec(
+            self.executable, *arguments, f"--config={self.config_path}", stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+        )
+        try:
+            output, _ = await process.communicate()
+        finally:
+            if process.returncode is None:
+                process.kill()
+        return None if process.returncode else output
+
+    async def _record_audit(self) -> bool:
+        if not (listing := await self._run_command("ledger", "list")):
+            return False
+        self.history.listings.append(listing)
+        last_index = int(json.loads(listing.splitlines()[-1])["index"])
+        indexes = range(max(last_index - AUDITED_ENTRY_COUNT, 1), last_index + 1)
+        if output := await self._run_command("tail", "--results", f"--from={indexes.start}", f"--to={last_index}"):
+            self.history.result_tails.append((indexes, output))
+        return True
+
+    async def record_audits(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            await self._record_audit()
+
+    async def record_final_audit(self) -> None:
+        while not await self._record_audit():
+            await asyncio.sleep(0.1)
+        self.history.is_final_listing_missing = False

@@ -16,10 +16,12 @@ import struct
 from collections import deque
 from pathlib import Path
 
+from card_model import CardOperation, CardRequest, encode_card_request
+from card_workload import ACCOUNT_COUNT
 from history import History, Subscription, save_history
 from ledger_model import Operation, encode_operation
-from product_clients import Archiver, LibraryClient
-from recording_client import ACCOUNT_COUNT, RETRY_TIMEOUT_S, Gateway, Workload
+from product_clients import Archiver, Auditor, LibraryClient
+from recording_client import RETRY_TIMEOUT_S, Gateway, Workload
 from wire import (
     CONNECTION_ERRORS, MAX_WINDOW_SIZE, STREAM_HEADER, Channel, ClusterFile, Reply, RequestType, Status,
     StreamFrameType, encode_subscription, read_frame, split_entries,
@@ -85,6 +87,7 @@ class Recorder:
         self.gateways: list[Gateway] = []
         self.library_client: LibraryClient | None = None
         self.archiver: Archiver | None = None
+        self.auditor: Auditor | None = None
 
     def add_product_clients(self, executable: Path, archive_directory: Path) -> None:
         self.library_client = LibraryClient(executable.with_name("libflatlog.so"), self.history, self.workload)
@@ -202,9 +205,13 @@ class Recorder:
             if connection.pending:
                 connection.probe_connection()
         queries = [encode_operation(Operation.BALANCE, account_id) for account_id in range(ACCOUNT_COUNT)]
+        for account_id in range(ACCOUNT_COUNT):
+            queries.append(encode_card_request(CardRequest(CardOperation.GET_ACCOUNT, account_id=account_id)))
         await asyncio.gather(*(gateway.retry_until_ok(RequestType.QUERY, query) for query in queries))
         while any(connection.has_unanswered_requests() for connection in connections):
             await asyncio.sleep(0.05)
+        if self.auditor:
+            await self.auditor.record_final_audit()
         # A node that is rebuilt from a snapshot of the last entry serves nothing until there is a later one.
         while True:
             session = await self.open_session(gateway)
@@ -230,6 +237,8 @@ class Recorder:
             if self.library_client and self.archiver:
                 clients.append(self.library_client.send_bursts(self.cluster.path))
                 clients.append(self.archiver.run_with_restarts(self.workload))
+            if self.auditor:
+                clients.append(self.auditor.record_audits())
             load = [group.create_task(client) for client in clients]
             await stop_event.wait()
             for task in load:
@@ -248,6 +257,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=5000, help="the callers' commands per second, at most")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--executable", type=Path, help="also record its archiver, and the libflatlog.so beside it")
+    parser.add_argument("--audit-executable", type=Path, help="also record its `ledger list` and `tail --results`")
     arguments = parser.parse_args()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns about each write to a killed node.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -255,6 +265,8 @@ def main() -> None:
     recorder = Recorder(ClusterFile(arguments.config), arguments.seed)
     if arguments.executable:
         recorder.add_product_clients(arguments.executable, arguments.output.with_name("archive"))
+    if arguments.audit_executable:
+        recorder.auditor = Auditor(arguments.audit_executable, arguments.config, recorder.history)
     asyncio.run(recorder.record_history(arguments.sessions, arguments.rate))
     save_history(recorder.history, arguments.output)
 

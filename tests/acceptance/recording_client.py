@@ -7,6 +7,8 @@ import struct
 import time
 from collections import deque
 
+from card_model import encode_card_request
+from card_workload import CardWorkload, choose_account_id
 from datagram_channel import DatagramChannel
 from history import Attempt, History
 from ledger_model import MAX_BALANCE, Operation, encode_operation, make_time_ordered_id
@@ -15,7 +17,6 @@ from wire import (
     CONNECTION_ERRORS, Channel, ClusterFile, Reply, RequestType, Status, decode_reply, encode_request, read_frame,
 )
 
-ACCOUNT_COUNT = 100
 RETRY_TIMEOUT_S = 0.3
 RETRY_PAUSE_S = 0.02
 DATAGRAM_REQUEST_TYPES = (RequestType.COMMAND, RequestType.QUERY)
@@ -31,27 +32,26 @@ def make_id(number: int) -> int:
 class Workload:
     """Ledger requests of 64 to 512 bytes that contend for a few accounts and the most recent ids.
 
-    Some repeat an earlier command under a new sequence number, as a restarted gateway does.
+    Half are card requests. Some repeat an earlier command under a new sequence number, as a restarted gateway does.
     """
 
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)
         self.last_id_number = 64
         self.recent_requests: deque[bytes] = deque(maxlen=1000)
-
-    def _choose_account_id(self) -> int:
-        return int(ACCOUNT_COUNT * self.random.random() ** 4)
+        self.card_workload = CardWorkload(self.random)
 
     def _choose_hold_id(self) -> int:
         return make_id(self.last_id_number + self.random.randint(-64, 1))
 
     def _create_request(self) -> bytes:
         operation = self.random.choices(list(Operation)[:5], weights=(20, 40, 15, 24, 1))[0]
-        account_id, hold_id = self._choose_account_id(), self._choose_hold_id()
+        account_id, hold_id = choose_account_id(self.random), self._choose_hold_id()
         amount = MAX_BALANCE + 1 if self.random.random() < 0.01 else self.random.randrange(1000)
         if operation == Operation.HOLD and self.random.random() < 0.95:
             self.last_id_number += 1
             hold_id = make_id(self.last_id_number)
+            self.card_workload.hold_keys.append((account_id, hold_id))
         elif operation == Operation.DEPOSIT and self.random.random() < 0.5:
             hold_id = 0
         elif operation in (Operation.RELEASE, Operation.SETTLE) and self.random.random() < 0.9:
@@ -60,16 +60,20 @@ class Workload:
         return encode_operation(operation, account_id, hold_id, amount, timeout_ms, int(self.random.random() < 0.1))
 
     def create_command(self) -> bytes:
-        if self.recent_requests and self.random.random() < 0.1:
+        if self.random.random() < 0.5:
+            request = encode_card_request(self.card_workload.create_command())
+        elif self.recent_requests and self.random.random() < 0.1:
             request = self.random.choice(self.recent_requests)
         else:
             request = self._create_request()
             self.recent_requests.append(request)
-        return request + self.random.randbytes(self.random.randint(24, 472))
+        return request + self.random.randbytes(self.random.randint(24, 512 - len(request)))
 
     def create_query(self) -> bytes:
+        if self.random.random() < 0.5:
+            return encode_card_request(self.card_workload.create_query())
         operation = self.random.choice((Operation.BALANCE, Operation.GET_HOLD))
-        return encode_operation(operation, self._choose_account_id(), self._choose_hold_id())
+        return encode_operation(operation, choose_account_id(self.random), self._choose_hold_id())
 
 
 class Connection:

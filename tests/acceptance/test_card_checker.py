@@ -1,0 +1,111 @@
+"""The checker detects wrong results of card commands, and wrong output of the audit."""
+
+import json
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from audit_checker import JsonObject, parse_lines
+from campaign import RunOptions, record_run
+from card_model import CARD_RESULT, CardOperation, CardRequest, Flag, encode_card_request
+from checker import Checker
+from history import Attempt, History, load_history
+from wire import RequestType, Status
+
+EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
+
+
+@pytest.fixture(scope="module")
+def history_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    options = RunOptions(EXECUTABLE, fault_count=1, rate_per_s=1000, fault_names=["outlast_retention"])
+    return record_run(options, tmp_path_factory.mktemp("history"), seed=5)
+
+
+def find_card_commands(history: History) -> list[Attempt]:
+    """Returns the acknowledged attempts, one for each index, in log order."""
+    attempts = {
+        each.reply.log_index: each for each in history.attempts
+        if each.request_type == RequestType.COMMAND and each.reply and each.reply.status == Status.OK
+        and len(each.reply.payload) == CARD_RESULT.size
+    }
+    return [attempts[index] for index in sorted(attempts)]
+
+
+def encode_lines(lines: list[JsonObject]) -> bytes:
+    return "\n".join(map(json.dumps, lines)).encode()
+
+
+def change_hold_remaining(history: History) -> None:
+    attempt = find_card_commands(history)[-1]
+    assert attempt.reply
+    *fields, hold_remaining, original_index = CARD_RESULT.unpack(attempt.reply.payload)
+    attempt.reply = attempt.reply._replace(payload=CARD_RESULT.pack(*fields, hold_remaining + 1, original_index))
+
+
+def apply_posts(history: History, *flags_in_order: int) -> None:
+    for attempt, flags in zip(find_card_commands(history), flags_in_order):
+        assert attempt.reply
+        attempt.payload = encode_card_request(CardRequest(CardOperation.POST, flags, message_id=1))
+        attempt.reply = attempt.reply._replace(payload=bytes(CARD_RESULT.size))
+
+
+def apply_post_twice(history: History) -> None:
+    apply_posts(history, 0, Flag.FORCE)
+
+
+def apply_post_after_reversal(history: History) -> None:
+    apply_posts(history, Flag.REVERSE, 0)
+
+
+def credit_no_counterparty(history: History) -> None:
+    account, *lines = parse_lines(history.listings[-1])
+    history.listings[-1] = encode_lines([account | {"available": int(account["available"]) - 1}, *lines])
+
+
+def omit_listed_hold(history: History) -> None:
+    lines = parse_lines(history.listings[-1])
+    lines.remove(next(each for each in lines if each["type"] == "hold"))
+    history.listings[-1] = encode_lines(lines)
+
+
+def fail_final_listing(history: History) -> None:
+    history.is_final_listing_missing = True
+
+
+def omit_audited_command(history: History) -> None:
+    indexes, output = history.result_tails[-1]
+    history.result_tails[-1] = indexes, encode_lines([each for each in parse_lines(output) if "result" not in each])
+
+
+def change_audited_amount(history: History) -> None:
+    indexes, output = history.result_tails[-1]
+    history.result_tails[-1] = indexes, encode_lines([each | {"applied_amount": 1} for each in parse_lines(output)])
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "expected_rule"),
+    [
+        (change_hold_remaining, "wrong_result"),
+        (apply_post_twice, "id_applied_twice"),
+        (apply_post_after_reversal, "id_applied_twice"),
+        (credit_no_counterparty, "nonzero_sum"),
+        (omit_listed_hold, "wrong_listing"),
+        (fail_final_listing, "no_recovery"),
+        (omit_audited_command, "wrong_audit_event"),
+        (change_audited_amount, "wrong_audit_event"),
+    ],
+)
+def test_checker_rejects_mutated_history(
+    history_path: Path, plant_violation: Callable[[History], None], expected_rule: str
+) -> None:
+    history = load_history(history_path)
+    plant_violation(history)
+    assert expected_rule in {rule for rule, _ in Checker(history).find_violations()}
+
+
+def test_unchanged_history_is_valid_and_fills_the_card_table(history_path: Path) -> None:
+    checker = Checker(load_history(history_path))
+    assert list(checker.find_violations()) == []
+    assert {"OK", "REVERSED", "ROW_PROCESSED", "IDS_FULL"} <= set(checker.card_result_counts)
