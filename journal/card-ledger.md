@@ -24,8 +24,19 @@ Every new message needs an outcome record, or its repeat would apply again.
   twice leaves the state that one late delivery would leave. A reserve of 1/256 makes both rare, since requests are declined
   while it is in use and every freed record then goes to advices.
 
-Two messages can still get `ids_full` with no record free. One is a reversal whose original is unknown, which has nothing to
-undo yet. The other is a capture of a version 2 hold, which frees no card record; `settle` closes that hold without space.
+An independent model tester then filled the table and found three gaps.
+
+| Gap | Rejected | Chosen |
+|---|---|---|
+| A capture or partial reversal of a version 2 hold got `ids_full`, because closing that hold frees no card record. | Memory for one record per possible version 2 hold adds 143 MB per instance to the defaults, and 12 GB at 250 million. An outcome in the old table of ids is forgotten by count. Declining version 2 holds while the card table is full would let a trial of card commands stop the old authorizations. | Each open version 2 hold withholds an unused record, up to half the table. Holds that are opened after the table filled stay uncovered. |
+| Forced posts without a hold used the whole reserve. The first of two captures then closed its hold, so the second got `ids_full`, and no clearing file could start. | A larger reserve is used up the same way. | Half the reserve is only for messages on open holds, reversals and batches. |
+| A lowering `adjust` with `force`, such as a reversal advice or a fuel completion, got `ids_full`. | | It is applied without a record, like one without `force`. |
+
+Two limits remain once that half is used too, and no design with bounded memory removes them. After n reversals of unknown
+messages, or n partial captures of one hold, the ledger must tell any of those n ids from a new one. For n above the capacity,
+two sets of ids leave the same state, and some message is in only one of them. Declining every unknown message up to the highest
+such origin time would stop forced captures. So the reversal gets `ids_full`, and has nothing to undo yet, and the capture
+closes its hold.
 
 ## Overflow
 
@@ -57,3 +68,8 @@ A model on maps and 128-bit integers agrees with the ledger on 96,000 random ste
 limits. It has the same author as the ledger. It found one gap in the rules: when a card hold and a version 2 hold have the same
 key, `hold_remaining` had two readings. Of six faults put into the ledger, the tests missed one, a batch that moves while its
 row closes a hold. Batches live so long that they are rarely last in the list, so that case now has its own test.
+
+An independent model tester wrote `tests/acceptance/card_model.py` from the specification alone. Its first campaign stopped a node
+whose snapshot did not sum to 0. A version 2 `deposit` of 2^63 had passed the overflow check, because an overdrawn account may be
+credited by more than *M*, and had wrapped in the conversion to a signed amount. The first model drew no amount above *M*,
+since card commands refuse those as malformed. The results otherwise differed only where the specification was silent.

@@ -52,7 +52,10 @@ class CardLedger {
     table_.clear_rows();
   }
 
-  [[nodiscard]] std::size_t get_record_count() const { return table_.get_row_count(); }
+  // The records that are not free, or 0 in a cluster that sends no card commands.
+  [[nodiscard]] std::size_t get_record_count() const {
+    return table_.get_row_count() == 0 ? 0 : settings_.max_card_records - get_free_count();
+  }
   template <typename Visitor>
   void visit_holds(Visitor visitor) const {
     for (std::size_t position = 0; position < table_.get_timed_count(); ++position) {
@@ -106,7 +109,7 @@ class CardLedger {
   [[nodiscard]] Effect evaluate_message(const Message& message) const;
   [[nodiscard]] ResultCode check_parties(const Message& message) const;
   [[nodiscard]] HoldRow compute_hold(const Message& message, Amount applied_amount) const;
-  void check_hold_space(const Message& message, bool needs_record, Effect& effect) const;
+  [[nodiscard]] bool has_hold_record(const NamedHold& hold, std::size_t new_record_count) const;
   void store_hold(NamedHold& hold, const HoldRow& row);
   void write_result(const Decision& decision, AccountSlot slot, Amount hold_remaining, ResultBuffer buffer) const;
 
@@ -127,7 +130,13 @@ class CardLedger {
   [[nodiscard]] bool is_overdue(const NamedHold& hold) const {
     return hold.is_card_hold() && hold.row.deadline_s <= get_now_s();
   }
-  [[nodiscard]] std::size_t get_free_count() const { return settings_.max_card_records - table_.get_row_count(); }
+  [[nodiscard]] std::size_t get_unused_count() const { return settings_.max_card_records - table_.get_row_count(); }
+  // One unused record is withheld for each open version 2 hold, so that a capture of it has a record for its outcome.
+  [[nodiscard]] std::size_t get_free_count() const {
+    const std::size_t withheld_count =
+        std::min(version_2_holds_.get_open_holds().size(), settings_.max_card_records / 2);
+    return get_unused_count() - std::min(get_unused_count(), withheld_count);
+  }
   [[nodiscard]] std::size_t get_reserve_count() const { return (settings_.max_card_records + 255) / 256; }
 
   const Settings& settings_;

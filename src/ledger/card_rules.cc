@@ -106,7 +106,7 @@ CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   }
   const Decision result = is_reversal ? Decision{.original_index = message.index} : book_message(message, true);
   if (result.original_index != 0) {
-    CHECK_NE(get_free_count(), 0U);
+    CHECK_NE(get_unused_count(), 0U);
     table_.add_outcome(OutcomeRow::create_row(request.origin_time_s, request.id, compute_fingerprint(request),
                                               is_reversal ? kReversed : result.code, result.applied_amount,
                                               message.index));
@@ -165,25 +165,32 @@ CardLedger::Decision CardLedger::apply_batch_row(Message& message) {
   sum = add_saturated(sum, request.amount);
   batch.tag += result.code == kOk ? 0 : 1;
   batch.deadline_s = std::max(batch.deadline_s, make_deadline_s(request.origin_time_s * kSecond, kBatchRetentionS + 1));
-  CHECK(address != kNoRow || get_free_count() != 0);
+  CHECK(address != kNoRow || get_unused_count() != 0);
   table_.store_timed_row(table_.find_row(key), batch);  // Closing the hold may have moved the batch.
   return result;
 }
 
 // Evaluates and applies a new message. If the result has an original_index, the caller must record it, and a record is
-// free if `needs_record`.
+// unused if `needs_record`.
 CardLedger::Decision CardLedger::book_message(Message& message, bool needs_record) {
   const Request& request = message.request;
+  const bool may_lower_hold = request.operation != Operation::kHold && message.hold.is_open();
+  const std::size_t unusable_count = may_lower_hold || request.has_flag(kBatch) ? 0 : get_reserve_count() / 2;
+  const bool lacks_record = needs_record && get_free_count() <= unusable_count;
+  const std::size_t new_record_count = needs_record && !lacks_record ? 1 : 0;
   Effect effect = evaluate_message(message);
-  check_hold_space(message, needs_record, effect);
+  if (effect.hold.remaining != 0 && !has_hold_record(message.hold, new_record_count)) [[unlikely]] {
+    effect.hold.remaining = 0;
+    if (request.operation != Operation::kPost) effect = {.code = kHoldsFull};
+  }
   Decision result{.code = effect.code, .original_index = effect.code == kHoldsFull ? 0 : message.index};
-  if (needs_record && get_free_count() == 0) [[unlikely]] {
+  if (lacks_record) [[unlikely]] {
     // A message that lowers an open hold still applies. It takes the hold's record, or is safe to apply twice.
-    const bool is_adjust = request.operation == Operation::kAdjust;
     if (request.operation == Operation::kPost) effect.hold.remaining = 0;
-    const bool frees_record =
-        request.operation != Operation::kHold && message.hold.is_card_hold() && effect.hold.remaining == 0;
-    if (effect.code != kOk || !(frees_record || (is_adjust && request.flags == 0))) {
+    const bool frees_record = may_lower_hold && effect.hold.remaining == 0 && has_hold_record(message.hold, 0);
+    const bool is_reduction = request.operation == Operation::kAdjust && !request.has_flag(kBatch) &&
+                              effect.hold.remaining <= message.hold.row.remaining;
+    if (effect.code != kOk || !(frees_record || is_reduction)) {
       return {.code = request.has_flag(kBatch) ? kBatchesFull : kIdsFull};
     }
     if (!frees_record) result.original_index = 0;
@@ -255,16 +262,12 @@ HoldRow CardLedger::compute_hold(const Message& message, Amount amount) const {
   return hold;
 }
 
-// Only the conversion of a version 2 hold may use the reserve.
-void CardLedger::check_hold_space(const Message& message, bool needs_record, Effect& effect) const {
-  if (effect.hold.remaining == 0 || message.hold.is_card_hold()) return;
-  const std::size_t unusable_count = (needs_record ? 1 : 0) + (message.hold.is_open() ? 0 : get_reserve_count());
-  if (get_free_count() > unusable_count) return;
-  if (message.request.operation == Operation::kPost) {
-    effect.hold.remaining = 0;
-  } else {
-    effect = {.code = kHoldsFull};
-  }
+// Whether `hold` has a record, or can get one after `new_record_count` others. A version 2 hold may take any unused
+// one.
+bool CardLedger::has_hold_record(const NamedHold& hold, std::size_t new_record_count) const {
+  if (hold.is_card_hold()) return true;
+  if (hold.is_open()) return get_unused_count() > new_record_count;
+  return get_free_count() > new_record_count + get_reserve_count();
 }
 
 // Afterwards only `hold.row.remaining` is valid.

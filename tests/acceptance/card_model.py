@@ -98,6 +98,7 @@ class Evaluation(NamedTuple):
     code: Code
     applied_amount: int = 0
     hold: Hold | None = None
+    is_recorded: bool = True
 
 
 def encode_card_request(request: CardRequest) -> bytes:
@@ -202,6 +203,9 @@ class CardModel(LedgerModel):
         return bytes([result]).ljust(size_bytes, b"\0") if isinstance(result, Code) else result
 
     def get_free_record_count(self) -> int:
+        return max(self._get_unused_record_count() - min(self.open_hold_count, self.settings.max_card_records // 2), 0)
+
+    def _get_unused_record_count(self) -> int:
         return self.settings.max_card_records - len(self.timed_records) - len(self.outcomes)
 
     def _get_reserve(self) -> int:
@@ -267,11 +271,11 @@ class CardModel(LedgerModel):
         is_request = message.operation != CardOperation.ADJUST and not message.flags & Flag.FORCE
         if is_request and free_count <= self._get_reserve():
             return Decision(Code.IDS_FULL)
-        evaluation = self._evaluate_with_space(message, free_count - 1)
+        evaluation = self._evaluate_with_space(message, needs_record=True)
         if evaluation.code in (Code.IDS_FULL, Code.HOLDS_FULL):
             return Decision(evaluation.code)
         self._commit_evaluation(message, evaluation)
-        if self.get_free_record_count() == 0:
+        if not evaluation.is_recorded:
             return Decision(Code.OK, evaluation.applied_amount)
         decision = Decision(evaluation.code, evaluation.applied_amount, log_index)
         self.outcomes[key] = Outcome(get_fingerprint(message), decision)
@@ -300,7 +304,7 @@ class CardModel(LedgerModel):
             return Decision(Code.ROW_PROCESSED, is_repeat=True)
         if row.message_id & MAX_U32 > batch.get_next_row():
             return Decision(Code.ROW_OUT_OF_ORDER)
-        evaluation = self._evaluate_with_space(row, self.get_free_record_count() - (batch.position < 0))
+        evaluation = self._evaluate_with_space(row, needs_record=batch.position < 0)
         if evaluation.code in (Code.IDS_FULL, Code.HOLDS_FULL):
             return Decision(Code.BATCHES_FULL if evaluation.code == Code.IDS_FULL else Code.HOLDS_FULL)
         self._commit_evaluation(row, evaluation)
@@ -315,23 +319,30 @@ class CardModel(LedgerModel):
         self._schedule_record(batch)
         return Decision(evaluation.code, evaluation.applied_amount, log_index)
 
-    def _evaluate_with_space(self, message: CardRequest, free_count: int) -> Evaluation:
-        """`free_count` is after subtracting the message's own record, so it is -1 if there is none."""
+    def _evaluate_with_space(self, message: CardRequest, needs_record: bool) -> Evaluation:
         open_hold = self._find_hold((message.account_id, message.hold_id))
-        is_card_hold = open_hold is not None and open_hold.position >= 0
-        is_post, is_advice = message.operation == CardOperation.POST, message.flags & (Flag.FORCE | Flag.BATCH)
-        if is_post and open_hold and free_count < (0 if is_card_hold else 1):
+        is_capture_or_adjust = open_hold is not None and message.operation != CardOperation.HOLD
+        unusable_count = 0 if is_capture_or_adjust or message.flags & Flag.BATCH else self._get_reserve() // 2
+        lacks_record = needs_record and self.get_free_record_count() <= unusable_count
+        own_count = needs_record and not lacks_record
+        if open_hold:
+            has_hold_record = open_hold.position >= 0 or self._get_unused_record_count() - own_count > 0
+        else:
+            has_hold_record = self.get_free_record_count() - own_count > self._get_reserve()
+        if message.operation == CardOperation.POST and (lacks_record or not has_hold_record):
             message = message._replace(flags=message.flags | Flag.FINAL)
         evaluation = self._evaluate_message(message, open_hold)
-        stays_open = evaluation.hold is not None and evaluation.hold.remaining > 0
-        if stays_open and not is_card_hold and free_count <= (0 if open_hold else self._get_reserve()):
+        remaining = evaluation.hold.remaining if evaluation.hold else 0
+        if remaining and not has_hold_record:
             evaluation = Evaluation(Code.HOLDS_FULL)
-        if free_count < 0:
-            closes_hold = message.operation != CardOperation.HOLD and is_card_hold and not stays_open
-            is_unrecorded = message.operation == CardOperation.ADJUST and not is_advice
-            if evaluation.code != Code.OK or not (closes_hold or is_unrecorded):
-                return Evaluation(Code.IDS_FULL)
-        return evaluation
+        if not lacks_record:
+            return evaluation
+        if evaluation.code == Code.OK and is_capture_or_adjust and has_hold_record and not remaining:
+            return evaluation
+        is_online_adjust = message.operation == CardOperation.ADJUST and not message.flags & Flag.BATCH
+        if evaluation.code == Code.OK and is_online_adjust and remaining <= (open_hold.remaining if open_hold else 0):
+            return evaluation._replace(is_recorded=False)
+        return Evaluation(Code.IDS_FULL)
 
     def _evaluate_message(self, message: CardRequest, open_hold: Hold | None) -> Evaluation:
         is_post, is_forced = message.operation == CardOperation.POST, message.flags & Flag.FORCE

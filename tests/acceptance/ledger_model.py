@@ -120,6 +120,7 @@ class LedgerModel:
         self.deadlines: list[tuple[int, int]] = []
         self.time_ns = 0
         self.last_start_ns = 0
+        self.open_hold_count = 0
 
     def apply_settings(self, payload: bytes) -> None:
         state_machine_id, *values, id_retention_s = SETTINGS.unpack_from(payload)
@@ -208,6 +209,7 @@ class LedgerModel:
         hold = self.records[False, hold_id]
         account = self.accounts[hold.account_id]
         account.held -= hold.amount
+        self.open_hold_count -= 1
         self._book_external_amount(account, -debit)
         if state == HoldState.EXPIRED:
             self.expiries.append(HoldRecord(hold.account_id, hold_id, hold.amount, hold.deadline_ns))
@@ -240,6 +242,7 @@ class LedgerModel:
         if hold.amount > max(account.get_available(), 0) or account.status != AccountStatus.ACTIVE:
             return encode_result(Code.INSUFFICIENT_FUNDS, account)
         account.held += hold.amount
+        self.open_hold_count += 1
         self.last_start_ns = max(self.time_ns, self.last_start_ns + 1)
         hold.state, hold.deadline_ns = HoldState.OPEN, self.last_start_ns + timeout_ms * 1_000_000
         heapq.heappush(self.deadlines, (hold.deadline_ns, hold_id))

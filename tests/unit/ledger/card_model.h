@@ -112,7 +112,10 @@ class CardModel {
     return record == nullptr ? BatchResult{.code = kUnknownBatch} : record->batch;
   }
 
-  [[nodiscard]] std::size_t get_record_count() const { return timed_.size() + outcomes_.size(); }
+  [[nodiscard]] std::size_t get_record_count() const {
+    return timed_.empty() && outcomes_.empty() ? 0
+                                               : static_cast<std::size_t>(settings_.capacities[5] - get_free_count());
+  }
 
  private:
   struct Timed {
@@ -134,7 +137,10 @@ class CardModel {
     return static_cast<std::uint32_t>(std::min<Integer>(Integer{(time_ns + kSecond - 1) / kSecond} + duration_s, ~0U));
   }
   [[nodiscard]] std::int64_t get_now_s() const { return time_ns_ / kSecond; }
-  [[nodiscard]] Integer get_free_count() const { return Integer{settings_.capacities[5]} - get_record_count(); }
+  [[nodiscard]] Integer get_unused_count() const { return settings_.capacities[5] - timed_.size() - outcomes_.size(); }
+  [[nodiscard]] Integer get_free_count() const {
+    return std::max<Integer>(get_unused_count() - std::min(old_holds_.size(), settings_.capacities[5] / 2), 0);
+  }
   [[nodiscard]] Integer get_reserve_count() const { return (settings_.capacities[5] + 255) / 256; }
 
   template <typename Range, typename Predicate>
@@ -281,6 +287,13 @@ class CardModel {
            overflows_account(request.counterparty_id, amount, 0);
   }
 
+  [[nodiscard]] bool has_record_space(const Request& request, bool names_open_hold) const {
+    return get_free_count() > (names_open_hold || request.has_flag(kBatch) ? 0 : get_reserve_count() / 2);
+  }
+  [[nodiscard]] bool has_hold_space(const HoldResult& old, bool adds_record) const {
+    return (old.code == kOk ? get_unused_count() : get_free_count() - get_reserve_count()) > (adds_record ? 1 : 0);
+  }
+
   Result book_message(const Request& request, bool needs_record) {
     const bool is_post = request.operation == Operation::kPost;
     const bool is_adjust = request.operation == Operation::kAdjust;
@@ -290,16 +303,18 @@ class CardModel {
     ResultCode code = check_message(request, amount);
     Integer remaining = get_remaining(request, old, amount);
     if (code == kOk && overflows_party(request, amount, remaining - old.remaining)) code = kBalanceOverflow;
-    const Integer free_count = get_free_count() - (needs_record ? 1 : 0);
-    if (code == kOk && remaining > 0 && !has_card_hold && free_count <= (old.code == kOk ? 0 : get_reserve_count())) {
+    const bool names_open_hold = old.code == kOk && (is_post || is_adjust);
+    const bool lacks_record = needs_record && !has_record_space(request, names_open_hold);
+    const bool has_hold_record = has_card_hold || has_hold_space(old, needs_record && !lacks_record);
+    if (code == kOk && remaining > 0 && !has_hold_record) {
       if (is_post) remaining = 0;
       if (!is_post) code = kHoldsFull;
     }
     Index index = code == kHoldsFull ? 0 : index_;
-    if (free_count < 0) {
-      const bool is_advice = request.has_flag(kForce | kBatch);
-      const bool takes_record = has_card_hold && (is_post ? is_advice : is_adjust && remaining == 0);
-      if (code != kOk || (!takes_record && (!is_adjust || is_advice))) return {.code = get_full_code(request)};
+    if (lacks_record) {
+      const bool takes_record = names_open_hold && has_hold_record && (is_post || remaining == 0);
+      const bool is_reduction = is_adjust && !request.has_flag(kBatch) && remaining <= old.remaining;
+      if (code != kOk || (!takes_record && !is_reduction)) return {.code = get_full_code(request)};
       if (takes_record) remaining = 0;
       if (!takes_record) index = 0;
     }

@@ -213,6 +213,9 @@ TEST(CardPropertyTest, HoldsAndOutcomesExchangePagesUpToTheCapacity) {
       const bool is_closing =
           count % 8 == 0 && open_hold != deadlines_ns.end() && open_hold->second > kStartTimeNs + time_s * kSecond;
       if (is_closing) std::tie(request.hold_id.low, request.amount) = std::pair(open_hold->first, 0);
+      // Only a reversal fills the last records.
+      if (!is_closing && !is_opening)
+        std::tie(request.operation, request.flags) = std::pair(Operation::kHold, kReverse);
       const Result result = ledger.execute_request(request);
       if (is_closing) {
         ASSERT_EQ(result.applied_amount, 1);

@@ -32,6 +32,11 @@ void create_accounts(TestCardLedger& ledger) {
   }
 }
 
+// Sends posts that name no hold until one gets ids_full. `id` becomes that one's.
+void fill_table(TestCardLedger& ledger, std::uint64_t& id, unsigned flags) {
+  while (ledger.execute_request(make_message(Operation::kPost, id, 0, 0, flags)).code != kIdsFull) ++id;
+}
+
 TEST(CardTest, PassesTheScenarios) {
   const nlohmann::json file = load_scenarios();
   ASSERT_EQ(file.at("scenarios").size(), 40);
@@ -149,11 +154,12 @@ TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {
   while (ledger.execute_request(make_message(Operation::kHold, id, id, 100)).code == kOk) ++id;
   const std::uint64_t hold_count = id - 1;
   EXPECT_EQ(hold_count, 298) << "the reserve is 3";
-  while (ledger.execute_request(make_message(Operation::kPost, id, 0, 0, kForce)).code == kOk) ++id;
+  fill_table(ledger, id, kReverse);
   ASSERT_EQ(ledger.get_record_count(), 600);
 
   Balance posted = 0;
   for (std::uint64_t hold_id = 1; hold_id <= hold_count; ++hold_id) {
+    EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 90, kForce)).hold_remaining, 90);
     EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 80)).hold_remaining, 80);
     Request request = make_message(Operation::kPost, ++id, hold_id, 30, kForce);
     if (hold_id % 4 == 0) request = make_message(Operation::kAdjust, id, hold_id, 0);
@@ -164,6 +170,41 @@ TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {
     posted -= request.operation == Operation::kPost ? 30 : 0;
   }
   EXPECT_EQ(ledger.get_account(kCard).posted, posted);
+  EXPECT_EQ(ledger.get_account(kCard).held, 0);
+}
+
+TEST(CardTest, OtherAdvicesLeaveRecordsForSplitCapturesReversalsAndBatches) {
+  TestCardLedger ledger({{"max_card_records", 2048}});
+  create_accounts(ledger);
+  ledger.execute_request(make_message(Operation::kHold, 1, 7, 600));
+  std::uint64_t id = 2;
+  fill_table(ledger, id, kForce);
+  EXPECT_EQ(ledger.execute_request(make_message(Operation::kPost, ++id, 7, 300, kForce)).hold_remaining, 300);
+  EXPECT_EQ(ledger.execute_request(make_message(Operation::kHold, ++id, 8, 5, kReverse)).code, kOk);
+  EXPECT_EQ(ledger.execute_request(make_message(Operation::kPost, ++id << 32 | 1, 0, 0, kForce | kBatch)).code, kOk);
+  EXPECT_EQ(ledger.execute_request(make_message(Operation::kPost, ++id, 7, 300, kForce)).posted, -600);
+}
+
+TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAVersion2Hold) {
+  constexpr std::uint64_t kHoldCount = 30;
+  TestCardLedger ledger({{"max_card_records", 2 * kHoldCount}}, 2);
+  ledger.apply_request(make_deposit(kCard, 100 * kHoldCount));
+  for (std::uint64_t id = 1; id <= kHoldCount; ++id) ledger.apply_request(make_hold(kCard, id, 100));
+  ledger.get_machine().apply_version(3);
+  create_accounts(ledger);
+  std::uint64_t id = 1;
+  fill_table(ledger, id, kReverse);
+  EXPECT_EQ(ledger.get_machine().get_occupancy()[5], 2 * kHoldCount);
+  for (std::uint64_t hold_id = 1; hold_id <= kHoldCount; ++hold_id) {
+    if (hold_id % 2 == 0) {
+      EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 80)).hold_remaining, 80);
+    }
+    const Request capture = make_message(Operation::kPost, ++id, hold_id, 30, kForce);
+    ASSERT_EQ(ledger.execute_request(capture).code, kOk);
+    EXPECT_TRUE(ledger.execute_request(capture).has_flag(kIsRepeat));
+    fill_table(ledger, ++id, kReverse);
+  }
+  EXPECT_EQ(ledger.get_account(kCard).posted, 70 * kHoldCount);
   EXPECT_EQ(ledger.get_account(kCard).held, 0);
 }
 
