@@ -82,7 +82,7 @@ void OverloadController::record_cycle(Nanoseconds now_ns, Index last_index, Inde
   update_rates(*sample);
   const bool has_many_clients = get_active_count() >= kMinActiveCount;
   if (!overload_ && has_many_clients) update_typical_delay(sample->get_longest_commit_delay_ns());
-  if (!overload_ && detector_.record_sample(*sample) && has_many_clients) {
+  if (!overload_ && detector_.record_sample(*sample, typical_delay_ns_) && has_many_clients) {
     // An equal share of what is applied drains the queue. With few entries, the overload is one of queries.
     const double interval_ns = static_cast<double>(get_active_count()) / std::max(peak_apply_rate_, request_rate_ / 16);
     overload_ = Overload{.interval_controller = RequestIntervalController(interval_ns),

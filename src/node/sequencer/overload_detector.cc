@@ -14,6 +14,8 @@ constexpr Nanoseconds kStallFactor = 4;
 constexpr Nanoseconds kAllowanceDecayDivisor = 2;
 // A saturated disk also works in long steps, so no stall explains more than this.
 constexpr Nanoseconds kMaxAllowanceNs = 200 * kMillisecond;
+// A slow disk also has periods of low throughput without a stall, so this multiple of its typical delay is allowed.
+constexpr Nanoseconds kTypicalDelayFactor = 16;
 // A time without requests may be a stall of the clients, whose burst follows. This covers one of 40 ms.
 constexpr Nanoseconds kMaxIdleAllowanceNs = 60 * kMillisecond;
 // The requests of a whole failover arrive at once.
@@ -31,7 +33,7 @@ void OverloadDetector::resume(Nanoseconds unloaded_delay_ns) {
   unloaded_delay_ns_ = unloaded_delay_ns;
 }
 
-bool OverloadDetector::record_sample(const DelaySample& sample) {
+bool OverloadDetector::record_sample(const DelaySample& sample, Nanoseconds typical_delay_ns) {
   if (sample.commit_delay_ns) {
     // A step of the commit delay either leaves it normal, or causes a stall of at least half of its new value.
     const Nanoseconds limit_ns =
@@ -40,7 +42,8 @@ bool OverloadDetector::record_sample(const DelaySample& sample) {
   }
   stall_allowance_ns_ = std::max({stall_allowance_ns_ - sample.duration_ns / kAllowanceDecayDivisor,
                                   std::min(kStallFactor * sample.get_waited_stall_ns(), kMaxAllowanceNs),
-                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs)});
+                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs),
+                                  kTypicalDelayFactor * typical_delay_ns});
   const Nanoseconds delay_ns =
       sample.input_delay_ns + std::max(sample.get_longest_commit_delay_ns(), predict_commit_delay_ns(sample));
   const bool has_queue = delay_ns > kNormalDelayFactor * unloaded_delay_ns_ + kStartExcessNs;

@@ -15,8 +15,8 @@ class OverloadDetector {
   void restart();
   // Call when an overload ends, with what was measured during it.
   void resume(Nanoseconds unloaded_delay_ns);
-  // Returns whether an overload has started.
-  bool record_sample(const DelaySample& sample);
+  // Returns whether an overload has started. `typical_delay_ns` is the median commit delay of the last seconds.
+  bool record_sample(const DelaySample& sample, Nanoseconds typical_delay_ns);
 
   // Returns an upper estimate of the commit delay without load.
   [[nodiscard]] Nanoseconds get_unloaded_delay_ns() const { return unloaded_delay_ns_; }

@@ -111,6 +111,14 @@ TEST_F(OverloadControllerTest, LongerCommitsWithSpareCapacityCauseNoRefusal) {
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
 }
 
+TEST_F(OverloadControllerTest, ShortPeriodOfLowThroughputOnASlowDiskCausesNoRefusal) {
+  start_model({.commit_capacity = kCapacity, .write_duration_ns = 2 * kMillisecond});
+  model_.conditions.commit_capacity = kPeakRate / 2;
+  EXPECT_EQ(model_.run_for(40 * kMillisecond).count_refusals(), 0);
+  model_.conditions.commit_capacity = kCapacity;
+  EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
+}
+
 TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
   start_model({});
   model_.conditions.is_disk_paused = true;
