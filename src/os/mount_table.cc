@@ -49,6 +49,18 @@ ListedMount find_listed_mount(const fs::path& path, const fs::path& fstab_path) 
   return innermost;
 }
 
+// Returns whether `real_path` shows its parent's own subdirectory. A bind mount onto itself does not change that.
+bool is_in_parent_mount(const fs::path& real_path) {
+  FilesystemLocation covered_location = find_filesystem_location(real_path.parent_path());
+  covered_location.path /= real_path.filename();
+  return !covered_location.device.empty() && covered_location == find_filesystem_location(real_path);
+}
+
+fs::path find_real_path(const fs::path& path) {
+  std::error_code error;  // The caller reports an inaccessible directory.
+  return remove_trailing_slash(fs::weakly_canonical(fs::absolute(path), error));
+}
+
 // systemd binds a unit's StateDirectory= onto itself, so a mount root alone proves no volume.
 bool is_unmounted(const ListedMount& mount) {
   struct statx status{};
@@ -56,10 +68,7 @@ bool is_unmounted(const ListedMount& mount) {
   if ((status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
   std::error_code error;
   const fs::path mount_point = fs::canonical(mount.mount_point, error);
-  if (error || mount.may_cover_itself) return false;
-  FilesystemLocation covered_location = find_filesystem_location(mount_point.parent_path());
-  covered_location.path /= mount_point.filename();
-  return !covered_location.device.empty() && covered_location == find_filesystem_location(mount_point);
+  return !error && !mount.may_cover_itself && is_in_parent_mount(mount_point);
 }
 
 // The kernel writes a space, tab, newline or backslash as a backslash and three octal digits.
@@ -101,8 +110,7 @@ void check_volume_is_mounted(const fs::path& directory, const fs::path& fstab_pa
 }
 
 FilesystemLocation find_filesystem_location(const fs::path& path) {
-  std::error_code error;  // The caller reports an inaccessible directory.
-  const fs::path real_path = remove_trailing_slash(fs::weakly_canonical(fs::absolute(path), error));
+  const fs::path real_path = find_real_path(path);
   const std::optional<std::uint64_t> mount_id = find_mount_id(real_path);
   std::ifstream mounts("/proc/thread-self/mountinfo");
   for (std::string line; std::getline(mounts, line);) {
@@ -116,6 +124,12 @@ FilesystemLocation find_filesystem_location(const fs::path& path) {
     return {device, remove_trailing_slash((decode_mountinfo_path(root) / relative_path).lexically_normal())};
   }
   return {.path = real_path};
+}
+
+fs::path find_mount_point(const fs::path& path) {
+  fs::path mount_point = find_real_path(path);
+  while (mount_point.has_relative_path() && is_in_parent_mount(mount_point)) mount_point = mount_point.parent_path();
+  return mount_point;
 }
 
 }  // namespace flatlog

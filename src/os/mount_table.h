@@ -20,5 +20,7 @@ struct FilesystemLocation {
 
 // `path` need not exist.
 FilesystemLocation find_filesystem_location(const std::filesystem::path& path);
+// Returns the innermost mount point that contains `path`, which need not exist. It ignores bind mounts onto themselves.
+std::filesystem::path find_mount_point(const std::filesystem::path& path);
 
 }  // namespace flatlog

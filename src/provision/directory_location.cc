@@ -39,6 +39,22 @@ bool is_local_cluster(const fs::path& config_path, const Config& config, const N
          fs::equivalent(node.data_directory.parent_path(), fs::absolute(config_path).parent_path(), error);
 }
 
+// A path within a filesystem can repeat on another one, as on /srv and on a volume whose /flatlog is bound onto
+// /srv/flatlog. The mount point then differs, or, if the bind's source is a mount point too, the kind of filesystem.
+std::uint64_t compute_location_hash(const fs::path& directory, const FilesystemLocation& location) {
+  const bool is_on_root_filesystem = location.device == find_filesystem_location("/").device;
+  return compute_text_checksum(
+      fmt::format("{} {} {}", is_on_root_filesystem, find_mount_point(directory).native(), location.path.native()));
+}
+
+// A start removes only the mark that it sees. One that a volume has covered since is older than the record.
+bool is_mark_outdated(const fs::path& mark_path, const fs::path& record_path) {
+  std::error_code error;  // Either file may be missing, and then has the lowest time.
+  const fs::file_time_type record_time = fs::last_write_time(record_path, error);
+  // After a step of the clock, the record would otherwise outdate every new mark.
+  return record_time <= fs::file_time_type::clock::now() && fs::last_write_time(mark_path, error) < record_time;
+}
+
 }  // namespace
 
 DirectoryLocation::DirectoryLocation(const fs::path& config_path, const Config& config, const NodeConfig& node)
@@ -46,19 +62,15 @@ DirectoryLocation::DirectoryLocation(const fs::path& config_path, const Config& 
       config_path_(config_path),
       directory_(node.data_directory),
       location_(find_filesystem_location(directory_)),
+      location_hash_(compute_location_hash(directory_, location_)),
       directory_hash_(compute_directory_hash(directory_)),
       is_local_cluster_(is_local_cluster(config_path, config, node)) {}
 
-// A volume may repeat the root filesystem's path, and be bound onto that.
-LocationRecord DirectoryLocation::get_record() const {
-  const bool is_on_root_filesystem = location_.device == find_filesystem_location("/").device;
-  return {.location_hash = compute_text_checksum(fmt::format("{} {}", is_on_root_filesystem, location_.path.native()))};
-}
-
 void DirectoryLocation::check_rebuild(const std::optional<LocationRecord>& record, const fs::path& record_path) const {
   const bool is_volume_root = !location_.path.has_relative_path();
-  if (is_volume_root || fs::exists(directory_ / kJoinMarkName)) return;
-  if (record ? record->location_hash == get_record().location_hash : is_local_cluster_) return;
+  const fs::path mark_path = directory_ / kJoinMarkName;
+  if (is_volume_root || (fs::exists(mark_path) && !is_mark_outdated(mark_path, record_path))) return;
+  if (record ? record->location_hash == location_hash_ : is_local_cluster_) return;
   throw_error(
       "replica {0} is not rebuilt in {1}, because its volume may not be mounted: {2} {3}; mount the volume, or, if "
       "this is the intended directory, run `flatlog format --join --config {4} --replica {0}`, and start again",

@@ -25,9 +25,9 @@ class DirectoryLocation {
   DirectoryLocation(const std::filesystem::path& config_path, const Config& config, const NodeConfig& node);
 
   [[nodiscard]] std::uint64_t get_directory_hash() const { return directory_hash_; }
-  [[nodiscard]] LocationRecord get_record() const;
-  // Throws Error unless the directory has the operator's mark, or no volume can be missing there. `record` is from
-  // the file `record_path`.
+  [[nodiscard]] LocationRecord get_record() const { return {.location_hash = location_hash_}; }
+  // Throws Error unless the directory was marked after the last start, or no volume can be missing there. `record` is
+  // from the file `record_path`.
   void check_rebuild(const std::optional<LocationRecord>& record, const std::filesystem::path& record_path) const;
   // A mark allows one rebuild, because a volume may cover it later.
   void remove_join_mark() const;
@@ -37,6 +37,7 @@ class DirectoryLocation {
   std::filesystem::path config_path_;
   std::filesystem::path directory_;
   FilesystemLocation location_;
+  std::uint64_t location_hash_;
   std::uint64_t directory_hash_;
   bool is_local_cluster_;
 };

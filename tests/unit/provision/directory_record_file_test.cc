@@ -97,6 +97,49 @@ TEST_F(DirectoryRecordFileTest, MarkAllowsOneRebuild) {
   EXPECT_FALSE(is_rebuild_allowed());
 }
 
+TEST_F(DirectoryRecordFileTest, MarkThatAVolumeCoveredDuringAStartAllowsNoRebuild) {
+  run_in_mount_namespace([&] {
+    save_join_mark(data_directory_);
+    fs::last_write_time(data_directory_ / "metadata.join", fs::file_time_type::clock::now() - std::chrono::minutes(1));
+    mount_new_volume(data_directory_);
+    open_store()->save_record({});
+    unmount_directory(data_directory_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    save_join_mark(data_directory_);
+    EXPECT_TRUE(is_rebuild_allowed());
+    // The clock has stepped back since the start.
+    fs::last_write_time(get_record_path(), fs::file_time_type::clock::now() + std::chrono::hours(1));
+    EXPECT_TRUE(is_rebuild_allowed());
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, MissingBindMountIsNotRebuiltOnAFilesystemWithTheSamePath) {
+  const fs::path other_volume = directory_.get_path() / "other";
+  fs::create_directory(other_volume);
+  config_.nodes[0].data_directory = mount_point_ / "flatlog/replica-1";
+  run_in_mount_namespace([&] {
+    for (const fs::path& volume : {mount_point_, other_volume}) {
+      mount_new_volume(volume);
+      fs::create_directory(volume / "flatlog");
+    }
+    bind_directory(other_volume / "flatlog", mount_point_ / "flatlog");
+    open_store()->save_record({});
+    unmount_directory(mount_point_ / "flatlog");
+    EXPECT_FALSE(is_rebuild_allowed());
+    bind_directory(mount_point_ / "flatlog", mount_point_ / "flatlog");
+    EXPECT_FALSE(is_rebuild_allowed());
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, DeletedDirectoryIsRebuiltWithOrWithoutABindMountOntoItself) {
+  open_store()->save_record({});
+  fs::remove(data_directory_);
+  run_in_mount_namespace([&] {
+    bind_directory(mount_point_, mount_point_);
+    EXPECT_TRUE(is_rebuild_allowed());
+  });
+}
+
 TEST_F(DirectoryRecordFileTest, OnlyTheDefaultLayoutOnOneHostIsRebuiltWithoutARecord) {
   config_.nodes[0].data_directory = directory_.get_path() / "replica-1";
   EXPECT_FALSE(is_rebuild_allowed());
