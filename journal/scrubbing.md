@@ -17,6 +17,10 @@ The file checks moved from the snapshotter to the same task, and run during thos
 snapshotter to finish applying or loading. The move changed one thing by accident: the snapshotter noted the recovered index after a repair
 had begun, and so did not count the first fetched results. `RejoinScenario.RebuiltReplicaReportsTheAgeOfOldResults` found that.
 
+A corrupt metadata record first had no repair. An independent model tester flipped one bit in one of the two records: the voter then counted
+toward no commit until a restart, and with that fault on all voters the cluster stopped, where 0.3.0 had kept serving. The disk thread now writes its
+current state to both records. A repair in place by the monitor would have needed a lock against that thread, and the bytes of the older record.
+
 ## The rate
 
 A probe made 16 KiB `O_DSYNC` writes in a loop, beside direct reads of 128 KiB from another file, on ext4 on a virtio disk. It alternated between

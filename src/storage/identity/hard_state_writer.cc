@@ -9,6 +9,7 @@ void HardStateWriter::open_file(const MetadataFile& metadata) {
   CHECK(metadata.has_file());
   metadata_ = &metadata;
   record_ = metadata.get_record();
+  clock_lag_ns_ = metadata.get_clock_lag_ns();
 }
 
 void HardStateWriter::request_write(const HardState& state) {
@@ -18,17 +19,22 @@ void HardStateWriter::request_write(const HardState& state) {
 }
 
 void HardStateWriter::submit_write(WriteQueue& queue, std::uint64_t token, Index log_start_index, Nanoseconds now_ns) {
-  CHECK(is_pending() && !is_in_flight_);
-  CHECK_GE(requested_state_.term, record_.term);
-  CHECK_GE(log_start_index, record_.log_start_index);
+  CHECK(is_write_due());
+  is_request_in_flight_ = is_pending();
+  if (is_request_in_flight_) {
+    CHECK_GE(requested_state_.term, record_.term);
+    CHECK_GE(log_start_index, record_.log_start_index);
+    record_.term = requested_state_.term;
+    record_.voted_for = requested_state_.voted_for;
+    if (requested_state_.new_incarnation_id != 0) record_.incarnation_id = requested_state_.new_incarnation_id;
+    record_.log_start_index = log_start_index;
+    record_.is_damaged = get_damaged_flag(options_, requested_state_.recovery_state);
+    clock_lag_ns_ = requested_state_.clock_lag_ns;
+  }
+  if (rewrite_count_ > 0) --rewrite_count_;
   ++record_.sequence;
-  record_.term = requested_state_.term;
-  record_.voted_for = requested_state_.voted_for;
-  if (requested_state_.new_incarnation_id != 0) record_.incarnation_id = requested_state_.new_incarnation_id;
-  record_.log_start_index = log_start_index;
-  record_.is_damaged = get_damaged_flag(options_, requested_state_.recovery_state);
   const DirectoryIdentity& identity = metadata_->get_identity();
-  encode_metadata_block(record_, requested_state_.clock_lag_ns, identity.salt, buffer_);
+  encode_metadata_block(record_, clock_lag_ns_, identity.salt, buffer_);
   is_in_flight_ = true;
   submit_time_ns_ = now_ns;
   queue.submit_write(metadata_->get_file(), metadata_->get_record_offset(record_.sequence),
@@ -41,9 +47,9 @@ void HardStateWriter::complete_write(Marker& marker, MarkerState& marker_state) 
   is_in_flight_ = false;
   marker_state.incarnation_id = record_.incarnation_id;
   marker_state.metadata_sequence = record_.sequence;
-  marker_state.recovery_state = requested_state_.recovery_state;
+  if (is_request_in_flight_) marker_state.recovery_state = requested_state_.recovery_state;
   marker.store_state(marker_state);
-  is_pending_.store(false, std::memory_order_release);
+  if (is_request_in_flight_) is_pending_.store(false, std::memory_order_release);
 }
 
 }  // namespace flatlog

@@ -26,6 +26,8 @@ void encode_metadata_block(MetadataRecord record, Nanoseconds clock_lag_ns, std:
 
 class MetadataFile {
  public:
+  static constexpr std::size_t kCopyCount = 2;
+
   // Returns nullopt if the file is missing or has no intact identity. Throws Error for an unknown
   // format version or an unusable block size. Writes nothing.
   static std::optional<MetadataFile> open_file(Disk& disk);
@@ -57,7 +59,6 @@ class MetadataFile {
   }
 
  private:
-  static constexpr std::size_t kCopyCount = 2;
 
   MetadataFile(std::unique_ptr<File> file, std::size_t slot_size_bytes)
       : file_(std::move(file)), slot_size_bytes_(slot_size_bytes) {}

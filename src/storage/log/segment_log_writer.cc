@@ -104,6 +104,7 @@ std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
   if (now_ns >= event_poll_time_ns_) {
     event_poll_time_ns_ = now_ns + kEventPollIntervalNs;
     file_monitor_.poll_external_writes(marker_state_.log_position, last_batch_.get_end_position());
+    if (file_monitor_.take_corrupt_record_event()) hard_state_.request_rewrite();
   }
   if (unpublished_index_ != 0) {
     publish_durable_index(now_ns);
@@ -113,11 +114,11 @@ std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
   if (const Index index = snapshots_.get_newest_info().last_id.index; index != snapshot_index_) {
     CHECK_GT(index, snapshot_index_);
     snapshot_index_ = index;
-    event_poll_time_ns_ = 0;  // Its own writes may hide later external ones until they are consumed.
+    event_poll_time_ns_ = 0;  // An external write during the save is verified now.
     allocator_->count_free_segments(index, marker_state_.log_position);
     ++work_count;
   }
-  if (hard_state_.is_pending() && !hard_state_.is_in_flight()) {
+  if (hard_state_.is_write_due()) {
     hard_state_.submit_write(*queue_, kMetadataToken, log_start_index_, now_ns);
     ++work_count;
   }

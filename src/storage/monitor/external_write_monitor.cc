@@ -118,7 +118,12 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     file.is_written = true;
     return true;
   };
-  if (is_corrupt(metadata_state_, [&] { return is_metadata_readable(get_extent().metadata_sequence); })) {
+  const auto check_metadata = [&] {
+    const MetadataState state = read_metadata_state(get_extent().metadata_sequence);
+    if (state == MetadataState::kCorruptRecord) has_corrupt_record_ = true;
+    return state == MetadataState::kIntact;
+  };
+  if (is_corrupt(metadata_state_, check_metadata)) {
     return fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName);
   }
   for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
@@ -148,7 +153,7 @@ void ExternalWriteMonitor::scrub_files(const std::function<DurableExtent()>& get
   const auto request_check = [](FileState& file, const std::string& path) {
     if (!file.is_written.exchange(true)) log_message(LogLevel::kWarning, "a periodic read found {} corrupt", path);
   };
-  if (!is_metadata_readable(get_extent().metadata_sequence)) {
+  if (read_metadata_state(get_extent().metadata_sequence) != MetadataState::kIntact) {
     request_check(metadata_state_, fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName));
   }
   if (const std::size_t slot = snapshots_.get_newest_slot(); !snapshots_.verify_file(slot, pace)) {
@@ -233,21 +238,26 @@ bool ExternalWriteMonitor::is_segment_readable(std::uint64_t sequence, const Dur
 }
 
 // Recovery takes any intact identity, and needs both records unless it has a marker.
-bool ExternalWriteMonitor::is_metadata_readable(std::uint64_t min_sequence) const {
+ExternalWriteMonitor::MetadataState ExternalWriteMonitor::read_metadata_state(std::uint64_t min_sequence) const {
   const AlignedBuffer buffer(metadata_->get_size_bytes());
   const Bytes bytes = buffer.read_file(metadata_->get_file(), 0);
-  if (bytes.size() < metadata_->get_size_bytes()) return false;
+  if (bytes.size() < metadata_->get_size_bytes()) return MetadataState::kUnusable;
   const std::uint64_t salt = metadata_->get_identity().salt;
   bool has_identity = false;
+  bool has_both_records = true;
   MetadataRecord newest_record;
   for (const std::uint64_t copy : {0, 1}) {
     const auto identity = decode_record<DirectoryIdentity>(bytes.subspan(copy * get_slot_size_bytes(log_disk_)), 0);
     const auto record = decode_record<MetadataRecord>(bytes.subspan(metadata_->get_record_offset(copy)), salt);
-    if (!record || (identity && identity->salt != salt)) return false;
+    if (identity && identity->salt != salt) return MetadataState::kUnusable;
     has_identity = has_identity || identity.has_value();
-    if (record->sequence >= newest_record.sequence) newest_record = *record;
+    has_both_records = has_both_records && record.has_value();
+    if (record && record->sequence >= newest_record.sequence) newest_record = *record;
   }
-  return has_identity && newest_record.sequence >= min_sequence && newest_record.write_generation == write_generation_;
+  if (!has_identity) return MetadataState::kUnusable;
+  if (!has_both_records) return MetadataState::kCorruptRecord;
+  const bool is_current = newest_record.sequence >= min_sequence && newest_record.write_generation == write_generation_;
+  return is_current ? MetadataState::kIntact : MetadataState::kUnusable;
 }
 
 }  // namespace flatlog

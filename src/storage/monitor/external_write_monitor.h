@@ -47,8 +47,12 @@ class ExternalWriteMonitor {
   void scrub_files(const std::function<DurableExtent()>& get_extent, const PaceCallback& pace);
   // Returns whether the host record's file has had an event since the previous call.
   bool take_host_file_event() { return has_host_file_event_.exchange(false); }
+  // Any thread. Returns whether find_corrupt_file has found a corrupt metadata record since the previous call.
+  bool take_corrupt_record_event() { return has_corrupt_record_ && has_corrupt_record_.exchange(false); }
 
  private:
+  enum class MetadataState : std::uint8_t { kIntact, kCorruptRecord, kUnusable };
+
   struct FileState {
     std::atomic<bool> is_written = false;
     std::atomic<bool> is_closed = false;
@@ -66,7 +70,7 @@ class ExternalWriteMonitor {
   [[nodiscard]] bool is_segment_needed(std::uint64_t sequence, const DurableExtent& extent) const;
   [[nodiscard]] bool is_segment_readable(std::uint64_t sequence, const DurableExtent& extent,
                                          const PaceCallback& pace) const;
-  [[nodiscard]] bool is_metadata_readable(std::uint64_t min_sequence) const;
+  [[nodiscard]] MetadataState read_metadata_state(std::uint64_t min_sequence) const;
 
   const Disk& log_disk_;
   std::vector<ExternalWriteDetector*> detectors_;
@@ -81,6 +85,7 @@ class ExternalWriteMonitor {
   FileState metadata_state_;
   std::array<FileState, kSnapshotSlotCount> snapshot_states_;
   std::atomic<bool> has_host_file_event_ = false;
+  std::atomic<bool> has_corrupt_record_ = false;
   std::atomic<std::uint64_t> write_count_ = 0;
   std::size_t close_check_countdown_ = 0;  // Calls of find_corrupt_file until it reads closed files again.
 

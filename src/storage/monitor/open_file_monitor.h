@@ -36,6 +36,7 @@ class OpenFileMonitor {
     external_writes_.poll_events(durable_position, submitted_position);
   }
   void check_after_metadata_write();
+  bool take_corrupt_record_event() { return external_writes_.take_corrupt_record_event(); }
   // Sets has_deleted_file until check_all_files passes.
   void assume_deleted_file() { ++failure_count_; }
 

@@ -154,6 +154,37 @@ TEST_F(ScrubTest, CorruptMetadataRecordIsReportedWithoutAnEvent) {
   EXPECT_THAT(scrub_and_check(), EndsWith("metadata"));
 }
 
+TEST_F(ScrubTest, CorruptMetadataRecordIsRewrittenFromMemory) {
+  hard_state.voted_for = 5;
+  hard_state.clock_lag_ns = 7 * kSecond;
+  save_hard_state();
+  for (const std::uint64_t slot : {2, 3}) {
+    // The second round follows a start that has saved no hard state.
+    disk.flip_bit("metadata", (slot * get_slot_size_bytes(disk)) + sizeof(RecordPrefix));
+    ASSERT_THAT(scrub_and_check(), EndsWith("metadata"));
+    clock.sleep_for(kSecond);
+    for (int count = 0; count < 10; ++count) poll_writer();
+    EXPECT_EQ(scrub_and_check(), "");
+    EXPECT_FALSE(get_writer().has_deleted_file());
+    ASSERT_EQ(start_process(), RecoveryState::kVerified);
+    EXPECT_EQ(recovered.hard_state.voted_for, 5);
+    EXPECT_EQ(recovered.hard_state.clock_lag_ns, 7 * kSecond);
+  }
+}
+
+TEST_F(ScrubTest, HardStateThatIsRequestedDuringARewriteStaysPendingUntilItIsWritten) {
+  disk.flip_bit("metadata", (2 * get_slot_size_bytes(disk)) + sizeof(RecordPrefix));
+  ASSERT_THAT(scrub_and_check(), EndsWith("metadata"));
+  clock.sleep_for(kSecond);
+  ASSERT_GT(poll_writer(), 0);
+  hard_state.term = term + 1;
+  get_writer().save_hard_state(hard_state);
+  while (get_writer().is_hard_state_pending()) poll_writer();
+  reboot_host(0);
+  EXPECT_EQ(start_process(), RecoveryState::kUnverified);
+  EXPECT_EQ(recovered.hard_state.term, term + 1);
+}
+
 TEST_F(ScrubTest, FilesThatAreReusedDuringAPassAreNotReported) {
   write_unpublished_snapshot()->publish_snapshot();
   int pause_count = 0;
