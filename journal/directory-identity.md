@@ -44,7 +44,12 @@ replicas, so nothing can lead a rebuild without it. The exception is wrong only 
 lost both before and after the rebuild.
 
 The mark is a file in the data directory, so that `format --join` works with any user's environment and in another container. It is
-removed when the location is recorded, because a volume may cover it and uncover it later.
+removed when the location is recorded, because a volume may cover it and uncover it later. An independent model tester showed that this
+is not enough: a mark that is made before the volume is mounted is never seen, and allowed a rebuild below the volume at any later start. So a mark
+counts only if the file is not older than the record. A write generation in the mark would need no clock, but `format --join` may not see the record.
+
+The same tester bound a volume's `/flatlog` onto `/srv/flatlog`, where `/srv` was a filesystem too. The path within the filesystem was equal with and
+without the bind. The location therefore also covers the mount point, ignoring binds onto themselves, so that it is equal inside and outside a unit.
 
 The replica exits instead of waiting: it holds the covered directory open, so only a restart can see the volume.
 
