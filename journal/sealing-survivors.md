@@ -27,9 +27,14 @@
 | `backup --lost-replicas` | It had the first fault with no check at all, and now runs the probe. It does not seal: a backup during an outage must not prolong the outage. `admin seal` does that for embedded state machines. |
 
 **Why a generation, and not a file like `.removed`.** With a Boolean that spreads, a replica that missed the unseal would seal the cluster again on its return.
-So the state is a number: odd seals, even unseals, and the higher one wins. Commands take it from the wall clock, or above every value that they see.
-An unseal therefore also outranks a seal that only an absent replica knows. A request names the highest value that it may replace, so a failed `recover`
-cancels its own seal and never that of a concurrent or earlier one.
+So the state is a number: odd seals, even unseals, and the higher one wins. An unseal takes it from the wall clock, or above every value that it sees,
+and therefore also outranks a seal that only an absent replica knows. A request names the highest value that it may replace.
+
+At first a seal did the same, and a failed `recover` cancelled it with the next number. An independent model tester recovered from replica 3, stopped it,
+and ran a `recover` on replica 1 that failed and advised starting replica 3. That one adopted the cancellation, and the old cluster acknowledged a deposit.
+So a seal now starts at the lowest possible number, which is all that a cancellation outranks, and only a success raises it to the wall clock.
+That last request also proves that no other command changed the seal in between. An unseal from a host whose clock is ahead can still outrank a later
+seal, if every survivor missed that unseal and the seal is given before that clock's time.
 
 Only a voter's seal is adopted. It stops even a cluster that has a leader: that cluster and the recovered one would both acknowledge commands, and
 `admin unseal` costs only time. The alternative, to spare a working leader, was rejected for that reason.

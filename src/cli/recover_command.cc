@@ -128,8 +128,10 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
     if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
   }
   check_cluster_has_stopped(old_config, client);  // Replicas may have returned during the backup.
-  seal.check_replicas_are_sealed();
-  if (backup.last_index == 0) return result;
+  if (backup.last_index == 0) {
+    seal.confirm_seal();
+    return result;
+  }
   // The backup has all that can be used of --from, which is read again only to report what it lacks. After a hole, it
   // may also have uncommitted entries that the backup has cancelled.
   RestoreOptions options{.allows_unrecorded_end = true};
@@ -146,6 +148,7 @@ RecoverResult create_cluster(const RecoverArguments& arguments, const Config& ol
     options.last_index = restore_log();
     result.source_error = error.what();
   }
+  seal.confirm_seal();
   print_result(arguments, config_path, options);
   return result;
 }

@@ -17,6 +17,7 @@ void seal_survivors(AdminSession& session) {
   try {
     seal.seal_replicas();
     check_cluster_has_stopped(config, session.get_client());
+    seal.confirm_seal();
   } catch (const std::exception&) {
     seal.cancel_seal();
     throw;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <ranges>
 
 #include "base/logging.h"
 #include "client/endpoint.h"
@@ -11,6 +10,13 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kPollIntervalNs = 10 * kMillisecond;
+
+// The wall clock orders this command after one that only unreachable replicas know, and separates concurrent ones.
+SealRequest make_timed_request(SealGeneration previous, bool seals) {
+  const std::chrono::nanoseconds wall_time = std::chrono::system_clock::now().time_since_epoch();
+  const SealGeneration generation = std::max<SealGeneration>(previous + 1, std::max<Nanoseconds>(wall_time.count(), 0));
+  return {generation + (is_sealed(generation) == seals ? 0 : 1), previous};
+}
 
 }  // namespace
 
@@ -22,30 +28,33 @@ ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, std::string_v
     if (!has_answered(node) || node.status.role == Role::kObserver) continue;
     config.nodes.push_back({.id = node.id, .address = node.address});
     replica_ids_.push_back(node.id);
+    has_voter_ = has_voter_ || node.status.role != Role::kLearner;
   }
   client_.emplace(std::move(config), *network_, clock_);
 }
 
+// The lowest possible generation keeps the cancellation below a confirmed seal that only absent replicas know.
 void ClusterSeal::seal_replicas() {
-  const SealStatuses statuses = send_request({});
-  const SealRequest request = make_request(statuses, /*seals=*/true);
-  if (std::ranges::none_of(statuses | std::views::values, is_sealed, &SealStatus::generation)) {
-    cancellable_generation_ = request.generation;
-  }
-  raise_generation(request);
+  const SealGeneration previous = read_highest_generation();
+  is_cancellable_ = !is_sealed(previous);
+  generation_ = is_cancellable_ ? previous + 1 : previous;
+  raise_generation({generation_, previous});
 }
 
-void ClusterSeal::check_replicas_are_sealed() {
-  for (const auto& [id, status] : send_request({})) {
-    if (!is_sealed(status.generation)) throw_error("another command has unsealed replica {}; retry", id);
-  }
+void ClusterSeal::confirm_seal() {
+  CHECK(is_sealed(generation_));
+  raise_generation(make_timed_request(generation_, /*seals=*/true));
+  is_cancellable_ = false;
+  if (has_voter_) return;
+  log_message(LogLevel::kWarning,
+              "no voter is sealed, so the old cluster commits again if a majority of its voters returns; make sure "
+              "that they cannot start");
 }
 
 void ClusterSeal::cancel_seal() {
-  const SealGeneration generation = std::exchange(cancellable_generation_, 0);
-  if (generation == 0) return;
+  if (!std::exchange(is_cancellable_, false)) return;
   try {
-    raise_generation({generation + 1, generation});
+    raise_generation({generation_ + 1, generation_});
   } catch (const Error& error) {
     log_message(LogLevel::kWarning, "to let the old cluster continue, run `flatlog admin unseal`; it may be sealed: {}",
                 error.what());
@@ -60,7 +69,7 @@ void ClusterSeal::unseal_replicas() {
     if (reply.header.reason == Reason::kMalformedFrame) std::erase(replica_ids_, reply.id);
   }
   if (replica_ids_.empty()) throw_error("no replica of version 0.4.0 or later answers; see `flatlog status`");
-  raise_generation(make_request(send_request({}), /*seals=*/false));
+  raise_generation(make_timed_request(read_highest_generation(), /*seals=*/false));
 }
 
 ClusterSeal::SealStatuses ClusterSeal::send_request(const SealRequest& request) {
@@ -76,13 +85,10 @@ ClusterSeal::SealStatuses ClusterSeal::send_request(const SealRequest& request) 
   return statuses;
 }
 
-// The wall clock also orders this command after one that only unreachable replicas know, and separates concurrent ones.
-SealRequest ClusterSeal::make_request(const SealStatuses& statuses, bool seals) {
-  SealGeneration previous = 0;
-  for (const SealStatus& status : statuses | std::views::values) previous = std::max(previous, status.generation);
-  const std::chrono::nanoseconds wall_time = std::chrono::system_clock::now().time_since_epoch();
-  const SealGeneration generation = std::max<SealGeneration>(previous + 1, std::max<Nanoseconds>(wall_time.count(), 0));
-  return {generation + (is_sealed(generation) == seals ? 0 : 1), previous};
+SealGeneration ClusterSeal::read_highest_generation() {
+  SealGeneration generation = 0;
+  for (const auto& [id, status] : send_request({})) generation = std::max(generation, status.generation);
+  return generation;
 }
 
 void ClusterSeal::raise_generation(const SealRequest& request) {

@@ -20,9 +20,9 @@ class ClusterSeal {
 
   // Returns once no replica takes part in consensus, even after a restart. Throws Error, and may then have sealed some.
   void seal_replicas();
-  // Throws Error unless each replica is still sealed.
-  void check_replicas_are_sealed();
-  // Reverses seal_replicas, unless an earlier or a later command relies on the seal too. Logs a failure.
+  // Makes the seal final, so that no cancellation ends it. Throws Error if a replica's seal has changed meanwhile.
+  void confirm_seal();
+  // Reverses seal_replicas, unless it found a seal. No confirmed seal ends, even on an absent replica. Logs a failure.
   void cancel_seal();
   // Ends every seal up to now. The other replicas learn that from these. Throws Error.
   void unseal_replicas();
@@ -34,8 +34,7 @@ class ClusterSeal {
 
   // Throws Error unless each replica accepts `request`.
   SealStatuses send_request(const SealRequest& request);
-  // Returns a request for a generation above those of `statuses`.
-  static SealRequest make_request(const SealStatuses& statuses, bool seals);
+  SealGeneration read_highest_generation();
   // Waits until each replica has applied and saved the generation of `request`.
   void raise_generation(const SealRequest& request);
 
@@ -44,7 +43,9 @@ class ClusterSeal {
   LinuxClock clock_;
   std::unique_ptr<Network> network_;
   std::optional<AdminClient> client_;
-  SealGeneration cancellable_generation_ = 0;  // Of seal_replicas, if no replica was sealed before it.
+  bool has_voter_ = false;
+  SealGeneration generation_ = 0;  // Of seal_replicas.
+  bool is_cancellable_ = false;
 };
 
 }  // namespace flatlog

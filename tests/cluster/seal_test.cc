@@ -29,8 +29,9 @@ class SealTest : public testing::Test {
     restart_only(cluster_, {3});
   }
 
-  CommandResult run_recover(const std::string& name = "new", const std::string& lost_ids = "1,2") {
-    return cluster_.run_command({"recover", "--survivors", "3", "--lost-replicas", lost_ids, "--directory",
+  CommandResult run_recover(const std::string& name = "new", const std::string& lost_ids = "1,2",
+                            const std::string& survivor_ids = "3") {
+    return cluster_.run_command({"recover", "--survivors", survivor_ids, "--lost-replicas", lost_ids, "--directory",
                                  directory_.get_path() / name, "--replicas", "1", "--base-port", "0"});
   }
 
@@ -99,6 +100,15 @@ TEST_F(SealTest, FailedRecoverCancelsOnlyItsOwnSeal) {
   EXPECT_TRUE(is_replica_sealed(get_cluster(), 3));
 }
 
+TEST_F(SealTest, FailedRecoverCancelsNoSealOfAnAbsentReplica) {
+  ASSERT_THAT(run_recover(), Succeeds());
+  restart_only(get_cluster(), {1});
+  EXPECT_THAT(run_recover("second", "2", "1"), FailsWith("replicas 3 may hold acknowledged commands"));
+  get_nodes().start_node(3);
+  expect_refused_deposit();
+  wait_for_seal(get_cluster(), 1);
+}
+
 TEST_F(SealTest, SealThatCannotBeSavedIsRefused) {
   fs::create_directories(get_record_path() / "file");
   EXPECT_THAT(get_cluster().run_command({"admin", "seal", "--timeout-ms", "2000"}), FailsWith("has not saved"));
@@ -118,6 +128,19 @@ TEST_F(SealTest, CorruptRecordStopsTheReplica) {
 TEST_F(SealTest, RequestNeedsTheAdminRole) {
   EXPECT_THAT(get_cluster().run_command({"admin", "seal", "--certificate", "client"}), testing::Not(Succeeds()));
   EXPECT_FALSE(is_replica_sealed(get_cluster(), 3));
+}
+
+TEST(SealWarningTest, RecoverFromAnObserverWarnsThatNoVoterIsSealed) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=1"}});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 100);
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(1);
+  const CommandResult result =
+      cluster.run_command({"recover", "--survivors", "2", "--lost-replicas", "1", "--directory",
+                           cluster.get_directory() / "new", "--replicas", "1", "--base-port", "0"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_THAT(result.error, testing::HasSubstr("no voter is sealed"));
 }
 
 TEST(SealAuthorityTest, OnlyAVoterSealsAReplica) {

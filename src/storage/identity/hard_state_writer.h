@@ -40,7 +40,7 @@ class HardStateWriter {
   const StorageOptions& options_;
   MutableBytes buffer_;
   const MetadataFile* metadata_ = nullptr;
-  MetadataRecord record_;  // The last one submitted.
+  MetadataRecord record_;         // The last one submitted.
   Nanoseconds clock_lag_ns_ = 0;  // Of record_.
   Nanoseconds submit_time_ns_ = 0;
   std::size_t rewrite_count_ = 0;  // Writes that request_rewrite still needs.

@@ -59,7 +59,6 @@ class MetadataFile {
   }
 
  private:
-
   MetadataFile(std::unique_ptr<File> file, std::size_t slot_size_bytes)
       : file_(std::move(file)), slot_size_bytes_(slot_size_bytes) {}
   bool load_identity(const Disk& disk);
