@@ -24,6 +24,6 @@ a slowdown of 10 ms that ends 5 s after a member's anchor lets a pause lose 5 s,
 reported lag also admits a voter that missed a slowdown. Correcting a notice of 0.2.0 has no upper bound, so it keeps a follower ahead of a
 leader whose monotonic clock was suspended.
 
-**Cost.** Those four bugs are open again.
+**Cost.** Those four bugs stayed open in 0.3.0, until [every anchor became a lower bound](log-time.md#every-anchor-a-lower-bound).
 
-**Test.** `ClockDelayTest.AnchorOfAnEarlierTermCorrectsANoticeThatAPartitionDelayed` and `LogTimeScenario.UpgradeWithoutANamespaceKeepsALongDowntime`.
+**Test.** `ClockDelayTest.NoticeThatAPartitionDelayedDoesNotReplaceTheCommittedAnchor`.

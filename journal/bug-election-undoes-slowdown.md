@@ -20,10 +20,10 @@ Lowering the stored anchor to the upper bound would leave it ahead by the delay 
 frame. An election before its next notice with a narrow bound undoes that slowdown. Excluding this needs a slowdown count in the anchor,
 whose layout 0.2.0 shares.
 
-A second model tester showed that the fix has a regression, which is open. An anchor with a wide bound now ranks as an exact one. With one
+A second model tester showed that the fix has a regression, which stayed open in 0.3.0. An anchor with a wide bound now ranks as an exact one. With one
 follower behind 700 to 900 ms of delay, elections moved log time 0.7 s back after its reboot (6 of 18), and 0.8 s ahead after a slowdown that
-it had missed (17 of 18). The fix stays, because these errors are bounded by the link's delay and the original one was not
-(`KnownIssueLateAnchorOnASlowLinkRanksAsAnExactOne`).
+it had missed (17 of 18). The fix stays, because these errors are bounded by the link's delay and the original one was not.
 
-**Tests.** `LogTimeScenario.ElectionOnSlowLinksDoesNotUndoASlowdown`, `ClockDelayTest.PausedCandidateThatMissedASlowdownDoesNotUndoIt`,
-`SecondNoticeOnASlowLinkGivesTheAnchorItsTerm` and `KnownIssueMissedSlowdownWithinTheBallotAgeIsUndone`.
+**Since 0.4.0** these rules are gone, and [every anchor is a lower bound](log-time.md#every-anchor-a-lower-bound).
+
+**Tests.** `LogTimeScenario.ElectionOnSlowLinksDoesNotUndoASlowdown` and `ClockDelayTest.PausedCandidateThatMissedASlowdownDoesNotUndoIt`.

@@ -1,6 +1,6 @@
 # Log time loses a pause beside replicas of 0.2.0
 
-Open until the upgrade is complete. An independent model tester of recorded histories saw log time 0.2 to 1.2 s behind in mixed clusters.
+Gone since 0.4.0, which refuses peers of 0.2.0. An independent model tester of recorded histories saw log time 0.2 to 1.2 s behind in mixed clusters.
 
 **Symptom.** After a pause of 1.2 s and a kill of the leader, log time was 1.1 to 1.3 s behind in 10 of 10 runs: five with a leader
 of 0.2.0, and five with a paused voter of 0.2.0.
@@ -28,6 +28,3 @@ A candidate of 0.2.0 continues from the anchor with the latest origin, even if i
 origin, but the vote request has no anchor. So the voter sees the same if the candidate's anchor is late, and if it is exact and follows a
 slowdown that the voter has missed. A false origin undoes that slowdown, or, with half speed assumed up to it, loses as much time in every
 ordinary election.
-
-**Tests.** `ClockDelayTest.KnownIssueDelayedNoticeOfVersion02IsNotCorrected`, `KnownIssueLateAnchorOfAVersion02VoterIsNotCorrected` and
-`KnownIssueVersion02CandidateSelectsItsLateAnchor`. `VoteForAVersion02CandidateHasTheOriginOfTheAnchor` fails with the first reverted fix.

@@ -9,6 +9,6 @@ time.
 
 **Fix.** The marker also holds the namespace's offset, from `/proc/self/timens_offsets`, and a start converts the anchor. It
 is a record of its own, so the anchor keeps its meaning for 0.2.0. A marker of 0.2.0 has none, and is
-[checked against the wall clock](bug-log-time-jumps-in-upgrade.md).
+[discarded](bug-log-time-jumps-in-upgrade.md).
 
 **Tests.** `LogTimeScenario.RestartInAnotherTimeNamespaceDoesNotMoveLogTime`.

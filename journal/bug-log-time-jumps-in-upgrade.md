@@ -39,4 +39,6 @@ process. For any D and W:
 
 The markers, logs and clock readings are equal, so each rule is wrong in one. A rule can only choose which of the cases above fail.
 
-**Tests.** `LogTimeScenario.Upgrade*`, `NamespaceRecordFromBeforeARollbackIsIgnored`, and `KnownIssueUpgrade*` for what remains.
+**Since 0.4.0** every anchor of 0.2.0 is discarded, which removes these checks. Such an upgrade counts as a reboot, within the bounds for one.
+
+**Test.** `LogTimeScenario.AnchorOfVersion02CountsAsLostInAReboot`.

@@ -1,6 +1,6 @@
 # A missed slowdown is taken for a frame's delay
 
-Open. Found by an independent model tester of log time, after [an earlier fix](bug-election-undoes-slowdown.md).
+Found by an independent model tester of log time, after [an earlier fix](bug-election-undoes-slowdown.md).
 
 **Symptom.** A follower behind 900 ms of delay was down for a slowdown of 0.8 s. Log time stepped 0.8 s ahead in 17 of 18 elections. After a
 reboot of such a follower, it lost 0.7 s in 6 of 18.
@@ -15,6 +15,9 @@ term corrected each other. That lost whole partitions, and was [reverted](bug-an
 **Not tried.** Each anchor could carry the total time that slowdowns have lost, which makes the correction exact. That total must survive elections,
 restarts and members on 0.2.0, so it changes the marker as well as the frames.
 
-**Tests.** `LogTimeScenario.KnownIssueFollowerOnASlowLinkTakesAMissedSlowdownForDelay`. In `ClockDelayTest`:
-`KnownIssueMissedSlowdownWithinTheBallotAgeIsUndone`, `KnownIssueLateAnchorOnASlowLinkRanksAsAnExactOne` and
-`KnownIssueAnchorOfAnEarlierTermKeepsTheTimeThatAnElectionLost`.
+**Fix.** A slowdown starts a term, and only anchors of one term correct each other, so [every anchor is a lower bound](log-time.md#every-anchor-a-lower-bound).
+A late first notice loses no partition, because the previous term's anchor counts until the new term has committed.
+
+**Tests.** `LogTimeScenario.FollowerOnASlowLinkDoesNotTakeAMissedSlowdownForDelay`. In `ClockDelayTest`:
+`PausedCandidateThatMissedASlowdownDoesNotUndoIt`, `LateAnchorOnASlowLinkLosesToAnEarlierExactOne` and
+`AnchorOfAnEarlierTermDoesNotRegainTheTimeThatAnElectionLost`.

@@ -1,6 +1,6 @@
 # The only anchor undoes a slowdown that it has missed
 
-Open. Found by reading the code, as the general form of [a bug in upgrades](bug-log-time-jumps-in-upgrade.md). 0.2.0 has the same rule.
+Found by reading the code, as the general form of [a bug in upgrades](bug-log-time-jumps-in-upgrade.md). 0.2.0 has the same rule.
 
 **Symptom.** In the simulator, one voter was stopped during a slowdown of 6 s, and the other hosts rebooted. Log time stepped 6 s ahead.
 
@@ -28,4 +28,7 @@ the loss that its anchor had missed, down to the wall clocks. Both expected fail
 
 The prototype was discarded.
 
-**Tests.** `LogTimeScenario.KnownIssueOnlyAnchorUndoesTheSlowdownThatItMissed` and `KnownIssueOnlyAnchorUndoesTheSlowdownOfAnIdleCluster`.
+**Fix.** A slowdown starts a term, which the log records without a new format. An anchor of an earlier term is only an upper limit; see
+[every anchor is a lower bound](log-time.md#every-anchor-a-lower-bound).
+
+**Tests.** `LogTimeScenario.OnlyAnchorDoesNotUndoTheSlowdownThatItMissed` and `OnlyAnchorDoesNotUndoTheSlowdownOfAnIdleCluster`.

@@ -38,6 +38,8 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
 inline constexpr std::uint8_t kFeatureLevel = 3;
 // Frames of a lower level are refused.
 inline constexpr std::uint8_t kMinPeerFeatureLevel = 2;
+// From this level, a leader starts a slowdown of log time only with a term, and a vote has ClockAnchors and a lag.
+inline constexpr std::uint8_t kTermClockFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;    // An operator asserts that its disk is not old.
@@ -87,7 +89,9 @@ struct VoteResponse {
   std::uint64_t candidate_incarnation_id = 0;
   Nanoseconds wall_time_ns = 0;
   std::uint64_t is_granted = 0;
-  ClockAnchor clock_anchor;
+  ClockAnchors clock_anchors;  // Below kTermClockFeatureLevel, the frame ends after the first one.
+  Nanoseconds clock_lag_ns = 0;
+  Term last_term = 0;  // Of the voter's last entry.
 };
 
 // Followed by entries. Without any, it is a heartbeat.
@@ -138,7 +142,7 @@ struct MemberReport {
   std::uint64_t max_state_machine_version = 0;
   ResultProbe probe;
   Nanoseconds wall_time_ns = 0;
-  Term clock_term = 0;  // Of its ClockAnchor.
+  Term clock_term = 0;  // Of the last ClockNotice that it recorded.
   Nanoseconds monotonic_ns = 0;
   std::uint64_t heard_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
   std::uint64_t recorded_membership_rank = 0;  // Of its saved MembershipRecord. Absent below feature level 3.

@@ -16,8 +16,9 @@ struct Vote {
   bool is_granted_verified = false;
   bool is_granted_as_recorded = false;  // By the incarnation that the round recorded.
   Nanoseconds wall_offset_ns = 0;       // The voter's wall clock minus the local monotonic clock.
-  ClockAnchor clock_anchor;
-  Nanoseconds max_delay_ns = 0;  // Of the response, so also of clock_anchor.
+  Nanoseconds clock_lag_ns = 0;
+  Term last_term = 0;  // Of the voter's last entry, or 0 if the vote has no lag.
+  ClockAnchors clock_anchors;
 };
 
 // The requests and responses of one pre-vote or vote.
@@ -35,6 +36,8 @@ class Ballot {
   [[nodiscard]] bool has_verified_majority() const;
   // Returns whether a pause of this replica makes the ballot ignore all further responses.
   [[nodiscard]] bool is_interrupted(Nanoseconds monotonic_ns) const;
+  // An upper bound of the delay of each response.
+  [[nodiscard]] Nanoseconds get_age_ns() const { return context_.host.get_monotonic_ns() - start_monotonic_ns_; }
 
  private:
   RaftContext& context_;
@@ -53,7 +56,8 @@ enum class CandidacyCause : std::uint8_t { kPreVote, kTransfer };
 // Starts the next term, votes for itself, and collects votes (Raft paper, section 5.2).
 class Candidate {
  public:
-  Candidate(RaftContext& context, RecoveryQuorum& recovery, CandidacyCause cause);
+  // If it wins, log time loses `slowdown_ns` at half speed.
+  Candidate(RaftContext& context, RecoveryQuorum& recovery, CandidacyCause cause, Nanoseconds slowdown_ns);
 
   // Each of these returns whether has_won may have changed.
   bool send_due_requests() { return ballot_.send_due_requests(cause_ == CandidacyCause::kTransfer ? 1 : 0); }
@@ -65,6 +69,7 @@ class Candidate {
   [[nodiscard]] bool is_awaiting_recovery_set() const;
   [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
   [[nodiscard]] Nanoseconds get_duration_ns() const { return context_.now_ns - start_ns_; }
+  [[nodiscard]] Nanoseconds get_slowdown_ns() const { return slowdown_ns_; }
 
  private:
   [[nodiscard]] bool has_changed_since_vote(const Peer& peer) const;
@@ -72,6 +77,7 @@ class Candidate {
   RaftContext& context_;
   RecoveryQuorum& recovery_;
   CandidacyCause cause_;
+  Nanoseconds slowdown_ns_;
   Nanoseconds start_ns_;
   Ballot ballot_;
 };

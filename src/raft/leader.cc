@@ -31,7 +31,7 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
       rounds_(context, recovery, replicator_),
       transfer_(context, replicator_),
       reports_(context),
-      clock_steering_(context, reports_, candidate.get_ballot()),
+      clock_steering_(context, reports_, candidate),
       monitor_(context, recovery, replicator_, reports_, get_election_duration_ns(candidate)),
       term_start_index_(context.log.get_last_index() + 1),
       // The first responses take a round trip, as the votes did.
@@ -110,6 +110,7 @@ Leader::Verdict Leader::run_cycle() {
 }
 
 void Leader::advance_commit() {
+  if (!context_.log_clock.is_term_saved()) return;
   const Index stored_index = context_.peers.get_quorum_value(
       [&](const Peer& peer) { return replicator_.get_progress(peer).verified_match_index; });
   CHECK_LE(stored_index, context_.log.get_last_index());

@@ -77,6 +77,7 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   context_.apply_clock_ns +=
       std::min(elapsed_ns, std::max(max_gap_ns, context_.options.disk_stall_timeout_ns / kApplyGapDivisor));
   context_.monotonic_ns += elapsed_ns;
+  if (is_leader()) get_leader().get_clock_steering().update_time();
   if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();
   if (is_leader() && disk.has_deleted_file != context_.disk.has_deleted_file) get_leader().request_commit_check();
   context_.disk = disk;
@@ -93,7 +94,7 @@ void Raft::end_cycle() {
     }
     run_election();
   }
-  if (is_leader() && get_leader().run_cycle() == Leader::Verdict::kStepDown) become_follower(0);
+  if (is_leader()) run_leader_cycle();
 }
 
 void Raft::handle_state_saved(const VoteState& state) {
@@ -308,7 +309,7 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
       if (leader != nullptr) leader->get_reports().record_report(peer, load_extended_struct<SettingsReport>(frame));
       break;
     case PeerMessageType::kClockNotice:
-      if (follower != nullptr) follower->handle_clock_notice(load_extended_struct<ClockNotice>(frame));
+      if (follower != nullptr) follower->handle_clock_notice(load_struct<ClockNotice>(frame));
       break;
     case PeerMessageType::kTimeoutNow:
       // A new leader whose majority includes a leader with a backlog would hold all replies until that is applied.

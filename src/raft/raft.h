@@ -73,7 +73,7 @@ class Raft {
   void report_applied_results(const ResultProbe& results) { context_.applied_results = results; }
   // A transfer of leadership waits while a reply awaits the results of other voters.
   void report_awaiting_results(bool is_awaiting) { context_.is_awaiting_results = is_awaiting; }
-  void restore_clock_anchor(const ClockAnchor& anchor) { context_.log_clock.set_anchor(anchor); }
+  void restore_clock_anchors(const ClockAnchors& anchors) { context_.log_clock.restore_anchors(anchors); }
   [[nodiscard]] const LogClock& get_log_clock() const { return context_.log_clock; }
 
   // ---- Catch-up (raft.cc) ----
@@ -182,7 +182,8 @@ class Raft {
   [[nodiscard]] bool has_live_leader() const;
   [[nodiscard]] bool is_awaiting_recovery_set() const;
   void become_pre_candidate();
-  void become_candidate(CandidacyCause cause);
+  void become_candidate(CandidacyCause cause, Nanoseconds slowdown_ns = 0);
+  void run_leader_cycle();
   void count_votes();
   InputStatus handle_vote_request(const Peer& peer, const VoteRequest& request);
   bool grant_pre_vote(const Peer& peer, const VoteRequest& request);

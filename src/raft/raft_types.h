@@ -47,6 +47,7 @@ struct VoteState {
   std::uint64_t voted_for = 0;  // The candidate's incarnation id. Set at most once per term.
   RecoveryState recovery_state = RecoveryState::kUnverified;
   std::uint64_t incarnation_id = 0;
+  Nanoseconds clock_lag_ns = 0;  // How far this host's wall clock is ahead of log time. LogClock maintains it.
 
   bool operator==(const VoteState&) const = default;
 };
@@ -71,8 +72,10 @@ class RaftHost {
   [[nodiscard]] virtual Nanoseconds get_wall_ns() const = 0;
   // Unlike the time of the cycle, it is never earlier than the arrival of the frame that is being handled.
   [[nodiscard]] virtual Nanoseconds get_monotonic_ns() const = 0;
-  // For Raft::restore_clock_anchor in the next process of the same boot.
-  virtual void save_clock_anchor(const ClockAnchor& /*anchor*/) {}
+  // For Raft::restore_clock_anchors in the next process of the same boot.
+  virtual void save_clock_anchors(const ClockAnchors& /*anchors*/) {}
+  // Of the last applied entry, which the ring may have released.
+  [[nodiscard]] virtual Nanoseconds get_applied_timestamp_ns() const { return 0; }
 };
 
 enum class SenderCertificate : std::uint8_t { kUnrestricted, kLearner };

@@ -548,7 +548,7 @@ void FaultInjector::pause_thread(SimulatedNode& node) { node.pause_random_thread
 
 void FaultInjector::jump_clock(SimulatedNode& node) {
   // The first entry takes its time from the wall clock, which nothing can check.
-  if (cluster_.get_history().get_log_time_ns() == 0) return;
+  if (!jumps_clocks_ || cluster_.get_history().get_log_time_ns() == 0) return;
   const Nanoseconds limit_ns = draw_chance(0.5) ? 100'000 * kSecond : kSecond;
   const Nanoseconds delta_ns = draw_uniform(get_random(), -limit_ns, limit_ns);
   // A faulty time server misleads many hosts at once.

@@ -42,6 +42,8 @@ class FaultInjector {
   // Applies the fault bound of version 0.2.0: each move counts as an undetected data loss. The operator then neither
   // sends kAllowMovedReplicas nor empties a disk, and no move justifies a wait. Call before inject_faults.
   void count_moves_as_losses() { counts_moves_as_losses_ = true; }
+  // Leaves the wall clocks to a ClockFaultInjector. Call before inject_faults.
+  void omit_clock_jumps() { jumps_clocks_ = false; }
   // Call before the first election. Blocks.
   void omit_founder();
 
@@ -183,6 +185,7 @@ class FaultInjector {
   bool may_lose_majority_;
   bool keeps_unreadable_blocks_;  // After a repair.
   bool counts_moves_as_losses_ = false;
+  bool jumps_clocks_ = true;
   bool has_several_old_disks_ = false;
   bool has_requested_change_ = false;
   bool has_sent_permission_ = false;

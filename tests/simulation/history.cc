@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "raft/clock/log_clock.h"
+#include "raft/clock/clock_anchor_math.h"
 
 namespace flatlog {
 namespace {
@@ -30,6 +30,7 @@ StateDigest load_digest(Bytes result) {
 
 CommandId History::create_command(std::size_t size_bytes) {
   commands_.push_back({.size_bytes = std::max(size_bytes, kMinCommandBytes)});
+  if (log_time_bound_) commands_.back().start = log_time_bound_->get_start();
   return commands_.size() - 1;
 }
 
@@ -130,11 +131,16 @@ void History::record_first_apply(const AppliedCommand& applied, Bytes payload) {
       later_command != applied_sequences_.end() && later_command->first == applied.session_id;
   command.position = applied_commands_.size();
   applied_commands_.push_back(applied);
+  if (log_time_bound_ && command.start) log_time_bound_->record_command(*command.start, applied.timestamp_ns);
   record_checksum("payload", applied.index, compute_checksum(payload));
 }
 
 void History::record_log_time(Nanoseconds timestamp_ns) {
   if (log_time_ns_ == 0) first_log_time_ns_ = timestamp_ns;
+  if (log_time_bound_ && timestamp_ns > log_time_ns_) {
+    const Nanoseconds excess_ns = log_time_bound_->compute_excess_ns(timestamp_ns);
+    require_property(excess_ns <= 0, "log time is early: by {} ns beyond its bound", excess_ns);
+  }
   log_time_ns_ = std::max(log_time_ns_, timestamp_ns);
   // Correcting drift changes the rate of log time by less than 0.1%.
   const Nanoseconds max_elapsed_ns = scheduler_.get_now_ns() * 1001 / 1000 + max_step_total_ns_;
@@ -142,8 +148,14 @@ void History::record_log_time(Nanoseconds timestamp_ns) {
                    "log time jumped: {} ns since the first entry", log_time_ns_ - first_log_time_ns_);
 }
 
+void History::record_log_time_loss(ReplicaId host_id) {
+  hosts_without_log_time_[host_id] = leaders_.size();
+  if (log_time_bound_) log_time_bound_->allow_outage_step();
+}
+
 void History::record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number) {
   const auto [leader, is_new] = leaders_.try_emplace(term, replica_id, process_number);
+  if (is_new && log_time_bound_ && !hosts_without_log_time_.empty()) log_time_bound_->allow_outage_step();
   if (is_new && are_outage_steps_allowed_ && hosts_without_log_time_.size() >= quorum_size_) {
     max_step_total_ns_ += kMaxOutageStepNs;
   }

@@ -13,6 +13,7 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/status_details.h"
+#include "simulation/log_time_bound.h"
 #include "support/scheduler.h"
 
 namespace flatlog {
@@ -96,7 +97,11 @@ class History {
   void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }
   // A majority of wall clocks are ahead, which may add kMaxOutageStepNs at an election without a known log time.
   void allow_outage_steps() { are_outage_steps_allowed_ = true; }
-  void record_log_time_loss(ReplicaId host_id) { hosts_without_log_time_[host_id] = leaders_.size(); }
+  void record_log_time_loss(ReplicaId host_id);
+  // From now on, no timeout that a command starts may expire earlier than the returned bound permits.
+  LogTimeBound& limit_early_expiry(Nanoseconds outage_step_ns) {
+    return log_time_bound_.emplace(scheduler_, outage_step_ns);
+  }
   void record_details(ReplicaId id, const StatusDetails& details);
   // `process_number` counts the replica's starts.
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
@@ -119,6 +124,7 @@ class History {
  private:
   struct Command {
     std::size_t size_bytes = 0;
+    std::optional<LogTimeBound::Start> start;
     std::optional<Status> outcome;
     std::optional<std::size_t> position;  // In applied_commands_.
     std::uint32_t retransmission_count = 0;
@@ -144,6 +150,7 @@ class History {
   bool are_outage_steps_allowed_ = false;
   std::map<ReplicaId, std::size_t> hosts_without_log_time_;  // With the leader count at the loss.
   Nanoseconds max_step_total_ns_ = 0;
+  std::optional<LogTimeBound> log_time_bound_;
   Index commit_index_ = 0;
   Nanoseconds log_time_ns_ = 0;
   Nanoseconds first_log_time_ns_ = 0;

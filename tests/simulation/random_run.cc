@@ -4,6 +4,7 @@
 
 #include <initializer_list>
 
+#include "simulation/clock_fault_injector.h"
 #include "simulation/datagram_fault_injector.h"
 #include "simulation/fault_injector.h"
 
@@ -146,13 +147,20 @@ class RandomRun {
 
   void count_moves_as_losses() { injector_->count_moves_as_losses(); }
 
+  void add_clock_faults() {
+    injector_->omit_clock_jumps();
+    clock_injector_.emplace(cluster_);
+  }
+
   RunSummary run_phases() {
     Scheduler& scheduler = cluster_.get_scheduler();
     const bool has_recovery_faults = fault_set_ == FaultSet::kWithRecoveryFaults;
     if (has_recovery_faults && scheduler.draw_chance(0.25)) injector_->omit_founder();
     if (scheduler.draw_chance(0.8)) cluster_.wait_until([this] { return cluster_.find_leader() != 0; });
-    injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond * (has_recovery_faults ? 2 : 1));
+    const int duration_factor = clock_injector_ ? 4 : (has_recovery_faults ? 2 : 1);
+    injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond * duration_factor);
     datagram_injector_.reset();
+    clock_injector_.reset();
     injector_->stop_faults();
     if (!injector_->is_recovery_promised() && !try_recovery()) return {.event_count = scheduler.get_event_count()};
     if (scheduler.draw_chance(0.4)) check_recovery_without_minority();
@@ -341,6 +349,7 @@ class RandomRun {
   std::vector<SimulatedSubscriber*> subscribers_;
   std::unique_ptr<FaultInjector> injector_;
   std::optional<DatagramFaultInjector> datagram_injector_;
+  std::optional<ClockFaultInjector> clock_injector_;
 };
 
 }  // namespace
@@ -350,6 +359,13 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
   options.node.is_embedded = seed % 1'000'000 >= kEmbeddedSeedOffset;
+  if (seed >= kFirstClockFaultSeed) {
+    // A spare has no anchor, so each election would count as one after a reboot.
+    if (draw_one_of(random, {false, true})) options.spare_count = options.observer_count = 0;
+    RandomRun run(options, FaultSet::kBasic, false);
+    run.add_clock_faults();
+    return run.run_phases();
+  }
   if (seed >= kFirstRecoveryFaultSeed) {
     options.replica_count = draw_one_of(random, {1, 1, 2, 2, 3, 3, 3, 3, 4, 5, 5, 5, 6, 7, 8});
     options.spare_count = std::min<std::size_t>(draw_one_of(random, {0, 2, 4, 9}), 10 - options.replica_count);

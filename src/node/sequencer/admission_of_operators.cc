@@ -38,6 +38,7 @@ void Admission::admit_member_request(const Requester& requester, const MemberReq
 void Admission::admit_wall_clock_request(const Requester& requester, const WallClockRequest& request) {
   if (!reserve_space(requester, 0)) return;
   const Reason reason = raft_.adopt_wall_clocks(request.is_cancellation != 0);
+  if (reason == Reason::kChangeInProgress) return replies_.send_reply(requester, Status::kBusy, reason);
   if (reason != Reason::kNone) return replies_.send_reply(requester, Status::kInvalidRequest, reason);
   defer_appended(requester, raft_.append_entry(EntryType::kNoOp));
 }

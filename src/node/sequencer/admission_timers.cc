@@ -68,9 +68,7 @@ void Admission::advance_log_time() {
 
 void Admission::append_awaited_entry() {
   if (const Reason reason = check_space(0, 0); reason != Reason::kNone) return replies_.refuse_first_query(reason);
-  const Nanoseconds time_ns = replies_.get_awaited_time_ns();
-  if (raft_.get_log_time_ns() < time_ns) return;  // A slowdown steps the clock back at each heartbeat.
-  if (log_.get_last_timestamp_ns() < time_ns) raft_.append_entry(EntryType::kNoOp);
+  if (log_.get_last_timestamp_ns() < replies_.get_awaited_time_ns()) raft_.append_entry(EntryType::kNoOp);
 }
 
 // Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.

@@ -12,43 +12,46 @@ constexpr int kLogDelayFactor = 3;
 
 }  // namespace
 
-ClockAnchor ClockKeeper::recover_anchor() {
-  std::optional<ClockAnchor> anchor = record_.load_state();
+ClockAnchors ClockKeeper::recover_anchors() {
   namespace_offset_ns_ = replica_.clock.read_namespace_offset_ns();
-  const NamespaceState previous = namespace_record_.load_state().value_or(NamespaceState{});
-  const bool is_namespace_known = anchor && record_.load_store_count() <= previous.anchor_store_count;
-  if (is_namespace_known) anchor->offset_ns += previous.offset_ns - namespace_offset_ns_;
-  if (!anchor) {
-    // Only flatlog 0.1 leaves a marker without an anchor.
-    anchor = {.source = Marker(page_).load_state() ? ClockSource::kWallClocks : ClockSource::kNone};
-  } else if (anchor->source == ClockSource::kLeader) {
-    const Nanoseconds log_time_ns = replica_.clock.get_monotonic_ns() + anchor->offset_ns;
-    // Version 0.2 stores no namespace offset, so only the wall clock tells a higher offset from elapsed time.
-    const Nanoseconds tolerance_ns = anchor->slowdown_ns + (namespace_offset_ns_ > 0 ? 0 : kMaxWallClockOffsetNs);
-    const bool is_ahead =
-        !is_namespace_known && namespace_offset_ns_ != 0 && log_time_ns - tolerance_ns > replica_.clock.get_wall_ns();
-    if (is_ahead || log_time_ns < anchor->origin_time_ns) anchor = ClockAnchor{};  // Of another monotonic clock.
+  const std::uint64_t legacy_store_count = legacy_record_.load_store_count();
+  const NamespaceState legacy_namespace = legacy_namespace_record_.load_state().value_or(NamespaceState{});
+  State state = record_.load_state().value_or(State{});
+  if (legacy_store_count > state.time_namespace.legacy_store_count) {
+    state = {.time_namespace = legacy_namespace};
+    // An anchor of a version before 0.3 may belong to any monotonic clock.
+    if (legacy_store_count <= legacy_namespace.legacy_store_count)
+      state.anchors.latest = legacy_record_.load_state().value_or(ClockAnchor{});
   }
-  // So that a kill leaves no anchor beside the wrong offset.
-  if (!is_namespace_known || previous.offset_ns != namespace_offset_ns_) record_.store_state({});
-  save_anchor(*anchor);
-  return *anchor;
+  const Nanoseconds monotonic_ns = replica_.clock.get_monotonic_ns();
+  for (ClockAnchor* anchor : {&state.anchors.previous, &state.anchors.latest}) {
+    anchor->offset_ns += state.time_namespace.offset_ns - namespace_offset_ns_;
+    const bool is_from_other_clock = monotonic_ns + anchor->offset_ns < anchor->origin_time_ns;
+    if (anchor->source < ClockSource::kLegacyLeader || is_from_other_clock) *anchor = {};
+  }
+  // So that a kill leaves no legacy anchor beside the wrong offset.
+  if (legacy_store_count > legacy_namespace.legacy_store_count || legacy_namespace.offset_ns != namespace_offset_ns_)
+    legacy_record_.store_state({});
+  save_anchors(state.anchors);
+  return state.anchors;
 }
 
-void ClockKeeper::save_anchor(const ClockAnchor& anchor) {
-  namespace_record_.store_state({namespace_offset_ns_, record_.load_store_count() + 1});
-  record_.store_state(anchor);
+void ClockKeeper::save_anchors(const ClockAnchors& anchors) {
+  const NamespaceState time_namespace{namespace_offset_ns_, legacy_record_.load_store_count() + 1};
+  record_.store_state({anchors, time_namespace});
+  legacy_namespace_record_.store_state(time_namespace);
+  legacy_record_.store_state(make_legacy_anchor(anchors.latest));
 }
 
 void ClockKeeper::fill_details(const Raft& raft, StatusDetails& details) {
-  const LogClock& clock = raft.get_log_clock();
-  if (!clock.is_known()) {
+  if (!raft.get_log_clock().get_anchor().is_known()) {
     details.log_time_ns = details.wall_clock_offset_ns = details.log_time_slowdown_ns = 0;
     return;
   }
-  details.log_time_ns = clock.get_log_time_ns(replica_.clock.get_monotonic_ns());
+  const ClockAnchor anchor = advance_anchor(raft.get_log_clock().get_anchor(), replica_.clock.get_monotonic_ns());
+  details.log_time_ns = anchor.origin_time_ns;
   details.wall_clock_offset_ns = clamp_time_ns(replica_.clock.get_wall_ns()) - details.log_time_ns;
-  details.log_time_slowdown_ns = clock.get_anchor().slowdown_ns;
+  details.log_time_slowdown_ns = anchor.slowdown_ns;
 
   const Nanoseconds now_ns = raft.get_running_time_ns();
   if (details.has_clock_disagreement() == is_disagreeing_) last_steady_ns_ = now_ns;

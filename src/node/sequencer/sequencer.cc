@@ -47,7 +47,7 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
 }
 
 VoteState get_vote_state(const HardState& state) {
-  return {state.term, state.voted_for, state.recovery_state, state.new_incarnation_id};
+  return {state.term, state.voted_for, state.recovery_state, state.new_incarnation_id, state.clock_lag_ns};
 }
 
 SnapshotBase get_snapshot_base(const ReplicatedState& state) {
@@ -89,7 +89,7 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       clock_keeper_(parts.replica, parts.marker) {}
 
 void Sequencer::recover() {
-  raft_.restore_clock_anchor(clock_keeper_.recover_anchor());
+  raft_.restore_clock_anchors(clock_keeper_.recover_anchors());
   const RecoveredState recovered = parts_.replica.storage.recover(*this);
   details_.local_settings = parts_.state.get_local_settings();
   hard_state_ = recovered.hard_state;
@@ -241,7 +241,8 @@ std::size_t Sequencer::synchronize_hard_state() {
   }
   const VoteState& vote = raft_.get_vote_state();
   if (vote == get_vote_state(hard_state_) && log_start_index_ == hard_state_.log_start_index) return 0;
-  hard_state_ = {vote.term, vote.voted_for, log_start_index_, vote.recovery_state, {}, vote.incarnation_id};
+  hard_state_ = {vote.term, vote.voted_for,      log_start_index_, vote.recovery_state,
+                 {},        vote.incarnation_id, vote.clock_lag_ns};
   writer_.save_hard_state(hard_state_);
   is_saving_hard_state_ = true;
   return 1;

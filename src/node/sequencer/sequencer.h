@@ -58,7 +58,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void restart_writer(Index index) override;
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
-  void save_clock_anchor(const ClockAnchor& anchor) override { clock_keeper_.save_anchor(anchor); }
+  void save_clock_anchors(const ClockAnchors& anchors) override { clock_keeper_.save_anchors(anchors); }
+  [[nodiscard]] Nanoseconds get_applied_timestamp_ns() const override { return parts_.state.get_timestamp_ns(); }
   void set_overflow_commit_limit(Index index) override { overflow_commit_limit_ = index; }
   void load_snapshot(SnapshotReader& reader) override;
   bool try_free_ring_space(const Entry& entry) override;

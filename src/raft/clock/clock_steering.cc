@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "protocol/status_details.h"
+#include "raft/clock/term_start.h"
 
 namespace flatlog {
 namespace {
@@ -12,50 +13,32 @@ namespace {
 constexpr Nanoseconds kUnknown = std::numeric_limits<Nanoseconds>::min();
 // The leader's own wall clock, whose reading has no network delay, counts if it is this close to the majority's.
 constexpr Nanoseconds kOwnClockToleranceNs = 250 * kMillisecond;
-
-// Returns the most recent anchor. The others show how much of its possible delay it has had.
-ClockAnchor combine_anchors(const RaftContext& context, const Ballot& ballot) {
-  const ClockAnchor& own_anchor = context.log_clock.get_anchor();
-  const ClockAnchor* latest = &own_anchor;
-  Nanoseconds max_offset_ns = own_anchor.offset_ns;
-  for (const Peer* peer : context.peers.get_voters()) {
-    const Vote& vote = ballot.get_vote(*peer);
-    latest = &select_later_anchor(*latest, vote.clock_anchor);
-    if (latest == &vote.clock_anchor) max_offset_ns = latest->offset_ns + vote.max_delay_ns;
-  }
-  ClockAnchor anchor = correct_delay(*latest, max_offset_ns, own_anchor);
-  for (const Peer* peer : context.peers.get_voters())
-    anchor = correct_delay(anchor, max_offset_ns, ballot.get_vote(*peer).clock_anchor);
-  return anchor;
-}
+// A slowdown costs an election, so a smaller lead, which may be the delay of a report, is left to the slew.
+constexpr Nanoseconds kMinSlowdownNs = 250 * kMillisecond;
 
 }  // namespace
 
-ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports, const Ballot& ballot)
-    : context_(context), reports_(reports) {
-  LogClock& clock = context.log_clock;
-  const ReplicatedLog& log = context.log;
-  const ClockAnchor anchor = combine_anchors(context, ballot);
-  clock.set_anchor(anchor);
-  const Nanoseconds wall_offset_ns = context.peers.get_quorum_value([&](const Peer& peer) {
-    const Vote& vote = ballot.get_vote(peer);
-    return vote.is_granted ? vote.wall_offset_ns : kUnknown;
-  });
-  clock.start_term(context.state.term, log.get_last_timestamp_ns(), context.monotonic_ns + wall_offset_ns,
-                   context.monotonic_ns);
-  context.host.save_clock_anchor(clock.get_anchor());
-  if (anchor.source == ClockSource::kNone && log.get_last_index() != 0) {
-    log_message(LogLevel::kInfo,
-                "no voter of replica {} has kept log time since its host booted; by the wall clocks, and with a limit "
-                "of {} s, it advances by {} ms",
-                context.options.id, kMaxOutageStepNs / kSecond,
-                (context.get_log_time_ns() - log.get_last_timestamp_ns()) / kMillisecond);
-  }
+ClockSteering::ClockSteering(RaftContext& context, const MemberReports& reports, const Candidate& candidate)
+    : context_(context), reports_(reports), anchor_(make_first_anchor(context, candidate.get_ballot())) {
+  anchor_.slowdown_ns = std::max(anchor_.slowdown_ns, candidate.get_slowdown_ns());
+  context.log_clock.record_anchor(anchor_);
+  update_time();
 }
+
+ClockAnchor ClockSteering::get_present_anchor() const {
+  ClockAnchor anchor = advance_anchor(anchor_, context_.monotonic_ns);
+  const Nanoseconds max_slew_ns = (anchor.origin_time_ns - anchor_.origin_time_ns) / kSlewDivisor;
+  const Nanoseconds slew_ns = std::clamp(slew_ns_, -max_slew_ns, max_slew_ns);
+  anchor.origin_time_ns += slew_ns;
+  anchor.offset_ns += slew_ns;
+  return anchor;
+}
+
+void ClockSteering::update_time() { context_.leader_time_ns = get_present_anchor().origin_time_ns; }
 
 std::optional<Nanoseconds> ClockSteering::find_error_ns(bool continues_slowdown) const {
   const Nanoseconds own_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.host.get_monotonic_ns();
-  const Nanoseconds log_offset_ns = context_.log_clock.get_anchor().offset_ns;
+  const Nanoseconds log_offset_ns = get_present_anchor().offset_ns;
   // Returns the largest error, multiplied by `sign`, that a majority of wall clocks support.
   const auto find_majority_error_ns = [&](Nanoseconds sign) {
     return context_.peers.get_quorum_value([&](const Peer& peer) {
@@ -74,39 +57,62 @@ std::optional<Nanoseconds> ClockSteering::find_error_ns(bool continues_slowdown)
 }
 
 void ClockSteering::run_timer() {
-  context_.log_clock.slew_time(find_error_ns(context_.log_clock.get_anchor().slowdown_ns != 0), context_.monotonic_ns);
-  context_.host.save_clock_anchor(context_.log_clock.get_anchor());
+  anchor_ = get_present_anchor();
+  const std::optional<Nanoseconds> error_ns = find_error_ns(/*continues_slowdown=*/anchor_.slowdown_ns != 0);
+  if (error_ns) anchor_.slowdown_ns = std::clamp<Nanoseconds>(-*error_ns, 0, anchor_.slowdown_ns);
+  slew_ns_ = anchor_.slowdown_ns == 0 ? error_ns.value_or(0) : 0;
+  context_.log_clock.record_anchor(anchor_);
   send_notices();
 }
 
 // A member gets a notice at every call until it reports one of this term, and then one per election timeout.
 void ClockSteering::send_notices() {
   ClockNotice notice{context_.make_header(PeerMessageType::kClockNotice, sizeof(ClockNotice)),
-                     context_.log_clock.export_anchor(context_.monotonic_ns)};
+                     make_legacy_anchor(export_anchor(anchor_, context_.monotonic_ns))};
   for (const Peer* peer : context_.peers.get_others()) {
     Nanoseconds& next_notice_ns = next_notices_ns_[context_.peers.get_slot_index(*peer)];
     const MemberReports::Report& report = reports_.get_report(*peer);
-    const bool is_due = report.member.clock_term != context_.state.term || context_.now_ns >= next_notice_ns;
-    if (peer->header.feature_level == 0 || !is_due) continue;
-    notice.max_offset_ns = report.arrival_ns == 0
-                               ? kUnboundedOffsetNs
-                               : context_.log_clock.get_anchor().offset_ns + report.monotonic_offset_ns;
+    if (report.member.clock_term == context_.state.term && context_.now_ns < next_notice_ns) continue;
+    notice.max_offset_ns = report.arrival_ns == 0 ? kUnboundedOffsetNs : anchor_.offset_ns + report.monotonic_offset_ns;
     context_.host.send_frame(*peer, view_bytes(notice));
     next_notice_ns = context_.now_ns + context_.options.election_timeout_ns;
   }
 }
 
+// The request that started this term is repeated at once, and must not be decided by the fastest voters alone.
+bool ClockSteering::is_awaiting_first_reports() const {
+  const auto lacks_report = [&](const Peer& peer) {
+    return !context_.is_local(peer) && !reports_.has_current_report(peer);
+  };
+  return context_.now_ns - term_start_ns_ < 2 * context_.options.election_timeout_ns &&
+         context_.peers.count_voters(lacks_report) > 0;
+}
+
 Reason ClockSteering::adopt_wall_clocks(bool is_cancellation) {
+  if (requested_slowdown_ns_ != 0 || (!is_cancellation && is_awaiting_first_reports()))
+    return Reason::kChangeInProgress;
   const std::optional<Nanoseconds> error_ns = is_cancellation ? 0 : find_error_ns(/*continues_slowdown=*/false);
   if (!error_ns) return Reason::kReplicaNotCaughtUp;
   // The two bounds differ if reports are missing or evenly split, and then no majority decides the correction.
   if (!is_cancellation && *error_ns - find_error_ns(/*continues_slowdown=*/true).value_or(0) > kMaxWallClockOffsetNs)
     return Reason::kReplicaNotCaughtUp;
+  // A voter that misses the slowdown then has an anchor of an earlier term, which no later leader trusts.
+  if (-*error_ns > get_present_anchor().slowdown_ns + kMinSlowdownNs) {
+    log_message(LogLevel::kInfo, "replica {} starts a new term to slow log time", context_.options.id);
+    requested_slowdown_ns_ = -*error_ns;
+    return Reason::kChangeInProgress;
+  }
   log_message(LogLevel::kWarning, "replica {} corrects log time by {} ms on an operator's command", context_.options.id,
               *error_ns / kMillisecond);
-  context_.log_clock.remove_error(*error_ns);
+  anchor_ = get_present_anchor();
+  const Nanoseconds step_ns = std::max<Nanoseconds>(*error_ns, 0);
+  anchor_.origin_time_ns += step_ns;
+  anchor_.offset_ns += step_ns;
+  anchor_.slowdown_ns = std::min(anchor_.slowdown_ns, step_ns - *error_ns);
+  slew_ns_ = 0;
+  update_time();
+  context_.log_clock.record_anchor(anchor_);
   next_notices_ns_ = {};
-  context_.host.save_clock_anchor(context_.log_clock.get_anchor());
   send_notices();
   return Reason::kNone;
 }

@@ -1,83 +1,73 @@
 #include "raft/clock/log_clock.h"
 
 #include <algorithm>
-#include <cstdlib>
-#include <tuple>
 
 namespace flatlog {
-namespace {
 
-constexpr Nanoseconds kMaxTimeNs = 8'000'000'000 * kSecond;
-// 500 ppm, the largest frequency error that the kernel's NTP discipline corrects.
-constexpr Nanoseconds kDriftDivisor = 2000;
-constexpr Nanoseconds kSlowdownDivisor = 2;
-
-}  // namespace
-
-Nanoseconds clamp_time_ns(Nanoseconds time_ns) { return std::clamp<Nanoseconds>(time_ns, 0, kMaxTimeNs); }
-
-ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns) {
-  if (anchor.source > ClockSource::kLeader) return {};
-  anchor.offset_ns = clamp_time_ns(anchor.offset_ns) - monotonic_ns;
-  anchor.origin_time_ns = clamp_time_ns(anchor.origin_time_ns);
-  anchor.slowdown_ns = clamp_time_ns(anchor.slowdown_ns);
-  return anchor;
+const ClockAnchor& LogClock::get_anchor() const {
+  const bool is_pending = anchors_.latest.term > get_committed_term();
+  return is_pending && anchors_.previous.is_known() ? anchors_.previous : anchors_.latest;
 }
 
-ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier) {
-  if (anchor.source != ClockSource::kLeader || earlier.source != ClockSource::kLeader) return anchor;
-  const Nanoseconds interval_ns = std::abs(anchor.origin_time_ns - earlier.origin_time_ns);
-  Nanoseconds loss_ns = interval_ns / kDriftDivisor;
-  // In a slowdown, the offset loses as much as log time gains. Exceeding `max_offset_ns` shows one that has ended.
-  if (anchor.slowdown_ns != 0 || earlier.slowdown_ns != 0 || earlier.offset_ns - loss_ns > max_offset_ns)
-    loss_ns = interval_ns / (kSlowdownDivisor - 1);
-  anchor.offset_ns = std::max(anchor.offset_ns, std::min(earlier.offset_ns - loss_ns, max_offset_ns));
-  return anchor;
+ClockAnchors LogClock::export_anchors(std::uint8_t feature_level, Nanoseconds monotonic_ns) const {
+  if (feature_level < kTermClockFeatureLevel)
+    return {make_legacy_anchor(export_anchor(get_anchor(), monotonic_ns)), {}};
+  return {export_anchor(anchors_.previous, monotonic_ns), export_anchor(anchors_.latest, monotonic_ns)};
 }
 
-const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second) {
-  return std::ranges::max(first, second, {}, [](const ClockAnchor& anchor) {
-    return std::tuple(anchor.term, anchor.source, anchor.origin_time_ns, anchor.offset_ns);
-  });
+bool LogClock::is_current(const ClockAnchor& anchor) const {
+  return anchor.is_known() && log_.get_ring().get_entry_id(find_last_index(anchor.term)).term == anchor.term;
 }
 
-ClockAnchor LogClock::export_anchor(Nanoseconds monotonic_ns) const {
-  ClockAnchor anchor = anchor_;
-  anchor.offset_ns = is_known() ? get_log_time_ns(monotonic_ns) : 0;
-  return anchor;
-}
-
-void LogClock::start_term(Term term, Nanoseconds last_timestamp_ns, Nanoseconds wall_time_ns,
-                          Nanoseconds monotonic_ns) {
-  Nanoseconds time_ns = wall_time_ns;
-  if (last_timestamp_ns != 0 && anchor_.source != ClockSource::kWallClocks) {
-    time_ns = is_known() ? get_log_time_ns(monotonic_ns)
-                         : std::min(wall_time_ns, clamp_time_ns(last_timestamp_ns) + kMaxOutageStepNs);
+Index LogClock::find_last_index(Term term) const {
+  Index low = log_.get_commit_index();
+  for (Index high = log_.get_last_index(); low < high;) {
+    const Index middle = high - ((high - low) / 2);
+    if (log_.get_ring().get_entry_id(middle).term <= term) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
   }
-  time_ns = clamp_time_ns(std::max(time_ns, last_timestamp_ns));
-  anchor_ = {ClockSource::kLeader, term, time_ns, time_ns - monotonic_ns, anchor_.slowdown_ns};
-  last_slew_ns_ = monotonic_ns;
+  return low;
 }
 
-void LogClock::slew_time(std::optional<Nanoseconds> error_ns, Nanoseconds monotonic_ns) {
-  const Nanoseconds elapsed_ns = monotonic_ns - last_slew_ns_;
-  last_slew_ns_ = monotonic_ns;
-  if (error_ns) anchor_.slowdown_ns = std::clamp<Nanoseconds>(-*error_ns, 0, anchor_.slowdown_ns);
-  if (anchor_.slowdown_ns > 0) {
-    const Nanoseconds lost_ns = std::min(anchor_.slowdown_ns, elapsed_ns / kSlowdownDivisor);
-    anchor_.slowdown_ns -= lost_ns;
-    anchor_.offset_ns -= lost_ns;
-  } else {
-    anchor_.offset_ns += std::clamp(error_ns.value_or(0), -elapsed_ns / kDriftDivisor, elapsed_ns / kDriftDivisor);
+void LogClock::record_notice(const ClockNotice& notice) {
+  // The time of the cycle may precede the frame's arrival, which would move the anchor ahead.
+  const Nanoseconds monotonic_ns = host_.get_monotonic_ns();
+  ClockAnchor anchor = import_anchor(notice.anchor, monotonic_ns);
+  if (!anchor.is_known() || anchor.term != state_.term) return;
+  if (notice.header.feature_level >= kTermClockFeatureLevel) anchor.source = ClockSource::kLeader;
+  if (const ClockAnchor& known = anchors_.latest; known.is_known() && known.term == anchor.term) {
+    // The bound exposes a slowdown within a term of version 0.3, and a monotonic clock that was suspended.
+    const Nanoseconds max_delay_ns = std::max(clamp_time_ns(notice.max_offset_ns) - anchor.offset_ns, Nanoseconds{0});
+    anchor = anchor.origin_time_ns <= known.origin_time_ns ? known
+                                                           : merge_anchors(known, anchor, monotonic_ns, max_delay_ns);
   }
-  anchor_.origin_time_ns = get_log_time_ns(monotonic_ns);
+  record_anchor(anchor);
 }
 
-void LogClock::remove_error(Nanoseconds error_ns) {
-  const Nanoseconds step_ns = std::max<Nanoseconds>(error_ns, 0);
-  anchor_.offset_ns += step_ns;
-  anchor_.origin_time_ns += step_ns;
-  anchor_.slowdown_ns = step_ns - error_ns;
+void LogClock::record_anchor(const ClockAnchor& anchor) {
+  CHECK_EQ(anchor.term, state_.term);
+  if (anchors_.latest.term != anchor.term) anchors_.previous = get_anchor();
+  // Terms are used again after a restore.
+  if (anchors_.previous.term >= anchor.term) anchors_.previous = {};
+  anchors_.latest = anchor;
+  host_.save_clock_anchors(anchors_);
+  update_lag();
+  const bool is_first = std::exchange(recorded_term_, anchor.term) != anchor.term;
+  required_lag_ns_ = is_first ? state_.clock_lag_ns : std::min(required_lag_ns_, state_.clock_lag_ns);
+}
+
+// The lag includes the rest of a slowdown, so it need not be saved again while that runs.
+void LogClock::update_lag() {
+  const Nanoseconds wall_ns = clamp_time_ns(host_.get_wall_ns());
+  const ClockAnchor anchor = advance_anchor(anchors_.latest, host_.get_monotonic_ns());
+  const Nanoseconds lag_ns = clamp_time_ns(wall_ns - clamp_time_ns(anchor.origin_time_ns - anchor.slowdown_ns));
+  const Nanoseconds change_ns = lag_ns - state_.clock_lag_ns;
+  // Until this term commits, a later leader may still commit commands from an earlier clock.
+  if (change_ns > kLagResolutionNs || (change_ns < -kLagResolutionNs && anchor.term == get_committed_term()))
+    state_.clock_lag_ns = lag_ns;
 }
 
 }  // namespace flatlog

@@ -1,53 +1,56 @@
 #pragma once
 
-#include <limits>
-#include <optional>
-
-#include "base/units.h"
-#include "protocol/clock_anchor.h"
+#include "raft/clock/clock_anchor_math.h"
+#include "raft/raft_types.h"
+#include "raft/replicated_log.h"
 
 namespace flatlog {
 
-// The longest outage that wall clocks can establish without an operator.
-inline constexpr Nanoseconds kMaxOutageStepNs = 600 * kSecond;
-// ClockNotice::max_offset_ns before the leader has a report from the recipient.
-inline constexpr Nanoseconds kUnboundedOffsetNs = std::numeric_limits<Nanoseconds>::max();
-
-// Limits a time from a frame or a wall clock, so that log time cannot overflow.
-Nanoseconds clamp_time_ns(Nanoseconds time_ns);
-// Converts an anchor that was just received to the local monotonic clock.
-ClockAnchor import_anchor(ClockAnchor anchor, Nanoseconds monotonic_ns);
-// An imported anchor is behind by its delay. Returns `anchor` with the offset that `earlier` implies, less the possible
-// drift or slowdown between them, as far as that lies between its own offset and `max_offset_ns`.
-ClockAnchor correct_delay(ClockAnchor anchor, Nanoseconds max_offset_ns, const ClockAnchor& earlier);
-// Returns the anchor that reflects more of the leaders' decisions. Of two copies of one anchor, it returns the one
-// that was delayed less.
-const ClockAnchor& select_later_anchor(const ClockAnchor& first, const ClockAnchor& second);
-
-// Log time as one replica knows it. It runs on the monotonic clock. A leader steers it, and followers copy it, so
-// that the next leader continues it. docs/consensus.md has the rules.
+// What one replica remembers of log time, so that the next leader can continue it: the anchors in its marker page, and
+// for a reboot the lag in its VoteState. docs/consensus.md has the rules.
 class LogClock {
  public:
-  [[nodiscard]] const ClockAnchor& get_anchor() const { return anchor_; }
-  void set_anchor(const ClockAnchor& anchor) { anchor_ = anchor; }
-  // Returns the anchor as a frame carries it.
-  [[nodiscard]] ClockAnchor export_anchor(Nanoseconds monotonic_ns) const;
-  [[nodiscard]] bool is_known() const { return anchor_.source == ClockSource::kLeader; }
-  // Precondition: is_known().
-  [[nodiscard]] Nanoseconds get_log_time_ns(Nanoseconds monotonic_ns) const { return monotonic_ns + anchor_.offset_ns; }
+  LogClock(const ReplicatedLog& log, RaftHost& host, VoteState& state, const VoteState& saved_state)
+      : log_(log), host_(host), state_(state), saved_state_(saved_state) {}
 
-  // ---- Leader. `error_ns` is the wall clocks' time minus log time. ----
+  void restore_anchors(const ClockAnchors& anchors) { anchors_ = anchors; }
+  [[nodiscard]] const ClockAnchors& get_anchors() const { return anchors_; }
+  // Prefers the anchor of a term that is known to have committed.
+  [[nodiscard]] const ClockAnchor& get_anchor() const;
+  // Returns the anchors as a vote for a candidate of `feature_level` carries them.
+  [[nodiscard]] ClockAnchors export_anchors(std::uint8_t feature_level, Nanoseconds monotonic_ns) const;
+  // Returns whether a leader with this log may continue from `anchor`: the log has no command from a later clock, and
+  // none that the anchor's leader lacked.
+  [[nodiscard]] bool is_current(const ClockAnchor& anchor) const;
+  [[nodiscard]] bool has_current_anchor() const { return is_current(anchors_.latest) || is_current(anchors_.previous); }
+  // The latest term that is known to have committed an entry. No later one has a command in the log.
+  [[nodiscard]] Term get_committed_term() const { return log_.get_ring().get_entry_id(log_.get_commit_index()).term; }
+  // Returns the last index, from the commit index on, whose term is at most `term`.
+  [[nodiscard]] Index find_last_index(Term term) const;
 
-  // Continues from the anchor. `wall_time_ns` is what a majority of wall clocks have reached.
-  void start_term(Term term, Nanoseconds last_timestamp_ns, Nanoseconds wall_time_ns, Nanoseconds monotonic_ns);
-  // Corrects drift, and carries out a slowdown.
-  void slew_time(std::optional<Nanoseconds> error_ns, Nanoseconds monotonic_ns);
-  // Steps forward, or starts a slowdown. An `error_ns` of 0 ends a slowdown.
-  void remove_error(Nanoseconds error_ns);
+  // Precondition: `notice` is from the leader of the current term.
+  void record_notice(const ClockNotice& notice);
+  // Precondition: `anchor` has the current term.
+  void record_anchor(const ClockAnchor& anchor);
+  // Of the last anchor that this process recorded.
+  [[nodiscard]] Term get_recorded_term() const { return recorded_term_; }
+  // Returns whether this replica would carry the current term's clock through a restart and a reboot. Until then it
+  // counts toward no commit, so each later election has a voter that does.
+  [[nodiscard]] bool is_term_saved() const {
+    return recorded_term_ == state_.term && saved_state_.clock_lag_ns >= required_lag_ns_;
+  }
 
  private:
-  ClockAnchor anchor_;
-  Nanoseconds last_slew_ns_ = 0;
+  void update_lag();
+
+  const ReplicatedLog& log_;
+  RaftHost& host_;
+  VoteState& state_;
+  const VoteState& saved_state_;
+  ClockAnchors anchors_;
+  Term recorded_term_ = 0;
+  // Within a term, the lag grows only by drift or by a step of the wall clock, so no commit waits for a later one.
+  Nanoseconds required_lag_ns_ = 0;
 };
 
 }  // namespace flatlog

@@ -229,6 +229,7 @@ TEST_F(DeletedFileScenario, ChangeCountsNoVoterThatHasJustStopped) {
     advance_time((has_exited ? 10 : 70) * kMillisecond);
     expect_refused_change(RequestType::kAddLearner, 5);
     ASSERT_TRUE(send_member_request(1, RequestType::kRemoveMember, 4).is_ok());
+    get_history().set_min_quorum_size(2);  // Three voters remain.
     advance_time(10 * kMillisecond);
     commit_commands(1);
   }

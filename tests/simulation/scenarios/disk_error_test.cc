@@ -167,9 +167,13 @@ TEST_F(DiskErrorScenario, QueryAfterADeadlineNeedsALaterEntry) {
   EXPECT_EQ(leader_client.receive_reply().header.reason, Reason::kLogFull);
 
   set_snapshot_volumes_full(kAllIds, false);
+  // The leader hands over if another replica frees its log first.
+  std::array clients = {RawClient(get_cluster(), 1, 302), RawClient(get_cluster(), 2, 303),
+                        RawClient(get_cluster(), 3, 304)};
   wait_until("the query is answered", [&] {
-    leader_client.send_request(RequestType::kQuery, {});
-    return leader_client.receive_reply().header.status == Status::kOk;
+    RawClient& current_client = clients.at(wait_for_leader() - 1);
+    current_client.send_request(RequestType::kQuery, {});
+    return current_client.receive_reply().header.status == Status::kOk;
   });
 }
 

@@ -1,5 +1,5 @@
 // Log time under wrong wall clocks, restarts and reboots.
-#include "raft/clock/log_clock.h"
+#include "raft/clock/clock_anchor_math.h"
 #include "simulation/raw_client.h"
 #include "simulation/recording_state_machine.h"
 #include "simulation/scenarios/scenario.h"
@@ -10,6 +10,9 @@ namespace {
 
 constexpr Nanoseconds kHour = 3600 * kSecond;
 constexpr Nanoseconds kYear = kHour * 24 * 365;
+// Version 0.2 writes nothing in the marker from the first offset on, and version 0.3 nothing from the second.
+constexpr std::size_t kNamespaceRecordOffset = 2304;
+constexpr std::size_t kAnchorsRecordOffset = 2560;
 // Covers the delay of a command and of a notice, and the correction of drift during a scenario.
 constexpr double kToleranceNs = 100 * kMillisecond;
 
@@ -43,21 +46,30 @@ class LogTimeScenario : public Scenario {
     advance_time(kSecond);
   }
 
+  void drop_notices_of_replica_1() {
+    set_drop_rule(
+        [](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice && frame.source == 1; });
+  }
+
   // Replica 1 leads afterwards, and the others have had only notices that were 1 s late.
   void reboot_with_delayed_notices() {
     power_off_nodes(all_ids_);
-    set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
+    drop_notices_of_replica_1();
     start_nodes(all_ids_);
     elect_leader(1);
-    converge_cluster();
+    advance_time(10 * kMillisecond);
     const std::vector<PeerFrame> notices = get_dropped_frames();
     advance_time(kSecond);
     deliver_frames(notices);
-    advance_time(10 * kMillisecond);
+    ASSERT_EQ(wait_for_leader(), 1);
+    advance_time(2 * kSecond);  // So that the last entry does not show the delay.
   }
 
-  // The bytes of the marker that version 0.2 does not write.
-  MutableBytes get_namespace_record(ReplicaId id) { return get_node(id).get_marker().get_bytes().subspan(2304, 256); }
+  // Erases the marker's records from `offset_bytes` on.
+  void erase_marker_records(const ReplicaIds& ids, std::size_t offset_bytes) {
+    for (const ReplicaId id : ids)
+      std::ranges::fill(get_node(id).get_marker().get_bytes().subspan(offset_bytes), std::byte{0});
+  }
 
   void restart_in_namespace(Nanoseconds offset_ns) {
     crash_nodes(all_ids_);
@@ -66,35 +78,12 @@ class LogTimeScenario : public Scenario {
     converge_cluster();
   }
 
-  void restart_without_namespace_records() {
-    crash_nodes(all_ids_);
-    for (const ReplicaId id : all_ids_) store_struct(get_namespace_record(id), std::uint64_t{0});
-    advance_time(kSecond);
-    start_nodes(all_ids_);
-  }
-
-  void upgrade_into_namespace(Nanoseconds offset_ns) {
-    crash_nodes(all_ids_);
-    for (const ReplicaId id : all_ids_) {
-      store_struct(get_namespace_record(id), std::uint64_t{0});
-      get_node(id).get_clock().set_namespace_offset(offset_ns);
-    }
-    start_nodes(all_ids_);
-  }
-
   // Replica 5 stays stopped.
   void run_slowdown_without_replica_5(Nanoseconds slowdown_ns) {
     crash_nodes({5});
     jump_wall_clocks(all_ids_, -slowdown_ns);
-    EXPECT_TRUE(adopt_wall_clocks().is_ok());
+    EXPECT_EQ(adopt_wall_clocks().status, Status::kOk);
     advance_time((2 * slowdown_ns) + kSecond);
-  }
-
-  void check_known_step(Nanoseconds max_step_ns, double previous_error_ns = 0) {
-    const double step_ns = measure_error_ns() - previous_error_ns;
-    ASSERT_GT(step_ns, -kToleranceNs);
-    ASSERT_LT(step_ns - kToleranceNs, max_step_ns);
-    check_known_issue(step_ns <= kToleranceNs, "log time steps ahead");
   }
 
   void set_host_delays(Nanoseconds delay_ns) {
@@ -107,8 +96,9 @@ class LogTimeScenario : public Scenario {
     check_known_issue(error_ns >= -kToleranceNs, "log time is behind by the delay of a frame");
   }
 
-  NodeReply adopt_wall_clocks(const WallClockRequest& request = {}) {
-    return send_request(wait_for_leader(), RequestType::kAdoptWallClocks, view_bytes(request));
+  LeaderReply adopt_wall_clocks(const WallClockRequest& request = {}) {
+    return get_cluster().create_admin_client().send_to_leader(RequestType::kAdoptWallClocks, view_bytes(request),
+                                                              5 * kSecond);
   }
 
   void replace_leader() {
@@ -162,67 +152,68 @@ TEST_F(LogTimeScenario, RestartInAnotherTimeNamespaceDoesNotMoveLogTime) {
   }
 }
 
-TEST_F(LogTimeScenario, UpgradeIntoAnotherTimeNamespaceDoesNotMoveLogTime) {
+TEST_F(LogTimeScenario, UpgradeFromVersion03KeepsTheAnchorInAnyTimeNamespace) {
   for (const Nanoseconds offset_ns : {3 * kSecond, 240 * kHour, 240 * kHour, Nanoseconds{0}}) {
     crash_nodes(all_ids_);
-    for (const ReplicaId id : {1, 2, 3}) {
-      store_struct(get_namespace_record(id), std::uint64_t{0});
-      get_node(id).get_clock().set_namespace_offset(offset_ns);
-    }
-    start_nodes(all_ids_);
+    jump_wall_clocks(all_ids_, kHour);
+    erase_marker_records(all_ids_, kAnchorsRecordOffset);
+    advance_time(10 * kSecond);
+    restart_in_namespace(offset_ns);
     EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
   }
 }
 
-TEST_F(LogTimeScenario, NamespaceRecordFromBeforeARollbackIsIgnored) {
-  restart_in_namespace(240 * kHour);
+TEST_F(LogTimeScenario, AnchorsFromBeforeAReturnToVersion03AreIgnored) {
   std::map<ReplicaId, std::vector<std::byte>> records;
-  for (const ReplicaId id : all_ids_) std::ranges::copy(get_namespace_record(id), std::back_inserter(records[id]));
-  restart_in_namespace(0);
+  const auto get_record = [&](ReplicaId id) {
+    return get_node(id).get_marker().get_bytes().subspan(kAnchorsRecordOffset);
+  };
+  for (const ReplicaId id : all_ids_) std::ranges::copy(get_record(id), std::back_inserter(records[id]));
+  jump_wall_clocks(all_ids_, kHour);
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   crash_nodes(all_ids_);
-  for (const ReplicaId id : all_ids_) std::ranges::copy(records[id], get_namespace_record(id).begin());
-  start_nodes(all_ids_);
-  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
-}
-
-TEST_F(LogTimeScenario, UpgradeWithoutANamespaceIgnoresTheWallClocks) {
-  jump_wall_clocks(all_ids_, -kHour);
-  restart_without_namespace_records();
-  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
-}
-
-TEST_F(LogTimeScenario, UpgradeWithoutANamespaceKeepsALongDowntime) {
-  jump_wall_clocks(all_ids_, -30 * kSecond);
-  crash_nodes(all_ids_);
-  for (const ReplicaId id : all_ids_) store_struct(get_namespace_record(id), std::uint64_t{0});
+  for (const ReplicaId id : all_ids_) std::ranges::copy(records[id], get_record(id).begin());
   advance_time(10 * kSecond);
   start_nodes(all_ids_);
-  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  EXPECT_NEAR(measure_error_ns(), kHour, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, AnchorOfVersion02CountsAsLostInAReboot) {
+  advance_time(20 * kSecond);
+  for (const Nanoseconds offset_ns : {-20 * kSecond, -17 * kSecond, Nanoseconds{0}, kHour}) {
+    // The saved lags show that the wall clocks are ahead.
+    jump_wall_clocks(all_ids_, 2 * kHour);
+    crash_nodes(all_ids_);
+    erase_marker_records(all_ids_, kNamespaceRecordOffset);
+    advance_time(10 * kSecond);
+    restart_in_namespace(offset_ns);
+    EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+  }
 }
 
 TEST_F(LogTimeScenario, AdoptionIsRefusedIfItDependsOnAMissingReport) {
   jump_wall_clocks({1, 2, 3}, -20 * kSecond);
   crash_nodes({3});
   advance_time(kSecond);
-  EXPECT_EQ(adopt_wall_clocks().header.reason, Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(adopt_wall_clocks().reason, Reason::kReplicaNotCaughtUp);
   start_nodes({3});
   advance_time(kSecond);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   crash_nodes({3});
   advance_time(kSecond);
-  EXPECT_EQ(adopt_wall_clocks().header.reason, Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(adopt_wall_clocks().reason, Reason::kReplicaNotCaughtUp);
   advance_time(45 * kSecond);
   EXPECT_NEAR(measure_error_ns(), -20 * kSecond, kToleranceNs);
 }
 
 TEST_F(LogTimeScenario, QueryInASlowdownAppendsOneNoOp) {
   ClusterOptions options;
-  options.config.heartbeat_interval_ns = 30 * kMillisecond;  // The clock steps back by more than a commit takes.
+  options.config.heartbeat_interval_ns = 30 * kMillisecond;  // Longer than a commit takes.
   options.config.election_timeout_ns = 300 * kMillisecond;
   start_cluster(options);
   get_history().allow_log_time_jumps();
   jump_wall_clocks({1, 2, 3, 4, 5}, -kHour);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   RawClient client(get_cluster(), 1, 310);
   const SessionId session_id = client.register_session();
   for (const ReplicaId id : {2, 3, 4, 5}) get_network().set_host_delay(id, 4 * kMillisecond);
@@ -246,7 +237,7 @@ TEST_F(LogTimeScenario, QueryInASlowdownAppendsOneNoOp) {
 TEST_F(LogTimeScenario, MissingReportDoesNotShortenASlowdown) {
   jump_wall_clocks({1, 2, 3}, -6 * kSecond);
   jump_wall_clocks({4}, -2 * kSecond);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   crash_nodes({2});
   advance_time(kSecond);
   crash_nodes({3});
@@ -256,88 +247,85 @@ TEST_F(LogTimeScenario, MissingReportDoesNotShortenASlowdown) {
   EXPECT_NEAR(measure_error_ns(), -6 * kSecond, kToleranceNs);
 }
 
-TEST_F(LogTimeScenario, UpgradeInANamespaceContinuesASlowdown) {
-  restart_in_namespace(-kMillisecond);
+TEST_F(LogTimeScenario, UpgradeFromVersion03ContinuesASlowdown) {
   jump_wall_clocks(all_ids_, -10 * kSecond);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   advance_time(kSecond);
-  restart_without_namespace_records();
+  crash_nodes(all_ids_);
+  erase_marker_records(all_ids_, kAnchorsRecordOffset);
+  advance_time(kSecond);
+  start_nodes(all_ids_);
   advance_time(25 * kSecond);
   EXPECT_NEAR(measure_error_ns(), -10 * kSecond, kToleranceNs);
 }
 
-TEST_F(LogTimeScenario, KnownIssueUpgradeInTheSameNamespaceDiscardsACorrectAnchor) {
-  restart_in_namespace(kHour);
-  jump_wall_clocks(all_ids_, -2 * kSecond);
-  restart_without_namespace_records();
-  check_known_issue(std::abs(measure_error_ns()) <= kToleranceNs, "the upgrade counts as a reboot of all hosts");
+TEST_F(LogTimeScenario, SlowdownCostsOneElectionThatTheLeaderWins) {
+  const Term term = get_status(1).term;
+  jump_wall_clocks(all_ids_, -kHour);
+  const CommandId id = get_client().submit_command();
+  const Nanoseconds start_ns = get_now_ns();
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
+  EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+  EXPECT_LT(get_now_ns() - start_ns, get_cluster().get_config().election_timeout_ns);
+  EXPECT_EQ(wait_for_leader(), 1);
+  EXPECT_EQ(get_status(1).term, term + 1);
 }
 
-TEST_F(LogTimeScenario, KnownIssueUpgradeInTheSameNamespaceUndoesASlowdown) {
-  restart_in_namespace(kHour);
-  run_slowdown_without_replica_5(6 * kSecond);
-  const double error_ns = measure_error_ns();
-  jump_wall_clocks({1, 2, 3, 4}, -20 * kMillisecond);
-  crash_nodes({1, 2, 3, 4});
-  for (const ReplicaId id : {3, 4}) store_struct(get_namespace_record(id), std::uint64_t{0});
-  start_nodes({3, 4, 5});
-  check_known_step(6 * kSecond, error_ns);
-}
-
-TEST_F(LogTimeScenario, KnownIssueUpgradeOutOfANegativeOffsetIsTakenForDowntime) {
-  advance_time(20 * kSecond);
-  restart_in_namespace(-20 * kSecond);
-  upgrade_into_namespace(0);
-  check_known_step(20 * kSecond);
-}
-
-TEST_F(LogTimeScenario, KnownIssueUpgradeTakesASmallRiseOfANegativeOffsetForDowntime) {
-  advance_time(20 * kSecond);
-  restart_in_namespace(-20 * kSecond);
-  upgrade_into_namespace(-17 * kSecond);
-  check_known_step(3 * kSecond);
-}
-
-TEST_F(LogTimeScenario, KnownIssueUpgradeTakesAMoveThatTheWallClocksConfirmForDowntime) {
-  jump_wall_clocks(all_ids_, 2 * kHour);
-  upgrade_into_namespace(kHour);
-  check_known_step(kHour);
-}
-
-TEST_F(LogTimeScenario, KnownIssueUpgradeIntoANamespaceStepsLaggingLogTime) {
-  jump_wall_clocks(all_ids_, kHour / 2);
-  upgrade_into_namespace(kHour);
-  check_known_step(kMaxOutageStepNs);
-}
-
-TEST_F(LogTimeScenario, KnownIssueOnlyAnchorUndoesTheSlowdownThatItMissed) {
+TEST_F(LogTimeScenario, OnlyAnchorDoesNotUndoTheSlowdownThatItMissed) {
   run_slowdown_without_replica_5(6 * kSecond);
   const double error_ns = measure_error_ns();
   power_off_nodes({1, 2, 3, 4});
   start_nodes(all_ids_);
-  check_known_step(6 * kSecond, error_ns);
+  EXPECT_NEAR(measure_error_ns(), error_ns, kToleranceNs);
 }
 
-TEST_F(LogTimeScenario, KnownIssueOnlyAnchorUndoesTheSlowdownOfAnIdleCluster) {
+TEST_F(LogTimeScenario, OnlyAnchorDoesNotUndoTheSlowdownOfAnIdleCluster) {
   run_slowdown_without_replica_5(6 * kSecond);
   power_off_nodes({1, 2, 3, 4});
   start_nodes(all_ids_);
-  check_known_step(6 * kSecond, -6 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), -6 * kSecond, kToleranceNs);
 }
 
-TEST_F(LogTimeScenario, KnownIssueFollowerOnASlowLinkTakesAMissedSlowdownForDelay) {
-  run_slowdown_without_replica_5(30 * kMillisecond);
-  get_network().set_host_delay(5, 40 * kMillisecond);
+TEST_F(LogTimeScenario, FollowerOnASlowLinkDoesNotTakeAMissedSlowdownForDelay) {
+  run_slowdown_without_replica_5(300 * kMillisecond);
+  get_network().set_host_delay(5, 400 * kMillisecond);
   start_nodes({5});
-  advance_time(3 * kSecond);
-  const Nanoseconds lead_ns =
-      get_node(1).get_details().wall_clock_offset_ns - get_node(5).get_details().wall_clock_offset_ns;
-  ASSERT_LT(lead_ns, 40 * kMillisecond);
-  check_known_issue(lead_ns <= kMillisecond, "the anchor of replica 5 stays ahead of the leader");
+  advance_time(10 * kSecond);
+  ASSERT_EQ(get_status(5).term, get_status(1).term);
+  EXPECT_LE(get_node(1).get_details().wall_clock_offset_ns, get_node(5).get_details().wall_clock_offset_ns);
+}
+
+TEST_F(LogTimeScenario, LagOfALongOutageIsNotTakenForTheNextOne) {
+  reboot_all_hosts(kHour);
+  const double error_ns = measure_error_ns();
+  ASSERT_LT(error_ns, -kHour / 2);
+  reboot_all_hosts(3 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), error_ns, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, LagIsDurableBeforeTheFirstCommandOfItsTerm) {
+  power_off_nodes(all_ids_);
+  advance_time(kHour);
+  start_nodes(all_ids_);
+  const double error_ns = measure_error_ns();
+  reboot_all_hosts(0);
+  EXPECT_NEAR(measure_error_ns(), error_ns, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, WallClocksThatAreAheadByConstantsMeasureAnOutage) {
+  jump_wall_clocks({1, 2, 3}, kYear);
+  jump_wall_clocks({4}, kHour);
+  reboot_all_hosts(20 * kSecond);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
+}
+
+TEST_F(LogTimeScenario, MinorityOfClocksThatAreBehindDoesNotShortenAnOutage) {
+  reboot_all_hosts(20 * kSecond, {2}, -kYear);
+  EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
 }
 
 TEST_F(LogTimeScenario, DelayedNoticeDoesNotMoveLogTime) {
-  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kClockNotice; });
+  drop_notices_of_replica_1();
   advance_time(kSecond);
   const std::vector<PeerFrame> notices = get_dropped_frames();
   ASSERT_FALSE(notices.empty());
@@ -374,7 +362,7 @@ TEST_F(LogTimeScenario, SecondElectionAfterARebootIgnoresTheWallClocks) {
 
 TEST_F(LogTimeScenario, ElectionOnSlowLinksDoesNotUndoASlowdown) {
   jump_wall_clocks(all_ids_, -10 * kSecond);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   // In steps, so that the leader stays.
   for (const int percent : {15, 30, 45, 55}) {
     set_host_delays(get_cluster().get_config().election_timeout_ns * percent / 100);
@@ -437,7 +425,7 @@ TEST_F(LogTimeScenario, LongOutageIsTakenOnAnOperatorsCommand) {
   const ReplicaId leader_id = wait_for_leader();
   jump_wall_clocks({leader_id}, kYear);
   for (int count = 0; count < 2; ++count) {
-    ASSERT_TRUE(adopt_wall_clocks().is_ok());
+    ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
     EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
   }
   replace_leader();
@@ -449,7 +437,7 @@ TEST_F(LogTimeScenario, CommandIsRefusedWithoutTheClocksOfAMajority) {
   set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kSettingsReport; });
   jump_wall_clocks({1}, kYear);
   advance_time(kSecond);
-  EXPECT_EQ(adopt_wall_clocks().header.reason, Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(adopt_wall_clocks().reason, Reason::kReplicaNotCaughtUp);
   EXPECT_NEAR(measure_error_ns(), 0, kToleranceNs);
 }
 
@@ -457,7 +445,7 @@ TEST_F(LogTimeScenario, LogTimeThatIsAheadComesBackAtHalfSpeed) {
   constexpr Nanoseconds kErrorNs = 20 * kSecond;
   reboot_all_hosts(0, all_ids_, kErrorNs);
   jump_wall_clocks(all_ids_, -kErrorNs);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   // This replica extrapolates at full speed, and must not undo the slowdown when it votes.
   const ReplicaId stopped_id = wait_for_leader() % 5 + 1;
   crash_nodes({stopped_id});
@@ -472,9 +460,9 @@ TEST_F(LogTimeScenario, LogTimeThatIsAheadComesBackAtHalfSpeed) {
 
 TEST_F(LogTimeScenario, SlowdownCanBeCanceled) {
   jump_wall_clocks(all_ids_, -kHour);
-  ASSERT_TRUE(adopt_wall_clocks().is_ok());
+  ASSERT_EQ(adopt_wall_clocks().status, Status::kOk);
   advance_time(4 * kSecond);
-  ASSERT_TRUE(adopt_wall_clocks({.is_cancellation = 1}).is_ok());
+  ASSERT_EQ(adopt_wall_clocks({.is_cancellation = 1}).status, Status::kOk);
   advance_time(4 * kSecond);
   EXPECT_NEAR(measure_error_ns(), -2 * kSecond, kToleranceNs);
 }

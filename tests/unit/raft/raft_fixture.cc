@@ -150,6 +150,12 @@ void RaftTest::grant_votes(TestIds ids) {
 }
 
 void RaftTest::send_entries(ReplicaId id, Term term, AppendRequest request, const TestEntries& entries) {
+  if (sends_notices_ && term >= get_term() && raft_->get_log_clock().get_recorded_term() != term) {
+    const ClockNotice notice{make_header(id, PeerMessageType::kClockNotice, term),
+                             {ClockSource::kLegacyLeader, term, get_wall_ns(), get_wall_ns()},
+                             kUnboundedOffsetNs};
+    deliver_frame(id, view_bytes(notice));
+  }
   request.header = make_header(id, PeerMessageType::kAppendRequest, term);
   request.stream_id = 1;
   std::vector<std::byte> frame(view_bytes(request).begin(), view_bytes(request).end());

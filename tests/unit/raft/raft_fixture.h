@@ -89,8 +89,9 @@ class RaftTest : public testing::Test, private RaftHost {
   VoteResponse make_vote_response(ReplicaId id, std::uint64_t is_granted = 1);
   // Answers the current pre-vote or vote.
   void grant_votes(TestIds ids);
-  // `request` gets the header of `id` in `term`.
+  // `request` gets the header of `id` in `term`. The first clock notice of that term precedes it.
   void send_entries(ReplicaId id, Term term, AppendRequest request, const TestEntries& entries = {});
+  void omit_clock_notices() { sends_notices_ = false; }
   // Answers the latest append request to `id`, with the whole log unless `match_index` is given. `id` has applied
   // the committed part of that.
   AppendResponse make_acknowledgement(ReplicaId id, std::optional<Index> match_index = std::nullopt);
@@ -130,6 +131,7 @@ class RaftTest : public testing::Test, private RaftHost {
   Nanoseconds monotonic_ns_ = kSecond;
   Nanoseconds wall_offset_ns_ = 0;
   bool are_saves_suspended_ = false;
+  bool sends_notices_ = true;
   std::array<PeerHeader, kMaxMembers + 1> peer_headers_{};
   std::map<ReplicaId, SenderCertificate> certificates_;
   std::map<std::pair<ReplicaId, PeerMessageType>, std::vector<std::byte>> sent_frames_;
