@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <chrono>
 #include <cmath>
 #include <random>
 
@@ -15,6 +14,7 @@
 #include "config/config_file.h"
 #include "net/linux_network.h"
 #include "os/cpu_set.h"
+#include "os/linux_clock.h"
 #include "provision/cpu_map.h"
 
 namespace flatlog::bench {
@@ -66,8 +66,9 @@ DescriptorPlan reserve_connections(const Workload& workload, std::size_t replica
 
 RunIdentity draw_run_identity(ledger::AccountId first_account_id) {
   std::random_device device;
-  return {std::uniform_int_distribution<std::uint64_t>(1)(device), first_account_id,
-          std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count()};
+  const Nanoseconds wall_time_ns = LinuxClock().get_wall_ns();
+  return {std::uniform_int_distribution<std::uint64_t>(1)(device), first_account_id, wall_time_ns,
+          wall_time_ns - read_monotonic_ns()};
 }
 
 struct GeneratorPlacement {
@@ -111,12 +112,15 @@ LoadOptions make_load_options(const Workload& workload, const RunIdentity& ident
                               const GeneratorPlacement& placement, GeneratorOptions generator) {
   const StateMachineSettings& settings = leader.settings.state_machine;
   generator.identity = identity;
+  const CardModelOptions card_model{identity.first_account_id, workload.account_count,
+                                    static_cast<std::int64_t>(settings.parameters[2])};
   return {.generator = std::move(generator),
           .verifier = {.model = {.first_account_id = identity.first_account_id,
                                  .account_count = workload.account_count,
                                  .max_accounts = settings.capacities[0],
                                  .max_open_holds = settings.capacities[1] + settings.capacities[3],
                                  .max_remembered_ids = settings.capacities[4]},
+                       .card_model = workload.commands == CommandSet::kCard ? std::optional(card_model) : std::nullopt,
                        .first_index = leader.commit_index + 1},
           .generator_cpus = placement.cpus};
 }
@@ -132,6 +136,13 @@ ReplicaStatus wait_for_settings(const ClusterAccess& access) {
 void check_capacities(const Workload& workload, const Config& config, const ReplicaStatus& leader) {
   if (config.state_machine != "ledger") {
     throw_error(R"(state_machine = "{}", but the benchmark needs "ledger")", config.state_machine);
+  }
+  const StateMachineSettings& settings = leader.settings.state_machine;
+  const std::uint64_t record_count = estimate_card_record_count(workload, settings.parameters[2]);
+  if (const std::uint64_t free_count = settings.capacities[5] - leader.state_machine_occupancy[5];
+      workload.commands == CommandSet::kCard && record_count > free_count) {
+    throw_error("the run needs {} card records, and {} are free; raise ledger.max_card_records, or lower the rate",
+                record_count, free_count);
   }
   const std::uint64_t free_session_count = leader.settings.max_sessions - leader.session_count;
   if (workload.connection_count > std::min<std::uint64_t>(free_session_count, config.max_connections)) {
@@ -164,7 +175,7 @@ std::uint64_t fit_to_ledger(const Workload& workload, const ReplicaStatus& leade
   const double hold_count = static_cast<double>(workload.initial_hold_count) +
                             (workload.get_peak_hold_rate() * convert_to_seconds(workload.estimate_hold_backlog_ns()));
   if (const std::uint64_t free_count = get_free_count(1) + get_free_count(3);
-      hold_count > static_cast<double>(free_count)) {
+      workload.commands == CommandSet::kVersion2 && hold_count > static_cast<double>(free_count)) {
     fmt::print(stderr,
                "warning: the run may open {:.0f} holds and the ledger has room for {}, so all clients may get "
                "holds_full; raise ledger.reserved_time_ordered_holds\n",
@@ -203,6 +214,11 @@ Json run_on_new_cluster(const Workload& workload, const BenchClusterOptions& opt
 Json run_on_existing_cluster(Workload workload, const std::filesystem::path& config_path) {
   if (!workload.faults.empty()) fmt::print(stderr, "warning: with --config, the workload's faults are not injected\n");
   workload.faults.clear();
+  if (workload.commands == CommandSet::kCard) {
+    // The order of expiries depends on other clients' holds, so none of this run's may expire during it.
+    workload.hold_timeout_ns =
+        std::max(workload.hold_timeout_ns, workload.warmup_ns + workload.get_duration_ns() + kLeaseMarginNs);
+  }
   if (workload.hold_timeout_ns > kMaxExpiryWaitNs) {
     fmt::print(stderr, "warning: the run's open holds and its accounts stay in use for hold_timeout_ms = {}\n",
                workload.hold_timeout_ns / kMillisecond);

@@ -15,6 +15,7 @@ namespace flatlog::bench {
 namespace {
 
 constexpr Nanoseconds kRememberedDurationNs = kSecond;
+constexpr std::uint64_t kIdRetentionS = 12;  // Above the timeout of a request.
 constexpr std::uint64_t kSpareHoldCount = 65'536;
 constexpr std::uint64_t kSpareConnectionCount = 96;  // Funding, monitoring, admin and faults.
 constexpr std::size_t kManySessionCount = 18'000;
@@ -42,6 +43,7 @@ constexpr double kMaxLogSeconds = 30;
 constexpr double kSnapshotBytesPerSecond = 150e6;
 constexpr double kSnapshotBytesPerAccount = 16;
 constexpr double kSnapshotBytesPerHold = 32;
+constexpr double kSnapshotBytesPerCardRecord = 32;
 constexpr double kSnapshotBytesPerWindowSlot = 16;
 constexpr double kPaddingBytesPerWrite = 3072;
 constexpr double kEmulatedWritesPerSecond = 30'000;
@@ -53,7 +55,9 @@ constexpr std::uint64_t kMinSegmentBytes = 16 * kMebibyte;
 constexpr std::uint64_t kMaxSegmentBytes = 128 * kMebibyte;
 
 std::uint64_t count_state_rows(const Workload& workload) {
-  return workload.account_count + workload.initial_hold_count;
+  const bool is_card = workload.commands == CommandSet::kCard;
+  return workload.account_count +
+         (is_card ? estimate_card_record_count(workload, kIdRetentionS) : workload.initial_hold_count);
 }
 
 double compute_command_rate(const Phase& phase) { return phase.rate * (1 - phase.get_fraction(Operation::kRead)); }
@@ -140,16 +144,30 @@ std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape&
           fmt::format("background_cpus=[{}]", fmt::join(threads.background_cpus, ","))};
 }
 
+std::uint64_t estimate_card_record_count(const Workload& workload, std::uint64_t id_retention_s) {
+  // Deadlines and the window are rounded up to seconds, and each initial hold has an outcome too.
+  const double outcome_count =
+      std::min(workload.get_peak_rate() * static_cast<double>(id_retention_s + 1), workload.count_requests());
+  return (2 * workload.initial_hold_count) + compute_table_size(outcome_count, kSecond) +
+         compute_table_size(workload.get_peak_hold_rate(), workload.estimate_hold_backlog_ns() + kSecond);
+}
+
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {
   const std::vector<std::uint32_t> windows = compute_window_sizes(workload, std::numeric_limits<std::uint64_t>::max());
   const std::uint64_t window_slot_count = std::accumulate(windows.begin(), windows.end(), kSpareWindowSlotCount);
+  const bool is_card = workload.commands == CommandSet::kCard;
+  const std::uint64_t card_record_count = is_card ? estimate_card_record_count(workload, kIdRetentionS) : 1;
   const std::uint64_t hold_count =
-      workload.initial_hold_count +
-      compute_table_size(workload.get_peak_hold_rate(), workload.estimate_hold_backlog_ns());
-  const std::uint64_t remembered_count = compute_table_size(
-      workload.get_peak_hold_rate() + compute_peak_early_release_rate(workload), kRememberedDurationNs);
+      is_card ? 1
+              : workload.initial_hold_count +
+                    compute_table_size(workload.get_peak_hold_rate(), workload.estimate_hold_backlog_ns());
+  const std::uint64_t remembered_count =
+      is_card ? 1
+              : compute_table_size(workload.get_peak_hold_rate() + compute_peak_early_release_rate(workload),
+                                   kRememberedDurationNs);
   const double snapshot_bytes = (static_cast<double>(workload.account_count) * kSnapshotBytesPerAccount) +
                                 (static_cast<double>(hold_count + remembered_count) * kSnapshotBytesPerHold) +
+                                (static_cast<double>(card_record_count) * kSnapshotBytesPerCardRecord) +
                                 (static_cast<double>(window_slot_count) * kSnapshotBytesPerWindowSlot);
   const std::uint64_t log_bytes = compute_log_bytes(workload, shape, budget, snapshot_bytes);
   const std::uint64_t segment_bytes =
@@ -176,6 +194,10 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
       fmt::format("ledger.max_remembered_ids={}", remembered_count),
       fmt::format("fault_injection={}", !workload.faults.empty()),
   };
+  if (is_card) {
+    overrides.insert(overrides.end(), {fmt::format("ledger.max_card_records={}", card_record_count),
+                                       fmt::format("ledger.id_retention_s={}", kIdRetentionS)});
+  }
   if (shape.profile == Profile::kEmulated) {
     overrides.insert(overrides.end(), {"allow_volatile_storage=true", "emulated_write_latency_us=20"});
   }

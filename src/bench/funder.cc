@@ -78,7 +78,7 @@ void Funder::finish_request(const Completion& completion, RequestFactory& factor
     retry_indexes_.push_back(slot.item_index);
   } else if (slot.sample.is_declined) {
     throw_error(
-        "a deposit or initial hold was declined with {}; raise ledger.max_accounts or "
+        "a setup command was declined with {}; raise ledger.max_accounts or "
         "ledger.reserved_time_ordered_holds, or lower "
         "account_count or initial_hold_count",
         get_name(slot.outcome.result.code));

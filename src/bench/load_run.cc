@@ -19,10 +19,7 @@ constexpr Nanoseconds kStartDelayNs = 50 * kMillisecond;
 constexpr Nanoseconds kLogReadTimeoutNs = 300 * kSecond;
 
 double estimate_request_count(const Workload& workload) {
-  double count = static_cast<double>(workload.account_count + workload.initial_hold_count) +
-                 (workload.phases.front().rate * convert_to_seconds(workload.warmup_ns));
-  for (const Phase& phase : workload.phases) count += phase.rate * convert_to_seconds(phase.duration_ns);
-  return count;
+  return static_cast<double>(workload.account_count + workload.initial_hold_count) + workload.count_requests();
 }
 
 Json format_generator_threads(const Generator& generator, const CpuList& cpus) {

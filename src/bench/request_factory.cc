@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "bench/history.h"
+#include "os/linux_clock.h"
 
 namespace flatlog::bench {
 namespace {
@@ -40,6 +41,7 @@ RequestFactory::RequestFactory(const Workload& workload, const GroupPlan& plan, 
       payload_random_(derive_seed(workload.seed, plan.group_index, 2)),
       ids_(identity.run_id, plan.group_index, identity.start_time_ns, plan.peak_rate),
       open_holds_(arena.allocate_array<OpenHold>(compute_open_hold_capacity(workload, plan))) {
+  if (workload.commands == CommandSet::kCard) card_flows_.emplace(workload, identity, random_, ids_);
   for (std::size_t index = 0; index < workload.phases.size(); ++index) {
     const Phase& phase = workload.phases[index];
     phases_.push_back({phase, ZipfSampler(workload.account_count, phase.account_zipf),
@@ -94,10 +96,35 @@ void RequestFactory::fill_hold(ledger::Request& request, const PhaseSamplers& sa
   request.timeout_ms = static_cast<std::uint32_t>(hold_timeout_ns_ / kMillisecond);
 }
 
+// Without an open hold, an operation that needs one becomes a hold.
+void RequestFactory::prepare_card_request(const PhaseSamplers& samplers, Operation operation, Nanoseconds time_ns) {
+  const bool needs_hold = CardFlows::needs_open_hold(operation);
+  const OpenHold* open_hold = needs_hold ? take_open_hold(time_ns) : nullptr;
+  if (needs_hold && open_hold == nullptr) operation = Operation::kHold;
+  const OpenHold hold = open_hold != nullptr
+                            ? *open_hold
+                            : OpenHold{.amount = 1 + random_.draw_below(kMaxHoldAmount),
+                                       .account_id = identity_.first_account_id + samplers.accounts.draw_rank(random_)};
+  const CardMessage message =
+      operation == Operation::kRead
+          ? CardMessage{{.operation = ledger::card::Operation::kGetAccount, .account_id = hold.account_id}, {}}
+          : card_flows_->make_message(operation, hold, time_ns);
+  card_request_ = message.request;
+  prepared_ = {.card_operation = card_request_.operation, .next_hold = message.next_hold};
+}
+
 const PreparedRequest& RequestFactory::make_request(std::size_t phase_index, Nanoseconds time_ns) {
   const PhaseSamplers& samplers = phases_[phase_index];
-  prepared_ = {.request = draw_ledger_request(samplers, time_ns)};
-  if (prepared_.is_query()) {
+  if (card_flows_) {
+    prepare_card_request(samplers, static_cast<Operation>(samplers.operations.draw_index(random_)), time_ns);
+  } else {
+    prepared_ = {.request = draw_ledger_request(samplers, time_ns)};
+  }
+  if (prepared_.is_query() && card_flows_) {
+    prepared_.subject_id = card_request_.account_id;
+    store_struct(MutableBytes(buffer_), ledger::card::encode_request(card_request_));
+    prepared_.payload = Bytes(buffer_).first(ledger::card::kRequestBytes);
+  } else if (prepared_.is_query()) {
     prepared_.subject_id = prepared_.request.account_id;
     prepared_.payload = ledger::get_bytes(prepared_.request);
   } else {
@@ -108,6 +135,12 @@ const PreparedRequest& RequestFactory::make_request(std::size_t phase_index, Nan
 }
 
 const PreparedRequest& RequestFactory::make_deposit(std::uint64_t account_index) {
+  if (card_flows_) {
+    card_request_ = card_flows_->make_set_account(account_index);
+    prepared_ = {.card_operation = card_request_.operation};
+    encode_command(kSetAccountBytes);
+    return prepared_;
+  }
   prepared_ = {.request = {.operation = ledger::Operation::kDeposit,
                            .account_id = identity_.first_account_id + account_index,
                            .hold_id = ids_.generate_id(),
@@ -117,6 +150,12 @@ const PreparedRequest& RequestFactory::make_deposit(std::uint64_t account_index)
 }
 
 const PreparedRequest& RequestFactory::make_initial_hold() {
+  if (card_flows_) {
+    prepare_card_request(phases_.front(), Operation::kHold, read_monotonic_ns());
+    card_request_.flags = ledger::card::kForce;
+    encode_command(kMinCardCommandBytes);
+    return prepared_;
+  }
   prepared_ = {.request = {.hold_id = ids_.generate_id()}};
   fill_hold(prepared_.request, phases_.front());
   encode_command(kSetupCommandBytes);
@@ -125,8 +164,13 @@ const PreparedRequest& RequestFactory::make_initial_hold() {
 
 void RequestFactory::encode_command(std::size_t size_bytes) {
   const MutableBytes payload = MutableBytes(buffer_).first(size_bytes);
-  ledger::encode_request(prepared_.request, payload);
-  payload_random_.fill_bytes(payload.subspan(ledger::kRequestBytes));
+  payload_random_.fill_bytes(payload.subspan(card_flows_ ? ledger::card::kRequestBytes : ledger::kRequestBytes));
+  if (card_flows_) {
+    store_struct(payload, ledger::card::encode_request(card_request_));
+    if (card_request_.version != 0) store_struct(payload.last(sizeof(identity_.run_id)), identity_.run_id);
+  } else {
+    ledger::encode_request(prepared_.request, payload);
+  }
   prepared_.payload = payload;
   prepared_.subject_id = compute_command_id(payload, compute_payload_checksum(payload));
 }

@@ -2,10 +2,12 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/arena.h"
+#include "bench/card_flows.h"
 #include "bench/load_plan.h"
 #include "bench/run_ids.h"
 #include "bench/sampling.h"
@@ -13,30 +15,21 @@
 
 namespace flatlog::bench {
 
-// The ids that belong to one run.
-struct RunIdentity {
-  std::uint64_t run_id = 0;  // Random, and never 0.
-  ledger::AccountId first_account_id = 1;
-  Nanoseconds start_time_ns = 0;  // Wall time, from which the ids count.
-};
-
 struct PreparedRequest {
-  ledger::Request request;
+  ledger::Request request;  // Unless it is a card request.
+  ledger::card::Operation card_operation{};
+  OpenHold next_hold;  // See CardMessage.
   bool is_duplicated = false;
   std::uint64_t subject_id = 0;  // See Outcome.
   Bytes payload;                 // Valid until the next request is made.
 
-  [[nodiscard]] bool is_query() const { return request.operation == ledger::Operation::kBalance; }
-};
-
-struct OpenHold {
-  std::uint64_t hold_id = 0;  // HoldId::high. The other half is the same for all ids of a factory.
-  ledger::Amount amount = 0;
-  Nanoseconds send_time_ns = 0;
+  [[nodiscard]] bool is_query() const {
+    return request.operation == ledger::Operation::kBalance || card_operation == ledger::card::Operation::kGetAccount;
+  }
 };
 
 // Makes the requests of one gateway group. Only the constructor allocates.
-// No request repeats an id, so none needs ledger::kRequiresVersion2, and a run can span a rolling upgrade.
+// No request of version 2 repeats an id, so none needs ledger::kRequiresVersion2, and a run can span a rolling upgrade.
 class RequestFactory {
  public:
   RequestFactory(const Workload& workload, const GroupPlan& plan, const RunIdentity& identity, Arena& arena);
@@ -46,6 +39,7 @@ class RequestFactory {
   // not about to expire: a random one with initial_hold_count, and otherwise the oldest. Without one it becomes a hold
   // if the mix has as many holds as releases and settles, and otherwise names an unknown hold.
   const PreparedRequest& make_request(std::size_t phase_index, Nanoseconds time_ns);
+  // With card commands, it is a set_account.
   const PreparedRequest& make_deposit(std::uint64_t account_index);
   // Its account follows the first phase's distribution.
   const PreparedRequest& make_initial_hold();
@@ -65,6 +59,7 @@ class RequestFactory {
   const OpenHold* take_open_hold(Nanoseconds time_ns);
   [[nodiscard]] ledger::Request draw_ledger_request(const PhaseSamplers& samplers, Nanoseconds time_ns);
   void fill_hold(ledger::Request& request, const PhaseSamplers& samplers);
+  void prepare_card_request(const PhaseSamplers& samplers, Operation operation, Nanoseconds time_ns);
   void encode_command(std::size_t size_bytes);
 
   RunIdentity identity_;
@@ -74,6 +69,8 @@ class RequestFactory {
   FastRandom payload_random_;
   std::vector<PhaseSamplers> phases_;
   RunIdGenerator ids_;
+  std::optional<CardFlows> card_flows_;
+  ledger::card::Request card_request_;
   std::span<OpenHold> open_holds_;  // A ring.
   std::uint64_t open_hold_head_ = 0;
   std::uint64_t open_hold_tail_ = 0;

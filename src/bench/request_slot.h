@@ -20,10 +20,12 @@ struct alignas(kCacheLineBytes) RequestSlot {
 
   Sample sample;
   Outcome outcome;
-  std::uint64_t item_index = 0;     // Of a funder's request, such as the account of a deposit.
-  std::uint64_t hold_id = 0;        // See OpenHold.
-  std::uint32_t hold_amount = 0;    // 0 unless the request is a hold.
+  std::uint64_t item_index = 0;  // Of a funder's request, such as the account of a deposit.
+  std::uint64_t hold_id = 0;     // See OpenHold.
+  ledger::AccountId account_id = 0;
+  std::uint32_t hold_amount = 0;    // 0 unless the request leaves a hold open.
   std::uint32_t session_index = 0;  // In its group.
+  bool is_card_request = false;
   std::atomic<bool> is_finished = false;
 };
 

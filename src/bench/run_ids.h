@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "bench/sampling.h"
 #include "flatlog/ledger.h"
 
 namespace flatlog::bench {
@@ -17,6 +18,21 @@ namespace flatlog::bench {
 inline constexpr unsigned kFactoryIndexBits = 8;
 inline constexpr unsigned kShiftBits = 5;
 inline constexpr std::size_t kMaxFactoryCount = std::size_t{1} << kFactoryIndexBits;
+
+// The ids that belong to one run.
+struct RunIdentity {
+  std::uint64_t run_id = 0;  // Random, and never 0.
+  ledger::AccountId first_account_id = 1;
+  Nanoseconds start_time_ns = 0;   // Wall time, from which the ids count.
+  Nanoseconds wall_offset_ns = 0;  // Wall time minus monotonic time.
+};
+
+struct OpenHold {
+  std::uint64_t hold_id = 0;  // HoldId::high. The other half is the same for all ids of a factory.
+  ledger::Amount amount = 0;
+  Nanoseconds send_time_ns = 0;
+  ledger::AccountId account_id = 0;
+};
 
 inline std::uint64_t make_run_source(std::uint64_t run_id, unsigned shift, std::size_t factory_index) {
   return ((run_id << kShiftBits | shift) << kFactoryIndexBits | factory_index) & ledger::kSourceMask;
@@ -35,6 +51,18 @@ inline std::uint64_t get_dense_key(ledger::HoldId id) {
   constexpr unsigned kStepBits = 63 - kFactoryIndexBits;
   const std::uint64_t step = id.high >> ((id.low >> kFactoryIndexBits) % (1U << kShiftBits));
   return std::uint64_t{get_factory_index(id)} << kStepBits | step % (std::uint64_t{1} << kStepBits);
+}
+
+// A permutation of the ids. Card ids are hashes, so a snapshot cannot compress them.
+inline ledger::HoldId scramble_id(ledger::HoldId id) {
+  id.low ^= FastRandom(id.high).draw_word();
+  id.high ^= FastRandom(id.low).draw_word();
+  return id;
+}
+inline ledger::HoldId unscramble_id(ledger::HoldId id) {
+  id.high ^= FastRandom(id.low).draw_word();
+  id.low ^= FastRandom(id.high).draw_word();
+  return id;
 }
 
 class RunIdGenerator {

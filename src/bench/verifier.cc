@@ -32,7 +32,9 @@ void Verification::add_error(std::string message) {
 }
 
 Verifier::Verifier(const VerifierOptions& options)
-    : options_(options), model_(options.model), next_index_(options.first_index) {}
+    : options_(options), model_(options.model), next_index_(options.first_index) {
+  if (options.card_model) card_model_.emplace(*options.card_model);
+}
 
 void Verifier::add_records(std::span<const LogRecord> records) {
   records_.insert(records_.end(), records.begin(), records.end());
@@ -60,7 +62,8 @@ void Verifier::check_records(Index end_index) {
   if (end_index <= next_index_) return;
   const std::vector<std::size_t> end_offsets = take_sorted_outcomes(end_index);
   for (std::size_t start_offset = 0; const std::size_t end_offset : end_offsets) {
-    if (records_.size() > kPrefetchDistance) model_.prefetch_account(records_[kPrefetchDistance].request);
+    const LogRecord& later_record = records_[std::min(kPrefetchDistance, records_.size() - 1)];
+    if (const auto* request = std::get_if<ledger::Request>(&later_record.request)) model_.prefetch_account(*request);
     check_record(records_.front(), std::span(sorted_outcomes_).first(end_offset).subspan(start_offset));
     records_.pop_front();
     start_offset = end_offset;
@@ -90,6 +93,7 @@ std::vector<std::size_t> Verifier::take_sorted_outcomes(Index end_index) {
 // `outcomes` are those with this record's index, commands first.
 void Verifier::check_record(const LogRecord& record, std::span<const Outcome> outcomes) {
   model_.run_timers(record.timestamp_ns - (options_.is_cluster_shared ? kMaxTimerDelayNs : 0));
+  if (card_model_) card_model_->run_timers(record.timestamp_ns);
   const Outcome* acknowledgement = nullptr;
   for (; !outcomes.empty() && !outcomes.front().is_query; outcomes = outcomes.subspan(1)) {
     const Outcome& outcome = outcomes.front();
@@ -103,31 +107,62 @@ void Verifier::check_record(const LogRecord& record, std::span<const Outcome> ou
   }
   if (record.command_id != 0) apply_command(record, acknowledgement);
   for (const Outcome& read : outcomes) {
-    check_result({.operation = ledger::Operation::kBalance, .account_id = read.subject_id}, read, record.timestamp_ns);
+    if (card_model_) {
+      check_card_result(ledger::card::Operation::kGetAccount, read, card_model_->read_account(read.subject_id));
+    } else {
+      check_result({.operation = ledger::Operation::kBalance, .account_id = read.subject_id}, read,
+                   record.timestamp_ns);
+    }
     ++verification_.checked_read_count;
   }
   check_real_time_order(outcomes);
 }
 
 void Verifier::apply_command(const LogRecord& record, const Outcome* outcome) {
-  const ledger::Request& request = record.request;
+  if (outcome != nullptr) {
+    ++verification_.checked_command_count;
+  } else if (const auto [earlier, is_first] = unacknowledged_commands_.emplace(record.command_id, next_index_);
+             !is_first) {
+    verification_.add_error(fmt::format("the command at index {} is also at index {}", earlier->second, next_index_));
+  }
+  if (const auto* request = std::get_if<ledger::Request>(&record.request)) {
+    apply_version_2_command(*request, outcome, record.timestamp_ns);
+  } else {
+    apply_card_command(std::get<ledger::card::EncodedRequest>(record.request), outcome);
+  }
+}
+
+void Verifier::apply_version_2_command(const ledger::Request& request, const Outcome* outcome, Nanoseconds time_ns) {
   const bool has_unknown_balance = options_.is_cluster_shared && request.operation == ledger::Operation::kDeposit &&
                                    !model_.has_account(request.account_id);
   if (outcome != nullptr) {
     if (has_unknown_balance && outcome->result.code == ledger::ResultCode::kOk) {
       model_.adopt_account(request.account_id, outcome->result.available - request.amount);
     }
-    model_.apply_result(request, check_result(request, *outcome, record.timestamp_ns), record.timestamp_ns);
-    ++verification_.checked_command_count;
-    return;
+    model_.apply_result(request, check_result(request, *outcome, time_ns), time_ns);
+  } else if (!has_unknown_balance) {
+    model_.apply_result(request, model_.compute_result(request, model_.get_conditions(request), time_ns), time_ns);
   }
-  const auto [earlier, is_first] = unacknowledged_commands_.emplace(record.command_id, next_index_);
-  if (!is_first) {
-    verification_.add_error(fmt::format("the command at index {} is also at index {}", earlier->second, next_index_));
+}
+
+void Verifier::apply_card_command(const ledger::card::EncodedRequest& request, const Outcome* outcome) {
+  CHECK(card_model_.has_value());
+  if (outcome != nullptr && options_.is_cluster_shared && !is_message(request.operation)) {
+    card_model_->adopt_balance(request.account_id, static_cast<ledger::Balance>(outcome->result.available));
   }
-  if (has_unknown_balance) return;
-  const ledger::Result result = model_.compute_result(request, model_.get_conditions(request), record.timestamp_ns);
-  model_.apply_result(request, result, record.timestamp_ns);
+  const ledger::card::Result expected = card_model_->apply_command(request, next_index_);
+  if (outcome != nullptr) check_card_result(request.operation, *outcome, expected);
+}
+
+template <typename ResultType>
+void Verifier::check_card_result(ledger::card::Operation operation, const Outcome& outcome,
+                                 const ResultType& expected) {
+  if (summarize_card_result(expected) == outcome.result) return;
+  verification_.add_error(fmt::format(
+      "the {} at index {} returned {} (posted {}), which differs in some field from the model's {} (posted {}, held "
+      "{})",
+      get_name(operation), outcome.index, get_name(outcome.result.code),
+      static_cast<ledger::Balance>(outcome.result.available), get_name(expected.code), expected.posted, expected.held));
 }
 
 // Returns the model's result.

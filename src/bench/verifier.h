@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
+#include "bench/card_model.h"
 #include "bench/history.h"
 #include "bench/ledger_model.h"
 #include "protocol/admin_messages.h"
@@ -16,6 +18,7 @@ namespace flatlog::bench {
 
 struct VerifierOptions {
   LedgerModelOptions model;
+  std::optional<CardModelOptions> card_model;  // For a run of card commands.
   Index first_index = 1;
   // The ledger has other clients' accounts and holds. Their timers delay this run's, and they take table
   // space, so a due timer may not have run yet, any insertion may be declined as full, and any id but an open
@@ -55,11 +58,16 @@ class Verifier {
   std::vector<std::size_t> take_sorted_outcomes(Index end_index);
   void check_record(const LogRecord& record, std::span<const Outcome> outcomes);
   void apply_command(const LogRecord& record, const Outcome* outcome);
+  void apply_version_2_command(const ledger::Request& request, const Outcome* outcome, Nanoseconds time_ns);
+  void apply_card_command(const ledger::card::EncodedRequest& request, const Outcome* outcome);
+  template <typename ResultType>
+  void check_card_result(ledger::card::Operation operation, const Outcome& outcome, const ResultType& expected);
   ledger::Result check_result(const ledger::Request& request, const Outcome& outcome, Nanoseconds time_ns);
   void check_real_time_order(std::span<const Outcome> outcomes);
 
   VerifierOptions options_;
   LedgerModel model_;
+  std::optional<CardModel> card_model_;
   Verification verification_;
   Index next_index_;
   std::deque<LogRecord> records_;  // From next_index_.

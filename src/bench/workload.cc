@@ -16,6 +16,10 @@
 namespace flatlog::bench {
 namespace {
 
+constexpr std::array kCommandSetNames{"version_2", "card"};
+constexpr std::array<std::string_view, kOperationCount> kOperationNames{
+    "hold",           "release",  "settle", "read",    "increment", "partial_release",
+    "partial_settle", "purchase", "refund", "reverse", "repeat"};
 constexpr std::array kArrivalNames{"poisson", "uniform", "burst"};
 constexpr std::array kFaultKindNames{"pause",    "kill",    "wipe",  "partition",    "slow_disk",    "network_delay",
                                      "transfer", "restart", "flood", "stop_reading", "thread_stall", "session_storm"};
@@ -71,7 +75,7 @@ Nanoseconds convert_duration(double value, Nanoseconds unit_ns) {
 // A table whose keys are all known. A read without a default value requires the key.
 class TableReader {
  public:
-  TableReader(const toml::node& node, std::string_view name, std::initializer_list<std::string_view> keys)
+  TableReader(const toml::node& node, std::string_view name, const std::vector<std::string_view>& keys)
       : table_(node.as_table()), name_(name) {
     if (table_ == nullptr) throw_at(node.source(), "{} must be a table with the keys {}", name, fmt::join(keys, ", "));
     for (const auto& [key, value] : *table_) {
@@ -119,24 +123,27 @@ class TableReader {
   std::string_view name_;
 };
 
-std::array<double, 4> parse_mix(const toml::node& node) {
-  const TableReader reader(node, "mix", {"hold", "release", "settle", "read"});
-  const auto read_weight = [&](const char* key) { return reader.read_number(key, {0, kMaxWeight}, 0); };
-  std::array mix{read_weight("hold"), read_weight("release"), read_weight("settle"), read_weight("read")};
+std::array<double, kOperationCount> parse_mix(const toml::node& node, CommandSet commands) {
+  std::vector names(kOperationNames.begin(), kOperationNames.end());
+  if (commands != CommandSet::kCard) names.resize(static_cast<std::size_t>(Operation::kRead) + 1);
+  const TableReader reader(node, "mix", names);
+  std::array<double, kOperationCount> mix{};
+  std::ranges::transform(names, mix.begin(), [&](auto name) { return reader.read_number(name, {0, kMaxWeight}, 0); });
   const double total = std::reduce(mix.begin(), mix.end());
   if (total == 0) throw_at(node.source(), "all weights of mix are 0; at least one must be positive");
   for (double& weight : mix) weight /= total;
   return mix;
 }
 
-std::vector<CommandSize> parse_sizes(const toml::array& array) {
+std::vector<CommandSize> parse_sizes(const toml::array& array, CommandSet commands) {
+  const std::int64_t min_bytes = commands == CommandSet::kCard ? kMinCardCommandBytes : kMinCommandBytes;
   std::vector<CommandSize> sizes;
   for (const toml::node& element : array) {
     const toml::array* pair = element.as_array();
     if (pair == nullptr || pair->size() != 2) {
       throw_at(element.source(), "{} in sizes must be [command bytes, weight]", format_node(element));
     }
-    sizes.push_back({convert_integer(pair->at(0), "command bytes", kMinCommandBytes, kMaxLedgerCommandBytes),
+    sizes.push_back({convert_integer(pair->at(0), "command bytes", min_bytes, kMaxLedgerCommandBytes),
                      convert_number(pair->at(1), "weight", {0, kMaxWeight})});
   }
   if (std::ranges::all_of(sizes, [](const CommandSize& size) { return size.weight == 0; })) {
@@ -145,7 +152,7 @@ std::vector<CommandSize> parse_sizes(const toml::array& array) {
   return sizes;
 }
 
-Phase parse_phase(const toml::node& node) {
+Phase parse_phase(const toml::node& node, CommandSet commands) {
   const TableReader reader(node, "[[phase]]",
                            {"duration_s", "rate", "arrival", "burst_size", "account_zipf", "connection_zipf", "mix",
                             "sizes", "duplicate_fraction", "reconnects_per_s"});
@@ -159,8 +166,8 @@ Phase parse_phase(const toml::node& node) {
   }
   phase.account_zipf = reader.read_number("account_zipf", {0, kMaxZipfExponent});
   phase.connection_zipf = reader.read_number("connection_zipf", {0, kMaxZipfExponent}, 0);
-  phase.mix = parse_mix(reader.get_node("mix"));
-  phase.sizes = parse_sizes(reader.read_array("sizes", "[[64, 50], [512, 50]]"));
+  phase.mix = parse_mix(reader.get_node("mix"), commands);
+  phase.sizes = parse_sizes(reader.read_array("sizes", "[[64, 50], [512, 50]]"), commands);
   phase.duplicate_fraction = reader.read_number("duplicate_fraction", {0, 1}, 0);
   phase.reconnects_per_s = reader.read_number("reconnects_per_s", {0, 1e6}, 0);
   return phase;
@@ -194,12 +201,14 @@ Fault parse_fault(const toml::node& node, const Workload& workload) {
 
 Workload parse_document(const toml::table& document) {
   const TableReader reader(document, "the workload",
-                           {"seed", "connection_count", "account_count", "warmup_s", "hold_timeout_ms",
+                           {"seed", "commands", "connection_count", "account_count", "warmup_s", "hold_timeout_ms",
                             "initial_hold_count", "observer_count", "subscriber_count", "phase", "fault"});
   Workload workload;
   workload.seed = reader.read_integer("seed", 0, std::numeric_limits<std::int64_t>::max());
+  if (document.contains("commands")) workload.commands = reader.read_choice<CommandSet>("commands", kCommandSetNames);
   workload.connection_count = reader.read_integer("connection_count", 1, 100'000);
-  workload.account_count = reader.read_integer("account_count", 1, 1'000'000'000);
+  workload.account_count =
+      reader.read_integer("account_count", workload.commands == CommandSet::kCard ? 2 : 1, 1'000'000'000);
   workload.warmup_ns = convert_duration(reader.read_number("warmup_s", {0, kMaxDurationSeconds}), kSecond);
   workload.hold_timeout_ns = static_cast<Nanoseconds>(reader.read_integer("hold_timeout_ms", 1, kMaxHoldTimeoutMs,
                                                                           workload.hold_timeout_ns / kMillisecond)) *
@@ -207,7 +216,9 @@ Workload parse_document(const toml::table& document) {
   workload.initial_hold_count = reader.read_integer("initial_hold_count", 0, 400'000'000, 0);
   workload.observer_count = reader.read_integer("observer_count", 0, 40, 0);
   workload.subscriber_count = reader.read_integer("subscriber_count", 0, 2000, 0);
-  for (const toml::node& node : reader.read_array("phase", "[[phase]]")) workload.phases.push_back(parse_phase(node));
+  for (const toml::node& node : reader.read_array("phase", "[[phase]]")) {
+    workload.phases.push_back(parse_phase(node, workload.commands));
+  }
   if (!document.contains("fault")) return workload;
   for (const toml::node& node : reader.read_array("fault", "[[fault]]")) {
     workload.faults.push_back(parse_fault(node, workload));
@@ -242,6 +253,12 @@ std::size_t Workload::count_sessions() const {
 }
 
 double Workload::get_peak_rate() const { return std::ranges::max_element(phases, {}, &Phase::rate)->rate; }
+
+double Workload::count_requests() const {
+  double count = phases.front().rate * convert_to_seconds(warmup_ns);
+  for (const Phase& phase : phases) count += phase.rate * convert_to_seconds(phase.duration_ns);
+  return count;
+}
 
 double Workload::get_peak_hold_rate() const {
   double rate = 0;

@@ -13,13 +13,29 @@
 namespace flatlog::bench {
 
 inline constexpr std::size_t kMinCommandBytes = 64;
+inline constexpr std::size_t kMinCardCommandBytes = 72;  // A random word tells a repeat from its original.
 inline constexpr std::size_t kMaxLedgerCommandBytes = 512;
 inline constexpr std::size_t kStormSessionCount = 2000;
 
 enum class Arrival : std::uint8_t { kPoisson, kUniform, kBurst };
 
-// Indexes Phase::mix.
-enum class Operation : std::uint8_t { kHold, kRelease, kSettle, kRead };
+enum class CommandSet : std::uint8_t { kVersion2, kCard };
+
+// Indexes Phase::mix. Those after kRead need CommandSet::kCard.
+enum class Operation : std::uint8_t {
+  kHold,
+  kRelease,
+  kSettle,
+  kRead,
+  kIncrement,
+  kPartialRelease,
+  kPartialSettle,
+  kPurchase,
+  kRefund,
+  kReverse,
+  kRepeat,
+};
+inline constexpr std::size_t kOperationCount = static_cast<std::size_t>(Operation::kRepeat) + 1;
 
 struct CommandSize {
   std::size_t size_bytes = 0;
@@ -33,7 +49,7 @@ struct Phase {
   std::uint64_t burst_size = 1;
   double account_zipf = 0;
   double connection_zipf = 0;
-  std::array<double, 4> mix{};  // Sums to 1.
+  std::array<double, kOperationCount> mix{};  // Sums to 1.
   std::vector<CommandSize> sizes;
   double duplicate_fraction = 0;
   double reconnects_per_s = 0;
@@ -72,6 +88,7 @@ struct Fault {
 
 struct Workload {
   std::uint64_t seed = 0;
+  CommandSet commands = CommandSet::kVersion2;
   std::size_t connection_count = 0;
   std::uint64_t account_count = 0;
   Nanoseconds warmup_ns = 0;
@@ -85,6 +102,8 @@ struct Workload {
   // Of the phases, without warmup.
   [[nodiscard]] Nanoseconds get_duration_ns() const;
   [[nodiscard]] double get_peak_rate() const;
+  // Returns the requests of warmup and all phases.
+  [[nodiscard]] double count_requests() const;
   // Returns connection_count plus the sessions of all session_storm faults.
   [[nodiscard]] std::size_t count_sessions() const;
   // Returns the holds per second of the phase that creates the most.

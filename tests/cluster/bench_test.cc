@@ -82,6 +82,42 @@ TEST_F(BenchTest, VerifiesARunWithOverlappingFaultsAndRemovesItsData) {
   EXPECT_TRUE(std::filesystem::is_empty(data_directory_));
 }
 
+TEST_F(BenchTest, VerifiesCardCommandsUnderFaultsAndOnARunningCluster) {
+  const std::filesystem::path path = directory_.get_path() / "workload.toml";
+  std::ofstream(path) << R"(
+seed = 1
+commands = "card"
+connection_count = 8
+account_count = 500
+initial_hold_count = 100
+hold_timeout_ms = 1000
+warmup_s = 0
+
+[[phase]]
+duration_s = 3
+rate = 1000
+arrival = "uniform"
+account_zipf = 0.5
+mix = { hold = 9, release = 1, settle = 4, read = 1, increment = 1, partial_release = 1, partial_settle = 1, purchase = 1, refund = 1, reverse = 1, repeat = 1 }
+sizes = [[72, 1], [333, 1]]
+duplicate_fraction = 0.05
+)" << kFaults;
+  const auto expect_verified = [](const Arguments& arguments) {
+    const CommandResult result = run_flatlog(arguments);
+    ASSERT_THAT(result, Succeeds());
+    const Json report = result.parse_json();
+    EXPECT_EQ(report["verified"], true);
+    EXPECT_GT(report["declined_count"], 0);
+    EXPECT_GT(report["verification"]["checked_read_count"], 0);
+    EXPECT_EQ(report["generator_threads"][0]["allocations"], 0);
+  };
+  expect_verified(make_arguments(path));
+  TestCluster cluster({.overrides = {"max_card_records=200000", "max_accounts=2000"}});
+  cluster.start_cluster();
+  cluster.deposit_amount(9'000'000'000'000'000'001U, 7);  // The run's first account has an earlier balance.
+  expect_verified({"bench", "--workload", path, "--config", cluster.get_config_path(), "--json"});
+}
+
 TEST_F(BenchTest, ClosesInitialHoldsWithoutADecline) {
   const std::filesystem::path path = directory_.get_path() / "workload.toml";
   std::ofstream(path) << R"(

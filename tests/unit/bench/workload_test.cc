@@ -50,7 +50,7 @@ TEST(WorkloadTest, ReadsValuesAndDefaults) {
   EXPECT_EQ(workload.warmup_ns, 500 * kMillisecond);
   EXPECT_EQ(workload.get_duration_ns(), 30 * kSecond);
   const Phase& phase = workload.phases.at(0);
-  EXPECT_THAT(phase.mix, testing::ElementsAre(0.5, 0.1, 0.4, 0));
+  EXPECT_THAT(phase.mix, testing::ElementsAre(0.5, 0.1, 0.4, 0, 0, 0, 0, 0, 0, 0, 0));
   EXPECT_EQ(phase.get_mean_command_bytes(), 176);
   EXPECT_EQ(phase.burst_size, 1);
   EXPECT_EQ(phase.connection_zipf, 0);

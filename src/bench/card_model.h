@@ -1,0 +1,73 @@
+// The rules of docs/ledger.md for the requests of card_flows.h. It shares no code with src/ledger.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "bench/paged_map.h"
+#include "flatlog/ledger_card.h"
+
+namespace flatlog::bench {
+
+struct CardModelOptions {
+  ledger::AccountId first_account_id = 0;
+  std::uint64_t account_count = 0;
+  std::int64_t id_retention_s = 0;
+};
+
+// Every party of a message exists and is active, every hold has a timeout, no amount overflows, no id conflicts, and
+// the table never fills. The ledger has no other card holds and batches, unless none of the model's holds expires.
+class CardModel {
+ public:
+  explicit CardModel(const CardModelOptions& options) : options_(options), accounts_(options.account_count) {}
+
+  // Does what the ledger does before an entry with log time `time_ns`.
+  void run_timers(Nanoseconds time_ns);
+  ledger::card::Result apply_command(const ledger::card::EncodedRequest& request, Index index);
+  [[nodiscard]] ledger::card::AccountResult read_account(ledger::AccountId id) const;
+  // Sets the balance of an account that existed before the run.
+  void adopt_balance(ledger::AccountId id, ledger::Balance posted) { get_account(id).posted = posted; }
+
+ private:
+  struct Account {
+    ledger::Balance posted = 0;
+    ledger::Amount held = 0;
+    ledger::Amount credit_limit = 0;
+    std::uint32_t version = 0;
+  };
+
+  struct Hold {
+    ledger::AccountId account_id = 0;
+    ledger::Amount remaining = 0;
+    ledger::Amount captured = 0;
+    std::int64_t deadline_s = 0;
+    std::size_t position = 0;  // In hold_keys_.
+  };
+
+  struct MessageOutcome {
+    ledger::ResultCode code = ledger::ResultCode::kOk;
+    ledger::Amount applied_amount = 0;
+    Index index = 0;
+  };
+
+  Account& get_account(ledger::AccountId id) { return accounts_.at(id - options_.first_account_id); }
+  ledger::card::Result set_account(const ledger::card::EncodedRequest& request);
+  ledger::card::Result apply_message(const ledger::card::EncodedRequest& request, Hold& hold, Index index);
+  MessageOutcome evaluate_message(const ledger::card::EncodedRequest& request, Hold& hold, Index index);
+  void move_funds(const ledger::card::EncodedRequest& post, ledger::Balance amount);
+  void store_hold(std::uint64_t key, Hold hold);
+
+  CardModelOptions options_;
+  Nanoseconds time_ns_ = 0;
+  std::vector<Account> accounts_;
+  PagedMap<Hold> holds_;
+  std::vector<std::uint64_t> hold_keys_;                      // The ledger's list of holds.
+  std::set<std::pair<std::int64_t, std::size_t>> deadlines_;  // With the position.
+  PagedMap<MessageOutcome> outcomes_;
+  std::deque<std::pair<std::int64_t, std::uint64_t>> outcome_keys_;  // With the origin time, first recorded first.
+};
+
+}  // namespace flatlog::bench
