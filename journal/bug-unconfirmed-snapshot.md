@@ -19,9 +19,10 @@ A leader also no longer replaces a probe that exactly the responding voters have
 
 - The snapshotter does not wait if its log is nearly full, if a file is corrupt or cannot be restored, or if a member may run 0.1.x. A correct
   program would otherwise deadlock or lose entries. `EmbeddedScenario.KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot` is the expected failure.
-- A change of the state that no command's result has shown is saved, and the right executable then answers queries from it. Detection needs a checksum
-  of the whole state from a majority at each snapshot's index, whereas replicas stagger their snapshots. The attempt below failed; `flatlog admin checksum`
-  does it on request. `KnownIssueSnapshotKeepsAChangeThatNoCommandResultShows` is the expected failure.
+- A change of the state that no command's result has shown is saved. Detection needs a checksum of the whole state from a majority at each
+  snapshot's index, whereas replicas stagger their snapshots. The attempt below failed; `flatlog admin checksum` does it on request.
+- In both cases, a return to the previous executable now [replaces the snapshot](executable-rollbacks.md). If the change is outside the code,
+  it does not: `KnownIssueSnapshotKeepsAChangeOutsideTheCode` is the expected failure.
 
 **Failed attempt: confirm the whole state.** In a prototype, a replica whose snapshot was due asked the leader for a checkpoint entry. Every voter
 reported its state checksum there, and the leader logged that of a majority. A replica published its snapshot if it had that checksum, and

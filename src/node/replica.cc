@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "node/catch_up/fetch_receiver.h"
 #include "node/catch_up/fetcher.h"
+#include "node/catch_up/rollback_repair.h"
 #include "node/control/observer_monitor.h"
 #include "node/frontend/client_service.h"
 #include "node/monitor/storage_monitor.h"
@@ -78,9 +79,10 @@ struct Replica::Parts final : StatusSource {
       : process(environment.process),
         names(encode_names(type)),
         random(environment.random_seed),
+        code_tracker(environment.code_id),
         ring(select_category(environment.arena, "entry ring"), config.ring_size_bytes),
-        storage(create_storage(get_paced_storage_options(config, id, random(), environment), environment.devices, ring,
-                               select_category(environment.arena, "log writer"))),
+        storage(create_storage(add_rollback_repair(get_paced_storage_options(config, id, random(), environment)),
+                               environment.devices, ring, select_category(environment.arena, "log writer"))),
         view{config, id,       environment.published, environment.tasks,
              ring,   *storage, environment.network,   environment.devices.clock},
         serving_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
@@ -89,9 +91,9 @@ struct Replica::Parts final : StatusSource {
                          environment.arena),
         peer_router(view, select_category(environment.arena, "connections and queues")),
         fetch_channel(environment.arena, config.queue_size_bytes),
-        snapshotter(view, background_state, environment.is_embedded),
+        snapshotter(view, background_state, code_tracker, environment.is_embedded),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
-        fetcher(view, fetch_receiver, environment.load_changed_config),
+        fetcher(view, fetch_receiver, environment.load_changed_config, &code_tracker),
         stream_server(view, fetcher.get_offers()),
         clients(view, *this, environment.client_agent_count, random(), environment.arena) {
     agents.client_agents = clients.get_client_agents();
@@ -110,6 +112,14 @@ struct Replica::Parts final : StatusSource {
     environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
     agents.tasks.push_back({"storage-monitor", &storage_monitor});
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
+  }
+
+  StorageOptions add_rollback_repair(StorageOptions options) {
+    if (!code_tracker.is_enabled()) return options;
+    options.review_snapshot = [this](SnapshotReplacer& replacer) {
+      repair_rollback(view, code_tracker.get_id(), replacer);
+    };
+    return options;
   }
 
   void create_peer_agents(const ReplicaEnvironment& environment) {
@@ -158,6 +168,7 @@ struct Replica::Parts final : StatusSource {
   const ProcessStatistics& process;
   const EncodedNames names;
   Random random;
+  CodeTracker code_tracker;
   EntryRing ring;
   std::unique_ptr<Storage> storage;
   ReplicaView view;
@@ -188,6 +199,7 @@ Replica::~Replica() = default;
 
 void Replica::recover() {
   parts_->sequencer->recover();
+  parts_->code_tracker.load_start_history(parts_->storage->get_snapshot_store());
   parts_->view.network.start_listening();
 }
 

@@ -46,6 +46,7 @@ struct ReplicaEnvironment {
   bool is_spinning = false;         // The threads that poll the peer agents never sleep.
   std::uint64_t executable_id = 0;  // Differs if the code of the state machine may differ.
   bool is_embedded = false;         // The state machine is not built in, so only a second execution confirms a result.
+  CodeId code_id;                   // Of an embedded state machine. Unlike its executable_id, it repeats.
   ConfigLoader load_changed_config;
 };
 

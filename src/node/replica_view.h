@@ -142,10 +142,10 @@ class FetchTarget {
   [[nodiscard]] virtual bool submit_entries(Term term, Bytes entries) = 0;
   [[nodiscard]] virtual std::size_t get_max_submit_bytes() const = 0;
 
-  // Stores the snapshot that `download` writes, verifies it against `info`, and installs it unless the
-  // log has reached it meanwhile. Returns false if the content does not match `info`. An exception
-  // from `download` abandons the snapshot and propagates.
-  virtual bool install_snapshot(Term term, const SnapshotInfo& info, const TermStarts& term_starts,
+  // Stores the content that `download` copies from `source`, and installs it unless the log has reached it meanwhile.
+  // Returns false if the content does not match the source's SnapshotInfo. An exception from `download` abandons the
+  // snapshot and propagates.
+  virtual bool install_snapshot(Term term, const SnapshotReader& source,
                                 const std::function<void(SnapshotOutput&)>& download) = 0;
 };
 

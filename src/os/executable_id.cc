@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/checksum.h"
@@ -17,13 +18,34 @@ namespace {
 
 constexpr const char* kExecutablePath = "/proc/self/exe";
 
-// Stops at the first object, which is the executable. Debug information follows the segments.
-int find_segments_end(dl_phdr_info* object, std::size_t /*size_bytes*/, void* result) {
-  auto& end_offset = *static_cast<std::size_t*>(result);
+struct LoadedObject {
+  std::string path;
+  std::size_t size_bytes = 0;  // Up to the end of its segments. Debug information follows them.
+};
+
+int append_object(dl_phdr_info* object, std::size_t /*size_bytes*/, void* result) {
+  auto& objects = *static_cast<std::vector<LoadedObject>*>(result);
+  LoadedObject loaded{.path = objects.empty() ? kExecutablePath : object->dlpi_name};
   for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-    if (segment.p_type == PT_LOAD) end_offset = std::max<std::size_t>(end_offset, segment.p_offset + segment.p_filesz);
+    if (segment.p_type != PT_LOAD) continue;
+    loaded.size_bytes = std::max<std::size_t>(loaded.size_bytes, segment.p_offset + segment.p_filesz);
   }
-  return 1;
+  objects.push_back(std::move(loaded));
+  return 0;
+}
+
+// The first is the executable.
+std::vector<LoadedObject> list_loaded_objects() {
+  std::vector<LoadedObject> objects;
+  dl_iterate_phdr(append_object, &objects);
+  return objects;
+}
+
+// In memory, the data has relocated addresses. Stripping changes the file header.
+std::uint64_t compute_object_checksum(const LoadedObject& object, std::uint64_t seed) {
+  std::vector<std::byte> content(object.size_bytes);
+  read_file_prefix(object.path, content);
+  return compute_checksum(Bytes(content).subspan(sizeof(ElfW(Ehdr))), seed);
 }
 
 std::uint64_t draw_random_id() {
@@ -42,12 +64,26 @@ std::uint64_t compute_executable_id(bool is_embedded) {
                 kExecutablePath);
     return draw_random_id();
   }
-  std::size_t size_bytes = 0;
-  dl_iterate_phdr(find_segments_end, &size_bytes);
-  // In memory, the data has relocated addresses. Stripping changes the file header.
-  std::vector<std::byte> content(size_bytes);
-  read_file_prefix(kExecutablePath, content);
-  return compute_checksum(Bytes(content).subspan(sizeof(ElfW(Ehdr))), 0);
+  return compute_executable_checksum();
+}
+
+std::uint64_t compute_executable_checksum() {
+  if (eaccess(kExecutablePath, R_OK) == 0) return compute_object_checksum(list_loaded_objects().front(), 0);
+  log_message(
+      LogLevel::kWarning,
+      "cannot read {}, so this node cannot recognize a rollback of its executable; give its user read permission",
+      kExecutablePath);
+  return 0;
+}
+
+std::uint64_t compute_library_checksum() {
+  const std::vector<LoadedObject> objects = list_loaded_objects();
+  std::uint64_t checksum = 0;
+  // The vDSO has no file.
+  for (const LoadedObject& object : std::span(objects).subspan(1)) {
+    if (eaccess(object.path.c_str(), R_OK) == 0) checksum = compute_object_checksum(object, checksum);
+  }
+  return checksum;
 }
 
 }  // namespace flatlog

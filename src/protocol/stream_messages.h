@@ -37,7 +37,7 @@ enum class StreamFrameType : std::uint16_t {
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
   kHeartbeat = 17,     // HeartbeatState if the request includes_notices, and otherwise no payload.
-  kSnapshotInfo = 18,  // SnapshotInfo.
+  kSnapshotInfo = 18,  // SnapshotInfo, and then a CodeHistory if the request includes_node_state.
   kSnapshotData = 19,  // The next bytes of the snapshot's content.
   kError = 20,         // StreamError. It is the last frame.
   // The last Index of the node's log. kEntries frames follow with the entries from commit_index + 1 to that index.
@@ -52,12 +52,13 @@ enum class StreamFrameType : std::uint16_t {
 struct StreamRequest {
   FrameHeader frame;
   Index first_index = 0;
-  Index last_index = kMaxIndex;          // Inclusive.
-  std::uint32_t max_payload_bytes = 0;   // Of each frame from the node; at least kMaxEntryBytes.
-  std::uint8_t avoids_leader = 0;        // 1: end with kNodeIsLeader if the node is or becomes the leader.
-  std::uint8_t includes_notices = 0;     // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
-  std::uint8_t salvages_snapshot = 0;    // 1: kDownloadSnapshot uses Storage::open_salvage_snapshot.
-  std::uint8_t includes_node_state = 0;  // 1: a kLogEnd frame includes a LogEndState. Version 0.2 ignores it.
+  Index last_index = kMaxIndex;         // Inclusive.
+  std::uint32_t max_payload_bytes = 0;  // Of each frame from the node; at least kMaxEntryBytes.
+  std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
+  std::uint8_t includes_notices = 0;    // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
+  std::uint8_t salvages_snapshot = 0;   // 1: kDownloadSnapshot uses Storage::open_salvage_snapshot.
+  // 1: a kLogEnd frame includes a LogEndState. From version 0.4 on, kSnapshotInfo includes a CodeHistory.
+  std::uint8_t includes_node_state = 0;
 };
 static_assert(sizeof(StreamRequest) == 32);
 

@@ -136,22 +136,24 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   ProcessStatistics statistics{.process_id = static_cast<std::uint32_t>(getpid())};
   std::random_device device;
   const AgentCounts counts = get_agent_counts(config, cpu_map);
-  Replica replica(config, id, type,
-                  {.arena = arena,
-                   .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock,
-                               read_host_identity(node.data_directory, config.marker_directory), record_store.get()},
-                   .network = *network,
-                   .published = *published,
-                   .tasks = tasks,
-                   .process = statistics,
-                   .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
-                   .client_agent_count = counts.client_agent_count,
-                   .peer_agent_count = counts.peer_agent_count,
-                   .is_alone_on_host = is_alone_on_host(config, node),
-                   .is_spinning = cpu_map.is_dedicated,
-                   .executable_id = compute_executable_id(!is_built_in(type)),
-                   .is_embedded = !is_built_in(type),
-                   .load_changed_config = std::bind_front(&ConfigReloader::load_changed_config, &config_reloader)});
+  Replica replica(
+      config, id, type,
+      {.arena = arena,
+       .devices = {*log_disk, snapshot_disk ? *snapshot_disk : *log_disk, *marker, clock,
+                   read_host_identity(node.data_directory, config.marker_directory), record_store.get()},
+       .network = *network,
+       .published = *published,
+       .tasks = tasks,
+       .process = statistics,
+       .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
+       .client_agent_count = counts.client_agent_count,
+       .peer_agent_count = counts.peer_agent_count,
+       .is_alone_on_host = is_alone_on_host(config, node),
+       .is_spinning = cpu_map.is_dedicated,
+       .executable_id = compute_executable_id(!is_built_in(type)),
+       .is_embedded = !is_built_in(type),
+       .code_id = is_built_in(type) ? CodeId() : CodeId{compute_executable_checksum(), compute_library_checksum()},
+       .load_changed_config = std::bind_front(&ConfigReloader::load_changed_config, &config_reloader)});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config));

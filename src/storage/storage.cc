@@ -16,6 +16,7 @@
 #include "storage/log/salvage_reader.h"
 #include "storage/log/segment_log_reader.h"
 #include "storage/log/segment_log_writer.h"
+#include "storage/snapshot/snapshot_replacer.h"
 #include "storage/snapshot/snapshot_slots.h"
 
 namespace flatlog {
@@ -55,9 +56,7 @@ class DirectoryStorage final : public Storage {
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
-    const DirectoryVerdict verdict =
-        assess_directory(options_, {devices_.log_disk, metadata, directory_->segments, snapshots_, scan}, marker,
-                         devices_.directory_record_store);
+    const DirectoryVerdict verdict = assess_scan(scan);
     const std::string& damage = verdict.damage;
     replaces_directory_ = verdict.replaces_directory;
     state_ = verdict.is_marker_current ? marker->recovery_state : RecoveryState::kUnverified;
@@ -183,6 +182,23 @@ class DirectoryStorage final : public Storage {
     return decode_record<Record>(buffer.read_file(*file, 0), salt).value_or(Record());
   }
 
+  [[nodiscard]] DirectoryVerdict assess_scan(const LogScan& scan) const {
+    return assess_directory(options_, {devices_.log_disk, directory_->metadata, directory_->segments, snapshots_, scan},
+                            Marker(devices_.marker).load_state(), devices_.directory_record_store);
+  }
+
+  void review_snapshot() {
+    if (!options_.review_snapshot || snapshots_.get_newest_sequence() == 0) return;
+    SlotReplacer replacer(
+        snapshots_,
+        [this](const EntryId& snapshot_id, const EntryCallback& on_entry, const TailCallback& on_tail) {
+          return scan_log(directory_->segments, directory_->metadata.get_record(), snapshot_id,
+                          options_.transfer_size_bytes, on_entry, on_tail);
+        },
+        [this](const LogScan& scan) { return assess_scan(scan).damage.empty(); });
+    options_.review_snapshot(replacer);
+  }
+
   // Syncs first, because a killed process may have left writes that are readable but not durable.
   LogScan replay_directory(RecoveryTarget& target) {
     SegmentSet& segments = directory_->segments;
@@ -199,6 +215,7 @@ class DirectoryStorage final : public Storage {
       previous_ring_size_bytes_ = ring.ring_size_bytes;
     }
     snapshots_.select_intact_snapshot();
+    review_snapshot();
     if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
     // Before the tail, scan_log delivers only committed entries.
     target.set_overflow_commit_limit(kNoIndex);

@@ -16,10 +16,13 @@
 #include "io/disk.h"
 #include "io/host_identity.h"
 #include "protocol/admin_messages.h"
+#include "protocol/code_history.h"
 #include "protocol/entry_ring.h"
 #include "protocol/term_starts.h"
 
 namespace flatlog {
+
+class SnapshotReplacer;
 
 struct StorageOptions {
   ClusterId cluster_id = 0;
@@ -39,6 +42,8 @@ struct StorageOptions {
   // If set, this is called on the disk thread with the middle index of each batch that is larger than a transfer. It
   // returns the yield_timeout_ns of WriteQueue::submit_write, and neither blocks nor allocates.
   std::function<Nanoseconds(Index)> get_yield_timeout_ns;
+  // If set, Storage::recover calls this before it loads a snapshot. The SnapshotStore can be read meanwhile.
+  std::function<void(SnapshotReplacer&)> review_snapshot;
 };
 
 // The part of the metadata record that consensus changes.
@@ -144,14 +149,16 @@ class SnapshotReader : public SnapshotInput {
   [[nodiscard]] virtual const SnapshotInfo& get_info() const = 0;
   // Returns those that were written with the snapshot, or none.
   [[nodiscard]] virtual TermStarts read_term_starts() const { return {}; }
+  [[nodiscard]] virtual CodeHistory read_code_history() const { return {}; }
 };
 
 // Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it, which is also how
 // to continue after DiskFull.
 class SnapshotWriter : public SnapshotOutput {
  public:
-  // Optional, before finish_content.
+  // These two are optional, before finish_content.
   virtual void write_term_starts(const TermStarts& term_starts) = 0;
+  virtual void write_code_history(const CodeHistory& history) = 0;
   // Writes and syncs the remaining content. The snapshot is not valid yet.
   virtual SnapshotInfo finish_content(const EntryId& last_id) = 0;
   // After finish_content. Reads all content, because another process's write may cause no event. Returns why it is
@@ -181,6 +188,27 @@ class SnapshotStore {
   // Durably copies each file that was deleted while open back to its name. Returns whether there was one. No
   // SnapshotWriter may write meanwhile.
   virtual bool restore_deleted_files() = 0;
+  // The code that has run on this node, whether or not it saved a snapshot. Empty if the file is missing or corrupt.
+  [[nodiscard]] virtual CodeHistory load_start_history() const { return {}; }
+  virtual void save_start_history(const CodeHistory& /*history*/) {}
+};
+
+// Exchanges the snapshot from which recovery starts. All methods block, and none may follow one that has replaced it.
+class SnapshotReplacer {
+ public:
+  virtual ~SnapshotReplacer() = default;
+  // A damaged directory stays unchanged until its repair, so the other methods then return false.
+  [[nodiscard]] virtual bool is_directory_intact() = 0;
+  // Whether the log has the entry `id` or starts after it, and has all later entries.
+  [[nodiscard]] virtual bool can_replay_from(const EntryId& id) = 0;
+  // Whether the committed entry `id` is beyond the log, and its history, which has `term_starts`, continues this one.
+  [[nodiscard]] virtual bool can_skip_to(const EntryId& id, const TermStarts& term_starts) = 0;
+  // These two durably discard the newest snapshot, or both, if the remaining files have all entries.
+  [[nodiscard]] virtual bool try_revert_to_previous() = 0;
+  [[nodiscard]] virtual bool try_discard_snapshots() = 0;
+  // Durably makes `source` the only snapshot. After a false result or an exception, the newest one is unchanged.
+  // Precondition: can_replay_from or can_skip_to holds for its last entry.
+  [[nodiscard]] virtual bool try_store_snapshot(SnapshotReader& source, const PaceCallback& pace) = 0;
 };
 
 // Receives the durable state in order during Storage::recover.

@@ -52,6 +52,8 @@ struct EntryStreamOptions {
   ConnectionOffers* offers = nullptr;                    // If set, it outlives the stream.
   std::function<void(const Membership&)> on_membership;  // Called with the membership that a node reports.
   std::function<void(const Disconnect&)> on_disconnect;
+  // If set, downloads include the CodeHistory, and take a snapshot for which this is true only if no other is offered.
+  std::function<bool(const CodeHistory&)> avoids_snapshot;
   std::stop_token stop_token;  // After a stop request, download_snapshot throws Error.
 };
 

@@ -30,6 +30,7 @@ class MonitoredDownload final : public SnapshotReader {
 
   [[nodiscard]] const SnapshotInfo& get_info() const override { return download_.get_info(); }
   [[nodiscard]] TermStarts read_term_starts() const override { return download_.read_term_starts(); }
+  [[nodiscard]] CodeHistory read_code_history() const override { return download_.read_code_history(); }
   // 0 unless it abandoned the download.
   [[nodiscard]] double get_slow_bytes_per_s() const { return slow_bytes_per_s_; }
 
@@ -55,6 +56,35 @@ class MonitoredDownload final : public SnapshotReader {
   std::uint64_t remaining_bytes_;
   double slow_bytes_per_s_ = 0;
 };
+
+// The sources whose snapshot EntryStreamOptions::avoids_snapshot selects. They get a second attempt after all others.
+class AvoidedSources {
+ public:
+  explicit AvoidedSources(const EntryStreamOptions& options) : is_avoided_(options.avoids_snapshot) {}
+
+  bool try_defer_source(const StreamSource& source, const SnapshotReader& snapshot) {
+    if (!is_avoided_ || !is_avoided_(snapshot.read_code_history())) return false;
+    sources_.push_back(source);
+    return true;
+  }
+
+  // Returns false unless sources are deferred. None is deferred afterwards.
+  bool try_restart_pass(SourcePass& pass) {
+    if (sources_.empty()) return false;
+    pass = SourcePass(std::exchange(sources_, {}));
+    is_avoided_ = nullptr;
+    return true;
+  }
+
+ private:
+  std::function<bool(const CodeHistory&)> is_avoided_;
+  SourceList sources_;
+};
+
+void check_snapshot_index(const StreamConnection& connection, Index index, Index commit_index) {
+  if (index <= commit_index) return;
+  connection.throw_failure(DisconnectReason::kStale, fmt::format("its snapshot at index {} is beyond the log", index));
+}
 
 // If this many sources are slow, the consumer's own link is the likely limit.
 constexpr std::size_t kMaxAbandonedDownloadCount = 3;
@@ -123,29 +153,29 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
   std::multimap<double, StreamSource, std::greater<>> slow_sources;  // By bytes per second.
   std::size_t abandoned_count = 0;
   std::optional<Index> current_commit_index;  // The highest of the current nodes.
-  while (!pass.is_finished() || !slow_sources.empty()) {
+  AvoidedSources avoided_sources(options_);
+  while (!pass.is_finished() || !slow_sources.empty() || avoided_sources.try_restart_pass(pass)) {
     const bool is_monitored = !pass.is_finished() && !is_pinned() && abandoned_count < kMaxAbandonedDownloadCount;
     const StreamSource source =
         is_monitored || slow_sources.empty() ? pass.take_source() : slow_sources.extract(slow_sources.begin()).mapped();
     StreamConnectionOptions options = get_connection_options(StreamFrameType::kDownloadSnapshot);
     options.silence_timeout_ns = download_timeout_ns_;
     options.stop_token = options_.stop_token;
+    options.includes_code_history = options_.avoids_snapshot != nullptr;
     StreamConnection connection(network_, clock_, source, options);
     std::optional<SnapshotDownload> download;
     std::optional<MonitoredDownload> monitored;
     try {
       const SnapshotInfo info = download.emplace(connection, get_next_index()).get_info();
       adopt_notice(connection);
+      if (avoided_sources.try_defer_source(source, *download)) continue;
       // No checksum ties a snapshot to the cluster's history, and a node that is not current may have another one.
       if (!timing_.is_current(connection.get_last_header().staleness_ns) && !is_pinned()) {
         if (!source.is_fallback) {
           pass.defer_fallback(source);
           continue;
         }
-        if (info.last_id.index > current_commit_index.value_or(kMaxIndex)) {
-          connection.throw_failure(DisconnectReason::kStale,
-                                   fmt::format("its snapshot at index {} is beyond the log", info.last_id.index));
-        }
+        check_snapshot_index(connection, info.last_id.index, current_commit_index.value_or(kMaxIndex));
       }
       check_snapshot_history(connection, info.last_id);
       SnapshotReader* content = &*download;

@@ -6,7 +6,10 @@ namespace flatlog {
 
 SnapshotDownload::SnapshotDownload(StreamConnection& connection, Index min_index) : connection_(connection) {
   const StreamFrame frame = connection_.wait_for_frame(StreamFrameType::kSnapshotInfo);
-  if (frame.payload.size() == sizeof(SnapshotInfo)) info_ = load_struct<SnapshotInfo>(frame.payload);
+  const bool has_history = connection.get_request().includes_node_state != 0 &&
+                           frame.payload.size() == sizeof(SnapshotInfo) + sizeof(CodeHistory);
+  if (has_history || frame.payload.size() == sizeof(SnapshotInfo)) info_ = load_struct<SnapshotInfo>(frame.payload);
+  if (has_history) code_history_ = load_struct<CodeHistory>(frame.payload.subspan(sizeof(SnapshotInfo)));
   const Index max_index =
       connection.get_request().salvages_snapshot != 0 ? connection.get_request().last_index : frame.header.commit_index;
   if (info_.last_id.index < min_index || info_.last_id.index > max_index || info_.size_bytes == 0) {

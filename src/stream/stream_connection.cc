@@ -83,7 +83,8 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
                .avoids_leader = static_cast<std::uint8_t>(source.avoids_leader),
                .includes_notices = 1,
                .salvages_snapshot = static_cast<std::uint8_t>(options.salvages_snapshot),
-               .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted)},
+               .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted ||
+                                                                options.includes_code_history)},
       silence_timeout_ns_(options.silence_timeout_ns),
       stop_token_(options.stop_token),
       dial_time_ns_(clock.get_monotonic_ns()),

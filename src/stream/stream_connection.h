@@ -52,6 +52,7 @@ struct StreamConnectionOptions {
   ConnectionOffers* offers = nullptr;  // If set, it outlives the connection.
   std::stop_token stop_token;          // After a stop request, wait_for_frame throws Error.
   bool salvages_snapshot = false;
+  bool includes_code_history = false;  // For kDownloadSnapshot.
 };
 
 class StreamConnection {

@@ -7,15 +7,23 @@ target_compile_definitions(flatlog_cluster_harness PUBLIC FLATLOG_EXECUTABLE="$<
 target_link_libraries(flatlog_cluster_harness PUBLIC flatlog_provision flatlog_client flatlog_ledger nlohmann_json::nlohmann_json
                                                      GTest::gmock)
 
-add_executable(embedded_server embedded_server.cc)
-flatlog_set_compile_options(embedded_server)
-target_include_directories(embedded_server PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(embedded_server PRIVATE flatlog::server flatlog_ledger)
+function(add_embedded_server name snapshot_error)
+  add_executable(${name} embedded_server.cc)
+  flatlog_set_compile_options(${name})
+  target_compile_definitions(${name} PRIVATE FLATLOG_SNAPSHOT_ERROR=${snapshot_error})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE flatlog::server flatlog_ledger)
+endfunction()
+add_embedded_server(embedded_server 0)
+add_embedded_server(changed_embedded_server 1)
+add_embedded_server(initial_embedded_server 2)
 
 file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(cluster_test ${sources})
 flatlog_set_compile_options(cluster_test)
 target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness flatlog_audit flatlog_backup flatlog_bench GTest::gtest_main)
-target_compile_definitions(cluster_test PRIVATE FLATLOG_EMBEDDED_SERVER="$<TARGET_FILE:embedded_server>")
-add_dependencies(cluster_test flatlog embedded_server)
+target_compile_definitions(cluster_test PRIVATE FLATLOG_EMBEDDED_SERVER="$<TARGET_FILE:embedded_server>"
+                                                FLATLOG_CHANGED_SERVER="$<TARGET_FILE:changed_embedded_server>"
+                                                FLATLOG_INITIAL_SERVER="$<TARGET_FILE:initial_embedded_server>")
+add_dependencies(cluster_test flatlog embedded_server changed_embedded_server initial_embedded_server)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES PROPERTIES LABELS cluster TIMEOUT 300)

@@ -32,7 +32,7 @@ int main(int argc, char** argv) try {
   CHECK(argc == 6);
   const std::filesystem::path config_path = argv[3];
   const std::string id = argv[5];
-  PaymentBuild build;
+  PaymentBuild build{.snapshot_error = FLATLOG_SNAPSHOT_ERROR};
   std::ifstream file(config_path.parent_path() / ("node-" + id + ".build"));
   file >> build.min_version >> build.max_version >> build.version_1_limit >> build.apply_delay_ns >> wall_clock_error_s;
   CHECK(!file.fail());

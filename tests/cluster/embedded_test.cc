@@ -460,5 +460,34 @@ TEST_F(WrongClockTest, LongOutageExpiresHoldsOnlyOnAnOperatorsCommand) {
   EXPECT_EQ(cluster_.run_request({"admin", "adopt-wall-clocks", "--cancel"}).at("slowdown_ns"), 0);
 }
 
+TEST(EmbeddedRollbackTest, PreviousExecutableReplacesTheSnapshotsOfAChangedOne) {
+  EmbeddedCluster cluster;
+  cluster.get_nodes().format_replicas();
+  const auto run_on_node_3 = [&](const char* executable, const std::function<void()>& action) {
+    LocalCluster servers({cluster.get_config_path(), executable});
+    servers.start_node(3);
+    cluster.wait_for_value(3, "/verified", true);
+    action();
+    servers.signal_node(3, SIGTERM);
+    servers.wait_for_exit(3, kTimeoutNs);
+  };
+  cluster.start_server(1, kVersion1);
+  cluster.start_server(2, kVersion1);
+  std::filesystem::copy_file(cluster.get_directory() / "node-1.build", cluster.get_directory() / "node-3.build");
+  // A node's first executable could replay the whole log, and would need no download.
+  run_on_node_3(FLATLOG_INITIAL_SERVER, [&] { cluster.pay_amount(700); });
+  run_on_node_3(FLATLOG_EMBEDDED_SERVER, [&] { cluster.pay_amount(100); });
+  run_on_node_3(FLATLOG_CHANGED_SERVER, [&] {
+    for (int count = 0; count < 2; ++count) {
+      cluster.pay_amount(50);
+      ASSERT_EQ(cluster.run_command({"admin", "snapshot"}).exit_status, 0);
+    }
+  });
+  run_on_node_3(FLATLOG_EMBEDDED_SERVER, [&] {
+    cluster.transfer_leadership(3);
+    EXPECT_EQ(cluster.read_total(), 900);
+  });
+}
+
 }  // namespace
 }  // namespace flatlog::cluster_test

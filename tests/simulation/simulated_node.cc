@@ -20,6 +20,8 @@ SimulatedDiskOptions draw_disk_options(SimulatedDiskOptions options, Random& ran
   return options;
 }
 
+constexpr std::uint64_t kFirstExecutableChecksum = 100;
+
 struct AgentThread {
   Agent* agent = nullptr;
   Nanoseconds pause_end_ns = 0;
@@ -33,22 +35,25 @@ struct SimulatedNode::Process {
       : config(node.get_local_config()),
         endpoint(node.environment_.network,
                  {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
-        replica(config, node.id_, *node.type_,
-                {.arena = arena,
-                 .devices = {node.disk_, node.disk_, node.marker_, node.clock_, node.host_identity_},
-                 .network = endpoint,
-                 .published = published,
-                 .tasks = tasks,
-                 .process = statistics,
-                 .random_seed = node.scheduler_.get_random()(),
-                 .client_agent_count = node.environment_.options.client_agent_count,
-                 .peer_agent_count = node.environment_.options.peer_agent_count,
-                 .is_alone_on_host = node.environment_.options.is_alone_on_host,
-                 // Only dedicated mode has several peer agents.
-                 .is_spinning = node.environment_.options.peer_agent_count > 1,
-                 .executable_id =
-                     node.environment_.options.is_embedded ? node.scheduler_.get_random()() : node.executable_id_,
-                 .is_embedded = node.environment_.options.is_embedded}) {}
+        replica(
+            config, node.id_, *node.type_,
+            {.arena = arena,
+             .devices = {node.disk_, node.disk_, node.marker_, node.clock_, node.host_identity_},
+             .network = endpoint,
+             .published = published,
+             .tasks = tasks,
+             .process = statistics,
+             .random_seed = node.scheduler_.get_random()(),
+             .client_agent_count = node.environment_.options.client_agent_count,
+             .peer_agent_count = node.environment_.options.peer_agent_count,
+             .is_alone_on_host = node.environment_.options.is_alone_on_host,
+             // Only dedicated mode has several peer agents.
+             .is_spinning = node.environment_.options.peer_agent_count > 1,
+             .executable_id =
+                 node.environment_.options.is_embedded ? node.scheduler_.get_random()() : node.executable_id_,
+             .is_embedded = node.environment_.options.is_embedded,
+             .code_id = node.environment_.options.is_embedded ? CodeId{kFirstExecutableChecksum + node.executable_id_}
+                                                              : CodeId()}) {}
 
   PublishedState published;
   TaskState tasks;

@@ -45,8 +45,10 @@ Stage FetchReceiver::exchange_stage(Stage stage) {
   return channel_.install_stage;
 }
 
-bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info, const TermStarts& term_starts,
+bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
                                      const std::function<void(SnapshotOutput&)>& download) {
+  const SnapshotInfo& info = source.get_info();
+  const TermStarts term_starts = source.read_term_starts();
   if (info.last_id.index <= wait_for_committed_id().index) return true;
   // The unwritten entries may need log space, which only the snapshotter can free.
   while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index())
@@ -57,6 +59,7 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotInfo& info, const 
     const Snapshotter::WriterLock lock(snapshotter_);
     const std::unique_ptr<SnapshotWriter> writer = store.create_writer([](std::size_t /*size_bytes*/) {});
     writer->write_term_starts(term_starts);
+    writer->write_code_history(snapshotter_.get_code_tracker().read_history(source));
     download(*writer);
     const SnapshotInfo stored = writer->finish_content(info.last_id);
     if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;

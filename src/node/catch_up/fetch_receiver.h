@@ -17,7 +17,7 @@ class FetchReceiver final : public FetchTarget {
   EntryId wait_for_committed_id() override;
   [[nodiscard]] bool submit_entries(Term term, Bytes entries) override;
   [[nodiscard]] std::size_t get_max_submit_bytes() const override;
-  bool install_snapshot(Term term, const SnapshotInfo& info, const TermStarts& term_starts,
+  bool install_snapshot(Term term, const SnapshotReader& source,
                         const std::function<void(SnapshotOutput&)>& download) override;
 
  private:

@@ -39,11 +39,13 @@ void seek_after_committed_entry(EntryStream& stream, FetchTarget& target, const 
 
 }  // namespace
 
-Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader load_changed_config)
+Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader load_changed_config,
+                 const CodeTracker* code_tracker)
     : replica_(replica),
       target_(target),
       is_observer_(replica.config.get_node(replica.id).is_observer),
-      load_changed_config_(std::move(load_changed_config)) {
+      load_changed_config_(std::move(load_changed_config)),
+      code_tracker_(code_tracker) {
   replica_.tasks.fetcher.is_fetching = is_observer_;
 }
 
@@ -130,6 +132,9 @@ void Fetcher::open_stream() {
   options.unavailable_timeout_ns = 0;
   options.expects_entries = !is_observer_ && !is_probing_;
   options.is_fetcher = !is_probing_;
+  if (code_tracker_ != nullptr && code_tracker_->is_enabled()) {
+    options.avoids_snapshot = std::bind_front(&CodeTracker::has_later_code, code_tracker_);
+  }
   stream_.emplace(replica_.config, replica_.network, replica_.clock, std::move(options));
   if (!is_probing_) seek_after_committed_entry(*stream_, target_, replica_.published);
   // This executable may be unable to reproduce the results of the oldest entries.
@@ -249,7 +254,7 @@ void Fetcher::fetch_snapshot() {
     log_message(LogLevel::kInfo, "replica {} downloads a snapshot: index={} size_bytes={}", replica_.id,
                 snapshot.last_id.index, snapshot.size_bytes);
     const auto download = [&](SnapshotOutput& output) { copy_snapshot(snapshot, input, output); };
-    if (!target_.install_snapshot(term, snapshot, input.read_term_starts(), download)) throw FetchInterrupted();
+    if (!target_.install_snapshot(term, input, download)) throw FetchInterrupted();
   });
   if (info && target_.wait_for_committed_id() != info->last_id)
     seek_after_committed_entry(*stream_, target_, replica_.published);

@@ -5,6 +5,7 @@
 #include "base/agent.h"
 #include "node/replica_view.h"
 #include "node/sequencer/freshness_tracker.h"
+#include "node/snapshot/code_tracker.h"
 #include "stream/parallel_fetch.h"
 
 namespace flatlog {
@@ -13,8 +14,9 @@ namespace flatlog {
 // snapshot if it is empty or none retains them. It is paced, because the disk may be shared with the majority.
 class Fetcher final : public Task {
  public:
-  // Does no I/O.
-  Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader load_changed_config = {});
+  // Does no I/O. `code_tracker` may be null.
+  Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader load_changed_config = {},
+          const CodeTracker* code_tracker = nullptr);
 
   // Throws Error if the cluster's log does not continue this node's committed entries.
   void run_step() override;
@@ -44,6 +46,7 @@ class Fetcher final : public Task {
   FetchTarget& target_;
   bool is_observer_;
   ConfigLoader load_changed_config_;
+  const CodeTracker* code_tracker_;
   std::optional<Config> reloaded_config_;  // Only for its nodes.
   ConnectionOffers offers_;
   std::optional<EntryStream> stream_;

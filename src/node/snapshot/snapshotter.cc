@@ -18,17 +18,20 @@ Snapshotter::WriterLock::WriterLock(Snapshotter& snapshotter) : snapshotter_(sna
   snapshotter.is_writer_requested_ = false;
 }
 
-Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state, bool is_embedded)
+Snapshotter::Snapshotter(const ReplicaView& replica, ReplicatedState& state, CodeTracker& code_tracker,
+                         bool is_embedded)
     : replica_(replica),
       is_observer_(replica.config.get_node(replica.id).is_observer),
       is_embedded_(is_embedded),
       state_(state),
+      code_tracker_(code_tracker),
       reader_(replica),
       schedule_(replica.id),
       snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
   // Entries can become durable as soon as the storage monitor has begun a repair.
+  code_tracker_.save_start_history(replica_.storage.get_snapshot_store());
   if (!recovered_index_) recovered_index_ = replica_.storage.get_log_writer().get_durable_index();
   if (replica_.storage.is_read_only()) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
@@ -87,6 +90,14 @@ void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
 
 void Snapshotter::load_snapshot() {
   const std::unique_ptr<SnapshotReader> reader = replica_.storage.get_snapshot_store().open_newest();
+  loaded_history_ = code_tracker_.read_history(*reader);
+  has_state_of_later_code_ = code_tracker_.has_later_code(loaded_history_);
+  if (has_state_of_later_code_) {
+    log_message(LogLevel::kWarning,
+                "replica {} continues from a snapshot that a later executable computed, because it found no other; see "
+                "\"Rollbacks\" in docs/embedding.md",
+                replica_.id);
+  }
   state_.load_snapshot(*reader, reader->read_term_starts());
   snapshot_result_checksum_ = state_.get_result_checksum();
   applied_bytes_ = 0;
@@ -184,6 +195,7 @@ void Snapshotter::write_snapshot() {
     written_bytes_.add(size_bytes);
   });
   writer->write_term_starts(state_.get_term_starts());
+  writer->write_code_history(code_tracker_.extend_history(loaded_history_));
   state_.save_snapshot(*writer);
   const SnapshotInfo info = writer->finish_content(state_.get_applied_id());
   const std::uint64_t result_checksum = state_.get_result_checksum();

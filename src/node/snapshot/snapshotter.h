@@ -9,6 +9,7 @@
 #include "base/counter.h"
 #include "node/apply/result_counter.h"
 #include "node/replica_view.h"
+#include "node/snapshot/code_tracker.h"
 #include "node/snapshot/snapshot_schedule.h"
 #include "node/stream_server/committed_entry_reader.h"
 #include "session/replicated_state.h"
@@ -32,7 +33,7 @@ class Snapshotter final : public Task {
   };
 
   // If the state machine `is_embedded`, a snapshot is published only after a result record has confirmed it.
-  Snapshotter(const ReplicaView& replica, ReplicatedState& state, bool is_embedded);
+  Snapshotter(const ReplicaView& replica, ReplicatedState& state, CodeTracker& code_tracker, bool is_embedded);
 
   void run_step() override;
 
@@ -47,6 +48,9 @@ class Snapshotter final : public Task {
   // Whether a file stayed deleted after the snapshot files were restored. No result record can be stored then.
   [[nodiscard]] bool has_unrestorable_file() const { return has_unrestorable_file_; }
   void set_unrestorable_file(bool is_present) { has_unrestorable_file_ = is_present; }
+  // Whether code that came after this process's has computed the snapshot from which the state continues.
+  [[nodiscard]] bool has_state_of_later_code() const { return has_state_of_later_code_; }
+  [[nodiscard]] const CodeTracker& get_code_tracker() const { return code_tracker_; }
   [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
 
  private:
@@ -78,6 +82,8 @@ class Snapshotter final : public Task {
   bool is_observer_;
   bool is_embedded_;
   ReplicatedState& state_;
+  CodeTracker& code_tracker_;
+  CodeHistory loaded_history_;  // Of the last snapshot that was loaded.
   CommittedEntryReader reader_;
   SnapshotSchedule schedule_;
   std::uint64_t applied_bytes_ = 0;             // Since the last snapshot.
@@ -91,6 +97,7 @@ class Snapshotter final : public Task {
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;
   std::atomic<bool> has_unrestorable_file_ = false;
+  std::atomic<bool> has_state_of_later_code_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<Nanoseconds> snapshot_time_ns_;
   Counter snapshot_count_;

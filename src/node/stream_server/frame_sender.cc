@@ -226,10 +226,13 @@ void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
     consumer.finish_with_error(round, DisconnectReason::kNoSnapshot);
     return;
   }
+  const MutableBytes payload = get_payload_buffer(consumer);
+  const std::size_t history_size_bytes = consumer.get_request().includes_node_state != 0 ? sizeof(CodeHistory) : 0;
+  store_struct(payload, info);
+  if (history_size_bytes > 0) store_struct(payload.subspan(sizeof(info)), reader->read_code_history());
   consumer.get_cursor().snapshot_reader = std::move(reader);
   consumer.get_cursor().remaining_snapshot_bytes = info.size_bytes;
-  store_struct(get_payload_buffer(consumer), info);
-  send_buffer(round, consumer, StreamFrameType::kSnapshotInfo, sizeof(SnapshotInfo));
+  send_buffer(round, consumer, StreamFrameType::kSnapshotInfo, sizeof(info) + history_size_bytes);
 }
 
 }  // namespace flatlog

@@ -28,12 +28,17 @@ ChunkReader::ChunkReader(File& file, std::size_t start_offset, const SnapshotHea
       buffer_(header.chunk_size_bytes),
       unloaded_bytes_(header.info.size_bytes) {}
 
-TermStarts ChunkReader::read_term_starts() const {
+template <typename Record>
+Record ChunkReader::read_slot_record() const {
   const AlignedBuffer buffer(start_offset_);
   const Bytes slot = buffer.read_file(file_, 0);
-  const Bytes record = slot.subspan(std::min(slot.size(), TermStartsRecord::kOffset));
-  return decode_record<TermStartsRecord>(record, header_.sequence).value_or(TermStartsRecord()).term_starts;
+  const Bytes record = slot.subspan(std::min(slot.size(), Record::kOffset));
+  return decode_record<Record>(record, header_.sequence).value_or(Record());
 }
+
+TermStarts ChunkReader::read_term_starts() const { return read_slot_record<TermStartsRecord>().term_starts; }
+
+CodeHistory ChunkReader::read_code_history() const { return read_slot_record<CodeHistoryRecord>().history; }
 
 void ChunkReader::read_bytes(MutableBytes bytes) {
   while (bytes.size() > unread_bytes_.size()) {

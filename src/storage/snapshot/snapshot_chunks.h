@@ -16,7 +16,17 @@ struct TermStartsRecord {
   RecordPrefix prefix;
   TermStarts term_starts;
 };
-static_assert(TermStartsRecord::kOffset + sizeof(TermStartsRecord) <= kDiskBufferAlignment);
+
+// Follows the TermStartsRecord, with the same salt. Version 0.3 and built-in state machines write zeros there.
+struct CodeHistoryRecord {
+  static constexpr std::uint32_t kMagic = 0x48434c46;  // "FLCH"
+  static constexpr std::size_t kOffset = 3456;
+
+  RecordPrefix prefix;
+  CodeHistory history;
+};
+static_assert(TermStartsRecord::kOffset + sizeof(TermStartsRecord) <= CodeHistoryRecord::kOffset &&
+              CodeHistoryRecord::kOffset + sizeof(CodeHistoryRecord) <= kDiskBufferAlignment);
 
 class ChunkReader final : public SnapshotReader {
  public:
@@ -27,11 +37,15 @@ class ChunkReader final : public SnapshotReader {
 
   [[nodiscard]] const SnapshotInfo& get_info() const override { return header_.info; }
   [[nodiscard]] TermStarts read_term_starts() const override;
+  [[nodiscard]] CodeHistory read_code_history() const override;
   void read_bytes(MutableBytes bytes) override;
   // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one. `pace` may be empty.
   void verify_chunks(const PaceCallback& pace);
 
  private:
+  // Returns zeros if the header's slot has no valid Record.
+  template <typename Record>
+  [[nodiscard]] Record read_slot_record() const;
   void load_chunk();
 
   File& file_;

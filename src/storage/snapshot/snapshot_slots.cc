@@ -12,6 +12,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxChunkSizeBytes = 64 * kMebibyte;
+constexpr const char* kStartHistoryFileName = "snapshot-executables";  // Version 0.3 accepts this prefix.
 
 bool has_valid_chunk_size(const SnapshotHeader& header, std::size_t slot_size_bytes) {
   return header.chunk_size_bytes > 0 && header.chunk_size_bytes <= kMaxChunkSizeBytes &&
@@ -44,12 +45,14 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
 
   void write_bytes(Bytes bytes) override { chunks_.write_bytes(bytes); }
 
-  // finish_content syncs them, so a torn write of the header's slot cannot publish the snapshot without them.
+  void allow_lower_index() { allows_lower_index_ = true; }
+
   void write_term_starts(const TermStarts& term_starts) override {
-    CHECK(!is_finished_);
-    TermStartsRecord record{.term_starts = term_starts};
-    encode_record(record, contents_.header.sequence, header_slot_.get_bytes().subspan(TermStartsRecord::kOffset));
-    slots_.files_.at(contents_.slot)->write_at(0, header_slot_.get_bytes());
+    write_slot_record(TermStartsRecord{.term_starts = term_starts});
+  }
+
+  void write_code_history(const CodeHistory& history) override {
+    if (!history.get_ids().empty()) write_slot_record(CodeHistoryRecord{.history = history});
   }
 
   SnapshotInfo finish_content(const EntryId& last_id) override {
@@ -70,7 +73,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     CHECK_EQ(contents_.header.sequence, slots_.last_sequence_.load());
     CHECK_NE(contents_.slot, slots_.newest_.load().slot);
     // The log before the newest snapshot may already be recycled.
-    if (contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
+    if (!allows_lower_index_ && contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
     File& file = *slots_.files_.at(contents_.slot);
     encode_record(contents_.header, 0, header_slot_.get_bytes());
     file.write_at(0, header_slot_.get_bytes());
@@ -82,11 +85,20 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
   }
 
  private:
+  // finish_content syncs it, so a torn write of the header's slot cannot publish the snapshot without it.
+  template <typename Record>
+  void write_slot_record(Record record) {
+    CHECK(!is_finished_);
+    encode_record(record, contents_.header.sequence, header_slot_.get_bytes().subspan(Record::kOffset));
+    slots_.files_.at(contents_.slot)->write_at(0, header_slot_.get_bytes());
+  }
+
   ChunkWriter chunks_;
   SnapshotSlots& slots_;
   SlotContents contents_;
   AlignedBuffer header_slot_;
   bool is_finished_ = false;
+  bool allows_lower_index_ = false;
 };
 
 std::string get_snapshot_name(std::size_t slot) { return fmt::format("snapshot-{}", slot); }
@@ -173,12 +185,39 @@ void SnapshotSlots::create_files() {
 
 void SnapshotSlots::clear_slots() {
   CHECK_EQ(get_newest_sequence(), 0);
+  retain_slot(std::nullopt);
+}
+
+void SnapshotSlots::retain_slot(std::optional<std::size_t> retained_slot) {
   create_files();
-  for (const auto& file : files_) {
-    if (file->get_size_bytes() > 0) write_record(*file, 0, get_slot_size_bytes(disk_), SnapshotHeader{}, 0);
+  SlotContents retained;
+  if (retained_slot) {
+    retained = *retained_slot == get_newest_slot() ? newest_.load() : previous_.load();
+    CHECK(retained.slot == *retained_slot && retained.header.sequence != 0);
+    retained.file_size_bytes = files_.at(retained.slot)->get_size_bytes();
   }
-  headers_ = {};
+  // The newest is last, so that a crash leaves it or the intended result.
+  for (const std::size_t slot : {1 - get_newest_slot(), get_newest_slot()}) {
+    headers_.at(slot) = slot == retained_slot ? retained.header : SnapshotHeader{};
+    File& file = *files_.at(slot);
+    if (slot != retained_slot && file.get_size_bytes() > 0) {
+      write_record(file, 0, get_slot_size_bytes(disk_), SnapshotHeader{}, 0);
+    }
+  }
+  newest_.store(retained);
   previous_.store({});
+}
+
+CodeHistory SnapshotSlots::load_start_history() const {
+  const auto record = read_record_file<CodeHistoryRecord>(disk_, kStartHistoryFileName, options_.cluster_id);
+  return record ? record->history : CodeHistory();
+}
+
+void SnapshotSlots::save_start_history(const CodeHistory& history) {
+  check_directory_path(disk_);
+  write_record(*disk_.open_file(kStartHistoryFileName), 0, get_slot_size_bytes(disk_),
+               CodeHistoryRecord{.history = history}, options_.cluster_id);
+  disk_.sync_directory();
 }
 
 std::string SnapshotSlots::find_deleted_file() const {
@@ -260,6 +299,17 @@ std::unique_ptr<SnapshotReader> SnapshotSlots::open_for_salvage(Index max_index)
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotSlots::create_writer(std::function<void(std::size_t)> before_write) {
+  return create_slot_writer(std::move(before_write));
+}
+
+std::unique_ptr<SnapshotWriter> SnapshotSlots::create_replacement_writer() {
+  std::unique_ptr<SlotWriter> writer = create_slot_writer({});
+  writer->allow_lower_index();
+  return writer;
+}
+
+std::unique_ptr<SnapshotSlots::SlotWriter> SnapshotSlots::create_slot_writer(
+    std::function<void(std::size_t)> before_write) {
   const SnapshotHeader header{.cluster_id = options_.cluster_id,
                               .replica_id = options_.replica_id,
                               .chunk_size_bytes = static_cast<std::uint32_t>(get_chunk_size_bytes()),

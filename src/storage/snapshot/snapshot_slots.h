@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/seqlock.h"
@@ -47,6 +48,10 @@ class SnapshotSlots final : public SnapshotStore {
   void create_files();
   // Durably discards both snapshots.
   void clear_slots();
+  // Durably discards the other snapshot, or both. Precondition: the content of `retained_slot` is verified.
+  void retain_slot(std::optional<std::size_t> retained_slot);
+  // As create_writer, but the snapshot is published even at a lower index than the newest one.
+  std::unique_ptr<SnapshotWriter> create_replacement_writer();
 
   // As Storage::find_deleted_file.
   [[nodiscard]] std::string find_deleted_file() const;
@@ -60,6 +65,8 @@ class SnapshotSlots final : public SnapshotStore {
   std::unique_ptr<SnapshotReader> open_for_salvage(Index max_index) override;
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
   bool restore_deleted_files() override;
+  [[nodiscard]] CodeHistory load_start_history() const override;
+  void save_start_history(const CodeHistory& history) override;
 
  private:
   class SlotWriter;
@@ -82,6 +89,7 @@ class SnapshotSlots final : public SnapshotStore {
   [[nodiscard]] bool is_newest_overwritten() const;
   [[nodiscard]] bool is_newest_lost() const { return is_newest_truncated() || is_newest_overwritten(); }
   std::unique_ptr<SnapshotReader> open_slot(const SlotContents& contents);
+  std::unique_ptr<SlotWriter> create_slot_writer(std::function<void(std::size_t)> before_write);
 
   StorageOptions options_;
   Disk& disk_;

@@ -890,8 +890,8 @@ TEST_F(EmbeddedScenario, KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot) 
   check_known_issue(get_node(2).get_status().snapshot_index == snapshot_index, "a diverged state is published");
 }
 
-// See journal/bug-unconfirmed-snapshot.md.
-TEST_F(EmbeddedScenario, KnownIssueSnapshotKeepsAChangeThatNoCommandResultShows) {
+// Both builds have one code id, as after a change outside the code. See journal/bug-unconfirmed-snapshot.md.
+TEST_F(EmbeddedScenario, KnownIssueSnapshotKeepsAChangeOutsideTheCode) {
   start_embedded_cluster({.snapshot_error = 1});
   save_snapshots();
   restart_node(1, kVersion1);

@@ -1,5 +1,6 @@
 #include "os/executable_id.h"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 
@@ -14,6 +15,15 @@ TEST(ExecutableIdTest, RepeatsOnlyForABuiltInStateMachine) {
   EXPECT_NE(compute_executable_id(false), 0);
   EXPECT_EQ(compute_executable_id(false), compute_executable_id(false));
   EXPECT_NE(compute_executable_id(true), compute_executable_id(true));
+}
+
+TEST(ExecutableIdTest, LibraryChangesOnlyTheLibraryChecksum) {
+  const std::uint64_t executable_checksum = compute_executable_checksum();
+  const std::uint64_t library_checksum = compute_library_checksum();
+  EXPECT_EQ(compute_library_checksum(), library_checksum);
+  ASSERT_NE(dlopen("libanl.so.1", RTLD_NOW), nullptr);
+  EXPECT_NE(compute_library_checksum(), library_checksum);
+  EXPECT_EQ(compute_executable_checksum(), executable_checksum);
 }
 
 TEST(ExecutableIdTest, UnreadableFileGivesAUniqueId) {

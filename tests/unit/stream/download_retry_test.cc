@@ -13,8 +13,7 @@ TEST(DownloadRetryTest, DownloadSurvivesARestartOfItsOnlySource) {
   const auto restart_node = [&] {
     cluster.scheduler.sleep_for(20 * kSecond);
     StreamNode& node = cluster.start_node(2);
-    node.install_snapshot(1, {.last_id = cluster.ids.back()}, {},
-                          [&](SnapshotOutput& output) { output.write_bytes(snapshot); });
+    node.restore_snapshot(cluster.ids.back(), snapshot);
     node.set_leader(1);
   };
   std::unique_ptr<Fiber> restart_fiber;

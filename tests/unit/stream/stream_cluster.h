@@ -185,14 +185,18 @@ struct StreamNode final : FetchTarget {
     return true;
   }
 
-  bool install_snapshot(Term /*term*/, const SnapshotInfo& info, const TermStarts& /*term_starts*/,
+  bool install_snapshot(Term /*term*/, const SnapshotReader& source,
                         const std::function<void(SnapshotOutput&)>& download) override {
     VectorOutput output;
     download(output);
-    storage.compact_log(info.last_id, std::move(output.content));
-    ring.reset_entries(info.last_id);
-    commit_entries();
+    restore_snapshot(source.get_info().last_id, std::move(output.content));
     return true;
+  }
+
+  void restore_snapshot(const EntryId& last_id, ByteVector content) {
+    storage.compact_log(last_id, std::move(content));
+    ring.reset_entries(last_id);
+    commit_entries();
   }
 
   PublishedState published;
