@@ -34,10 +34,11 @@ std::vector<int> get_thread_affinity() {
 }
 
 std::vector<int> find_selectable_cpus() {
-  const std::vector<int> inherited_cpus = get_thread_affinity();
+  std::vector<int> inherited_cpus = get_thread_affinity();
   std::vector<int> all_cpus(CPU_SETSIZE);
   std::iota(all_cpus.begin(), all_cpus.end(), 0);
-  set_thread_affinity(all_cpus);
+  const cpu_set_t cpu_set = make_cpu_set(all_cpus);
+  if (sched_setaffinity(0, sizeof(cpu_set), &cpu_set) != 0) return inherited_cpus;
   std::vector<int> selectable_cpus = get_thread_affinity();
   set_thread_affinity(inherited_cpus);
   return selectable_cpus;

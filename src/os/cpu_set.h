@@ -23,6 +23,7 @@ std::vector<int> get_thread_affinity();
 
 // Returns the CPUs that a thread may select with set_thread_affinity, in ascending order: those of the process's
 // cpuset. They include the CPUs that `isolcpus` or a service manager has removed from the inherited mask.
+// If a system call filter forbids a change of the mask, returns that mask.
 std::vector<int> find_selectable_cpus();
 
 // Restricts a thread of this process to `cpus`, or does nothing if it has exited. `thread_id` 0 is the caller.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "os/cpu_set.h"
+#include "support/system_call_failure.h"
 
 namespace flatlog {
 namespace {
@@ -100,6 +101,16 @@ TEST(CpuMapTest, CpusOutsideTheInheritedMaskAreDetectedAsIsolated) {
     EXPECT_TRUE(host.can_select_cpus(cpus));
     EXPECT_FALSE(host.can_select_cpus({CPU_SETSIZE - 1}));
     EXPECT_EQ(get_thread_affinity(), host.allowed);
+  }).join();
+}
+
+TEST(CpuMapTest, NoCpuIsIsolatedIfTheMaskCannotBeChanged) {
+  std::jthread([] {
+    fail_system_call(SYS_sched_setaffinity, EPERM);
+    HostCpus host;
+    ASSERT_NO_THROW(host = detect_host_cpus());
+    EXPECT_EQ(host.allowed, get_thread_affinity());
+    EXPECT_THAT(host.isolated, IsEmpty());
   }).join();
 }
 
