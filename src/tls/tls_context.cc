@@ -132,6 +132,13 @@ void TlsContext::reload_changed_files() {
     if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) {
       throw_error("{} has expired", files_.certificate_path.native());
     }
+    // Established connections would hide that a voter has lost its vote, until several had.
+    if (is_promoted_ && has_learner_certificate(*context)) {
+      throw_error(
+          "{} has the role learner, but the certificate in use can vote; run `flatlog admin issue-certificate "
+          "--replica {} --voter`, or restart this replica if it is not a voter",
+          files_.certificate_path.native(), node_id_);
+    }
     const std::scoped_lock lock(mutex_);
     context_.swap(context);
     is_promoted_ = !has_learner_certificate(*context_);

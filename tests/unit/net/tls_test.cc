@@ -92,6 +92,15 @@ TEST_F(TlsTest, LearnerClosesItsPeerConnectionsOnceItHasAVoterCertificate) {
   EXPECT_FALSE(renewed_pair[1]->read_bytes(buffer).is_closed);
 }
 
+TEST_F(TlsTest, NodeKeepsAVoterCertificateIfTheNewOneIsALearners) {
+  const std::string name = get_node_certificate_name(1);
+  TlsContext context(issue_files({kClusterId, Role::kPeer, name}), kClusterId, 1);
+  static_cast<void>(issue_files({.cluster_id = kClusterId, .name = name, .is_learner = true}));
+  context.reload_changed_files();
+  EXPECT_FALSE(CertificateSubject(*SSL_get_certificate(context.create_ssl().get())).is_learner());
+  EXPECT_EQ(count_log_lines("--replica 1 --voter"), 1);
+}
+
 TEST_F(TlsTest, ClientKeepsItsCertificateIfTheNewOneHasExpired) {
   TlsContext context(issue_files({kClusterId, Role::kClient, "client"}), kClusterId, 0);
   static_cast<void>(issue_files({kClusterId, Role::kClient, "client", -1}));
