@@ -212,7 +212,7 @@ std::optional<EntryBatch> EntryStream::receive_batch(Nanoseconds timeout_ns) {
 void EntryStream::update_up_to_date_time() {
   needs_new_connection_ = options_.is_fetcher && !options_.expects_entries &&
                           connection_->get_max_input_delay_ns() > timing_.silence_timeout_ns;
-  if (!needs_new_connection_)
+  if (!needs_new_connection_ && !is_assumed_staleness(connection_->get_last_header().staleness_ns))
     up_to_date_time_ns_ = std::max(up_to_date_time_ns_, connection_->get_up_to_date_time_ns());
 }
 

@@ -51,6 +51,7 @@ EntryBatch ParallelFetch::read_entries(Index commit_index) {
 void ParallelFetch::receive_heartbeats() {
   while (const std::optional<StreamFrame> frame = heartbeat_connection_.read_frame(0)) {
     commit_index_ = std::max(commit_index_, frame->header.commit_index);
+    if (is_assumed_staleness(frame->header.staleness_ns)) continue;
     commit_time_ns_ = std::max(commit_time_ns_, heartbeat_connection_.get_up_to_date_time_ns());
   }
 }

@@ -5,6 +5,14 @@
 
 namespace flatlog {
 
+// A node that has not been current since its start can only assume a staleness. It sets all of these bits in it.
+inline constexpr Nanoseconds kAssumedStalenessBits = 0xFFFF;
+
+// Such a value proves nothing about the log, so no consumer derives its own staleness from it.
+constexpr bool is_assumed_staleness(Nanoseconds staleness_ns) {
+  return (staleness_ns & kAssumedStalenessBits) == kAssumedStalenessBits;
+}
+
 struct StreamTiming {
   explicit StreamTiming(const Config& config)
       : heartbeat_interval_ns(config.election_timeout_ns / 4),

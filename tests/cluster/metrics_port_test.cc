@@ -23,6 +23,19 @@ class MetricsPortTest : public testing::Test {
   std::uint16_t port = cluster.get_node(1).metrics_port;
 };
 
+TEST(ObserverReadinessTest, ParentThatHasNeverBeenCurrentMakesNoObserverReady) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers=2", "--set=observer.3.parents=[2]"}});
+  cluster.start_cluster();
+  cluster.wait_for_convergence();
+  cluster.get_nodes().stop_nodes();
+  for (const ReplicaId id : {2, 3}) cluster.get_nodes().start_node(id);
+  wait_until("the parent's heartbeats", [&] {
+    const Json source = cluster.get_node_status(3).value("source", Json());
+    return source.is_object() && source.at("age_ms") > 1500;
+  });
+  EXPECT_THAT(fetch_http(cluster.get_node(3).metrics_port, "/readyz"), testing::HasSubstr("HTTP/1.1 503"));
+}
+
 TEST(ObserverReadinessTest, ObserverIsReadyOnlyWhileItsLogIsCurrent) {
   TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
   std::ofstream(cluster.get_config_path(), std::ios::app) << "max_source_age_ms = 100\n";

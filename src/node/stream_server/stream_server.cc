@@ -140,6 +140,7 @@ class ConsumerTask : public Task {
     if (!initial_time_ns_) initial_time_ns_ = round.now_ns - StreamTiming(replica_.config).silence_timeout_ns;
     round.staleness_ns =
         std::max<Nanoseconds>(round.now_ns - (known_time_ns != 0 ? known_time_ns : *initial_time_ns_), 0);
+    if (known_time_ns == 0) round.staleness_ns |= kAssumedStalenessBits;
     round.heartbeat_state = {freshness.committed_id,
                              known_time_ns != 0 && known_time_ns == freshness.confirmed_time_ns ? 1U : 0U};
     round.notice_version = published.leader_notice.get_version();
