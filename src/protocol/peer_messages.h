@@ -53,8 +53,11 @@ inline constexpr std::uint16_t kUnheardFlag = 128;      // In a request: the rec
 inline constexpr std::uint16_t kSilentVoterFlag = 256;  // A voter does not answer it.
 inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
 
-// A value of PeerHeader::is_log_full: a file of the sender was deleted, so what it stores ends with its process.
-inline constexpr std::uint8_t kLogHasDeletedFile = 2;
+enum class LogSpace : std::uint8_t {
+  kAvailable,
+  kFull,
+  kFileLost,  // A file was deleted or changed, so what the replica stores ends with its process.
+};
 
 struct PeerHeader {
   FrameHeader frame;
@@ -62,7 +65,7 @@ struct PeerHeader {
   std::uint64_t incarnation_id = 0;
   RecoveryState recovery_state = RecoveryState::kUnverified;
   std::uint8_t is_disk_stalled = 0;
-  std::uint8_t is_log_full = 0;
+  LogSpace log_space = LogSpace::kAvailable;
   std::uint8_t feature_level = 0;  // The sender's kFeatureLevel.
   ResultState result_state = ResultState::kConsistent;
   // Of the sender's entry ring in bytes; in an AppendRequest, of the smallest member's.

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "raft/availability/leadership_transfer.h"
-#include "raft/availability/progress_monitor.h"
+#include "raft/availability/leadership_policy.h"
 #include "raft/candidate.h"
 #include "raft/clock/clock_steering.h"
 #include "raft/member_reports.h"
@@ -13,7 +12,7 @@ namespace flatlog {
 // The leader of one term. It only appends to its log, and never changes or removes an entry (Raft paper, figure 3).
 class Leader {
  public:
-  enum class Verdict : std::uint8_t { kContinue, kStepDown };
+  enum class Action : std::uint8_t { kContinue, kStepDown };
 
   // Appends the term's first no-op. Precondition: `candidate` has won.
   Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& candidate);
@@ -24,16 +23,13 @@ class Leader {
   // ---- Replication (leader.cc) ----
 
   // Advances the commit index, runs timers and sends what is due.
-  [[nodiscard]] Verdict run_cycle();
+  [[nodiscard]] Action run_cycle();
   // Something other than a response may have completed a quorum.
   void request_commit_check() { needs_commit_check_ = true; }
   void request_timers() { next_timer_ns_ = context_.now_ns; }
   void forget_incarnation(const Peer& peer);
   void handle_message(const Peer& peer) { rounds_.handle_message(peer); }
-  void handle_peer_exit(const Peer& peer) {
-    monitor_.handle_exit(peer);
-    update_space_limits();
-  }
+  void handle_peer_exit(const Peer& peer);
   // Precondition: `response` has the current term.
   void handle_append_response(const Peer& peer, const AppendResponse& response);
 
@@ -45,13 +41,17 @@ class Leader {
   // `preceding_bytes` of other entries.
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
   // Returns whether a majority of voters last reported enough free log space, and can store new entries.
-  [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_ && !monitor_.is_refusal_due(); }
+  [[nodiscard]] bool has_quorum_log_space() const { return monitor_.has_quorum_log_space() && !monitor_.is_refusal_due(); }
   // Returns whether commits or replies would stop or slow down if the majority needed `peer`.
   [[nodiscard]] bool is_impaired(const Peer& peer) const;
 
   // Returns a round that starts after this call. A read is current once that round is confirmed.
   std::uint64_t request_read_round() { return requested_read_round_ = read_round_ + 1; }
   [[nodiscard]] std::uint64_t get_confirmed_read_round() const { return confirmed_read_round_; }
+
+  // `target_id` 0 selects the best follower.
+  Reason start_transfer(ReplicaId target_id);
+  [[nodiscard]] bool is_transferring() const { return transfer_.is_active(); }
 
   // ---- Membership (membership_changes.cc) ----
 
@@ -65,8 +65,6 @@ class Leader {
   // ---- Parts ----
 
   [[nodiscard]] const Replicator& get_replicator() const { return replicator_; }
-  [[nodiscard]] LeadershipTransfer& get_transfer() { return transfer_; }
-  [[nodiscard]] const LeadershipTransfer& get_transfer() const { return transfer_; }
   [[nodiscard]] MemberReports& get_reports() { return reports_; }
   [[nodiscard]] const MemberReports& get_reports() const { return reports_; }
   [[nodiscard]] ClockSteering& get_clock_steering() { return clock_steering_; }
@@ -76,27 +74,23 @@ class Leader {
   [[nodiscard]] bool has_committed_in_term() const { return context_.log.get_commit_index() >= term_start_index_; }
   void advance_commit();
   void confirm_reads();
-  Verdict run_timers();
-  [[nodiscard]] bool has_responding_quorum() const;
-  Verdict check_progress();
-  void update_space_limits();
-  Verdict start_automatic_transfer();
+  Action run_timers();
+  void update_uncommitted_limit();
   Reason append_membership(const Membership& membership);
 
   RaftContext& context_;
-  const RecoveryQuorum& recovery_;
   Replicator replicator_;
+  HealthModel health_;
   RejoinRounds rounds_;
   LeadershipTransfer transfer_;
   MemberReports reports_;
   ClockSteering clock_steering_;
   ProgressMonitor monitor_;
+  LeadershipPolicy policy_;
 
   Index term_start_index_;  // Entries from here on have the current term.
-  Nanoseconds first_quorum_check_ns_;
   Nanoseconds next_timer_ns_;
   bool needs_commit_check_ = true;
-  bool has_quorum_log_space_ = true;
   std::size_t max_uncommitted_bytes_ = 0;
   // confirmed_read_round_ <= read_round_, and requested_read_round_ <= read_round_ + 1.
   std::uint64_t read_round_ = 0;

@@ -9,10 +9,6 @@
 namespace flatlog {
 namespace {
 
-// A gap between cycles advances apply_clock_ns by at most this fraction of the disk stall timeout. A sample of a
-// follower without a backlog can span three gaps, and must stay below half of that timeout.
-constexpr int kApplyGapDivisor = 8;
-
 // Returns the size at kMinPeerFeatureLevel. The fields that later levels append are read as zeros.
 std::size_t get_min_frame_size(PeerMessageType type) {
   switch (type) {
@@ -69,13 +65,9 @@ void Raft::record_format_marker() {
 }
 
 void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
-  // A longer gap is this replica's own pause, which says nothing about the others.
   const Nanoseconds elapsed_ns = std::max<Nanoseconds>(monotonic_ns - context_.monotonic_ns, 0);
-  const Nanoseconds max_gap_ns = 2 * context_.options.heartbeat_interval_ns;
-  context_.now_ns += std::min(elapsed_ns, max_gap_ns);
-  // The gap may also be the apply of one slow command.
-  context_.apply_clock_ns +=
-      std::min(elapsed_ns, std::max(max_gap_ns, context_.options.disk_stall_timeout_ns / kApplyGapDivisor));
+  context_.now_ns += std::min(elapsed_ns, context_.timing.max_cycle_gap_ns);
+  context_.apply_clock_ns += std::min(elapsed_ns, context_.timing.max_apply_gap_ns);
   context_.monotonic_ns += elapsed_ns;
   if (is_leader()) get_leader().get_clock_steering().update_time();
   if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();

@@ -115,7 +115,7 @@ class Raft {
 
   [[nodiscard]] bool is_leader() const { return std::holds_alternative<Leader>(role_); }
   [[nodiscard]] bool can_serve() const { return is_leader() && get_leader().can_serve(); }
-  [[nodiscard]] bool is_transferring() const { return is_leader() && get_leader().get_transfer().is_active(); }
+  [[nodiscard]] bool is_transferring() const { return is_leader() && get_leader().is_transferring(); }
 
   // The rest have the precondition is_leader().
   [[nodiscard]] Index get_term_start_index() const { return get_leader().get_term_start_index(); }
@@ -125,9 +125,7 @@ class Raft {
   [[nodiscard]] bool has_quorum_log_space() const { return get_leader().has_quorum_log_space(); }
   std::uint64_t request_read_round() { return get_leader().request_read_round(); }
   [[nodiscard]] std::uint64_t get_confirmed_read_round() const { return get_leader().get_confirmed_read_round(); }
-  Reason start_transfer(ReplicaId target_id) {
-    return get_leader().get_transfer().start_transfer(target_id, context_.options.disk_stall_timeout_ns);
-  }
+  Reason start_transfer(ReplicaId target_id) { return get_leader().start_transfer(target_id); }
   Reason add_learner(ReplicaId id, const Address& address) { return get_leader().add_learner(id, address); }
   Reason promote_learner(ReplicaId id) { return get_leader().promote_learner(id); }
   Reason remove_member(ReplicaId id) { return get_leader().remove_member(id); }

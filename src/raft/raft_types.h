@@ -32,13 +32,6 @@ struct RaftOptions {
   StateMachineVersion max_state_machine_version = 1;
   std::uint64_t build_id = 0;
   bool is_embedded = false;  // The state machine is not built in.
-
-  // A shorter silence may be a pause, which must have no effect.
-  [[nodiscard]] Nanoseconds get_min_silence_timeout_ns() const {
-    // A long election timeout is an operator's statement about rare pauses, so it is never shortened by more than this.
-    constexpr Nanoseconds kMaxTimeoutReductionNs = 50 * kMillisecond;
-    return std::max(election_timeout_ns / 2, election_timeout_ns - kMaxTimeoutReductionNs) + heartbeat_interval_ns;
-  }
 };
 
 // The persistent state besides the log (Raft paper, figure 2).
@@ -58,6 +51,11 @@ struct DiskState {
   bool is_log_full = false;
   bool is_read_only = false;      // The replica is damaged, and nothing can be saved until Raft::is_repair_allowed.
   bool has_deleted_file = false;  // The next start may not find the entries up to durable_index.
+
+  [[nodiscard]] LogSpace get_log_space() const {
+    if (has_deleted_file) return LogSpace::kFileLost;
+    return is_log_full ? LogSpace::kFull : LogSpace::kAvailable;
+  }
 };
 
 class RaftHost {

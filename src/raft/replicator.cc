@@ -6,7 +6,6 @@ namespace {
 // Distances from the commit index, as fractions of the ring.
 constexpr std::size_t kFetchLagDivisor = 16;   // A follower further behind fetches.
 constexpr std::size_t kResumeLagDivisor = 32;  // A fetching follower this close gets entries again.
-constexpr std::size_t kCaughtUpLagDivisor = 64;
 
 constexpr int kMaxAppendsPerCycle = 8;
 // An idle leader announces a new commit index after this fraction of the heartbeat interval.
@@ -47,7 +46,7 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   progress.last_response_ns = now_ns;
   progress.received_index = std::max(progress.received_index, response.received_index);
   progress.match_index = std::max(progress.match_index, response.match_index);
-  if (response.header.is_log_full != kLogHasDeletedFile) {
+  if (response.header.log_space != LogSpace::kFileLost) {
     progress.intact_match_index = std::max(progress.intact_match_index, response.match_index);
   }
   if (progress.match_index >= progress.target_index) {
@@ -147,8 +146,6 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
   return true;
 }
 
-// Returns whether the ring holds the entries after `index`, and the committed ones among them take at most
-// 1 / `ring_divisor` of it.
 bool Replicator::is_lag_below(Index index, std::size_t ring_divisor) const {
   const ReplicatedLog& log = context_.log;
   if (index >= log.get_commit_index()) return true;
@@ -156,41 +153,6 @@ bool Replicator::is_lag_below(Index index, std::size_t ring_divisor) const {
   return index >= log.get_base_index() &&
          (ring.get_bytes_after(index) - ring.get_bytes_after(log.get_commit_index())) * ring_divisor <=
              ring.get_capacity_bytes();
-}
-
-bool Replicator::is_healthy(const Peer& peer) const {
-  return peer.is_verified() && peer.header.is_disk_stalled == 0 &&
-         context_.now_ns - get_progress(peer).verified_response_ns < context_.options.election_timeout_ns / 2;
-}
-
-bool Replicator::is_caught_up(const Peer& peer) const {
-  const Progress& progress = get_progress(peer);
-  return is_healthy(peer) && !progress.is_fetching && is_lag_below(progress.match_index, kCaughtUpLagDivisor);
-}
-
-// A distance in bytes depends on the load and on the ring's size, and a member at a constant delay never closes it.
-bool Replicator::is_keeping_up(const Peer& peer) const {
-  const Nanoseconds reached_target_ns = get_progress(peer).reached_target_ns;
-  return is_caught_up(peer) || (is_healthy(peer) && reached_target_ns != 0 &&
-                                context_.now_ns - reached_target_ns < context_.options.disk_stall_timeout_ns);
-}
-
-bool Replicator::is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const {
-  return context_.apply_clock_ns - get_progress(peer).apply_delay.reached_target_ns < max_delay_ns;
-}
-
-// A sample includes a round trip, which only the election timeout bounds.
-bool Replicator::is_working(const Peer& peer) const {
-  const Progress& progress = get_progress(peer);
-  const ApplyDelay& delay = progress.relative_apply_delay;
-  const Nanoseconds sample_ns = std::max(context_.now_ns - delay.target_ns, delay.target_ns - delay.reached_target_ns);
-  const Nanoseconds timeout_ns = std::max(context_.options.disk_stall_timeout_ns, context_.options.election_timeout_ns);
-  return is_keeping_up(peer) && delay.reached_target_ns != 0 && sample_ns < timeout_ns;
-}
-
-bool Replicator::has_local_apply_backlog() const {
-  const Nanoseconds target_ns = get_progress(context_.peers.get_local()).apply_delay.target_ns;
-  return context_.apply_clock_ns - target_ns > context_.options.disk_stall_timeout_ns;
 }
 
 }  // namespace flatlog

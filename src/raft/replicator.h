@@ -76,21 +76,12 @@ class Replicator {
   // Sends each member the entries that it lacks, or a heartbeat if one is due.
   void send_appends(const Announcement& announcement);
 
-  // Returns whether `peer` is verified and so close to the commit index that it could lead at once.
-  [[nodiscard]] bool is_caught_up(const Peer& peer) const;
-  // Returns whether `peer` is verified and stores entries as fast as they commit, though perhaps with a delay.
-  [[nodiscard]] bool is_keeping_up(const Peer& peer) const;
-  // Returns whether `peer` has applied what was committed `max_delay_ns` ago.
-  [[nodiscard]] bool is_applying_within(const Peer& peer, Nanoseconds max_delay_ns) const;
-  // Returns whether `peer` keeps up and applies entries soon after this replica, so that replies can depend on it.
-  [[nodiscard]] bool is_working(const Peer& peer) const;
-  // Returns whether this replica has not applied what was committed one disk stall timeout ago.
-  [[nodiscard]] bool has_local_apply_backlog() const;
+  // Returns whether the ring holds the entries after `index`, and the committed ones among them take at most
+  // 1 / `ring_divisor` of it.
+  [[nodiscard]] bool is_lag_below(Index index, std::size_t ring_divisor) const;
 
  private:
   Progress& get_mutable_progress(const Peer& peer) { return progress_[context_.peers.get_slot_index(peer)]; }
-  [[nodiscard]] bool is_healthy(const Peer& peer) const;
-  [[nodiscard]] bool is_lag_below(Index index, std::size_t ring_divisor) const;
   [[nodiscard]] bool needs_results(const Progress& progress) const;
   void record_results(Progress& progress, const AppendResponse& response);
   void replicate_to(Peer& peer, const Announcement& announcement);

@@ -8,37 +8,14 @@ bool LeadershipTransfer::has_just_failed() const {
   return !is_active() && context_.now_ns <= deadline_ns_ + 2 * context_.options.heartbeat_interval_ns;
 }
 
-const Peer* LeadershipTransfer::find_target(ReplicaId target_id) const {
-  const auto get_rank = [&](const Peer& peer) {
-    const Progress& progress = replicator_.get_progress(peer);
-    return std::tuple(replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2),
-                      progress.match_index, progress.last_response_ns);
-  };
-  const Peer* target = nullptr;
-  for (const Peer* peer : context_.peers.get_voters()) {
-    const bool is_eligible =
-        target_id == 0 ? !context_.is_local(*peer) && peer->header.is_log_full == 0 : peer->id == target_id;
-    if (!is_eligible || !replicator_.is_caught_up(*peer) || peer->has_diverged()) continue;
-    if (target == nullptr || get_rank(*peer) > get_rank(*target)) target = peer;
-  }
-  return target;
-}
-
-Reason LeadershipTransfer::start_transfer(ReplicaId target_id, Nanoseconds max_apply_delay_ns) {
-  if (is_active()) return Reason::kChangeInProgress;
-  if (target_id != 0 && !context_.log.get_membership().has_voter(target_id)) return Reason::kUnknownReplica;
-  if (target_id == context_.options.id) return Reason::kNone;
-  const Peer* target = find_target(target_id);
-  // A new leader serves nothing until it has applied its backlog.
-  if (target == nullptr || !replicator_.is_applying_within(*target, max_apply_delay_ns))
-    return Reason::kReplicaNotCaughtUp;
-  log_message(LogLevel::kInfo, "replica {} transfers leadership to replica {}", context_.options.id, target->id);
-  target_id_ = target->id;
+void LeadershipTransfer::start_transfer(const Peer& target) {
+  CHECK(!is_active() && !context_.is_local(target) && context_.log.get_membership().has_voter(target.id));
+  log_message(LogLevel::kInfo, "replica {} transfers leadership to replica {}", context_.options.id, target.id);
+  target_id_ = target.id;
   start_ns_ = context_.now_ns;
   deadline_ns_ = context_.now_ns + context_.options.election_timeout_ns;
   next_request_ns_ = 0;
   skips_replies_ = false;
-  return Reason::kNone;
 }
 
 // The timeout does not run while the target responds, and writes or the followers' results are slow but not stalled.
@@ -48,17 +25,17 @@ void LeadershipTransfer::extend_deadline(const Peer& target) {
       context_.is_awaiting_results && context_.applied_results.index < context_.log.get_commit_index();
   if (!is_applying && (next_request_ns_ != 0 || context_.now_ns - start_ns_ > context_.options.disk_stall_timeout_ns))
     return;
-  if (replicator_.is_keeping_up(target))
+  if (health_.get_health(target).is_keeping_up())
     deadline_ns_ = std::max(deadline_ns_, context_.now_ns + context_.options.election_timeout_ns);
 }
 
 // A new leader may hold its replies until a majority has applied its first entry.
 bool LeadershipTransfer::can_reply_without_leader(const Peer& target) const {
-  const auto has_no_backlog = [&](const Peer& peer) {
-    return !context_.is_local(peer) && !peer.has_diverged() && replicator_.is_keeping_up(peer) &&
-           replicator_.is_applying_within(peer, context_.options.disk_stall_timeout_ns / 2);
+  const auto has_no_backlog = [&](const Peer& peer, const PeerHealth& health) {
+    return !context_.is_local(peer) && !health.has_diverged && health.is_keeping_up() &&
+           health.apply == ApplyHealth::kCurrent;
   };
-  return has_no_backlog(target) && context_.peers.count_voters(has_no_backlog) >= context_.peers.get_quorum_size();
+  return has_no_backlog(target, health_.get_health(target)) && health_.has_majority(has_no_backlog);
 }
 
 void LeadershipTransfer::run_cycle() {
@@ -72,7 +49,7 @@ void LeadershipTransfer::run_cycle() {
   const Progress& progress = replicator_.get_progress(target);
   const Index ready_index = std::min(progress.match_index, context_.log.get_commit_index());
   // The target answers the clients' retries sooner than this replica could apply its backlog.
-  skips_replies_ |= replicator_.has_local_apply_backlog() && can_reply_without_leader(target);
+  skips_replies_ |= health_.get_local_health().apply == ApplyHealth::kBacklogged && can_reply_without_leader(target);
   if (ready_index < context_.log.get_last_index() || (context_.is_awaiting_results && !skips_replies_))
     return extend_deadline(target);
   // A target that reaches no majority without this replica campaigns only after the replies.
@@ -85,17 +62,6 @@ void LeadershipTransfer::run_cycle() {
   if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * write_ns);
   send_timeout_now(target, context_.is_awaiting_results ? kBacklogFlag : 0);
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
-}
-
-// No reply waits for a voter that fetches, which may take minutes.
-bool LeadershipTransfer::check_reply_progress() {
-  Index sum = context_.applied_results.index;
-  for (const Peer* peer : context_.peers.get_voters()) {
-    const Progress& progress = replicator_.get_progress(*peer);
-    if (!progress.is_fetching) sum += progress.applied.index;
-  }
-  if (std::exchange(applied_index_sum_, sum) != sum) last_apply_ns_ = context_.now_ns;
-  return context_.is_awaiting_results && context_.now_ns - last_apply_ns_ < context_.options.disk_stall_timeout_ns;
 }
 
 void LeadershipTransfer::send_timeout_now(const Peer& target, std::uint16_t flags) {

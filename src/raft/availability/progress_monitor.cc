@@ -3,8 +3,6 @@
 namespace flatlog {
 namespace {
 
-// Two successive TCP retransmission timeouts cause no election.
-constexpr Nanoseconds kMinProgressTimeoutNs = 700 * kMillisecond;
 // Less than one TCP retransmission timeout. A link that is only saturated delivers entries more often.
 constexpr Nanoseconds kMinDeliveryGapNs = 150 * kMillisecond;
 // A leader cannot tell whether its successor would have the same problem, so each step-down multiplies its timeout.
@@ -26,14 +24,18 @@ bool has_timely_commits(const RaftContext& context) {
   return context.get_log_time_ns() - timestamp_ns < context.options.disk_stall_timeout_ns;
 }
 
+bool can_write_entries(const Peer& /*peer*/, const PeerHealth& health) {
+  return health.can_store_entries() && !health.is_disk_stalled;
+}
+
 }  // namespace
 
 ProgressMonitor::ProgressMonitor(RaftContext& context, const RecoveryQuorum& recovery, const Replicator& replicator,
-                                 const MemberReports& reports, Nanoseconds election_duration_ns)
+                                 const HealthModel& health, Nanoseconds election_duration_ns)
     : context_(context),
       recovery_(recovery),
       replicator_(replicator),
-      reports_(reports),
+      health_(health),
       min_timeout_ns_(kElectionDurationFactor * election_duration_ns),
       delivery_sample_{context.log.get_last_index() + 1, context.now_ns},
       commit_sample_(delivery_sample_) {
@@ -41,94 +43,80 @@ ProgressMonitor::ProgressMonitor(RaftContext& context, const RecoveryQuorum& rec
   if (has_timely_commits(context)) context.step_down_backoff.step_down_count = 0;
 }
 
-Nanoseconds ProgressMonitor::get_silence_ns(const Peer& peer) const {
-  return context_.is_local(peer) ? 0 : context_.now_ns - replicator_.get_progress(peer).last_response_ns;
-}
-
-// Returns whether `peer` responds in the verified state.
-bool ProgressMonitor::is_responding(const Peer& peer) const {
-  return context_.now_ns - replicator_.get_progress(peer).verified_response_ns <= context_.options.election_timeout_ns;
-}
-
-// Returns whether `peer` would count toward the commit of a new command once its disk has written it.
-bool ProgressMonitor::is_eligible(const Peer& peer) const {
-  if (!is_responding(peer)) return false;
-  if (context_.is_local(peer)) return !context_.disk.is_log_full && !context_.disk.has_deleted_file;
-  return peer.header.is_log_full == 0 && !replicator_.get_progress(peer).is_fetching;
-}
-
-bool ProgressMonitor::is_stalled(const Peer& peer) const {
-  return is_responding(peer) && context_.is_disk_stalled(peer);
-}
-
-// A slow disk is not stalled at the start of each write.
-bool ProgressMonitor::has_stalled_recently(const Peer& peer) const {
-  const Nanoseconds stall_ns = get_faults(peer).last_stall_ns;
-  return stall_ns != 0 && context_.now_ns - stall_ns < 2 * context_.options.disk_stall_timeout_ns;
-}
-
-// Returns whether `peer` is a follower that takes entries as fast as they arrive.
-bool ProgressMonitor::is_replicating(const Peer& peer) const {
-  return !context_.is_local(peer) && is_eligible(peer) && !has_stalled_recently(peer);
-}
-
 bool ProgressMonitor::has_received_sample(const Peer& peer) const {
   return context_.is_local(peer) || replicator_.get_progress(peer).received_index >= delivery_sample_.index;
 }
 
 Nanoseconds ProgressMonitor::get_timeout_ns(int step_down_count) const {
-  const RaftOptions& options = context_.options;
-  const Nanoseconds base_ns =
-      std::max(kMinProgressTimeoutNs, options.disk_stall_timeout_ns + options.election_timeout_ns);
-  return std::max(base_ns << (kBackoffFactorLog2 * step_down_count), min_timeout_ns_);
-}
-
-void ProgressMonitor::handle_exit(const Peer& peer) {
-  get_faults(peer).has_exited = true;
-  update_reachability();
+  return std::max(context_.timing.progress_timeout_ns << (kBackoffFactorLog2 * step_down_count), min_timeout_ns_);
 }
 
 void ProgressMonitor::run_timer() {
   update_reachability();
+  update_log_space();
   update_stall();
   update_backoff();
   for (const Peer* peer : context_.peers.get_voters()) update_delivery_gap(*peer);
   // Without a writing majority, a late delivery is not the fault of this replica's links.
-  const auto is_delivered = [&](const Peer& peer) {
-    return has_received_sample(peer) && is_eligible(peer) && !is_stalled(peer);
+  const auto is_delivered = [&](const Peer& peer, const PeerHealth& health) {
+    return has_received_sample(peer) && can_write_entries(peer, health);
   };
-  if (!has_writing_quorum_ || has_majority(is_delivered)) {
+  if (!has_writing_quorum_ || health_.has_majority(is_delivered)) {
     delivery_sample_ = {context_.log.get_last_index(), context_.now_ns};
   }
 }
 
 void ProgressMonitor::update_delivery_gap(const Peer& peer) {
-  PeerFaults& faults = get_faults(peer);
+  Deliveries& deliveries = deliveries_[context_.peers.get_slot_index(peer)];
   const Index received_index = replicator_.get_progress(peer).received_index;
-  if (received_index != faults.last_delivery.index || received_index >= context_.log.get_last_index() ||
+  if (received_index != deliveries.last_delivery.index || received_index >= context_.log.get_last_index() ||
       replicator_.get_progress(peer).is_fetching) {
-    faults.last_delivery = {received_index, context_.now_ns};
+    deliveries.last_delivery = {received_index, context_.now_ns};
   }
-  if (context_.now_ns - faults.last_delivery.time_ns >= kMinDeliveryGapNs) faults.last_gap_ns = context_.now_ns;
+  if (context_.now_ns - deliveries.last_delivery.time_ns >= kMinDeliveryGapNs) deliveries.last_gap_ns = context_.now_ns;
 }
 
-bool ProgressMonitor::is_reachable(const Peer& peer) const {
-  return !has_exited(peer) && get_silence_ns(peer) <= context_.options.get_min_silence_timeout_ns();
+// Enough undamaged voters also suffice, because the recovery set leaves out the others after the recovery timeout.
+template <typename Predicate>
+bool ProgressMonitor::has_quorum_of(Predicate is_present) const {
+  const auto is_verified = [&](const Peer&, const PeerHealth& health) { return is_present(health) && health.is_verified; };
+  return health_.has_majority(is_verified) ||
+         recovery_.can_complete_round([&](const Peer& peer) { return is_present(health_.get_health(peer)); });
 }
 
 void ProgressMonitor::update_reachability() {
-  has_reachable_quorum_ = has_majority([&](const Peer& peer) { return is_reachable(peer) && peer.is_verified(); }) ||
-                          recovery_.can_complete_round([&](const Peer& peer) { return is_reachable(peer); });
+  has_reachable_quorum_ = has_quorum_of(std::mem_fn(&PeerHealth::is_reachable));
+}
+
+// A voter that has exited still counts, so that its restart causes no election.
+bool ProgressMonitor::has_responding_quorum() const {
+  return has_quorum_of([](const PeerHealth& health) { return health.link != LinkHealth::kTimedOut; });
+}
+
+void ProgressMonitor::update_log_space() {
+  const auto has_deleted_file = [](const Peer&, const PeerHealth& health) {
+    return health.log_space == LogSpace::kFileLost;
+  };
+  // Admission checks the space of the leader's own log.
+  const auto is_full = [&](const Peer& peer, const PeerHealth& health) {
+    return context_.is_local(peer) ? has_deleted_file(peer, health) : health.log_space != LogSpace::kAvailable;
+  };
+  // A voter with a full log still commits in its reserve, so only a deleted file makes an exit stop commits.
+  const bool counts_exits = health_.count_voters(has_deleted_file) > 0;
+  const auto has_space = [&](const Peer& peer, const PeerHealth& health) {
+    if (counts_exits && health.has_exited) return false;
+    return !is_full(peer, health) && !peer.is_damaged() && context_.is_answering(peer);
+  };
+  // Voters that do not answer are no reason to refuse commands, unless the log of another one is full.
+  has_quorum_log_space_ = health_.count_voters(is_full) == 0 || health_.has_majority(has_space);
 }
 
 void ProgressMonitor::update_stall() {
   const Nanoseconds now_ns = context_.now_ns;
-  for (const Peer* peer : context_.peers.get_voters()) {
-    if (is_stalled(*peer)) get_faults(*peer).last_stall_ns = now_ns;
-  }
   if (context_.log.get_commit_index() != last_commit_.index) last_commit_ = {context_.log.get_commit_index(), now_ns};
-  has_eligible_quorum_ = has_majority([&](const Peer& peer) { return is_eligible(peer); });
-  has_writing_quorum_ = has_majority([&](const Peer& peer) { return is_eligible(peer) && !is_stalled(peer); });
+  has_storing_quorum_ =
+      health_.has_majority([](const Peer&, const PeerHealth& health) { return health.can_store_entries(); });
+  has_writing_quorum_ = health_.has_majority(can_write_entries);
   // A voter still reports its stall for a moment after the write that has led to a commit.
   if (has_writing_quorum_ || now_ns - last_commit_.time_ns < context_.options.election_timeout_ns) {
     stall_start_ns_ = 0;
@@ -157,51 +145,26 @@ void ProgressMonitor::update_backoff() {
   }
 }
 
-// A voter that this leader does not hear counts if `successor` hears it.
-bool ProgressMonitor::has_healthy_majority(const Peer& successor) const {
-  const std::span<Peer* const> voters = context_.peers.get_voters();
-  return has_majority([&](const Peer& peer) {
-    if (has_stalled_recently(peer)) return false;
-    // Late deliveries are attributed to this replica's links.
-    if (context_.is_local(peer)) return is_quorum_stalled() && is_eligible(peer);
-    if (get_silence_ns(peer) <= context_.options.election_timeout_ns) return is_eligible(peer);
-    const auto index = std::ranges::find(voters, &peer) - voters.begin();
-    return ((reports_.get_report(successor).member.heard_voter_mask >> index) & 1U) != 0;
-  });
-}
-
-bool ProgressMonitor::is_step_down_due() const {
-  const bool has_late_delivery = context_.peers.count_voters([&](const Peer& peer) {
-    return is_replicating(peer) && !has_received_sample(peer);
+bool ProgressMonitor::has_progress_timed_out() const {
+  const bool has_late_delivery = health_.count_voters([&](const Peer& peer, const PeerHealth& health) {
+    return is_replicating(peer, health) && !has_received_sample(peer);
   }) > 0;
   if (!is_quorum_stalled() && !has_late_delivery) return false;
   const Nanoseconds start_ns =
       is_quorum_stalled() ? stall_start_ns_ - context_.options.disk_stall_timeout_ns : delivery_sample_.time_ns;
   // Entries that arrive late without a gap have only queued, as they probably would under a successor.
-  const bool is_only_saturated = !is_quorum_stalled() && context_.peers.count_voters([&](const Peer& peer) {
-    return is_replicating(peer) && get_faults(peer).last_gap_ns > delivery_sample_.time_ns;
+  const bool is_only_saturated = !is_quorum_stalled() && health_.count_voters([&](const Peer& peer, const PeerHealth& health) {
+    return is_replicating(peer, health) && deliveries_[context_.peers.get_slot_index(peer)].last_gap_ns > delivery_sample_.time_ns;
   }) == 0;
   const int step_down_count = is_only_saturated ? kMaxStepDownCount : context_.step_down_backoff.step_down_count;
   return context_.now_ns - start_ns >= get_timeout_ns(step_down_count);
-}
-
-const Peer* ProgressMonitor::find_successor() const {
-  if (!is_step_down_due()) return nullptr;
-  const auto get_received_index = [&](const Peer* peer) { return replicator_.get_progress(*peer).received_index; };
-  const Peer* successor = nullptr;
-  for (const Peer* peer : context_.peers.get_voters()) {
-    if (!is_replicating(*peer) || !has_healthy_majority(*peer)) continue;
-    if (successor == nullptr || get_received_index(peer) > get_received_index(successor)) successor = peer;
-  }
-  return successor;
 }
 
 void ProgressMonitor::record_step_down() {
   StepDownBackoff& backoff = context_.step_down_backoff;
   backoff.step_down_count = std::min(backoff.step_down_count + 1, kMaxStepDownCount);
   backoff.last_slow_commit_ns = context_.now_ns;
-  // This replica has the longest log, so it would win again.
-  backoff.next_campaign_ns = context_.now_ns + kMinProgressTimeoutNs + 2 * context_.options.election_timeout_ns;
+  backoff.next_campaign_ns = context_.now_ns + context_.timing.campaign_delay_ns;
 }
 
 }  // namespace flatlog

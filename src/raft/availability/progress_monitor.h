@@ -1,46 +1,43 @@
 #pragma once
 
-#include "raft/member_reports.h"
-#include "raft/replicator.h"
+#include "raft/availability/peer_health.h"
 
 namespace flatlog {
 
-// Detects that a leader cannot commit, and whether other voters could. It affects availability only, never safety.
+// Detects that a leader cannot commit, or commits late. It affects availability only, never safety.
 class ProgressMonitor {
  public:
   ProgressMonitor(RaftContext& context, const RecoveryQuorum& recovery, const Replicator& replicator,
-                  const MemberReports& reports, Nanoseconds election_duration_ns);
+                  const HealthModel& health, Nanoseconds election_duration_ns);
 
-  // Call once per heartbeat interval, after the replicator has recorded the local progress.
+  // Call once per heartbeat interval, after the replicator and the health model have recorded the local state.
   void run_timer();
-  // Call after the replicator has handled the response.
-  void handle_response(const Peer& peer) {
-    get_faults(peer).has_exited = false;
-    if (!has_reachable_quorum_) update_reachability();
-  }
-  void handle_exit(const Peer& peer);
-  [[nodiscard]] bool has_exited(const Peer& peer) const { return get_faults(peer).has_exited; }
+  // Call after an exit, and after a response while no quorum is reachable.
+  void update_reachability();
+  // Call after an exit too.
+  void update_log_space();
 
-  // False if `peer` has exited, or was silent for longer than a tolerated pause.
-  [[nodiscard]] bool is_reachable(const Peer& peer) const;
   // False if the reachable voters include no verified majority, and cannot complete a rejoin round either.
   [[nodiscard]] bool has_reachable_quorum() const { return has_reachable_quorum_; }
-  // True if commits have stopped, and every majority has a voter that is silent, is not verified, fetches, or has a
-  // stalled disk, a full log or a deleted file.
+  // The same for the voters that have responded within the election timeout.
+  [[nodiscard]] bool has_responding_quorum() const;
+  // False if a voter lacks log space, and so does every majority that answers.
+  [[nodiscard]] bool has_quorum_log_space() const { return has_quorum_log_space_; }
+  // True if commits have stopped, and every majority has a voter that cannot store entries or has a stalled disk.
   [[nodiscard]] bool is_quorum_stalled() const {
     return stall_start_ns_ != 0 && context_.log.get_commit_index() == last_commit_.index;
   }
   // True if that stall is a reason to refuse commands. Disks that completed the last commit slowly get more time.
   [[nodiscard]] bool is_refusal_due() const {
-    return is_quorum_stalled() && (!has_eligible_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_);
+    return is_quorum_stalled() && (!has_storing_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_);
   }
 
-  [[nodiscard]] bool has_replicating_follower() const {
-    return context_.peers.count_voters([this](const Peer& peer) { return is_replicating(peer); }) > 0;
+  // Returns whether `peer` is a follower that takes entries as fast as they arrive.
+  [[nodiscard]] bool is_replicating(const Peer& peer, const PeerHealth& health) const {
+    return !context_.is_local(peer) && health.can_store_entries() && !health.has_stalled_recently;
   }
-
-  // Returns the voter that should replace this leader now, or null.
-  [[nodiscard]] const Peer* find_successor() const;
+  // Returns whether a write or a delivery that a commit needs has exceeded the progress timeout.
+  [[nodiscard]] bool has_progress_timed_out() const;
   void record_step_down();
 
  private:
@@ -48,32 +45,16 @@ class ProgressMonitor {
     Index index = 0;
     Nanoseconds time_ns = 0;
   };
-  struct PeerFaults {
-    bool has_exited = false;  // Since its last response.
-    Nanoseconds last_stall_ns = 0;
-    IndexSample last_delivery;    // Its received index, and when that last changed or covered the whole log.
+  struct Deliveries {
+    IndexSample last_delivery;    // The received index, and when that last changed or covered the whole log.
     Nanoseconds last_gap_ns = 0;  // When last_delivery was last older than kMinDeliveryGapNs.
   };
 
-  PeerFaults& get_faults(const Peer& peer) { return faults_[context_.peers.get_slot_index(peer)]; }
-  [[nodiscard]] const PeerFaults& get_faults(const Peer& peer) const {
-    return faults_[context_.peers.get_slot_index(peer)];
-  }
+  // `is_present` takes a PeerHealth.
   template <typename Predicate>
-  [[nodiscard]] bool has_majority(Predicate predicate) const {
-    return context_.peers.count_voters(predicate) >= context_.peers.get_quorum_size();
-  }
-  [[nodiscard]] Nanoseconds get_silence_ns(const Peer& peer) const;
-  [[nodiscard]] bool is_responding(const Peer& peer) const;
-  [[nodiscard]] bool is_eligible(const Peer& peer) const;
-  [[nodiscard]] bool is_stalled(const Peer& peer) const;
-  [[nodiscard]] bool has_stalled_recently(const Peer& peer) const;
-  [[nodiscard]] bool is_replicating(const Peer& peer) const;
+  [[nodiscard]] bool has_quorum_of(Predicate is_present) const;
   [[nodiscard]] bool has_received_sample(const Peer& peer) const;
   [[nodiscard]] Nanoseconds get_timeout_ns(int step_down_count) const;
-  [[nodiscard]] bool has_healthy_majority(const Peer& successor) const;
-  [[nodiscard]] bool is_step_down_due() const;
-  void update_reachability();
   void update_stall();
   void update_delivery_gap(const Peer& peer);
   void update_backoff();
@@ -81,11 +62,12 @@ class ProgressMonitor {
   RaftContext& context_;
   const RecoveryQuorum& recovery_;
   const Replicator& replicator_;
-  const MemberReports& reports_;
-  PerPeer<PeerFaults> faults_{};
+  const HealthModel& health_;
+  PerPeer<Deliveries> deliveries_{};
   bool has_reachable_quorum_ = true;
-  bool has_eligible_quorum_ = true;
-  bool has_writing_quorum_ = true;  // A majority is eligible and not stalled.
+  bool has_quorum_log_space_ = true;
+  bool has_storing_quorum_ = true;  // A majority can store entries.
+  bool has_writing_quorum_ = true;  // The same, without a stalled disk.
   Nanoseconds stall_start_ns_ = 0;  // When is_quorum_stalled became true, or 0.
   Nanoseconds refusal_delay_ns_ = 0;
   Nanoseconds min_timeout_ns_;  // From the election's duration, until a commit is fast.

@@ -3,15 +3,9 @@
 #include "raft/sender_authority.h"
 
 namespace flatlog {
-namespace {
-
-// Of the recovery timeout. The first notice after the recipient's reboot only resets the connection.
-constexpr int kNoticeIntervalDivisor = 8;
-
-}  // namespace
 
 void CommitNotices::run_timer(ReplicaId leader_id) {
-  next_notice_ns_ = context_.now_ns + (context_.options.recovery_timeout_ns / kNoticeIntervalDivisor);
+  next_notice_ns_ = context_.now_ns + context_.timing.commit_notice_interval_ns;
   const Peer* leader = context_.peers.find_peer(leader_id);
   if (leader == nullptr || !leader->header.has_flag(kSilentVoterFlag) || context_.disk.is_read_only) return;
   send_notices(*leader);

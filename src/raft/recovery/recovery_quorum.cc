@@ -3,12 +3,6 @@
 #include "base/logging.h"
 
 namespace flatlog {
-namespace {
-
-// Of the recovery timeout. The commit notices that a silence causes must arrive before a recovery set has waited.
-constexpr int kSilenceDivisor = 8;
-
-}  // namespace
 
 void RecoveryQuorum::allow_bare_majority(Nanoseconds duration_ns, Permission permission) {
   permission_ = permission;
@@ -36,7 +30,7 @@ void RecoveryQuorum::update_flags() {
   if (context_.now_ns - context_.start_ns < context_.options.recovery_timeout_ns) flags |= kRecentStartFlag;
   const auto is_silent = [&](const Peer& peer) {
     return peer.first_unanswered_ns != 0 &&
-           context_.now_ns - peer.first_unanswered_ns >= context_.options.recovery_timeout_ns / kSilenceDivisor;
+           context_.now_ns - peer.first_unanswered_ns >= context_.timing.commit_notice_interval_ns;
   };
   if (context_.peers.count_voters(is_silent) > 0) flags |= kSilentVoterFlag;
   context_.header_flags = flags;

@@ -3,12 +3,6 @@
 #include "raft/commit_limit.h"
 
 namespace flatlog {
-namespace {
-
-// Rounds are at least this fraction of the election timeout apart, so that uncommitted ones do not fill the ring.
-constexpr int kRoundIntervalDivisor = 4;
-
-}  // namespace
 
 void RejoinRounds::start_round() {
   is_round_needed_ = context_.log.get_ring().get_free_bytes() < (kMaxMembers + 1) * get_entry_size(0);
@@ -18,7 +12,7 @@ void RejoinRounds::start_round() {
   recovery_.start_round();
   rejoin_index_ = context_.append_entry(EntryType::kNoOp);
   round_start_ns_ = context_.now_ns;
-  next_round_ns_ = context_.now_ns + context_.options.election_timeout_ns / kRoundIntervalDivisor;
+  next_round_ns_ = context_.now_ns + context_.timing.rejoin_round_interval_ns;
 }
 
 void RejoinRounds::handle_message(const Peer& peer) {

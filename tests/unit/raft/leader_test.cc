@@ -541,19 +541,19 @@ TEST_F(MembershipChangeTest, AppliesFromItsAppend) {
 }
 
 TEST_F(MembershipChangeTest, VoterWithADeletedFileDoesNotCount) {
-  get_peer(2).is_log_full = kLogHasDeletedFile;
+  get_peer(2).log_space = LogSpace::kFileLost;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
   get_disk().is_log_full = true;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
-  get_peer(2).is_log_full = 1;
+  get_peer(2).log_space = LogSpace::kFull;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kNone);
 }
 
 TEST_F(MembershipChangeTest, RemovalThatLosesTheMajorityWithLogSpaceIsRefused) {
-  get_peer(2).is_log_full = 1;
+  get_peer(2).log_space = LogSpace::kFull;
   acknowledge_log({2});
   EXPECT_EQ(get_raft().remove_member(3), Reason::kReplicaNotCaughtUp);
   EXPECT_EQ(get_raft().remove_member(2), Reason::kNone);
@@ -561,7 +561,7 @@ TEST_F(MembershipChangeTest, RemovalThatLosesTheMajorityWithLogSpaceIsRefused) {
 
 TEST_F(RaftTest, RemovalThatNeedsAFullLogOrAStalledDiskIsRefused) {
   start_serving_leader({.voter_count = 5});
-  get_peer(2).is_log_full = 1;
+  get_peer(2).log_space = LogSpace::kFull;
   get_peer(3).is_disk_stalled = 1;
   acknowledge_log({2, 3, 4, 5});
   EXPECT_EQ(get_raft().remove_member(5), Reason::kReplicaNotCaughtUp);
