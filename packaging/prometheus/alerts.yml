@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: One more failure stops the cluster.
           description: Restore the voters that flatlog status names before any maintenance.
+      - alert: FlatlogSiteIsCritical
+        expr: flatlog_site_is_critical == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of this site would stop the cluster.
+          description: Restore the voters of the other sites, and place less than half of the voters in each site.
+      - alert: FlatlogLeaderNotPreferred
+        expr: flatlog_leader_is_preferred == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A working voter has a higher leader_priority than the leader.
+          description: Check that voter's links to the other voters, and leader_return_delay_ms.
       - alert: FlatlogFollowerLagging
         expr: flatlog_follower_lag_entries > 100000
         for: 1m

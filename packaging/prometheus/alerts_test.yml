@@ -57,6 +57,31 @@ tests:
               description: Restore the voters that flatlog status names before any maintenance.
   - interval: 15s
     input_series:
+      - {series: 'flatlog_site_is_critical{job="flatlog",instance="a",site="east"}', values: 0x4 1x40}
+      - {series: 'flatlog_site_is_critical{job="flatlog",instance="a",site="west"}', values: 0x44}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogSiteIsCritical}
+      - eval_time: 10m
+        alertname: FlatlogSiteIsCritical
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, site: east, severity: warning}
+            exp_annotations:
+              summary: The loss of this site would stop the cluster.
+              description: Restore the voters of the other sites, and place less than half of the voters in each site.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_leader_is_preferred{job="flatlog",instance="a"}', values: 1x4 0x80}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: FlatlogLeaderNotPreferred}
+      - eval_time: 20m
+        alertname: FlatlogLeaderNotPreferred
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: A working voter has a higher leader_priority than the leader.
+              description: Check that voter's links to the other voters, and leader_return_delay_ms.
+  - interval: 15s
+    input_series:
       - {series: 'flatlog_follower_lag_entries{job="flatlog",instance="a"}', values: 50x4 600000x40}
     alert_rule_test:
       - {eval_time: 1m, alertname: FlatlogFollowerLagging}

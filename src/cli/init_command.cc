@@ -21,14 +21,16 @@ struct InitArguments {
   bool is_json = false;
 };
 
-void warn_of_shared_hosts(const Config& config) {
+// `kind` is "host" or "site".
+void warn_of_shared_locations(const Config& config, std::string_view kind,
+                              std::string_view (*get_location)(const NodeConfig&)) {
   std::map<std::string_view, std::size_t> voter_counts;
-  for (const NodeConfig& node : config.nodes) voter_counts[get_canonical_host(node)] += node.is_observer ? 0 : 1;
+  for (const NodeConfig& node : config.nodes) voter_counts[get_location(node)] += node.is_observer ? 0 : 1;
   const std::size_t voter_count = config.get_founding_membership().member_count;
-  for (const auto& [host, count] : voter_counts) {
-    if (count < 2 || 2 * count < voter_count) continue;
-    fmt::print(stderr, "warning: host {} has {} of the {} voters, so its loss stops the cluster; add --hosts\n", host,
-               count, voter_count);
+  for (const auto& [location, count] : voter_counts) {
+    if (location.empty() || count < 2 || 2 * count < voter_count) continue;
+    fmt::print(stderr, "warning: {0} {1} has {2} of the {3} voters, so its loss stops the cluster; add --{0}s\n", kind,
+               location, count, voter_count);
   }
 }
 
@@ -56,7 +58,8 @@ void print_sizes(const Config& config, std::uint64_t peak_rate) {
 void print_result(const std::filesystem::path& path, const InitArguments& arguments) {
   const Config config = load_config(path);
   const std::size_t replica_count = config.get_founding_membership().member_count;
-  if (arguments.options.hosts.size() > 1) warn_of_shared_hosts(config);
+  if (arguments.options.hosts.size() > 1) warn_of_shared_locations(config, "host", get_canonical_host);
+  warn_of_shared_locations(config, "site", [](const NodeConfig& node) -> std::string_view { return node.site; });
   if (arguments.is_json) {
     print_json({{"config", path},
                 {"cluster_id", config.cluster_id},
@@ -88,6 +91,9 @@ void add_init_options(CLI::App& command, ClusterInitOptions& options) {
   add_decimal_option(command, "--base-port", options.base_port, "The first of 100 ports; 0 selects free ones")
       ->capture_default_str();
   command.add_option("--hosts", options.hosts, "The nodes' hosts, in order; implies --tls unless insecure=true is set")
+      ->delimiter(',')
+      ->type_name("A,B");
+  command.add_option("--sites", options.sites, "The nodes' sites, in order; the leader prefers the first")
       ->delimiter(',')
       ->type_name("A,B");
   command.add_flag("--tls", options.use_tls, "Create a CA and certificates, and use mutual TLS");

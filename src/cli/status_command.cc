@@ -12,6 +12,7 @@
 #include "cli/standard_output.h"
 #include "cli/status_details_json.h"
 #include "cli/status_health.h"
+#include "cli/status_sites.h"
 #include "config/config_keys.h"
 #include "protocol/type_names.h"
 
@@ -137,6 +138,7 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
     report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node, type));
     if (node.id != leader_id && node.id != blocked_leader_id) continue;
     add_members_json(report, node.status);
+    if (node.details) add_sites_json(report, node.status, node.details->placements);
     report["tables"] = make_tables_json(type, node.status);
   }
   if (blocked_leader_id != 0) {
@@ -180,6 +182,7 @@ std::string format_leader(const Json& report) {
   std::string text = fmt::format("\nLeader: {}. Voters: {}. Learners: {}.\n", report["leader_id"].dump(),
                                  report["voters"].dump(), report["learners"].dump());
   if (report["has_fixed_membership"].get<bool>()) text += "The membership is fixed.\n";
+  text += format_sites(report);
   if (!report["members_without_records"].empty()) {
     text += fmt::format("Not known to hold all incarnation records: {}.\n", report["members_without_records"].dump());
   }

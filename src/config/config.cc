@@ -21,6 +21,15 @@ Address Config::get_address(const Member& member) const {
   return node == nodes.end() ? member.address : node->address;
 }
 
+Placement Config::get_placement(ReplicaId id) const {
+  Placement placement{.id = id};
+  if (const auto node = std::ranges::find(nodes, id, &NodeConfig::id); node != nodes.end()) {
+    placement.leader_priority = node->leader_priority;
+    node->site.copy(placement.site.data(), placement.site.size());
+  }
+  return placement;
+}
+
 Membership Config::get_founding_membership() const {
   Membership membership;
   for (const NodeConfig& node : nodes) {

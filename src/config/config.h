@@ -11,6 +11,7 @@
 #include "flatlog/state_machine.h"
 #include "io/disk.h"
 #include "protocol/membership.h"
+#include "protocol/placement.h"
 
 namespace flatlog {
 
@@ -27,6 +28,8 @@ struct NodeConfig {
   bool is_observer = false;
   bool is_founding_member = true;                // False for a replica that joins through `admin add-learner`.
   std::vector<ReplicaId> parents;                // Observers: the nodes to take the log from, in order of preference.
+  std::string site;  // The nodes that may fail together, and are near each other. Empty if it has none.
+  std::uint32_t leader_priority = kDefaultLeaderPriority;
   Nanoseconds max_source_age_ns = 10 * kSecond;  // Observers: above this StatusDetails::source_age_ns, it is not ready.
 };
 
@@ -75,6 +78,7 @@ struct Config {
   Nanoseconds recovery_timeout_ns = 2 * kSecond;
   Nanoseconds disk_stall_timeout_ns = 500 * kMillisecond;
   Nanoseconds subscriber_timeout_ns = 10 * kSecond;  // A consumer that accepts nothing for this long is disconnected.
+  Nanoseconds leader_return_delay_ns = 10 * kSecond;  // 0 disables transfers to a voter of a higher leader_priority.
 
   std::size_t ring_size_bytes = 256 * kMebibyte;
   std::size_t queue_size_bytes = 4 * kMebibyte;  // Each queue between two agents.
@@ -94,6 +98,8 @@ struct Config {
   [[nodiscard]] const NodeConfig& get_node(ReplicaId id) const;
   // The file takes precedence over the log, so that a member can move to another host.
   [[nodiscard]] Address get_address(const Member& member) const;
+  // Has no site and the default priority if the file lacks `id`. Does not allocate.
+  [[nodiscard]] Placement get_placement(ReplicaId id) const;
   [[nodiscard]] Membership get_founding_membership() const;
   // Of the [[replica]] tables. The founding members may all have been replaced.
   [[nodiscard]] std::size_t count_replicas() const;

@@ -73,6 +73,14 @@ std::string read_host(const toml::node& value) {
   return host;
 }
 
+std::string read_site(const toml::node& value) {
+  std::string site = read_string(value);
+  if (!is_alphanumeric(site, ".-_") || site.size() > sizeof(Placement::site)) {
+    throw_error("must consist of at most {} letters, digits, '.', '_' and '-'", sizeof(Placement::site));
+  }
+  return site;
+}
+
 // Converts to the KeyCodec of any target that its functions accept.
 template <typename Read, typename Format>
 struct GenericCodec {
@@ -198,6 +206,8 @@ std::vector<Key<Config>> make_cluster_keys() {
      "After reboots, how long the cluster waits for a member that does not answer."},
     {"disk_stall_timeout_ms", make_integer_codec(FIELD(disk_stall_timeout_ns), 1, kHourMs, kMillisecond),
      "A leader whose log write takes this long transfers leadership."},
+    {"leader_return_delay_ms", make_integer_codec(FIELD(leader_return_delay_ns), 0, kHourMs, kMillisecond),
+     "A leader hands over to a voter of a higher leader_priority that has been healthy this long. 0: never."},
 
     {"ring_size_mib", make_integer_codec(FIELD(ring_size_bytes), 1, 1 << 16, kMebibyte),
      "The recent log entries in memory. A power of two; size it for 2 s of peak traffic."},
@@ -257,6 +267,10 @@ std::vector<Key<NodeConfig>> make_node_keys() {
      "false for a replica that joins through `flatlog admin add-learner`."},
     {"parents", make_list_codec(FIELD(parents), 1, kMaxNodeId),
      "The nodes that an observer takes the log from, in order of preference."},
+    {"site", make_string_codec(FIELD(site), read_site),
+     "The zone or data center. Its nodes may fail together, and prefer each other as sources."},
+    {"leader_priority", make_integer_codec(FIELD(leader_priority), 0, 1'000'000),
+     "A healthy voter with the highest one leads. The default is 1."},
     {"max_source_age_ms", make_integer_codec(FIELD(max_source_age_ns), 100, 24 * kHourMs, kMillisecond),
      "An observer is not ready once its log has not been current for this long. The default is 10000."},
   };

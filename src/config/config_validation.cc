@@ -74,6 +74,9 @@ void check_address(const Config& config, std::size_t index) {
 
 void check_observer_keys(const Config& config, std::size_t index) {
   const NodeConfig& node = config.nodes[index];
+  if (node.is_observer && node.leader_priority != kDefaultLeaderPriority) {
+    refuse_key({"leader_priority", index}, "observer {} has a leader_priority, but never leads; remove it", node.id);
+  }
   if (!node.is_observer && !node.parents.empty()) {
     refuse_key({"parents", index}, "replica {} has parents, which only an observer can have; remove them", node.id);
   }

@@ -9,6 +9,7 @@
 #include "protocol/clock_anchor.h"
 #include "protocol/entry.h"
 #include "protocol/frame.h"
+#include "protocol/placement.h"
 #include "protocol/result_record.h"
 
 namespace flatlog {
@@ -25,6 +26,7 @@ enum class PeerMessageType : std::uint16_t {
   kClockNotice = 9,
   kCommitNotice = 13,
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
+  kPlacementNotice = 15,  // Only to a peer of kPlacementFeatureLevel.
 };
 
 // Even types answer a request, or go to the leader.
@@ -40,6 +42,7 @@ inline constexpr std::uint8_t kFeatureLevel = 3;
 inline constexpr std::uint8_t kMinPeerFeatureLevel = 2;
 // From this level, a leader starts a slowdown of log time only with a term, and a vote has ClockAnchors and a lag.
 inline constexpr std::uint8_t kTermClockFeatureLevel = 3;
+inline constexpr std::uint8_t kPlacementFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;    // An operator asserts that its disk is not old.
@@ -135,7 +138,7 @@ struct ClockNotice {
   Nanoseconds max_offset_ns = 0;
 };
 
-// From a follower to the other voters, while its leader has kSilentVoterFlag or kBacklogFlag.
+// From a follower to the other voters, while its leader has kSilentVoterFlag, kBacklogFlag or a lower priority.
 struct CommitNotice {
   PeerHeader header;
   EntryId committed_id;
@@ -149,6 +152,15 @@ struct MemberReport {
   Nanoseconds monotonic_ns = 0;
   std::uint64_t heard_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
   std::uint64_t recorded_membership_rank = 0;  // Of its saved MembershipRecord. Absent below feature level 3.
+  // Both are absent below kPlacementFeatureLevel.
+  Placement placement;
+  std::uint64_t responding_voter_mask = 0;  // Bit n: voter n answers its commit notices.
+};
+
+// The leader's answer to a SettingsReport.
+struct PlacementNotice {
+  PeerHeader header;
+  Placements placements;
 };
 
 // A follower's local settings, from which the leader derives the cluster's. After kUnheardFlag it goes to all voters.

@@ -30,6 +30,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxNodesPerHost = kClusterPortCount / 2;
+constexpr std::uint32_t kPreferredLeaderPriority = 100;
 // JSON readers that use doubles keep ids up to this value exact.
 constexpr ClusterId kMaxGeneratedClusterId = (ClusterId{1} << 53) - 1;
 
@@ -55,6 +56,10 @@ void check_options(const ClusterInitOptions& options) {
   if (options.hosts.size() > options.replica_count + options.observer_count) {
     throw_error("--hosts names {} hosts for {} nodes; remove hosts, or raise --replicas or --observers",
                 options.hosts.size(), options.replica_count + options.observer_count);
+  }
+  if (options.sites.size() > options.replica_count + options.observer_count) {
+    throw_error("--sites names {} sites for {} nodes; remove sites, or raise --replicas or --observers",
+                options.sites.size(), options.replica_count + options.observer_count);
   }
   if (options.observer_fan_out == 0) throw_error("--fan-out is 0; use at least 1");
 }
@@ -127,6 +132,14 @@ std::size_t claim_port_offset(std::array<bool, kMaxNodesPerHost>& is_used, std::
   return offset;
 }
 
+void assign_site(const ClusterInitOptions& options, const std::vector<NodeConfig>& earlier_nodes, NodeConfig& node) {
+  set_node_key(node, "site", toml::value(options.sites[earlier_nodes.size() % options.sites.size()]));
+  if (!node.is_observer && node.site == options.sites.front()) node.leader_priority = kPreferredLeaderPriority;
+  // Deeper observers keep their order, which limits the fan-out of the replicas.
+  if (node.parents.empty() || node.parents.front() > options.replica_count) return;
+  std::ranges::stable_partition(node.parents, [&](ReplicaId id) { return earlier_nodes[id - 1].site == node.site; });
+}
+
 std::vector<NodeConfig> make_nodes(const ClusterInitOptions& options) {
   const std::uint16_t base_port = select_base_port(options);
   std::vector<NodeConfig> nodes;
@@ -138,6 +151,7 @@ std::vector<NodeConfig> make_nodes(const ClusterInitOptions& options) {
     node.address.port = base_port + claim_port_offset(used_offsets[std::string(get_canonical_host(node))], index);
     node.metrics_port = node.address.port + kMaxNodesPerHost;
     if (node.is_observer) node.parents = select_parents(options, index);
+    if (!options.sites.empty()) assign_site(options, nodes, node);
     nodes.push_back(node);
   }
   return nodes;

@@ -24,6 +24,8 @@ struct ClusterInitOptions {
   std::uint64_t peak_rate = 0;  // Commands per second to size for; overrides take precedence. 0 keeps the defaults.
   // Supplies the keys and defaults of the selected state machine's table, if it is among these.
   std::vector<StateMachineType> state_machine_types;
+  // Assigned as `hosts` are. The replicas of the first one are preferred as leaders.
+  std::vector<std::string> sites;
 };
 
 // Writes the commented cluster.toml, and the CA and certificates if TLS is used, and returns the file's

@@ -32,6 +32,7 @@ class Leader {
   void handle_peer_exit(const Peer& peer);
   // Precondition: `response` has the current term.
   void handle_append_response(const Peer& peer, const AppendResponse& response);
+  void handle_report(const Peer& peer, const SettingsReport& report);
 
   // True if this replica is verified, has committed an entry of its term, reaches a majority, and is not handing over
   // leadership.
@@ -65,7 +66,6 @@ class Leader {
   // ---- Parts ----
 
   [[nodiscard]] const Replicator& get_replicator() const { return replicator_; }
-  [[nodiscard]] MemberReports& get_reports() { return reports_; }
   [[nodiscard]] const MemberReports& get_reports() const { return reports_; }
   [[nodiscard]] ClockSteering& get_clock_steering() { return clock_steering_; }
 

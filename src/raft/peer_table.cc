@@ -31,4 +31,13 @@ void PeerTable::set_membership(const Membership& membership) {
   ++version_;
 }
 
+Placements PeerTable::get_placements() const {
+  Placements placements{};
+  std::size_t count = 0;
+  for (const Peer& peer : slots_) {
+    if (peer.is_member) placements.at(count++) = peer.placement;
+  }
+  return placements;
+}
+
 }  // namespace flatlog

@@ -27,6 +27,8 @@ std::size_t get_min_frame_size(PeerMessageType type) {
       return sizeof(PeerHeader);
     case PeerMessageType::kCommitNotice:
       return sizeof(CommitNotice);
+    case PeerMessageType::kPlacementNotice:
+      return sizeof(PlacementNotice);
     case PeerMessageType::kSettingsReport:
       return 208;
     case PeerMessageType::kClockNotice:
@@ -52,6 +54,7 @@ void Raft::start(const VoteState& state, const EntryId& restored_id) {
   CHECK_GE(state.term, context_.log.get_last_id().term);
   context_.state = state;
   context_.restored_id = restored_id;
+  context_.peers.get_local().placement = context_.host.get_configured_placement(context_.options.id);
   context_.restore_fingerprint = compute_restore_fingerprint(restored_id);
   context_.now_ns = 2 * std::max(context_.options.election_timeout_ns, context_.options.recovery_timeout_ns);
   context_.start_ns = context_.apply_clock_ns = context_.now_ns;
@@ -116,6 +119,9 @@ void Raft::synchronize_with_log() {
   CHECK(is_leader() || std::holds_alternative<Follower>(role_));
   context_.peers.set_membership(log.get_membership());
   for (Peer* peer : context_.peers.get_others()) peer->logged_incarnation_id = log.find_incarnation_id(peer->id);
+  for (Peer* peer : context_.peers.get_others()) {
+    if (peer->placement.id == 0) peer->placement = context_.host.get_configured_placement(peer->id);
+  }
   retire_superseded_incarnation();
 }
 
@@ -298,7 +304,10 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
       if (leader != nullptr) leader->handle_append_response(peer, load_extended_struct<AppendResponse>(frame));
       break;
     case PeerMessageType::kSettingsReport:
-      if (leader != nullptr) leader->get_reports().record_report(peer, load_extended_struct<SettingsReport>(frame));
+      if (leader != nullptr) leader->handle_report(peer, load_extended_struct<SettingsReport>(frame));
+      break;
+    case PeerMessageType::kPlacementNotice:
+      if (follower != nullptr) follower->handle_placement_notice(load_struct<PlacementNotice>(frame));
       break;
     case PeerMessageType::kClockNotice:
       if (follower != nullptr) follower->handle_clock_notice(load_struct<ClockNotice>(frame));

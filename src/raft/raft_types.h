@@ -32,6 +32,7 @@ struct RaftOptions {
   StateMachineVersion max_state_machine_version = 1;
   std::uint64_t build_id = 0;
   bool is_embedded = false;  // The state machine is not built in.
+  Nanoseconds leader_return_delay_ns = 0;  // 0 disables transfers to a voter of a higher priority.
 };
 
 // The persistent state besides the log (Raft paper, figure 2).
@@ -67,6 +68,8 @@ class RaftHost {
   virtual bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) = 0;
   // The log was truncated or reset to `index` while all of it was durable.
   virtual void restart_writer(Index index) = 0;
+  // For this replica, and for another one until that or a leader reports its placement.
+  [[nodiscard]] virtual Placement get_configured_placement(ReplicaId id) const { return {.id = id}; }
   [[nodiscard]] virtual Nanoseconds get_wall_ns() const = 0;
   // Unlike the time of the cycle, it is never earlier than the arrival of the frame that is being handled.
   [[nodiscard]] virtual Nanoseconds get_monotonic_ns() const = 0;

@@ -110,6 +110,14 @@ void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
       "Verified voters that store entries as fast as they commit and apply them in time, the leader included.");
 }
 
+void add_site_metrics(MetricsWriter& writer, const ReplicaStatus& status, const Placements& placements) {
+  writer.start_family("site_is_critical", "gauge", "1 if the working voters outside a site are no majority.");
+  for (const SiteStatus& site : list_sites(status, placements))
+    writer.add_sample(format_label("site", site.name), site.is_critical);
+  writer.add_gauge("leader_is_preferred", find_preferred_leader(status, placements) == status.id,
+                   "1 unless a working voter has a higher leader_priority than the leader.");
+}
+
 void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   writer.start_family("requests_total", "counter", "Commands and queries received, retransmissions included.");
   writer.add_sample(format_label("transport", "tcp"), metrics.request_counts.connection_count);
@@ -287,6 +295,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node
   if (status.id == 0) return writer.get_text();
   add_consensus_metrics(writer, status, node);
   if (status.role == Role::kLeader) add_follower_metrics(writer, status);
+  if (status.role == Role::kLeader) add_site_metrics(writer, status, metrics.details.placements);
   add_client_metrics(writer, metrics);
   add_storage_metrics(writer, metrics);
   add_table_metrics(writer, status, type);

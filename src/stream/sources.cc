@@ -1,6 +1,7 @@
 #include "stream/sources.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <limits>
 #include <set>
 
@@ -32,6 +33,13 @@ SourceList get_configured_sources(const Config& config, bool is_observer) {
   return sources;
 }
 
+SourceList select_site_sources(const Config& config, SourceList sources, std::string_view site) {
+  std::erase_if(sources, [&](const StreamSource& source) {
+    return site.empty() || config.get_placement(source.id).get_site() != site;
+  });
+  return sources;
+}
+
 // Shuffles `group`, so that consumers spread over it, and appends its new sources with one rank.
 void append_group(SourceList& sources, SourceList group, std::uint64_t random_seed) {
   std::ranges::shuffle(group, Random(random_seed));
@@ -44,12 +52,19 @@ void append_group(SourceList& sources, SourceList group, std::uint64_t random_se
 
 }  // namespace
 
-SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed) {
+SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed, std::string_view site) {
   if (node_id != 0) return {{.id = node_id, .address = config.get_node(node_id).address, .avoids_leader = false}};
   SourceList sources;
-  append_group(sources, get_configured_sources(config, /*is_observer=*/true), random_seed);
-  append_group(sources, get_configured_sources(config, /*is_observer=*/false), random_seed);
+  const std::array groups = {get_configured_sources(config, /*is_observer=*/true),
+                             get_configured_sources(config, /*is_observer=*/false)};
+  for (const SourceList& group : groups) append_group(sources, select_site_sources(config, group, site), random_seed);
+  for (const SourceList& group : groups) append_group(sources, group, random_seed);
   return sources;
+}
+
+std::string_view get_process_site() {
+  const char* site = secure_getenv("FLATLOG_SITE");
+  return site == nullptr ? "" : site;
 }
 
 SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Membership& membership) {
@@ -62,6 +77,7 @@ SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Members
   }
   SourceList members;
   for (const Member& member : membership.get_members()) members.push_back({member.id, config.get_address(member)});
+  append_group(sources, select_site_sources(config, members, config.get_node(id).site), id);
   append_group(sources, std::move(members), id);
   append_group(sources, get_configured_sources(config, /*is_observer=*/false), id);
   std::erase_if(sources, [&](const StreamSource& source) { return source.id == id; });

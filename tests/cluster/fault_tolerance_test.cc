@@ -33,6 +33,23 @@ TEST(FaultToleranceTest, StalledDiskIsReported) {
   cluster.get_nodes().kill_node(id);
 }
 
+TEST(FaultToleranceTest, CriticalSiteIsReportedAndLeadershipReturnsToThePreferredOne) {
+  TestCluster cluster({.overrides = {"leader_return_delay_ms=100", "replica.1.site=a", "replica.2.site=b",
+                                     "replica.3.site=c", "replica.3.leader_priority=2"}});
+  cluster.start_cluster();
+  const auto wait_for_preferred_leader = [&] {
+    wait_until("replica 3 leads", [&] { return cluster.get_status().at("leader_id") == 3; });
+    wait_for_http_text(cluster, 3, "/metrics", "flatlog_site_is_critical{site=\"a\"} 0\n");
+  };
+  wait_for_preferred_leader();
+  EXPECT_THAT(run_flatlog({"status", "--config", cluster.get_config_path()}).output, HasSubstr("Sites: a [1], b [2], c [3]."));
+  cluster.get_nodes().kill_node(3);
+  wait_for_warning(cluster, "the loss of site a would stop the cluster: it has 1 of the 2 working voters. Restore");
+  wait_for_http_text(cluster, cluster.wait_for_leader(), "/metrics", "flatlog_site_is_critical{site=\"a\"} 1\n");
+  cluster.get_nodes().start_node(3);
+  wait_for_preferred_leader();
+}
+
 TEST(FaultToleranceTest, LearnerDoesNotCountAsAWorkingVoter) {
   TestCluster cluster;
   cluster.start_cluster();

@@ -69,7 +69,7 @@ class FuzzedReplica final : public RaftHost {
   std::vector<std::byte> create_frame(Bytes& input) const {
     const auto choice = take_value<std::uint8_t>(input);
     // Types 10 to 12 are no PeerMessageType.
-    const int number = 1 + choice % 11;
+    const int number = 1 + choice % 12;
     const auto type = static_cast<PeerMessageType>(number < 10 ? number : number + 3);
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
     const PeerHeader header{.frame = make_frame_header(type, 0),
@@ -96,6 +96,8 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(ClockNotice{header, {ClockSource::kLeader, term, now_ns_, now_ns_}});
       case PeerMessageType::kCommitNotice:
         return encode_struct(CommitNotice{header, ring_.get_entry_id(log_.get_commit_index())});
+      case PeerMessageType::kPlacementNotice:
+        return encode_struct(PlacementNotice{header, {{{.id = 2, .leader_priority = choice}}}});
       case PeerMessageType::kCommitNoticeResponse:
       case PeerMessageType::kTimeoutNow:
         break;

@@ -73,6 +73,15 @@ ClusterOptions draw_cluster_options(Random& random) {
   return options;
 }
 
+void draw_placements(Random& random, ClusterOptions& options) {
+  constexpr std::size_t kMaxNodeCount = 12;
+  options.config.leader_return_delay_ns = draw_one_of(random, {1, 20, 200}) * kMillisecond;
+  for (std::size_t index = 0; index < kMaxNodeCount; ++index) {
+    options.sites.emplace_back(draw_one_of(random, {"a", "b", "c", ""}));
+    options.leader_priorities.push_back(draw_one_of(random, {0, 1, 1, 2, 3}));
+  }
+}
+
 // Open-loop traffic in bursts, from all clients.
 class Workload {
  public:
@@ -306,6 +315,7 @@ class RandomRun {
     injector_->require_progress("every request has an outcome", [this] {
       return std::ranges::none_of(workload_.get_clients(), &SimulatedClient::get_unfinished_count);
     });
+    injector_->require_progress("a voter with the highest priority leads", [this] { return has_preferred_leader(); });
     commit_new_command();
     const Index index = commit_checkpoint();
     injector_->require_progress("every node has applied the last entry", [&] { return cluster_.is_converged(index); });
@@ -315,6 +325,15 @@ class RandomRun {
     });
     cluster_.advance_time(5 * cluster_.get_config().heartbeat_interval_ns);
     for (const SimulatedNode& node : cluster_.get_nodes()) cluster_.get_history().record_status(node.get_status());
+  }
+
+  bool has_preferred_leader() {
+    const auto get_priority = [&](ReplicaId id) { return cluster_.get_config().get_node(id).leader_priority; };
+    const ReplicaIds voter_ids = get_latest_voter_ids();
+    const auto [min_id, max_id] = std::ranges::minmax(voter_ids, {}, get_priority);
+    const ReplicaId leader_id = cluster_.find_leader();
+    return get_priority(min_id) == get_priority(max_id) ||
+           (leader_id != 0 && get_priority(leader_id) == get_priority(max_id));
   }
 
   // The session table may be full, so any one client is enough.
@@ -359,6 +378,7 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
   options.node.is_embedded = seed % 1'000'000 >= kEmbeddedSeedOffset;
+  if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset) draw_placements(random, options);
   if (seed >= kFirstClockFaultSeed) {
     // A spare has no anchor, so each election would count as one after a reboot.
     if (draw_one_of(random, {false, true})) options.spare_count = options.observer_count = 0;

@@ -17,6 +17,8 @@ inline constexpr std::uint64_t kFirstClockFaultSeed = 9'000'000;
 inline constexpr std::uint64_t kEmbeddedSeedOffset = 900'000;
 // From this offset to kEmbeddedSeedOffset, seeds without recovery faults count each move as a data loss.
 inline constexpr std::uint64_t kBoundedMoveSeedOffset = 800'000;
+// From this offset to kBoundedMoveSeedOffset, the nodes have sites and leader priorities.
+inline constexpr std::uint64_t kSiteSeedOffset = 700'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;

@@ -23,6 +23,8 @@ Config create_cluster_config(const ClusterOptions& options) {
                     .is_observer = id > replica_count,
                     .is_founding_member = id <= options.replica_count};
     if (id > replica_count + 1) node.parents = {id - 1};
+    if (id <= options.sites.size()) node.site = options.sites[id - 1];
+    if (id <= options.leader_priorities.size()) node.leader_priority = options.leader_priorities[id - 1];
     config.nodes.push_back(node);
   }
   return config;

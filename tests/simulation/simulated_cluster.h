@@ -29,6 +29,9 @@ struct ClusterOptions {
   NodeOptions node;
   NetworkConditions network;
   bool prints_log = false;  // Also if the environment variable FLATLOG_SIMULATION_LOG is set.
+  // By id, from 1. The other nodes have the defaults.
+  std::vector<std::string> sites;
+  std::vector<std::uint32_t> leader_priorities;
 };
 
 class SimulatedCluster {

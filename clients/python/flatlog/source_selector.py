@@ -1,6 +1,7 @@
 """Chooses the node that serves a subscription, by the failover rules of docs/stream-protocol.md."""
 
 import math
+import os
 import random
 import time
 from collections import Counter, deque
@@ -114,6 +115,8 @@ class SourceSelector:
         self.probe_interval_s = 20 * config.election_timeout_s
         self._nodes = [node for group in (config.observers, config.replicas)
                        for node in random.sample(group, len(group))]
+        if site := os.environ.get("FLATLOG_SITE"):
+            self._nodes.sort(key=lambda node: node.site != site)
         self._observers = config.observers
         self._former_members: dict[int, Node] = {}
         self.attempt = Attempt(self._nodes[0])

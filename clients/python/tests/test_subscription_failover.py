@@ -17,6 +17,15 @@ from flatlog.stream_protocol import ErrorReason, compute_restored_first_index
 ENTRIES = [bytes.fromhex(entry["hex"]) for entry in load_vectors("stream.json")["entries"]]
 
 
+def test_nodes_of_the_site_of_the_process_come_first(monkeypatch):
+    near_replica, far_observer = Node(2, "near", 1, "b"), Node(4, "far", 1, "a")
+    config = make_config(Node(1, "far", 1, "a"), near_replica, observers=(far_observer,))
+    monkeypatch.setenv("FLATLOG_SITE", "b")
+    assert source_selector.SourceSelector(config, 1).attempt.node == near_replica
+    monkeypatch.setenv("FLATLOG_SITE", "other")
+    assert source_selector.SourceSelector(config, 1).attempt.node == far_observer
+
+
 def build_frame(frame_type, payload=b"", staleness_ns=0):
     return struct.pack("<IH2xQQq", 32 + len(payload), frame_type, 1, 3, staleness_ns) + payload
 

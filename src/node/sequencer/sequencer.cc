@@ -43,7 +43,8 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .min_state_machine_version = parts.state.get_type().min_version,
           .max_state_machine_version = parts.state.get_type().max_version,
           .build_id = parts.build_id,
-          .is_embedded = parts.is_embedded};
+          .is_embedded = parts.is_embedded,
+ .leader_return_delay_ns = config.leader_return_delay_ns};
 }
 
 VoteState get_vote_state(const HardState& state) {

@@ -56,6 +56,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void send_frame(const Peer& peer, Bytes frame) override;
   bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
   void restart_writer(Index index) override;
+  [[nodiscard]] Placement get_configured_placement(ReplicaId id) const override { return config_.get_placement(id); }
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
   void save_clock_anchors(const ClockAnchors& anchors) override { clock_keeper_.save_anchors(anchors); }

@@ -38,6 +38,7 @@ LeadershipAction LeadershipPolicy::select_action(bool has_committed_in_term, boo
 
   // The exit that follows a step-down would end the pending replies as outcome_unknown.
   const bool is_finishing_replies = context_.is_stopping && check_reply_progress();
+  preference_.run_timer();
   if (transfer_.is_active()) return {kContinue};
   if (must_hand_over(has_committed_in_term)) {
     // One transfer is attempted. Without a target, or after it failed, the others hold an election.
@@ -47,6 +48,7 @@ LeadershipAction LeadershipPolicy::select_action(bool has_committed_in_term, boo
   }
 
   const Peer* target = select_faster_voter();
+  if (target == nullptr && can_serve) target = select_preferred_voter();
   return {target == nullptr ? kContinue : kTransfer, target};
 }
 
@@ -69,7 +71,7 @@ const Peer* LeadershipPolicy::find_transfer_target(ReplicaId target_id, ApplyHea
   };
   return find_best_voter(is_suitable, [&](const Peer& peer) {
     const Progress& progress = replicator_.get_progress(peer);
-    return std::tuple(health_.get_health(peer).apply == ApplyHealth::kCurrent, progress.match_index,
+    return std::tuple(health_.get_health(peer).apply == ApplyHealth::kCurrent, peer.placement.leader_priority, progress.match_index,
                       progress.last_response_ns);
   });
 }
@@ -79,18 +81,16 @@ const Peer* LeadershipPolicy::find_successor_with_healthy_majority() const {
   const auto is_suitable = [&](const Peer& peer, const PeerHealth& health) {
     return monitor_.is_replicating(peer, health) && has_healthy_majority(peer);
   };
-  return find_best_voter(is_suitable, [&](const Peer& peer) { return replicator_.get_progress(peer).received_index; });
+  return find_best_voter(is_suitable, [&](const Peer& peer) { return std::pair(replicator_.get_progress(peer).received_index, peer.placement.leader_priority); });
 }
 
 // A voter that this leader does not hear counts if `successor` hears it.
 bool LeadershipPolicy::has_healthy_majority(const Peer& successor) const {
-  const std::span<Peer* const> voters = context_.peers.get_voters();
   return health_.has_majority([&](const Peer& peer, const PeerHealth& health) {
     // Late deliveries are attributed to this replica's links.
     if (health.has_stalled_recently || (context_.is_local(peer) && !monitor_.is_quorum_stalled())) return false;
     if (health.link != LinkHealth::kTimedOut) return health.can_store_entries();
-    const auto index = std::ranges::find(voters, &peer) - voters.begin();
-    return ((reports_.get_report(successor).member.heard_voter_mask >> index) & 1U) != 0;
+    return context_.peers.has_voter_bit(reports_.get_report(successor).member.heard_voter_mask, peer);
   });
 }
 
@@ -137,6 +137,18 @@ const Peer* LeadershipPolicy::select_faster_voter() {
   if (target != nullptr)
     context_.next_automatic_transfer_ns = context_.now_ns + context_.timing.automatic_transfer_interval_ns;
   return target;
+}
+
+const Peer* LeadershipPolicy::select_preferred_voter() {
+  const Peer* voter = preference_.find_due_voter();
+  if (voter == nullptr || context_.log.has_uncommitted_membership() ||
+      find_transfer_target(voter->id, ApplyHealth::kCurrent) == nullptr) {
+    return nullptr;
+  }
+  log_message(LogLevel::kInfo, "replica {} returns leadership to replica {}, which has leader_priority={}",
+              context_.options.id, voter->id, voter->placement.leader_priority);
+  preference_.record_transfer();
+  return voter;
 }
 
 }  // namespace flatlog

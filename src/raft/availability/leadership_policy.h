@@ -1,5 +1,6 @@
 #pragma once
 
+#include "raft/availability/leader_preference.h"
 #include "raft/availability/leadership_transfer.h"
 #include "raft/availability/progress_monitor.h"
 #include "raft/member_reports.h"
@@ -41,6 +42,7 @@ class LeadershipPolicy {
   bool check_reply_progress();
   [[nodiscard]] bool has_disk_fault() const;
   const Peer* select_faster_voter();
+  const Peer* select_preferred_voter();
 
   RaftContext& context_;
   const Replicator& replicator_;
@@ -48,6 +50,7 @@ class LeadershipPolicy {
   ProgressMonitor& monitor_;
   const MemberReports& reports_;
   const LeadershipTransfer& transfer_;
+  LeaderPreference preference_{context_, health_, reports_};
   Nanoseconds first_quorum_check_ns_;
   Index applied_index_sum_ = 0;
   Nanoseconds last_apply_ns_ = 0;  // When applied_index_sum_ last changed.

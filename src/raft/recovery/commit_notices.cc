@@ -7,8 +7,10 @@ namespace flatlog {
 void CommitNotices::run_timer(ReplicaId leader_id) {
   next_notice_ns_ = context_.now_ns + context_.timing.commit_notice_interval_ns;
   const Peer* leader = context_.peers.find_peer(leader_id);
-  if (leader == nullptr || !leader->header.has_flag(kSilentVoterFlag) || context_.disk.is_read_only) return;
-  send_notices(*leader);
+  if (leader == nullptr || context_.disk.is_read_only) return;
+  const bool is_preferred = context_.log.get_membership().has_voter(context_.options.id) &&
+                            context_.peers.get_local().placement.leader_priority > leader->placement.leader_priority;
+  if (is_preferred || leader->header.has_flag(kSilentVoterFlag)) send_notices(*leader);
 }
 
 void CommitNotices::send_notices(const Peer& leader) {
@@ -20,15 +22,15 @@ void CommitNotices::send_notices(const Peer& leader) {
 }
 
 void CommitNotices::record_response(ReplicaId sender_id) {
-  if (const Peer* peer = context_.peers.find_peer(sender_id))
-    response_times_ns_[context_.peers.get_slot_index(*peer)] = context_.now_ns;
+  if (context_.peers.find_peer(sender_id) != nullptr)
+    context_.peers.get_or_add_peer(sender_id).notice_response_ns = context_.now_ns;
 }
 
 bool CommitNotices::probe_majority_without(const Peer& leader) {
   send_notices(leader);
   const PeerTable& peers = context_.peers;
   const auto is_reachable = [&](const Peer& peer) {
-    const Nanoseconds age_ns = context_.now_ns - response_times_ns_[peers.get_slot_index(peer)];
+    const Nanoseconds age_ns = context_.now_ns - peer.notice_response_ns;
     return context_.is_local(peer) || (&peer != &leader && age_ns < context_.options.election_timeout_ns);
   };
   return peers.count_voters(is_reachable) >= peers.get_quorum_size();

@@ -1,5 +1,6 @@
 // Voters with old disks may not know the current voters, and hear no pre-vote from those while they have a leader. If
 // that leader does not reach them either, only its followers can show them that their logs are outdated.
+// The responses also show a follower that could take over leadership which voters it reaches.
 #pragma once
 
 #include "raft/raft_context.h"
@@ -26,7 +27,6 @@ class CommitNotices {
 
   RaftContext& context_;
   Nanoseconds next_notice_ns_ = 0;
-  PerPeer<Nanoseconds> response_times_ns_{};
 };
 
 }  // namespace flatlog

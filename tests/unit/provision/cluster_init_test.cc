@@ -50,6 +50,30 @@ TEST_F(ClusterInitTest, PeakRateSizesTheLogAndTablesForTenMinutes) {
   EXPECT_EQ(config.state_machine_options.at("max_remembered_ids"), 5);
 }
 
+TEST_F(ClusterInitTest, SitesRepeatAndTheFirstIsPreferred) {
+  options.sites = {"a", "b", "c"};
+  options.observer_count = 2;
+  const Config config = create_config();
+  std::vector<std::pair<std::string, std::uint32_t>> placements;
+  placements.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) placements.emplace_back(node.site, node.leader_priority);
+  EXPECT_THAT(placements, ElementsAre(Pair("a", 100), Pair("b", 1), Pair("c", 1), Pair("a", 100), Pair("b", 1),
+                                      Pair("c", 1), Pair("a", 1)));
+  EXPECT_EQ(config.get_node(6).parents.front(), 3);
+}
+
+TEST_F(ClusterInitTest, InvalidPlacementsAreRefused) {
+  for (const std::string& site : {std::string("east 1"), std::string(33, 'a')}) {
+    options.sites = {site};
+    expect_refusal("at most 32 letters");
+  }
+  options.sites = {"a", "b", "c", "d", "e", "f"};
+  expect_refusal("--sites names 6 sites for 5 nodes");
+  options.observer_count = 1;
+  options.overrides = {"observer.6.leader_priority=2"};
+  expect_refusal("never leads");
+}
+
 TEST_F(ClusterInitTest, PeakRateKeepsAnExplicitSegmentCountAndRefusesTooManySegments) {
   options.peak_rate = 300'000;
   options.state_machine_types.clear();
