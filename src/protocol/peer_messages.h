@@ -52,8 +52,8 @@ inline constexpr std::uint16_t kLaterLogFlag = 8;       // In a response: it kno
 inline constexpr std::uint16_t kFirstStartFlag = 16;    // It started before its first vote, with a FormatMarker.
 inline constexpr std::uint16_t kFoundingLogFlag = 32;   // It has no entry after its formatted or restored state.
 inline constexpr std::uint16_t kRecentStartFlag = 64;   // It has run for less than the recovery timeout.
-inline constexpr std::uint16_t kUnheardFlag = 128;      // In a request: the recipient's responses do not arrive.
-inline constexpr std::uint16_t kSilentVoterFlag = 256;  // A voter does not answer it.
+inline constexpr std::uint16_t kNoResponseFlag = 128;      // In a request: the recipient's responses do not arrive.
+inline constexpr std::uint16_t kUnresponsiveVoterFlag = 256;  // A voter does not answer it.
 inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
 
 enum class LogSpace : std::uint8_t {
@@ -86,15 +86,18 @@ struct VoteRequest {
   std::uint64_t is_transfer = 0;  // Overrides leader stickiness.
 };
 
-// A value of VoteResponse::is_granted: the voter has also found that the process of its term's leader is gone.
-inline constexpr std::uint64_t kGrantedAfterExit = 2;
+enum class VoteResult : std::uint64_t {
+  kRefused,
+  kGranted,
+  kGrantedAfterExit,  // The voter has also found that the process of its term's leader is gone.
+};
 
 struct VoteResponse {
   PeerHeader header;
   Term proposed_term = 0;
   std::uint64_t candidate_incarnation_id = 0;
   Nanoseconds wall_time_ns = 0;
-  std::uint64_t is_granted = 0;
+  VoteResult result = VoteResult::kRefused;
   ClockAnchors clock_anchors;  // Below kTermClockFeatureLevel, the frame ends after the first one.
   Nanoseconds clock_lag_ns = 0;
   Term last_term = 0;  // Of the voter's last entry.
@@ -138,7 +141,7 @@ struct ClockNotice {
   Nanoseconds max_offset_ns = 0;
 };
 
-// From a follower to the other voters, while its leader has kSilentVoterFlag, kBacklogFlag or a lower priority.
+// From a follower to the other voters, while its leader has kUnresponsiveVoterFlag, kBacklogFlag or a lower priority.
 struct CommitNotice {
   PeerHeader header;
   EntryId committed_id;
@@ -150,7 +153,7 @@ struct MemberReport {
   Nanoseconds wall_time_ns = 0;
   Term clock_term = 0;  // Of the last ClockNotice that it recorded.
   Nanoseconds monotonic_ns = 0;
-  std::uint64_t heard_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
+  std::uint64_t reachable_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
   std::uint64_t recorded_membership_rank = 0;  // Of its saved MembershipRecord. Absent below feature level 3.
   // Both are absent below kPlacementFeatureLevel.
   Placement placement;
@@ -163,7 +166,7 @@ struct PlacementNotice {
   Placements placements;
 };
 
-// A follower's local settings, from which the leader derives the cluster's. After kUnheardFlag it goes to all voters.
+// A follower's local settings, from which the leader derives the cluster's. After kNoResponseFlag it goes to all voters.
 struct SettingsReport {
   PeerHeader header;
   ClusterSettings settings;

@@ -49,13 +49,13 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
   rounds_.start_round();
 }
 
-bool Leader::is_fit_to_serve() const {
+bool Leader::meets_serving_preconditions() const {
   return context_.is_verified() && !transfer_.is_active() && !context_.is_stopping &&
          context_.result_state == ResultState::kConsistent && monitor_.has_reachable_quorum();
 }
 
 // Until an entry of its term commits, a leader does not know which entries are committed (Raft paper, section 8).
-bool Leader::can_serve() const { return is_fit_to_serve() && has_committed_in_term(); }
+bool Leader::can_serve() const { return meets_serving_preconditions() && has_committed_in_term(); }
 
 bool Leader::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes) const {
   const EntryRing& ring = context_.log.get_ring();

@@ -61,7 +61,7 @@ class Leader {
   Reason add_learner(ReplicaId id, const Address& address);
   Reason promote_learner(ReplicaId id);
   Reason remove_member(ReplicaId id);
-  Reason fix_membership();
+  Reason freeze_membership();
 
   // ---- Parts ----
 
@@ -70,7 +70,7 @@ class Leader {
   [[nodiscard]] ClockSteering& get_clock_steering() { return clock_steering_; }
 
  private:
-  [[nodiscard]] bool is_fit_to_serve() const;
+  [[nodiscard]] bool meets_serving_preconditions() const;
   [[nodiscard]] bool has_committed_in_term() const { return context_.log.get_commit_index() >= term_start_index_; }
   void advance_commit();
   void confirm_reads();

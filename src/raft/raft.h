@@ -129,7 +129,7 @@ class Raft {
   Reason add_learner(ReplicaId id, const Address& address) { return get_leader().add_learner(id, address); }
   Reason promote_learner(ReplicaId id) { return get_leader().promote_learner(id); }
   Reason remove_member(ReplicaId id) { return get_leader().remove_member(id); }
-  Reason fix_membership() { return get_leader().fix_membership(); }
+  Reason freeze_membership() { return get_leader().freeze_membership(); }
   [[nodiscard]] const Replicator& get_replicator() const { return get_leader().get_replicator(); }
   [[nodiscard]] const MemberReport& get_report(const Peer& peer) const {
     return get_leader().get_reports().get_report(peer).member;

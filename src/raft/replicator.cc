@@ -126,7 +126,7 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
   PeerHeader header = context_.make_header(PeerMessageType::kAppendRequest, sizeof(AppendRequest));
   header.ring_size_log2 = context_.min_ring_size_log2;
   if (context_.now_ns - std::max(progress.last_response_ns, term_start_ns_) > context_.options.election_timeout_ns) {
-    header.frame.reserved |= kUnheardFlag;
+    header.frame.reserved |= kNoResponseFlag;
   }
   const AppendRequest request{.header = header,
                               .previous_id = context_.log.get_ring().get_entry_id(progress.next_index - 1),

@@ -83,9 +83,9 @@ class FuzzedReplica final : public RaftHost {
       case PeerMessageType::kVoteRequest:
         return encode_struct(VoteRequest{header, term + 1, log_.get_last_id()});
       case PeerMessageType::kPreVoteResponse:
-        return encode_struct(VoteResponse{header, term + 1, kIncarnationId, now_ns_, 1});
+        return encode_struct(VoteResponse{header, term + 1, kIncarnationId, now_ns_, VoteResult::kGranted});
       case PeerMessageType::kVoteResponse:
-        return encode_struct(VoteResponse{header, term, kIncarnationId, now_ns_, 1});
+        return encode_struct(VoteResponse{header, term, kIncarnationId, now_ns_, VoteResult::kGranted});
       case PeerMessageType::kAppendRequest:
         return create_append_request(header, input);
       case PeerMessageType::kAppendResponse:

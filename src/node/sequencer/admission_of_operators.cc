@@ -19,7 +19,7 @@ void Admission::admit_member_request(const Requester& requester, const MemberReq
   } else if (requester.type == RequestType::kPromoteLearner) {
     reason = raft_.promote_learner(request.id);
   } else if (requester.type == RequestType::kFixMembership) {
-    reason = raft_.fix_membership();
+    reason = raft_.freeze_membership();
   } else {
     reason = raft_.remove_member(request.id);
   }

@@ -52,7 +52,7 @@ void ElectionTimer::record_leader_contact(ReplicaId leader_id) {
   exit_term_.reset();
   forget_disconnect();
 
-  const Nanoseconds timeout_ns = get_silence_timeout_ns();
+  const Nanoseconds timeout_ns = get_idle_timeout_ns();
   if (timeout_ns < election_timeout_ns) {
     deadline_ns_ = context_.now_ns + timeout_ns + get_stagger_ns(leader_id);
   } else {
@@ -60,7 +60,7 @@ void ElectionTimer::record_leader_contact(ReplicaId leader_id) {
   }
 }
 
-Nanoseconds ElectionTimer::get_silence_timeout_ns() const {
+Nanoseconds ElectionTimer::get_idle_timeout_ns() const {
   const Nanoseconds max_ns = context_.options.election_timeout_ns;
   if (!gaps_.has_enough_samples()) return max_ns;
   const Nanoseconds min_ns = context_.timing.min_idle_timeout_ns;
@@ -68,7 +68,7 @@ Nanoseconds ElectionTimer::get_silence_timeout_ns() const {
 }
 
 bool ElectionTimer::has_recent_leader_contact() const {
-  return context_.now_ns - leader_contact_ns_ < get_silence_timeout_ns();
+  return context_.now_ns - leader_contact_ns_ < get_idle_timeout_ns();
 }
 
 void ElectionTimer::record_leader_disconnect(ReplicaId leader_id) {

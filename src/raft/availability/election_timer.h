@@ -28,7 +28,7 @@ class ElectionTimer {
   void record_leader_contact(ReplicaId leader_id);
   [[nodiscard]] bool has_recent_leader_contact() const;
   // How long a leader may be silent: the election timeout, or less while its requests arrive regularly.
-  [[nodiscard]] Nanoseconds get_silence_timeout_ns() const;
+  [[nodiscard]] Nanoseconds get_idle_timeout_ns() const;
 
   // The leader's connection has closed. Pre-votes start at once, but the connection may only have been reset.
   void record_leader_disconnect(ReplicaId leader_id);

@@ -90,7 +90,7 @@ bool LeadershipPolicy::has_healthy_majority(const Peer& successor) const {
     // Late deliveries are attributed to this replica's links.
     if (health.has_stalled_recently || (context_.is_local(peer) && !monitor_.is_quorum_stalled())) return false;
     if (health.link != LinkHealth::kTimedOut) return health.can_store_entries();
-    return context_.peers.has_voter_bit(reports_.get_report(successor).member.heard_voter_mask, peer);
+    return context_.peers.has_voter_bit(reports_.get_report(successor).member.reachable_voter_mask, peer);
   });
 }
 

@@ -10,7 +10,7 @@ void CommitNotices::run_timer(ReplicaId leader_id) {
   if (leader == nullptr || context_.disk.is_read_only) return;
   const bool is_preferred = context_.log.get_membership().has_voter(context_.options.id) &&
                             context_.peers.get_local().placement.leader_priority > leader->placement.leader_priority;
-  if (is_preferred || leader->header.has_flag(kSilentVoterFlag)) send_notices(*leader);
+  if (is_preferred || leader->header.has_flag(kUnresponsiveVoterFlag)) send_notices(*leader);
 }
 
 void CommitNotices::send_notices(const Peer& leader) {

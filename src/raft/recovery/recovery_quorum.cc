@@ -32,7 +32,7 @@ void RecoveryQuorum::update_flags() {
     return peer.first_unanswered_ns != 0 &&
            context_.now_ns - peer.first_unanswered_ns >= context_.timing.commit_notice_interval_ns;
   };
-  if (context_.peers.count_voters(is_silent) > 0) flags |= kSilentVoterFlag;
+  if (context_.peers.count_voters(is_silent) > 0) flags |= kUnresponsiveVoterFlag;
   context_.header_flags = flags;
 }
 
@@ -117,7 +117,7 @@ bool RecoveryQuorum::knows_later_log(VoterSet set) const {
   return (set & select_voters([](const Peer& peer) { return peer.knows_later_log; })).any();
 }
 
-RecoveryQuorum::SetRating RecoveryQuorum::rate_set(VoterSet set, std::uint16_t assumed_flags) const {
+RecoveryQuorum::SetClass RecoveryQuorum::classify_recovery_set(VoterSet set, std::uint16_t assumed_flags) const {
   const auto has_flag = [&](const Peer& peer, std::uint16_t flag) {
     return (get_flags(peer, assumed_flags) & flag) != 0;
   };
@@ -125,9 +125,9 @@ RecoveryQuorum::SetRating RecoveryQuorum::rate_set(VoterSet set, std::uint16_t a
   const bool has_all_voters = set.count() == context_.peers.get_voters().size();
   // A newly formatted replica cannot tell a new cluster from one that it never heard of.
   const bool needs_all_voters = context_.has_founding_log() && !has_flag(context_.peers.get_local(), kCurrentDiskFlag);
-  if (needs_all_voters && !has_all_voters) return SetRating::kInsufficient;
+  if (needs_all_voters && !has_all_voters) return SetClass::kInsufficient;
   // Every commit has needed, and will need, each of these voters.
-  if (has_all_voters && context_.log.get_membership().is_fixed()) return SetRating::kSufficient;
+  if (has_all_voters && context_.log.get_membership().is_fixed()) return SetClass::kSufficient;
 
   // The host that a replica has left may return as verified. A majority without both must hold the new record.
   const VoterSet unmoved =
@@ -136,10 +136,10 @@ RecoveryQuorum::SetRating RecoveryQuorum::rate_set(VoterSet set, std::uint16_t a
     if (peer.header.recovery_state == RecoveryState::kVerified) return !peer.is_superseded();
     return has_flag(peer, kCurrentDiskFlag) || (has_all_voters && has_flag(peer, kFirstStartFlag));
   });
-  if ((unmoved & current).count() >= quorum_size) return SetRating::kSufficient;
+  if ((unmoved & current).count() >= quorum_size) return SetClass::kSufficient;
   // If every voter stores the records, any majority includes one that has not returned.
-  if (unmoved.count() < quorum_size && !has_all_voters) return SetRating::kInsufficient;
-  return set.count() > quorum_size ? SetRating::kSufficientAfterWait : SetRating::kInsufficient;
+  if (unmoved.count() < quorum_size && !has_all_voters) return SetClass::kInsufficient;
+  return set.count() > quorum_size ? SetClass::kSufficientAfterWait : SetClass::kInsufficient;
 }
 
 bool RecoveryQuorum::is_set_complete(VoterSet set, VoterSet responders) const {
@@ -153,8 +153,8 @@ bool RecoveryQuorum::is_blocked_by_stalled_disk() const {
 }
 
 bool RecoveryQuorum::is_sufficient_now(VoterSet set) const {
-  const SetRating rating = rate_set(set);
-  if (rating != SetRating::kSufficientAfterWait) return rating == SetRating::kSufficient;
+  const SetClass set_class = classify_recovery_set(set);
+  if (set_class != SetClass::kSufficientAfterWait) return set_class == SetClass::kSufficient;
   return is_sufficient(set & select_voters([this](const Peer& peer) { return has_waited_for(peer); }));
 }
 

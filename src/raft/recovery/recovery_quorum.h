@@ -73,7 +73,7 @@ class RecoveryQuorum {
  private:
   using VoterSet = std::bitset<kPeerSlotCount>;  // By slot index.
 
-  enum class SetRating : std::uint8_t { kInsufficient, kSufficientAfterWait, kSufficient };
+  enum class SetClass : std::uint8_t { kInsufficient, kSufficientAfterWait, kSufficient };
 
   struct RoundMember {
     bool is_in_set = false;
@@ -104,10 +104,10 @@ class RecoveryQuorum {
   [[nodiscard]] bool has_returned(const Peer& peer) const;
   [[nodiscard]] bool has_waited_for(const Peer& peer) const;
   [[nodiscard]] bool knows_later_log(VoterSet set) const;
-  // Rates `set` as if each member also had `assumed_flags`.
-  [[nodiscard]] SetRating rate_set(VoterSet set, std::uint16_t assumed_flags = 0) const;
+  // Classifies `set` as if each member also had `assumed_flags`.
+  [[nodiscard]] SetClass classify_recovery_set(VoterSet set, std::uint16_t assumed_flags = 0) const;
   [[nodiscard]] bool is_sufficient(VoterSet set, std::uint16_t assumed_flags = 0) const {
-    return rate_set(set, assumed_flags) != SetRating::kInsufficient;
+    return classify_recovery_set(set, assumed_flags) != SetClass::kInsufficient;
   }
   // Returns whether `set` is sufficient, and has waited for later logs if it must.
   [[nodiscard]] bool is_sufficient_now(VoterSet set) const;

@@ -103,7 +103,7 @@ TEST_F(VoterTest, VoterCanConfirmTheLeadersExit) {
   forget_sent_frames();
   advance_time(kMillisecond);
   EXPECT_TRUE(has_sent(3, PeerMessageType::kPreVoteRequest));
-  deliver_frame(3, view_bytes(make_vote_response(3, kGrantedAfterExit)));
+  deliver_frame(3, view_bytes(make_vote_response(3, VoteResult::kGrantedAfterExit)));
   EXPECT_EQ(get_role(), Role::kCandidate);
 }
 
@@ -187,7 +187,7 @@ TEST_F(CandidateTest, UnverifiedVoteIsNoPartOfANormalQuorum) {
 }
 
 TEST_F(CandidateTest, AdoptsTheTermOfARefusal) {
-  VoteResponse refusal = make_vote_response(2, 0);
+  VoteResponse refusal = make_vote_response(2, VoteResult::kRefused);
   refusal.header.term = 7;
   deliver_frame(2, view_bytes(refusal));
   EXPECT_EQ(get_term(), 7);

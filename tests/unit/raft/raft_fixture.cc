@@ -123,7 +123,7 @@ bool RaftTest::send_vote_request(ReplicaId id, const VoteRequest& request) {
   const std::pair key(id, get_response_type(PeerMessageType{request.header.frame.type}));
   sent_frames_.erase(key);
   deliver_frame(id, view_bytes(request));
-  return sent_frames_.contains(key) && load_struct<VoteResponse>(sent_frames_[key]).is_granted != 0;
+  return sent_frames_.contains(key) && load_struct<VoteResponse>(sent_frames_[key]).result != VoteResult::kRefused;
 }
 
 bool RaftTest::request_pre_vote(ReplicaId id, Term proposed_term, const EntryId& last_id) {
@@ -135,14 +135,14 @@ bool RaftTest::request_vote(ReplicaId id, Term term, const EntryId& last_id, std
   return send_vote_request(id, {make_header(id, PeerMessageType::kVoteRequest, term), term, last_id, is_transfer});
 }
 
-VoteResponse RaftTest::make_vote_response(ReplicaId id, std::uint64_t is_granted) {
+VoteResponse RaftTest::make_vote_response(ReplicaId id, VoteResult result) {
   const bool is_pre_vote = get_role() == Role::kPreCandidate;
   return {.header = make_header(id, is_pre_vote ? PeerMessageType::kPreVoteResponse : PeerMessageType::kVoteResponse,
                                 get_term()),
           .proposed_term = get_term() + (is_pre_vote ? 1 : 0),
           .candidate_incarnation_id = raft_->get_vote_state().incarnation_id,
           .wall_time_ns = monotonic_ns_,
-          .is_granted = is_granted};
+          .result = result};
 }
 
 void RaftTest::grant_votes(TestIds ids) {

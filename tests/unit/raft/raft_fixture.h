@@ -86,7 +86,7 @@ class RaftTest : public testing::Test, private RaftHost {
   bool send_vote_request(ReplicaId id, const VoteRequest& request);
   bool request_pre_vote(ReplicaId id, Term proposed_term, const EntryId& last_id);
   bool request_vote(ReplicaId id, Term term, const EntryId& last_id, std::uint64_t is_transfer = 0);
-  VoteResponse make_vote_response(ReplicaId id, std::uint64_t is_granted = 1);
+  VoteResponse make_vote_response(ReplicaId id, VoteResult result = VoteResult::kGranted);
   // Answers the current pre-vote or vote.
   void grant_votes(TestIds ids);
   // `request` gets the header of `id` in `term`. The first clock notice of that term precedes it.

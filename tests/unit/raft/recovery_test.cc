@@ -25,7 +25,7 @@ class RecoveryQuorumTest : public RaftTest {
   // The same, while replicas 2 to 4 grant and replica 5 refuses.
   bool is_elected_despite_refusal(Nanoseconds duration_ns) {
     for (Nanoseconds elapsed_ns = 0; elapsed_ns < duration_ns; elapsed_ns += kMillisecond) {
-      deliver_frame(5, view_bytes(make_vote_response(5, 0)));
+      deliver_frame(5, view_bytes(make_vote_response(5, VoteResult::kRefused)));
       if (is_elected_by({2, 3, 4}, kMillisecond)) return true;
     }
     return false;
@@ -48,7 +48,7 @@ TEST_F(RecoveryQuorumTest, SilentVoterIsLeftOutAfterTheRecoveryTimeout) {
 TEST_F(RecoveryQuorumTest, OneRefusalPreventsIt) {
   start_pre_vote();
   advance_time(2 * kRecoveryTimeoutNs, [&] {
-    deliver_frame(5, view_bytes(make_vote_response(5, 0)));
+    deliver_frame(5, view_bytes(make_vote_response(5, VoteResult::kRefused)));
     grant_votes({2, 3, 4});
   });
   EXPECT_EQ(get_term(), 1);
@@ -317,7 +317,7 @@ TEST_F(RejoinTest, VoterWithALaterLogIsNotReportedAsReturned) {
   start_replica();
   receive_record(3, kNewIncarnationId);
   wait_for_pre_vote();
-  const auto refuse_pre_vote = [&] { deliver_frame(3, view_bytes(make_vote_response(3, 0))); };
+  const auto refuse_pre_vote = [&] { deliver_frame(3, view_bytes(make_vote_response(3, VoteResult::kRefused))); };
   advance_time(2 * kRecoveryTimeoutNs, refuse_pre_vote);
   EXPECT_EQ(get_status().wait_reason, WaitReason::kReturnedReplica);
   get_peer(3).frame.reserved = kLaterLogFlag;
