@@ -139,6 +139,7 @@ void Leader::advance_commit() {
   const Index quorum_index = limit_commit_index(context_, replicator_, stored_index);
   // An entry of an earlier term can be replaced although a majority stores it (Raft paper, section 5.4.2).
   if (quorum_index >= term_start_index_) context_.log.advance_commit(quorum_index);
+  CHECK_LE(quorum_index, stored_index);
   rounds_.complete_round(stored_index);
 }
 

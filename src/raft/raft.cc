@@ -79,8 +79,22 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   recovery_.update_due_flags();
 }
 
+void Raft::check_invariants() const {
+  const ReplicatedLog& log = context_.log;
+  CHECK_LE(log.get_base_index(), log.get_commit_index());
+  CHECK_LE(log.get_commit_index(), log.get_last_index());
+  CHECK_LE(context_.disk.durable_index, log.get_last_index());
+  CHECK_LE(context_.saved_state.term, context_.state.term);
+  if (std::holds_alternative<Follower>(role_)) return;
+  CHECK(!context_.is_installing && !context_.is_removed && !context_.options.is_observer);
+  CHECK(context_.state.recovery_state != RecoveryState::kDamaged);
+  // A leader's term and its vote for itself were durable before it counted that vote.
+  CHECK(!is_leader() || (context_.saved_state.term == context_.state.term && context_.saved_state.voted_for != 0));
+}
+
 void Raft::end_cycle() {
   synchronize_with_log();
+  check_invariants();
   if (context_.options.is_observer || context_.is_vote_unsaved() || is_sealed_) return;
   if (!is_leader()) {
     if (auto* follower = std::get_if<Follower>(&role_)) {

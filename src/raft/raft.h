@@ -153,6 +153,7 @@ class Raft {
   [[nodiscard]] const Leader& get_leader() const { return std::get<Leader>(role_); }
 
   // raft.cc
+  void check_invariants() const;
   void synchronize_with_log();
   void retire_superseded_incarnation();
   // Returns whether this is the first refusal of the sender's incarnation.

@@ -67,6 +67,7 @@ bool ReplicatedLog::has_uncommitted_incarnation(ReplicaId id) const {
 
 void ReplicatedLog::truncate_entries(Index last_index) {
   CHECK_GE(last_index, get_final_index());
+  CHECK_LE(last_index, get_last_index());
   ring_.truncate_entries(last_index);
   while (recent_count_ > 0 && recent_records_[recent_count_ - 1].index > last_index) --recent_count_;
   ++incarnation_version_;

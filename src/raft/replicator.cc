@@ -59,6 +59,8 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
     progress.verified_match_index = std::max(progress.verified_match_index, response.match_index);
     progress.verified_read_round = std::max(progress.verified_read_round, response.read_round);
   }
+  CHECK_LE(std::max(progress.verified_match_index, progress.intact_match_index), progress.match_index);
+  CHECK_LE(progress.match_index, progress.received_index);
   record_results(progress, response);
   if (response.stream_id != progress.stream_id) return;
   const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, kResumeLagDivisor)
@@ -123,6 +125,8 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
 
 bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& announcement) {
   Progress& progress = get_mutable_progress(peer);
+  CHECK_LE(progress.next_index - 1, last_index);
+  CHECK_LE(last_index, context_.log.get_last_index());
   PeerHeader header = context_.make_header(PeerMessageType::kAppendRequest, sizeof(AppendRequest));
   header.ring_size_log2 = context_.min_ring_size_log2;
   if (context_.now_ns - std::max(progress.last_response_ns, term_start_ns_) > context_.options.election_timeout_ns) {

@@ -39,6 +39,7 @@ bool LeadershipTransfer::can_reply_without_leader(const Peer& target) const {
 }
 
 void LeadershipTransfer::run_cycle() {
+  CHECK(is_active());
   if (context_.now_ns >= deadline_ns_) {
     log_message(LogLevel::kWarning, "replica {} abandons the transfer to replica {}", context_.options.id, target_id_);
     target_id_ = 0;

@@ -64,6 +64,7 @@ void RejoinRounds::complete_round(Index stored_index) {
     completed_index_ = rejoin_index_;
     context_.log.advance_commit(limit_commit_index(context_, replicator_, rejoin_index_));
   }
+  CHECK_LE(completed_index_, rejoin_index_);
   if (context_.is_verified()) return;
   context_.verify_incarnation(get_committed_index(), context_.state.incarnation_id, context_.disk.durable_index);
 }
