@@ -26,9 +26,9 @@ struct NodeConfig {
   std::filesystem::path snapshot_directory;  // The data directory unless configured.
   CpuList cpus;                              // Two CPUs of its own: sequencer and log writer.
   bool is_observer = false;
-  bool is_founding_member = true;                // False for a replica that joins through `admin add-learner`.
-  std::vector<ReplicaId> parents;                // Observers: the nodes to take the log from, in order of preference.
-  std::string site;  // The nodes that may fail together, and are near each other. Empty if it has none.
+  bool is_founding_member = true;  // False for a replica that joins through `admin add-learner`.
+  std::vector<ReplicaId> parents;  // Observers: the nodes to take the log from, in order of preference.
+  std::string site;                // The nodes that may fail together, and are near each other. Empty if it has none.
   std::uint32_t leader_priority = kDefaultLeaderPriority;
   Nanoseconds max_source_age_ns = 10 * kSecond;  // Observers: above this StatusDetails::source_age_ns, it is not ready.
 };
@@ -77,7 +77,7 @@ struct Config {
   Nanoseconds election_timeout_ns = 100 * kMillisecond;  // The minimum; the maximum is 1.5 times this.
   Nanoseconds recovery_timeout_ns = 2 * kSecond;
   Nanoseconds disk_stall_timeout_ns = 500 * kMillisecond;
-  Nanoseconds subscriber_timeout_ns = 10 * kSecond;  // A consumer that accepts nothing for this long is disconnected.
+  Nanoseconds subscriber_timeout_ns = 10 * kSecond;   // A consumer that accepts nothing for this long is disconnected.
   Nanoseconds leader_return_delay_ns = 10 * kSecond;  // 0 disables transfers to a voter of a higher leader_priority.
 
   std::size_t ring_size_bytes = 256 * kMebibyte;

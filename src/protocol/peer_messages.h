@@ -26,7 +26,7 @@ enum class PeerMessageType : std::uint16_t {
   kClockNotice = 9,
   kCommitNotice = 13,
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
-  kPlacementNotice = 15,  // Only to a peer of kPlacementFeatureLevel.
+  kPlacementNotice = 15,       // Only to a peer of kPlacementFeatureLevel.
 };
 
 // Even types answer a request, or go to the leader.
@@ -45,14 +45,14 @@ inline constexpr std::uint8_t kTermClockFeatureLevel = 3;
 inline constexpr std::uint8_t kPlacementFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
-inline constexpr std::uint16_t kCurrentDiskFlag = 1;    // An operator asserts that its disk is not old.
-inline constexpr std::uint16_t kErasedHostsFlag = 2;    // An operator asserts that it cannot run on a previous host.
-inline constexpr std::uint16_t kIsolatedFlag = 4;       // It reaches at most a majority of undamaged voters.
-inline constexpr std::uint16_t kLaterLogFlag = 8;       // In a response: it knows a later log than the recipient's.
-inline constexpr std::uint16_t kFirstStartFlag = 16;    // It started before its first vote, with a FormatMarker.
-inline constexpr std::uint16_t kFoundingLogFlag = 32;   // It has no entry after its formatted or restored state.
-inline constexpr std::uint16_t kRecentStartFlag = 64;   // It has run for less than the recovery timeout.
-inline constexpr std::uint16_t kNoResponseFlag = 128;      // In a request: the recipient's responses do not arrive.
+inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
+inline constexpr std::uint16_t kErasedHostsFlag = 2;   // An operator asserts that it cannot run on a previous host.
+inline constexpr std::uint16_t kIsolatedFlag = 4;      // It reaches at most a majority of undamaged voters.
+inline constexpr std::uint16_t kLaterLogFlag = 8;      // In a response: it knows a later log than the recipient's.
+inline constexpr std::uint16_t kFirstStartFlag = 16;   // It started before its first vote, with a FormatMarker.
+inline constexpr std::uint16_t kFoundingLogFlag = 32;  // It has no entry after its formatted or restored state.
+inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less than the recovery timeout.
+inline constexpr std::uint16_t kNoResponseFlag = 128;  // In a request: the recipient's responses do not arrive.
 inline constexpr std::uint16_t kUnresponsiveVoterFlag = 256;  // A voter does not answer it.
 inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
 
@@ -153,7 +153,8 @@ struct MemberReport {
   Nanoseconds wall_time_ns = 0;
   Term clock_term = 0;  // Of the last ClockNotice that it recorded.
   Nanoseconds monotonic_ns = 0;
-  std::uint64_t reachable_voter_mask = 0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
+  std::uint64_t reachable_voter_mask =
+      0;  // Bit n: it hears voter n, in membership order, verified and with a usable disk.
   std::uint64_t recorded_membership_rank = 0;  // Of its saved MembershipRecord. Absent below feature level 3.
   // Both are absent below kPlacementFeatureLevel.
   Placement placement;
@@ -166,7 +167,8 @@ struct PlacementNotice {
   Placements placements;
 };
 
-// A follower's local settings, from which the leader derives the cluster's. After kNoResponseFlag it goes to all voters.
+// A follower's local settings, from which the leader derives the cluster's. After kNoResponseFlag it goes to all
+// voters.
 struct SettingsReport {
   PeerHeader header;
   ClusterSettings settings;

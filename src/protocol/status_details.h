@@ -81,7 +81,7 @@ struct StatusDetails {
   Nanoseconds source_age_ns = 0;
   Nanoseconds max_source_age_ns = 0;
   std::uint64_t is_awaiting_source = 0;  // 1 on an observer that has not been current since its start.
-  Placements placements{};  // Of the members, as this node knows them.
+  Placements placements{};               // Of the members, as this node knows them.
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

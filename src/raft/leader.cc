@@ -107,7 +107,8 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
 void Leader::handle_report(const Peer& peer, const SettingsReport& report) {
   reports_.record_report(peer, report);
   if (peer.header.feature_level < kPlacementFeatureLevel) return;
-  if (report.member.placement.id == peer.id) context_.peers.get_or_add_peer(peer.id).placement = report.member.placement;
+  if (report.member.placement.id == peer.id)
+    context_.peers.get_or_add_peer(peer.id).placement = report.member.placement;
   const PlacementNotice notice{context_.make_header(PeerMessageType::kPlacementNotice, sizeof(PlacementNotice)),
                                context_.peers.get_placements()};
   context_.host.send_frame(peer, view_bytes(notice));

@@ -42,7 +42,9 @@ class Leader {
   // `preceding_bytes` of other entries.
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
   // Returns whether a majority of voters last reported enough free log space, and can store new entries.
-  [[nodiscard]] bool has_quorum_log_space() const { return monitor_.has_quorum_log_space() && !monitor_.is_refusal_due(); }
+  [[nodiscard]] bool has_quorum_log_space() const {
+    return monitor_.has_quorum_log_space() && !monitor_.is_refusal_due();
+  }
   // Returns whether commits or replies would stop or slow down if the majority needed `peer`.
   [[nodiscard]] bool is_impaired(const Peer& peer) const;
 

@@ -31,7 +31,7 @@ struct RaftOptions {
   StateMachineVersion min_state_machine_version = 1;
   StateMachineVersion max_state_machine_version = 1;
   std::uint64_t build_id = 0;
-  bool is_embedded = false;  // The state machine is not built in.
+  bool is_embedded = false;                // The state machine is not built in.
   Nanoseconds leader_return_delay_ns = 0;  // 0 disables transfers to a voter of a higher priority.
 };
 

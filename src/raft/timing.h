@@ -17,7 +17,8 @@ struct Timing {
         max_current_apply_delay_ns(options.disk_stall_timeout_ns / 2),
         max_relative_apply_delay_ns(std::max(options.disk_stall_timeout_ns, options.election_timeout_ns)),
         stall_retention_ns(2 * options.disk_stall_timeout_ns),
-        progress_timeout_ns(std::max(kMinProgressTimeoutNs, options.disk_stall_timeout_ns + options.election_timeout_ns)),
+        progress_timeout_ns(
+            std::max(kMinProgressTimeoutNs, options.disk_stall_timeout_ns + options.election_timeout_ns)),
         campaign_delay_ns(kMinProgressTimeoutNs + 2 * options.election_timeout_ns),
         automatic_transfer_interval_ns(4 * options.disk_stall_timeout_ns),
         rejoin_round_interval_ns(options.election_timeout_ns / 4),

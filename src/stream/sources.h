@@ -25,12 +25,14 @@ using SourceList = std::vector<StreamSource>;
 
 // Returns `node_id` alone, or if it is 0 the observers and then the replicas, each shuffled by
 // `random_seed`. Those of `site` come first. Throws Error if `node_id` is not configured.
-SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed, std::string_view site = {});
+SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed,
+                                  std::string_view site = {});
 // Returns the site of this process if it is not a node: the value of FLATLOG_SITE, or an empty string.
 std::string_view get_process_site();
 
 // Returns the parents of node `id`, if it is an observer, the other replicas of `membership`, and
-// those of `config`, since a node that is behind has an old membership. The members in its own site come first. Parents that would close a cycle are left out.
+// those of `config`, since a node that is behind has an old membership. The members in its own site come first. Parents
+// that would close a cycle are left out.
 SourceList get_fetcher_sources(const Config& config, ReplicaId id, const Membership& membership);
 
 // Appends the members other than `excluded_id` that `sources` lacks, with the rank of its last source.

@@ -42,7 +42,8 @@ TEST(FaultToleranceTest, CriticalSiteIsReportedAndLeadershipReturnsToThePreferre
     wait_for_http_text(cluster, 3, "/metrics", "flatlog_site_is_critical{site=\"a\"} 0\n");
   };
   wait_for_preferred_leader();
-  EXPECT_THAT(run_flatlog({"status", "--config", cluster.get_config_path()}).output, HasSubstr("Sites: a [1], b [2], c [3]."));
+  EXPECT_THAT(run_flatlog({"status", "--config", cluster.get_config_path()}).output,
+              HasSubstr("Sites: a [1], b [2], c [3]."));
   cluster.get_nodes().kill_node(3);
   wait_for_warning(cluster, "the loss of site a would stop the cluster: it has 1 of the 2 working voters. Restore");
   wait_for_http_text(cluster, cluster.wait_for_leader(), "/metrics", "flatlog_site_is_critical{site=\"a\"} 1\n");

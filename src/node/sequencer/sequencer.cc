@@ -44,7 +44,7 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .max_state_machine_version = parts.state.get_type().max_version,
           .build_id = parts.build_id,
           .is_embedded = parts.is_embedded,
- .leader_return_delay_ns = config.leader_return_delay_ns};
+          .leader_return_delay_ns = config.leader_return_delay_ns};
 }
 
 VoteState get_vote_state(const HardState& state) {

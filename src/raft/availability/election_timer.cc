@@ -16,8 +16,10 @@ void ElectionTimer::reset_deadline() {
                                  << std::clamp(failed_candidacy_count_ - 1, 0, kMaxBackoffExponent);
   // If priorities differ, the voters with the highest one share the first half of the range.
   const std::uint32_t priority = context_.peers.get_local().placement.leader_priority;
-  const bool has_higher = context_.peers.count_voters([&](const Peer& peer) { return peer.placement.leader_priority > priority; }) > 0;
-  const bool has_lower = context_.peers.count_voters([&](const Peer& peer) { return peer.placement.leader_priority < priority; }) > 0;
+  const bool has_higher =
+      context_.peers.count_voters([&](const Peer& peer) { return peer.placement.leader_priority > priority; }) > 0;
+  const bool has_lower =
+      context_.peers.count_voters([&](const Peer& peer) { return peer.placement.leader_priority < priority; }) > 0;
   const Nanoseconds min_ns = has_higher ? timeout_ns * 5 / 4 : timeout_ns;
   const Nanoseconds max_ns = has_lower && !has_higher ? timeout_ns * 5 / 4 : timeout_ns * 3 / 2;
   deadline_ns_ = context_.now_ns + draw_uniform(context_.random, min_ns, max_ns);
@@ -78,8 +80,9 @@ void ElectionTimer::record_leader_disconnect(ReplicaId leader_id) {
 
 // All followers notice a failure at once. They campaign in the order of their precedence, so that votes do not split.
 Nanoseconds ElectionTimer::get_stagger_ns(ReplicaId excluded_id) const {
-  const auto rank = static_cast<Nanoseconds>(context_.peers.count_voters(
-      [&](const Peer& peer) { return peer.id != excluded_id && peer.has_precedence_over(context_.peers.get_local()); }));
+  const auto rank = static_cast<Nanoseconds>(context_.peers.count_voters([&](const Peer& peer) {
+    return peer.id != excluded_id && peer.has_precedence_over(context_.peers.get_local());
+  }));
   return context_.options.heartbeat_interval_ns * (1 + 35 * rank) / 50;
 }
 

@@ -36,7 +36,8 @@ void LeaderPreference::run_timer() {
   const PerPeer<Nanoseconds> previous_ns = std::exchange(qualified_since_ns_, {});
   for (const Peer* peer : context_.peers.get_voters()) {
     const std::size_t index = context_.peers.get_slot_index(*peer);
-    if (is_qualified(*peer)) qualified_since_ns_[index] = previous_ns[index] != 0 ? previous_ns[index] : context_.now_ns;
+    if (is_qualified(*peer))
+      qualified_since_ns_[index] = previous_ns[index] != 0 ? previous_ns[index] : context_.now_ns;
   }
 }
 

@@ -71,8 +71,8 @@ const Peer* LeadershipPolicy::find_transfer_target(ReplicaId target_id, ApplyHea
   };
   return find_best_voter(is_suitable, [&](const Peer& peer) {
     const Progress& progress = replicator_.get_progress(peer);
-    return std::tuple(health_.get_health(peer).apply == ApplyHealth::kCurrent, peer.placement.leader_priority, progress.match_index,
-                      progress.last_response_ns);
+    return std::tuple(health_.get_health(peer).apply == ApplyHealth::kCurrent, peer.placement.leader_priority,
+                      progress.match_index, progress.last_response_ns);
   });
 }
 
@@ -81,7 +81,9 @@ const Peer* LeadershipPolicy::find_successor_with_healthy_majority() const {
   const auto is_suitable = [&](const Peer& peer, const PeerHealth& health) {
     return monitor_.is_replicating(peer, health) && has_healthy_majority(peer);
   };
-  return find_best_voter(is_suitable, [&](const Peer& peer) { return std::pair(replicator_.get_progress(peer).received_index, peer.placement.leader_priority); });
+  return find_best_voter(is_suitable, [&](const Peer& peer) {
+    return std::pair(replicator_.get_progress(peer).received_index, peer.placement.leader_priority);
+  });
 }
 
 // A voter that this leader does not hear counts if `successor` hears it.

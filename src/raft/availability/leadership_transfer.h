@@ -9,7 +9,8 @@ namespace flatlog {
 // delayed TimeoutNow cannot affect safety.
 class LeadershipTransfer {
  public:
-  LeadershipTransfer(RaftContext& context, const Replicator& replicator, const HealthModel& health) : context_(context), replicator_(replicator), health_(health) {}
+  LeadershipTransfer(RaftContext& context, const Replicator& replicator, const HealthModel& health)
+      : context_(context), replicator_(replicator), health_(health) {}
 
   [[nodiscard]] bool is_active() const { return target_id_ != 0; }
   // Returns whether a transfer was abandoned since the leader's previous timer.

@@ -79,7 +79,9 @@ void ProgressMonitor::update_delivery_gap(const Peer& peer) {
 // Enough undamaged voters also suffice, because the recovery set leaves out the others after the recovery timeout.
 template <typename Predicate>
 bool ProgressMonitor::has_quorum_of(Predicate is_present) const {
-  const auto is_verified = [&](const Peer&, const PeerHealth& health) { return is_present(health) && health.is_verified; };
+  const auto is_verified = [&](const Peer&, const PeerHealth& health) {
+    return is_present(health) && health.is_verified;
+  };
   return health_.has_majority(is_verified) ||
          recovery_.can_complete_round([&](const Peer& peer) { return is_present(health_.get_health(peer)); });
 }
@@ -153,9 +155,11 @@ bool ProgressMonitor::has_progress_timed_out() const {
   const Nanoseconds start_ns =
       is_quorum_stalled() ? stall_start_ns_ - context_.options.disk_stall_timeout_ns : delivery_sample_.time_ns;
   // Entries that arrive late without a gap have only queued, as they probably would under a successor.
-  const bool is_only_saturated = !is_quorum_stalled() && health_.count_voters([&](const Peer& peer, const PeerHealth& health) {
-    return is_replicating(peer, health) && deliveries_[context_.peers.get_slot_index(peer)].last_gap_ns > delivery_sample_.time_ns;
-  }) == 0;
+  const bool is_only_saturated =
+      !is_quorum_stalled() && health_.count_voters([&](const Peer& peer, const PeerHealth& health) {
+        return is_replicating(peer, health) &&
+               deliveries_[context_.peers.get_slot_index(peer)].last_gap_ns > delivery_sample_.time_ns;
+      }) == 0;
   const int step_down_count = is_only_saturated ? kMaxStepDownCount : context_.step_down_backoff.step_down_count;
   return context_.now_ns - start_ns >= get_timeout_ns(step_down_count);
 }
