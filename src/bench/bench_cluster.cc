@@ -42,6 +42,12 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
   std::ranges::move(plan_cpus(workload, options.shape, detect_host_cpus()), std::back_inserter(overrides));
   overrides.push_back("marker_directory=" + marker_directory.string());
   overrides.insert(overrides.end(), options.overrides.begin(), options.overrides.end());
+  if (workload.site_count > options.shape.replica_count) {
+    throw_error("site_count = {} exceeds the {} replicas; lower it, or raise --replicas", workload.site_count,
+                options.shape.replica_count);
+  }
+  std::vector<std::string> sites;
+  while (sites.size() < workload.site_count) sites.push_back(fmt::format("site-{}", sites.size() + 1));
   return init_cluster({.directory = directory,
                        .replica_count = options.shape.replica_count,
                        .base_port = 0,
@@ -49,7 +55,8 @@ std::filesystem::path write_config(const Workload& workload, const BenchClusterO
                        .observer_count = workload.observer_count,
                        .observer_fan_out = 1,  // The deepest tree, so that observers have observers as children.
                        .use_tls = options.uses_tls,
-                       .state_machine_types = {get_ledger_type()}});
+                       .state_machine_types = {get_ledger_type()},
+                       .sites = sites});
 }
 
 // The second access to a tmpfs page activates it, under a lock that all replicas share. This reads each file, so

@@ -192,7 +192,8 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
       "ledger.max_early_releases=1",
       fmt::format("ledger.reserved_time_ordered_holds={}", hold_count),
       fmt::format("ledger.max_remembered_ids={}", remembered_count),
-      fmt::format("fault_injection={}", !workload.faults.empty()),
+      fmt::format("fault_injection={}", !workload.faults.empty() || workload.site_round_trip_ns > 0),
+      fmt::format("emulated_site_round_trip_us={}", workload.site_round_trip_ns / kMicrosecond),
   };
   if (is_card) {
     overrides.insert(overrides.end(), {fmt::format("ledger.max_card_records={}", card_record_count),

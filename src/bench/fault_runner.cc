@@ -73,48 +73,69 @@ FaultRunner::FaultRunner(const FaultEnvironment& environment, const Workload& wo
 
 void FaultRunner::run_fault(const Fault& fault, Nanoseconds start_ns, const std::stop_token& stop) {
   sleep_until(start_ns, stop);
-  std::optional<std::size_t> index;
-  wait_until([&] { return stop.stop_requested() || (index = begin_fault(fault)).has_value(); }, kTargetTimeoutNs);
+  std::vector<std::size_t> indexes;
+  wait_until([&] { return stop.stop_requested() || !(indexes = begin_fault(fault)).empty(); }, kTargetTimeoutNs);
   if (stop.stop_requested()) return;
-  if (!index) {
+  if (indexes.empty()) {
     throw_error("the {} at at_s = {} found no {} without an active fault; add replicas or space the faults out",
                 get_name(fault.kind), static_cast<double>(fault.start_ns) / kSecond, get_name(fault.target));
   }
-  const auto update_record = [&](const auto& update) {
-    return environment_.events.update_events([&](ClusterEvents& events) { return update(events.faults[*index]); });
+  const auto update_record = [&](std::size_t index, const auto& update) {
+    return environment_.events.update_events([&](ClusterEvents& events) { return update(events.faults[index]); });
   };
-  const FaultRecord record = update_record([](const FaultRecord& current) { return current; });
-  const Nanoseconds heal_time_ns = std::min(record.interval.start_ns + fault.duration_ns, end_ns_);
+  const std::vector<FaultRecord> records = environment_.events.copy_events().faults;
+  const Nanoseconds heal_time_ns = std::min(records[indexes.front()].interval.start_ns + fault.duration_ns, end_ns_);
   if (fault.kind == FaultKind::kSessionStorm) {
     const Nanoseconds duration_ns = run_session_storm(environment_.client, kStormSessionCount);
-    update_record([&](FaultRecord& current) { current.session_open_duration_ns = duration_ns; });
+    update_record(indexes.front(), [&](FaultRecord& current) { current.session_open_duration_ns = duration_ns; });
   }
-  inject_fault(fault, record.replica_id, [&] { return stop.stop_requested() || read_monotonic_ns() >= heal_time_ns; });
+  const auto is_over = [&] { return stop.stop_requested() || read_monotonic_ns() >= heal_time_ns; };
+  for (const std::size_t index : indexes) inject_fault(fault, records[index].replica_id, is_over);
   sleep_until(heal_time_ns, stop);
   if (stop.stop_requested()) return;
-  update_record([](FaultRecord& current) { current.heal_time_ns = read_monotonic_ns(); });
-  heal_fault(fault, record.replica_id);
-  const bool has_recovered = wait_for_recovery(record.replica_id, stop);
-  update_record([&](FaultRecord& current) {
-    current.has_recovered = has_recovered;
-    current.interval.end_ns = read_monotonic_ns();
+  for (const std::size_t index : indexes) {
+    update_record(index, [](FaultRecord& current) { current.heal_time_ns = read_monotonic_ns(); });
+    heal_fault(fault, records[index].replica_id);
+  }
+  for (const std::size_t index : indexes) {
+    const bool has_recovered = wait_for_recovery(records[index].replica_id, stop);
+    update_record(index, [&](FaultRecord& current) {
+      current.has_recovered = has_recovered;
+      current.interval.end_ns = read_monotonic_ns();
+    });
+  }
+}
+
+// Returns the indexes of the new FaultRecords, one for each node, or none if there is no target now.
+std::vector<std::size_t> FaultRunner::begin_fault(const Fault& fault) {
+  const std::optional<ReplicaStatus> leader = find_leader(environment_.monitor.get_recent_statuses());
+  return environment_.events.update_events([&](ClusterEvents& events) {
+    std::vector<std::size_t> indexes;
+    for (const ReplicaId id : select_targets(fault, events, leader ? leader->id : 0)) {
+      indexes.push_back(events.faults.size());
+      events.faults.push_back({fault, id, {read_monotonic_ns()}});
+    }
+    return indexes;
   });
 }
 
-// Returns the index of the new FaultRecord, or nullopt if there is no target now.
-std::optional<std::size_t> FaultRunner::begin_fault(const Fault& fault) {
-  const std::optional<ReplicaStatus> leader = find_leader(environment_.monitor.get_recent_statuses());
-  return environment_.events.update_events([&](ClusterEvents& events) -> std::optional<std::size_t> {
-    const std::optional<ReplicaId> id = select_target(fault, events, leader ? leader->id : 0);
-    if (!id) return std::nullopt;
-    events.faults.push_back({fault, *id, {read_monotonic_ns()}});
-    return events.faults.size() - 1;
-  });
+// The leader comes last, so that no replica of its site can succeed it between the injections.
+std::vector<ReplicaId> FaultRunner::select_targets(const Fault& fault, const ClusterEvents& events,
+                                                   ReplicaId leader_id) const {
+  const std::optional<ReplicaId> target_id = select_target(fault, events, leader_id);
+  if (!target_id) return {};
+  std::vector<ReplicaId> ids;
+  for (const NodeConfig& node : environment_.config.nodes) {
+    if (fault.targets_site() && node.id != *target_id && node.site == environment_.config.get_node(*target_id).site)
+      ids.push_back(node.id);
+  }
+  ids.push_back(*target_id);
+  return ids;
 }
 
 std::optional<ReplicaId> FaultRunner::select_target(const Fault& fault, const ClusterEvents& events,
                                                     ReplicaId leader_id) const {
-  if (fault.target == FaultTarget::kLeader) {
+  if (fault.target == FaultTarget::kLeader || fault.target == FaultTarget::kLeaderSite) {
     // A leader that was just stopped still has a recent status.
     const auto has_stopped_leader = [&](const FaultRecord& record) {
       return record.replica_id == leader_id && ends_process(record.fault) && record.interval.end_ns == kEndOfTime;
@@ -125,6 +146,7 @@ std::optional<ReplicaId> FaultRunner::select_target(const Fault& fault, const Cl
   std::optional<ReplicaId> best_id;
   for (const NodeConfig& node : environment_.config.nodes) {
     if (node.id == leader_id || node.is_observer != (fault.target == FaultTarget::kObserver)) continue;
+    if (fault.targets_site() && (leader_id == 0 || node.site == environment_.config.get_node(leader_id).site)) continue;
     const auto rank = rank_candidate(events, node.id);
     if (!std::get<0>(rank) && (!best_id || rank < rank_candidate(events, *best_id))) best_id = node.id;
   }

@@ -35,7 +35,9 @@ class FaultRunner {
 
  private:
   void run_fault(const Fault& fault, Nanoseconds start_ns, const std::stop_token& stop);
-  std::optional<std::size_t> begin_fault(const Fault& fault);
+  std::vector<std::size_t> begin_fault(const Fault& fault);
+  [[nodiscard]] std::vector<ReplicaId> select_targets(const Fault& fault, const ClusterEvents& events,
+                                                      ReplicaId leader_id) const;
   [[nodiscard]] std::optional<ReplicaId> select_target(const Fault& fault, const ClusterEvents& events,
                                                        ReplicaId leader_id) const;
   void inject_fault(const Fault& fault, ReplicaId id, const std::function<bool()>& is_over);

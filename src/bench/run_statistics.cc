@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "protocol/membership.h"
 
 namespace flatlog::bench {
 namespace {
@@ -46,6 +47,12 @@ bool is_near_rollover(const ClusterEvents& events, Nanoseconds time_ns) {
 bool is_during_snapshot(const ClusterEvents& events, Nanoseconds time_ns) {
   const auto snapshot = std::ranges::upper_bound(events.snapshots, time_ns, {}, &Interval::end_ns);
   return snapshot != events.snapshots.end() && snapshot->contains_time(time_ns);
+}
+
+// A fault of a site has a record for each of its nodes.
+std::size_t count_max_fault_records(const Workload& workload) {
+  const std::size_t site_fault_count = std::ranges::count_if(workload.faults, &Fault::targets_site);
+  return workload.faults.size() + (site_fault_count * (kMaxVoters + workload.observer_count));
 }
 
 }  // namespace
@@ -109,7 +116,7 @@ RunStatistics::RunStatistics(const Workload& workload, Nanoseconds start_ns)
     : run_{start_ns, start_ns + workload.get_duration_ns()},
       phases_(workload.phases.size()),
       not_reconnecting_(workload.phases.size()),
-      faults_(workload.faults.size()),
+      faults_(count_max_fault_records(workload)),
       seconds_((workload.get_duration_ns() + kSecond - 1) / kSecond),
       timeline_((workload.get_duration_ns() + kTimelineWindowNs - 1) / kTimelineWindowNs),
       replies_(start_ns),

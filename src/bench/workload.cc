@@ -23,7 +23,7 @@ constexpr std::array<std::string_view, kOperationCount> kOperationNames{
 constexpr std::array kArrivalNames{"poisson", "uniform", "burst"};
 constexpr std::array kFaultKindNames{"pause",    "kill",    "wipe",  "partition",    "slow_disk",    "network_delay",
                                      "transfer", "restart", "flood", "stop_reading", "thread_stall", "session_storm"};
-constexpr std::array kFaultTargetNames{"leader", "follower", "observer"};
+constexpr std::array kFaultTargetNames{"leader", "follower", "observer", "leader_site", "follower_site"};
 constexpr double kMaxDurationSeconds = 86400;
 constexpr double kMaxWeight = 1e12;
 constexpr double kMaxZipfExponent = 100;
@@ -193,6 +193,12 @@ Fault parse_fault(const toml::node& node, const Workload& workload) {
   if (needs_leader && fault.target != FaultTarget::kLeader) {
     throw_at(reader.get_node("target").source(), R"(kind = "{}" needs target = "leader")", get_name(fault.kind));
   }
+  if (fault.targets_site() &&
+      (workload.site_count < 2 || (fault.kind != FaultKind::kPartition && fault.kind != FaultKind::kPause))) {
+    throw_at(reader.get_node("target").source(),
+             R"(target = "{}" needs a site_count of at least 2, and kind = "partition" or "pause")",
+             get_name(fault.target));
+  }
   if (fault.target == FaultTarget::kObserver && workload.observer_count == 0) {
     throw_at(reader.get_node("target").source(), R"(target = "observer" needs an observer_count above 0)");
   }
@@ -200,9 +206,10 @@ Fault parse_fault(const toml::node& node, const Workload& workload) {
 }
 
 Workload parse_document(const toml::table& document) {
-  const TableReader reader(document, "the workload",
-                           {"seed", "commands", "connection_count", "account_count", "warmup_s", "hold_timeout_ms",
-                            "initial_hold_count", "observer_count", "subscriber_count", "phase", "fault"});
+  const TableReader reader(
+      document, "the workload",
+      {"seed", "commands", "connection_count", "account_count", "warmup_s", "hold_timeout_ms", "initial_hold_count",
+       "observer_count", "subscriber_count", "site_count", "site_round_trip_us", "phase", "fault"});
   Workload workload;
   workload.seed = reader.read_integer("seed", 0, std::numeric_limits<std::int64_t>::max());
   if (document.contains("commands")) workload.commands = reader.read_choice<CommandSet>("commands", kCommandSetNames);
@@ -216,6 +223,11 @@ Workload parse_document(const toml::table& document) {
   workload.initial_hold_count = reader.read_integer("initial_hold_count", 0, 400'000'000, 0);
   workload.observer_count = reader.read_integer("observer_count", 0, 40, 0);
   workload.subscriber_count = reader.read_integer("subscriber_count", 0, 2000, 0);
+  workload.site_count = reader.read_integer("site_count", 0, 8, 0);
+  workload.site_round_trip_ns =
+      static_cast<Nanoseconds>(reader.read_integer("site_round_trip_us", 0, 1'000'000, 0)) * kMicrosecond;
+  if (workload.site_round_trip_ns > 0 && workload.site_count < 2)
+    throw_at(reader.get_node("site_round_trip_us").source(), "site_round_trip_us needs a site_count of at least 2");
   for (const toml::node& node : reader.read_array("phase", "[[phase]]")) {
     workload.phases.push_back(parse_phase(node, workload.commands));
   }

@@ -73,7 +73,7 @@ enum class FaultKind : std::uint8_t {
   kSessionStorm,
 };
 
-enum class FaultTarget : std::uint8_t { kLeader, kFollower, kObserver };
+enum class FaultTarget : std::uint8_t { kLeader, kFollower, kObserver, kLeaderSite, kFollowerSite };
 
 const char* get_name(FaultKind kind);
 const char* get_name(FaultTarget target);
@@ -84,6 +84,8 @@ struct Fault {
   FaultTarget target = FaultTarget::kLeader;
   Nanoseconds duration_ns = 0;
   Nanoseconds delay_ns = 0;
+
+  [[nodiscard]] bool targets_site() const { return target >= FaultTarget::kLeaderSite; }
 };
 
 struct Workload {
@@ -98,6 +100,8 @@ struct Workload {
   std::size_t subscriber_count = 0;
   std::vector<Phase> phases;
   std::vector<Fault> faults;  // Sorted by start_ns.
+  std::size_t site_count = 0;
+  Nanoseconds site_round_trip_ns = 0;
 
   // Of the phases, without warmup.
   [[nodiscard]] Nanoseconds get_duration_ns() const;

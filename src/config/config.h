@@ -89,7 +89,8 @@ struct Config {
   std::size_t write_depth = 0;  // Adapts to the disk. See journal/write-depth.md.
   Nanoseconds min_write_interval_ns = 0;
   DiskBackend disk_backend = DiskBackend::kAuto;
-  Nanoseconds emulated_write_latency_ns = 0;           // Added to each durable write; needs allow_volatile_storage.
+  Nanoseconds emulated_write_latency_ns = 0;    // Added to each durable write; needs allow_volatile_storage.
+  Nanoseconds emulated_site_round_trip_ns = 0;  // Added between replicas of different sites; needs fault_injection.
   std::size_t snapshot_bytes_per_s = 32 * kMebibyte;   // Raised as needed to finish before the log fills.
   std::size_t scrub_bytes_per_s = 4 * kMebibyte;       // 0 disables the rereading of the files.
   std::size_t catch_up_bytes_per_s = 256 * kMebibyte;  // Raised as needed to gain on the leader.

@@ -229,6 +229,8 @@ std::vector<Key<Config>> make_cluster_keys() {
      "Between submissions while another log write is in flight."},
     {"emulated_write_latency_us", make_integer_codec(FIELD(emulated_write_latency_ns), 0, 1'000'000, kMicrosecond),
      "The minimum time of a log write, to emulate a drive on tmpfs. Needs allow_volatile_storage."},
+    {"emulated_site_round_trip_us", make_integer_codec(FIELD(emulated_site_round_trip_ns), 0, 1'000'000, kMicrosecond),
+     "Added to peer messages between replicas of different sites, half in each direction. Needs fault_injection."},
     {"snapshot_mib_per_s", make_integer_codec(FIELD(snapshot_bytes_per_s), 1, 1 << 20, kMebibyte),
      "The rate of snapshot writes. It is raised as needed to finish before the log fills."},
     {"scrub_mib_per_s", make_integer_codec(FIELD(scrub_bytes_per_s), 0, 1 << 20, kMebibyte),

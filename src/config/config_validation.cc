@@ -50,6 +50,11 @@ void check_timeouts(const Config& config) {
     refuse_key({"recovery_timeout_ms"}, "recovery_timeout_ms = {} is below election_timeout_ms = {}; raise it",
                config.recovery_timeout_ns / kMillisecond, config.election_timeout_ns / kMillisecond);
   }
+  if (config.emulated_site_round_trip_ns > 0 && !config.fault_injection) {
+    refuse_key({"emulated_site_round_trip_us"},
+               "emulated_site_round_trip_us = {} is for benchmarks; set it to 0, or fault_injection = true",
+               config.emulated_site_round_trip_ns / kMicrosecond);
+  }
   if (config.emulated_write_latency_ns > 0 && !config.allow_volatile_storage) {
     refuse_key(
         {"emulated_write_latency_us"},

@@ -43,9 +43,11 @@ duration_ms = 100
 
 class BenchTest : public testing::Test {
  protected:
-  [[nodiscard]] std::string write_workload(std::string_view faults, double warmup_s = 0.2) const {
+  [[nodiscard]] std::string write_workload(std::string_view faults, double warmup_s = 0.2,
+                                           std::string_view keys = "") const {
     const std::filesystem::path path = directory_.get_path() / "workload.toml";
-    std::ofstream(path) << "seed = 1\nconnection_count = 8\naccount_count = 500\nsubscriber_count = 2\nwarmup_s = "
+    std::ofstream(path) << keys
+                        << "seed = 1\nconnection_count = 8\naccount_count = 500\nsubscriber_count = 2\nwarmup_s = "
                         << warmup_s << kPhase << faults;
     return path;
   }
@@ -140,6 +142,26 @@ sizes = [[64, 1]]
   ASSERT_THAT(result, Succeeds());
   EXPECT_EQ(result.parse_json()["declined_count"], 0);
   EXPECT_EQ(result.parse_json()["verification"]["checked_command_count"], 500 + 3000 + 300);
+}
+
+TEST_F(BenchTest, SitesAddTheirRoundTripAndFailTogether) {
+  const std::string path = write_workload(R"(
+[[fault]]
+at_s = 0.1
+kind = "partition"
+target = "leader_site"
+duration_ms = 300
+)",
+                                          0.2, "site_count = 3\nsite_round_trip_us = 20000\n");
+  Arguments arguments = make_arguments(path);
+  arguments.emplace_back("--replicas=6");  // Each site has two.
+  const CommandResult result = run_flatlog(arguments);
+  ASSERT_EQ(result.exit_status, 0);
+  const Json report = result.parse_json();
+  ASSERT_EQ(report["faults"].size(), 2);
+  EXPECT_EQ(report["faults"][0]["replica_id"].get<ReplicaId>() % 3,
+            report["faults"][1]["replica_id"].get<ReplicaId>() % 3);
+  EXPECT_GE(report["faults"][0]["client_us"]["p50"], 20'000);
 }
 
 TEST_F(BenchTest, ThreadStallDelaysACompactLeaderAndNeedsFaultInjection) {

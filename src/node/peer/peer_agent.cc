@@ -156,6 +156,9 @@ std::size_t PeerAgent::maintain_link(Link& link) {
       link.pending = {};
     }
     link.target = target;
+    const Config& config = replica_.config;
+    const bool is_near = config.get_placement(target.id).site == config.get_placement(replica_.id).site;
+    link.site_delay_ns = is_near ? 0 : config.emulated_site_round_trip_ns / 2;
   }
   std::size_t work_count = 0;
   if (accepted != nullptr && accepted->get_info().remote_id == link.target.id) {
@@ -307,7 +310,8 @@ std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream
       const Bytes record = queue.peek_record();
       if (record.empty()) break;
       const auto outbound = load_struct<OutboundRecord>(record);
-      if (faults_.network_delay_ns > 0 && now_ns_ < outbound.queued_ns + faults_.network_delay_ns) break;
+      const Nanoseconds delay_ns = faults_.network_delay_ns + link.site_delay_ns;
+      if (delay_ns > 0 && now_ns_ < outbound.queued_ns + delay_ns) break;
       if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
         const MutableBytes output = stream.output.subspan(size_bytes, kMaxPeerFrameBytes);
         const MutableBytes frame = output.first(encode_record(record, output));

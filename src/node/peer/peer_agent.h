@@ -81,6 +81,7 @@ class PeerAgent final : public Agent {
     Stream accepted;  // Sends responses.
     PendingConnection pending;
     Nanoseconds next_warning_ns = 0;
+    Nanoseconds site_delay_ns = 0;  // Emulated, one way.
   };
 
   std::size_t maintain_link(Link& link);

@@ -61,6 +61,11 @@ TEST(WorkloadTest, ReadsValuesAndDefaults) {
   EXPECT_EQ(fault.delay_ns, 7 * kMicrosecond);
 }
 
+TEST(WorkloadTest, SiteKeysNeedSeveralSites) {
+  expect_refusal("seed = 1", "site_round_trip_us = 5\nseed = 1", "line 1: site_round_trip_us needs a site_count");
+  expect_refusal("\"leader\"", "\"leader_site\"", "line 17: target = \"leader_site\" needs a site_count");
+}
+
 TEST(WorkloadTest, AcceptsByteOrderMarkAndCrlf) {
   const std::string text = "\xEF\xBB\xBF" + std::regex_replace(std::string(kWorkload), std::regex("\n"), "\r\n\r\n");
   EXPECT_EQ(parse_workload(text, "w.toml").faults.at(0).delay_ns, 7 * kMicrosecond);
