@@ -4,7 +4,9 @@
 import argparse
 import asyncio
 import json
+import shutil
 import struct
+import subprocess
 import tarfile
 import tempfile
 from pathlib import Path
@@ -86,8 +88,64 @@ def record_command(cluster: LocalCluster, session_id: int, sequence: int, payloa
     return {"payload_hex": payload.hex(), "index": reply.log_index, "result_hex": reply.payload.hex()}
 
 
+def fetch_role(cluster: LocalCluster, node_id: int) -> str | None:
+    lines = cluster.run_command("status", "--json").stdout.splitlines()
+    replicas = [each for line in lines for each in json.loads(line)["replicas"]]
+    return next((each.get("role") for each in replicas if each["id"] == node_id), None)
+
+
+def remove_last_replica(cluster: LocalCluster) -> int:
+    """Returns its id, after it has recorded its removal and has been killed."""
+    node_id = cluster.voter_ids.pop()
+    cluster.retry_admin_command("remove", f"--replica={node_id}")
+    cluster.wait_until(lambda: fetch_role(cluster, node_id) == "removed", "the replica knows of its removal")
+    cluster.wait_until(lambda: list(cluster.file.path.parent.glob(".*.removed")), "the replica records its removal")
+    cluster.stop_nodes([node_id])
+    return node_id
+
+
+def restart_with_larger_ring(cluster: LocalCluster, node_id: int) -> None:
+    """The replica then stores the smallest ring size of all members."""
+    text = cluster.file.path.read_text()
+    cluster.stop_nodes([node_id])
+    cluster.file.path.write_text(text.replace("ring_size_mib = 2", "ring_size_mib = 4"))
+    cluster.start_stopped_nodes()
+    cluster.wait_until(lambda: list(cluster.file.path.parent.glob("*/metadata.min_ring")), "it stores the ring size")
+    cluster.file.path.write_text(text)
+
+
+def record_archive_report(cluster: LocalCluster, directory: Path) -> None:
+    """Only an archiver without --to reports to the nodes."""
+    command = [str(cluster.executable), "archive", f"--config={cluster.file.path}", f"--directory={directory}"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as archiver:
+        try:
+            cluster.wait_until(lambda: list(directory.parent.glob("*/metadata.archive")), "a node stores the report")
+        finally:
+            archiver.terminate()
+    shutil.rmtree(directory)
+
+
+def write_restored_cluster(executable: Path, directory: Path, last_index: int) -> None:
+    config_path = create_cluster(executable, directory / "restored", ["--replicas=3"], dict(SETTINGS))
+    cluster = LocalCluster(executable, config_path)
+    try:
+        for node_id in cluster.voter_ids:
+            source = f"--from={directory / 'backup'}"
+            run_json_command(cluster, "restore", source, f"--to={last_index}", f"--replica={node_id}")
+        cluster.start_stopped_nodes()
+        cluster.wait_until_recovered()
+    finally:
+        cluster.kill_nodes_and_remove_markers()
+    for path in config_path.parent.glob("*.log"):
+        path.unlink()
+
+
 def write_files(executable: Path, directory: Path) -> None:
-    with LocalCluster(executable, create_cluster(executable, directory, ["--replicas=3"], dict(SETTINGS))) as cluster:
+    config_path = create_cluster(executable, directory, ["--replicas=4", "--observers=1"], dict(SETTINGS))
+    with LocalCluster(executable, config_path) as cluster:
+        cluster.wait_until_recovered()
+        removed_id = remove_last_replica(cluster)
+        restart_with_larger_ring(cluster, 3)
         cluster.wait_until_recovered()
         registration = execute_request(cluster, RequestType.REGISTER_SESSION, struct.pack("<Q", 64))
         (session_id,) = struct.unpack_from("<Q", registration.payload)
@@ -100,8 +158,11 @@ def write_files(executable: Path, directory: Path) -> None:
         last_index = checksums["index"]
         run_json_command(cluster, "backup", f"--directory={directory / 'backup'}")
         run_json_command(cluster, "archive", f"--directory={directory / 'archive'}", f"--to={last_index}")
+        record_archive_report(cluster, directory / "reported_archive")
         tail = run_json_command(cluster, "tail", "--from=1", f"--to={last_index}")
+    write_restored_cluster(executable, directory, last_index)
     expected = {
+        "removed_id": removed_id,
         "session_id": session_id,
         "commands": commands,
         "last_index": last_index,

@@ -13,11 +13,11 @@ from typing import Any
 import pytest
 
 from local_cluster import LocalCluster, create_cluster
-from release_fixture import SETTINGS, record_command, run_json_command
+from release_fixture import SETTINGS, fetch_role, record_command, run_json_command
 from wire import ClusterFile
 
 EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
-RELEASED_VERSIONS = ["0.1.0", "0.1.1", "0.1.2", "0.2.0"]
+RELEASED_VERSIONS = ["0.1.0", "0.1.1", "0.1.2", "0.2.0", "0.3.0"]
 FIXTURE_PATHS = [Path(__file__).parent / "releases" / f"{version}.tar.xz" for version in RELEASED_VERSIONS]
 # available + held by account id. Account 3 has an open hold, whose expiry depends on the date.
 EXPECTED_TOTALS = {1: 880, 2: 350, 3: 2**62, 4: 44}
@@ -30,6 +30,13 @@ class Release:
     expected: dict[str, Any]
     cluster: LocalCluster  # The release's replicas, stopped.
     new_cluster: LocalCluster  # One replica without data, as the target of a restore.
+    restored_cluster: LocalCluster | None = None  # Restored by the release, and stopped. It has the ports of `cluster`.
+
+
+def relocate_cluster(config_path: Path, base_port: int, marker_directory: str) -> None:
+    port_offset = base_port - ClusterFile(config_path).nodes[1]["port"]
+    text = re.sub(r"(?<=port = )\d+", lambda match: str(int(match[0]) + port_offset), config_path.read_text())
+    config_path.write_text(text.replace('"/dev/shm"', f'"{marker_directory}"'))
 
 
 @pytest.fixture(params=FIXTURE_PATHS, ids=lambda path: path.name)
@@ -38,15 +45,16 @@ def release(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Release]
     directory = tmp_path / "release"
     shutil.unpack_archive(request.param, directory)
     new_config_path = create_cluster(EXECUTABLE, tmp_path / "new", ["--replicas=1"], dict(SETTINGS))
-    config_path = directory / "cluster.toml"
-    # The new cluster has 100 free ports, and uses only the 1st and the 51st.
-    port_offset = ClusterFile(new_config_path).nodes[1]["port"] + 1 - ClusterFile(config_path).nodes[1]["port"]
-    text = re.sub(r"(?<=port = )\d+", lambda match: str(int(match[0]) + port_offset), config_path.read_text())
+    config_paths = [directory / "cluster.toml", new_config_path, *directory.glob("restored/cluster.toml")]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as marker_directory:
-        config_path.write_text(text.replace('"/dev/shm"', f'"{marker_directory}"'))
-        clusters = [LocalCluster(EXECUTABLE, path) for path in (config_path, new_config_path)]
-        version = request.param.name.removesuffix(".tar.xz")
-        yield Release(version, directory, json.loads((directory / "expected.json").read_text()), *clusters)
+        for path in set(config_paths) - {new_config_path}:
+            # The new cluster has 100 free ports, and uses only the 1st and the 51st.
+            relocate_cluster(path, ClusterFile(new_config_path).nodes[1]["port"] + 1, marker_directory)
+        clusters = [LocalCluster(EXECUTABLE, path) for path in config_paths]
+        expected = json.loads((directory / "expected.json").read_text())
+        if "removed_id" in expected:
+            clusters[0].voter_ids.remove(expected["removed_id"])
+        yield Release(request.param.name.removesuffix(".tar.xz"), directory, expected, *clusters)
         for cluster in clusters:
             cluster.kill_nodes_and_remove_markers()
 
@@ -87,7 +95,19 @@ def test_replicas_resume_with_their_balances_log_and_session(release: Release) -
     archive = release.directory / "archive"
     run_json_command(cluster, "archive", f"--directory={archive}", f"--to={checksums['index']}")
     replayed_checksum = restore_state_checksum(release.new_cluster, archive, checksums["index"])
-    assert [replica["state_checksum"] for replica in checksums["replicas"]] == [replayed_checksum] * 3
+    node_count = len(cluster.voter_ids + cluster.file.observer_ids)
+    assert [replica["state_checksum"] for replica in checksums["replicas"]] == [replayed_checksum] * node_count
+
+
+@pytest.mark.parametrize("release", FIXTURE_PATHS[RELEASED_VERSIONS.index("0.3.0"):], ids=lambda path: path.name,
+                         indirect=True)
+def test_records_of_a_removal_and_a_restore_apply(release: Release) -> None:
+    removed_id = release.expected["removed_id"]
+    release.cluster.start_nodes([removed_id])
+    release.cluster.wait_until(lambda: fetch_role(release.cluster, removed_id) == "removed", "the removal is known")
+    release.cluster.stop_nodes([removed_id])
+    assert release.restored_cluster
+    start_and_check_balances(release.restored_cluster)
 
 
 @pytest.mark.parametrize("source_name", ["backup", "archive"])
