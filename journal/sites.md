@@ -11,7 +11,7 @@ followed a crash. Three of five voters in one zone gave no warning. An independe
 | In the log, with the membership | One value for all, but a new entry and snapshot format that observers, archives and subscribers of 0.3.0 must read, and a command to change it. Only availability depends on these values, so they need no consensus. |
 | Only in each node's file | Files differ. Two replicas could each prefer the other for ever, and the older members would not know a replacement's priority, which is the case that motivated this. |
 | Each member tells all others | It wakes the idle connections between followers, which are then read in every poll. |
-| **Each replica reports its own, and the leader relays them** | Chosen. A transfer compares two values that their owners state, and goes strictly upward, so it cannot cycle. It adds one frame per follower and election timeout. |
+| **Each replica reports its own, and the leader relays them** | Chosen. A transfer compares two values that their owners state, and goes strictly upward, so it cannot cycle. It adds one frame per follower and election timeout, and none to a cluster without sites or priorities. |
 
 **Return without churn.** The leader cannot see why a preferred voter lost leadership: a crash, a stalled disk or a failed election. So it
 doubles its delay after every return, and forgets that once a return has lasted for 64 delays. The state is the giver's, since a voter

@@ -161,7 +161,7 @@ struct MemberReport {
   std::uint64_t responding_voter_mask = 0;  // Bit n: voter n answers its commit notices.
 };
 
-// The leader's answer to a SettingsReport.
+// The leader's answer to a SettingsReport, if any member has a site or a priority.
 struct PlacementNotice {
   PeerHeader header;
   Placements placements;

@@ -109,8 +109,11 @@ void Leader::handle_report(const Peer& peer, const SettingsReport& report) {
   if (peer.header.feature_level < kPlacementFeatureLevel) return;
   if (report.member.placement.id == peer.id)
     context_.peers.get_or_add_peer(peer.id).placement = report.member.placement;
+  const Placements placements = context_.peers.get_placements();
+  if (std::ranges::all_of(placements, [](const Placement& placement) { return placement == Placement{placement.id}; }))
+    return;
   const PlacementNotice notice{context_.make_header(PeerMessageType::kPlacementNotice, sizeof(PlacementNotice)),
-                               context_.peers.get_placements()};
+                               placements};
   context_.host.send_frame(peer, view_bytes(notice));
 }
 
