@@ -151,6 +151,16 @@ TEST_F(OverloadControllerTest, OverloadEndsOnADiskWhoseDelayRisesWithTheLoad) {
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
 }
 
+TEST_F(OverloadControllerTest, OverloadThatReturnsAfterALullIsBoundedAgainAtOnce) {
+  start_model({.input_capacity = kCapacity});
+  run_at(4 * kPeakRate, 300 * kMillisecond);
+  model_.conditions.offered_rate = kPeakRate;
+  while (model_.get_controller().get_request_interval_ns() > 50 * kMicrosecond) model_.run_for(kMillisecond);
+  ASSERT_TRUE(is_overloaded());
+  run_at(4 * kPeakRate, 100 * kMillisecond);
+  EXPECT_LE(model_.run_for(100 * kMillisecond).ok_p99_ns, 5 * kMillisecond);
+}
+
 TEST_F(OverloadControllerTest, StallAtTheStartOfAnOverloadDoesNotRaiseTheBoundForLong) {
   start_model({.commit_capacity = kCapacity});
   model_.conditions.offered_rate = 4 * kPeakRate;
