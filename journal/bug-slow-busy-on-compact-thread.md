@@ -64,3 +64,7 @@ alternating pairs at load averages of 4 to 16, the p99 was 44 to 134 ms before t
 **Tests.** `ClientSessionTest.PollReadsAsManyRepliesAsRequestsWereSubmitted`, `PollReturnsEveryCompletionThatItRead`, `SubmitSendsAtOnceAfterAnOverloadRefusal`,
 `ClientAgentTest.LastingBacklogInTheSocketsIsRefused`, `BurstIsNotRefusedWhileBusyConnectionsAreReadPromptly`
 and `SocketBacklogScenario`.
+
+**Replaced.** `SocketBacklog` and its tests gave way to [admission by measured delay](overload.md#admission-by-measured-delay). The tester's case passed
+once on a loaded host, with a p99 of 59 ms for `busy` and 68 ms for `ok`. `OverloadScenario.WaitIsBoundedOnASaturatedThread` and
+`ClientAgentTest.BacklogInTheSocketsIsReportedAsItBuildsUp` test it.

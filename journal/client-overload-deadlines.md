@@ -10,3 +10,5 @@ the two end differently. By reading, neither difference can give a wrong answer 
   because nothing was sent. It ends when the unfinished requests do, and at the latest after 500 ms.
 
 Send order does not depend on either deadline: a session changes its carrier only while nothing is unanswered.
+
+Both deadlines were later removed, with the [move to TCP](overload.md#admission-by-measured-delay).

@@ -1,3 +1,114 @@
+# Admission by measured delay
+
+This part describes the present design. [The design up to 0.3.0](#where-an-overload-waits) follows it. All runs had five replicas, 2,000
+connections and the peak's mix on a 32-vCPU machine, on `emulated` unless noted, and verified. Times are in ms.
+
+## Problem with 0.3.0
+
+Admission looked at free space. On 1 Gbit/s links an accepted command waited 1.3 s for its commit, because that is how long 1/8 of the ring
+takes to send. At 1,000,000/s the workers' sockets overflowed, and p99 was 0.4 to 0.7 s.
+
+## Designs that were rejected unbuilt
+
+- **Refusing by waiting time alone, as CoDel drops.** A refusal costs a worker what a commit does. In the model, open-loop clients that
+  ignore the leader then get 8 to 28% of its capacity, and the wait is unbounded.
+- **A window or credits per session, as in Breakwater.** One request from each of 2,000 sessions is already 33 ms of a 1 Gbit/s link.
+  So the old promise that a session without unfinished requests is never refused had to go; it now holds after 200 ms.
+- **An admission probability in each reply, as in DAGOR.** It refuses a quiet gateway as often as a bulk one. An equal interval is max-min fair.
+
+## What was built, and what went wrong
+
+`tests/simulation/overload_model.h` found most faults in seconds. The real runs below are single ones, with up to 13 s of steal.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A token bucket whose burst was a multiple of the interval gave every session a token when the interval rose | Model, 60,000/s thread: p99 580, goodput 77% | The pacer stores the next send time: 6.6 and 100% |
+| The interval expired while replies waited in a longer queue | The same model: p99 1,579 | It lasts while the loop submits: 580 |
+| Lowering the interval at once when the rate fell took the controller's own undershoot for spare capacity | Model, 900,000/s: goodput 47% at a gain of 4 | Only after 1.5 lags without a queue, and at a bounded speed |
+| The unloaded delay was a minimum that stalls raise, so a stall at the start became permanent | 1 Gbit/s: commits stayed at 5 | Periodic drains measure it |
+| Drains to a third of the estimate confirmed a wrong estimate | 1 Gbit/s: `ok` p50 81 | Drains to an eighth, repeated sooner while the estimate moves: 1.4 |
+| One socket had most of the queue, and replies had a queue of their own | 1,000,000/s: p99 14 at a mean wait of 1 to 3 | Oldest backlog first: 6.9, in a run with far less steal. Sending as many replies as requests were read: p50 3.0 to 2.5 |
+| Frequent stalls renewed the allowance for ever, because full sockets limit the delay | `disk`: detected after 1.3 s | A queue that lasts twice the allowance is an overload |
+| A disk's delay rises with the load, so the overload outlasted a return to the peak | `disk`: 178,000 of 300,000/s in the next second | The earlier median delay is normal too: 300,000/s |
+| A leader with rare polls applied an eighth of its backlog in each | Simulator: 8,000 of 30,000/s | It applies all. Doing so only in an overload made the state flap |
+| After a lull the interval limited nobody, and rose too slowly | 3,000,000/s: p99 129 to 218 | It restarts from half of the mean gap: 26 to 61 |
+
+**The move to TCP** after a `busy` is removed. With the interval, a connection has about one request per read, and TCP costs more for each:
+at 1,000,000 and 3,000,000/s offered it committed 427,000 and 355,000/s, against 677,000 and 720,000 with datagrams, at about the same p99. TCP's
+2,000,000/s in 0.3.0 came from batches that only a wait of tens of milliseconds makes.
+
+**Retransmission** added to the collapse, but its share was not isolated. At 1,000,000/s, 0.3.0 sent 3 to 6% of the requests more than once, and this version sends under
+0.1%, with a timeout of at least 10 ms in an overload.
+
+## Results
+
+Three alternating runs of each version. The surge lasted 4 s at 1,000,000/s and 2 s at 3,000,000/s, with five workers. 0.3.0 has no
+`ok_us`, so its column has `client_us`, which the immediate refusals lower.
+
+| Case | 0.3.0: per second; p99 | Now: per second; `ok` p99 | The leader's `busy` p99, before and now |
+|---|---|---|---|
+| 1 Gbit/s, 300,000/s, first second | 73,000 to 77,000; 2,820 to 2,920 | 60,000 to 62,000; 23 to 30 | 1,050 to 1,070; 3.5 to 4.6 |
+| The next 3 s | 75,000 to 76,000; 1,940 to 1,990 | 60,000 to 61,000; 3.2 to 3.5 | 283 to 285; 1.6 to 2.0 |
+| 1,000,000/s | 923,000 to 986,000; 434 to 700 | 711,000 to 856,000; 5.6, 6.5 and 22.5 | 180 to 944; 7.4 to 23 |
+| The same with the last change, not alternated, 1.5 to 3.6 s of steal | | 723,000 to 743,000; 7.8 to 9.3 | 9.5 to 10 |
+| 3,000,000/s | 1,669,000 to 2,237,000; 44 to 255 | 1,373,000 to 1,489,000; 129 to 218 | 14 to 482; 145 to 221 |
+| The same with the last change | | 1,008,000 to 1,410,000; 26 to 61 | 49 to 124 |
+| The peak, p50 / p99 in µs | 146 / 557, 129 / 241, 112 / 213 | 118 / 231, 108 / 209, 111 / 207 | None |
+| The peak on `disk` | 938 / 5,050, 627 / 1,340, 623 / 1,100 | 672 / 1,570, 614 / 1,080, 598 / 1,060 | None |
+
+After the surge, the second 100 ms had no refusal in any run. On the link it had up to 49 of 4,000 requests, and the third had none.
+
+Single runs of slightly earlier code:
+
+| Case | Per second | `ok` p99 |
+|---|---|---|
+| 2.5 Gbit/s, 300,000/s, each of 3 s | 169,000 | 10.5, 5.9, 4.4 |
+| 1 Gbit/s, 3,000,000/s | 61,000 | 4.4 |
+| Compact threads, 400,000/s, each of 3 s | 71,000 to 87,000; 0.3.0 had up to 129,000 | 90, 46, 10; 0.3.0 had 216 or more |
+| `disk`, 2,000,000/s, while the shared disk was slow | 358,000 to 483,000 | 16 to 29 |
+| Clients of 0.3.0, 1 Gbit/s, 300,000/s (`client_us`) | 53,000 to 56,000 | 18 to 21 |
+| Clients of 0.3.0, unlimited links, 1,000,000/s (`client_us`) | 517,000 | 17 |
+
+## What is missed
+
+- **5 ms holds only for a saturated link in the steady state.** At 1,000,000/s the generator's own lag is 1 to 2 ms of the p99. At 3,000,000/s the generator is
+  saturated, with a lag of 8 to 16 ms. Its bursts move sessions between the carriers and overflow the sockets.
+- **The start of an overload** cannot be told from a burst for some milliseconds, and what was accepted by then must be committed. On a disk whose writes
+  lengthen gradually, each write looks like a stall, and detection takes up to 200 ms of delay.
+- **Goodput is 72 to 93% of what a long queue gives,** and less at 3,000,000/s and on `disk`. Fewer packets per request are the way to raise it.
+- **A compact leader** hears from each of 2,000 gateways every 25 to 33 ms, so its controller needs one to two seconds to settle.
+- **A disk that cannot keep up for a while is an overload,** also at the peak. In two earlier runs on a host with steal, the first second at the peak had
+  refusals. The allowance of 16 times the median delay came after them; the three final runs had a quiet disk, so they do not show its effect.
+
+## Why the leader sends 1,700 bytes for a command
+
+Interface counters of 0.3.0 over 2 s, on unlimited TLS links with an MTU of 1,500. A segmentation offload counts as one packet.
+
+| Per request | 300,000/s | 50,000/s |
+|---|---|---|
+| The leader sends | 1,759 bytes in 2.2 packets | 2,153 in 4.3 |
+| Each follower receives | 390 to 406 in 0.25 to 0.35 | 494 to 499 in 0.82 to 0.86 |
+| The rest, which is the reply | 167 | 169 |
+
+Nothing is sent twice. An entry is the command's 285 bytes and a 64-byte header, 342 per request with 2% queries, and it goes to four followers: 1,368 bytes, or 78%.
+The headers of append requests and packets add 56 bytes for each follower at the peak, and 154 at 50,000/s, where most entries have a packet of their own.
+So GSO and GRO save at most 13% of the bytes. Halving the entry header saves 7%, and a relay through followers, with two direct copies, 45%.
+
+## Where the cycles go at 1,200,000/s offered
+
+`perf` on all CPUs for 2 s, while 690,000/s were committed. Spinning threads always look busy, so the symbols show which ones have work.
+
+| Threads | Cores | Largest shares |
+|---|---|---|
+| Workers | 5, **saturated** | The kernel's UDP path, with no symbol above 5%: `skb_defer_free_flush`, `_copy_from_iter`, `udp_sendmsg`, `__ip_append_data`, `__ip_make_skb`, and loopback delivery. The largest own function is `find_channel`, 3%. That is 7.2 µs per request. |
+| Generator | 9 | The same path: `_copy_to_iter` 5%, `__udp_enqueue_schedule_skb` 4%; `queue_request` 3% |
+| Peer agents | 3 | The entry to `recvmmsg`, over 40%, which suggests empty polls |
+| `hot-sequencer` of five replicas | 5 | The clock 15%, system calls of the followers' polls; `apply_entry` 6% |
+| `disk-log`, with the followers' sequencers | 5 | `prefetch_entries` 15%, `apply_command` 11%, idle polling 14% |
+| Snapshotters | 1.5 | `memmove` 66%, `expire_hold` 26% |
+
+The limit is two packets per request on the workers. For such rates the benchmark gives the leader 8 CPUs, of which the peer agents take three.
+
 # Where an overload waits
 
 ## Problem

@@ -44,7 +44,8 @@ Nanoseconds RequestIntervalController::update_interval(const Load& load) {
   decrease = std::min(decrease, kMaxDecrease);
   // After a lull the interval may limit nobody, and the integral term would need many lags to return from there.
   if (error == kMaxError && !is_stalled) {
-    steady_interval_ns_ = std::max(steady_interval_ns_, static_cast<double>(load.active_count) / (2 * load.request_rate));
+    steady_interval_ns_ =
+        std::max(steady_interval_ns_, static_cast<double>(load.active_count) / (2 * load.request_rate));
   }
   // Clients that ignore the interval keep the delay high at any value, and must not starve those that follow it. So a
   // share is at least half of what the mean connection sends.
