@@ -33,6 +33,10 @@ takes to send. At 1,000,000/s the workers' sockets overflowed, and p99 was 0.4 t
 | A leader with rare polls applied an eighth of its backlog in each | Simulator: 8,000 of 30,000/s | It applies all. Doing so only in an overload made the state flap |
 | After a lull the interval limited nobody, and rose too slowly | 3,000,000/s: p99 129 to 218 | It restarts from half of the mean gap: 26 to 61 |
 
+An independent model tester found that a stall of 300 ms at 2,000/s left a quarter of the requests refused 750 ms later: the first interval came from an
+apply rate that the stall had taken to zero. An overload that starts in a stall now starts with a short interval. The same tester showed that a round trip
+that rises from 0.1 to 30 ms within 3 s refuses 5% of the requests, and a constant one of 250 ms 9%; both remain.
+
 **The move to TCP** after a `busy` is removed. With the interval, a connection has about one request per read, and TCP costs more for each:
 at 1,000,000 and 3,000,000/s offered it committed 427,000 and 355,000/s, against 677,000 and 720,000 with datagrams, at about the same p99. TCP's
 2,000,000/s in 0.3.0 came from batches that only a wait of tens of milliseconds makes.

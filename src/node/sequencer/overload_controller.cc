@@ -84,7 +84,11 @@ void OverloadController::record_cycle(Nanoseconds now_ns, Index last_index, Inde
   if (!overload_ && has_many_clients) update_typical_delay(sample->get_longest_commit_delay_ns());
   if (!overload_ && detector_.record_sample(*sample, typical_delay_ns_) && has_many_clients) {
     // An equal share of what is applied drains the queue. With few entries, the overload is one of queries.
-    const double interval_ns = static_cast<double>(get_active_count()) / std::max(peak_apply_rate_, request_rate_ / 16);
+    // During a long stall that rate says nothing about the capacity, so the first interval limits few connections.
+    const bool is_stalled = sample->longest_stall_ns > kMaxStallNs && sample->applied_count == 0 &&
+                            sample->oldest_entry_age_ns < 2 * sample->longest_stall_ns;
+    const double rate = is_stalled ? 16 * request_rate_ : std::max(peak_apply_rate_, request_rate_ / 16);
+    const double interval_ns = static_cast<double>(get_active_count()) / rate;
     overload_ = Overload{.interval_controller = RequestIntervalController(interval_ns),
                          .unloaded_delay_ns = detector_.get_unloaded_delay_ns(),
                          .drain_interval_ns = kMinDrainIntervalNs};

@@ -80,13 +80,13 @@ const Bottleneck kBottlenecks[] = {
 
 INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, testing::ValuesIn(kBottlenecks), testing::PrintToStringParamName());
 
-TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalAt75PercentOfTheCapacity) {
+TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalWithSpareCapacity) {
   for (const Conditions& conditions :
        {Conditions{.input_capacity = kPeakRate / 0.75}, Conditions{.commit_capacity = kPeakRate / 0.75}}) {
     start_model(conditions);
     EXPECT_EQ(stall_for(&Conditions::is_leader_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
     EXPECT_EQ(stall_for(&Conditions::is_disk_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
-    model_.conditions.offered_rate = kPeakRate * 2 / 3;  // The gateways' burst arrives at once.
+    model_.conditions.offered_rate = kPeakRate * 0.9;  // The gateways' burst has a smaller allowance.
     EXPECT_EQ(stall_for(&Conditions::are_gateways_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
   }
 }
@@ -129,6 +129,14 @@ TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
   model_.conditions.is_disk_paused = false;
   model_.run_for(kSecond);
   EXPECT_FALSE(is_overloaded());
+}
+
+TEST_F(OverloadControllerTest, RefusalsEndSoonAfterALongStallAtAnyRate) {
+  for (const double rate : {2'000.0, kPeakRate}) {
+    start_model({.offered_rate = rate});
+    EXPECT_GT(stall_for(&Conditions::is_disk_paused, 300 * kMillisecond, 100 * kMillisecond), 0) << rate;
+    EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0) << rate;
+  }
 }
 
 TEST_F(OverloadControllerTest, OverloadEndsOnAHostThatKeepsStalling) {
