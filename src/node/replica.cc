@@ -154,6 +154,7 @@ struct Replica::Parts final : StatusSource {
     result.snapshot_written_bytes = snapshotter.get_written_bytes();
     result.has_deleted_file = view.tasks.files.has_deleted_file ? 1 : 0;
     result.is_read_only = storage->is_read_only() ? 1 : 0;
+    result.has_state_of_later_code = snapshotter.has_state_of_later_code() ? 1 : 0;
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;
     if (const NodeConfig& node = config.get_node(view.id); node.is_observer) {
       const Nanoseconds current_time_ns = view.tasks.fetcher.up_to_date_time_ns;

@@ -82,6 +82,8 @@ struct StatusDetails {
   Nanoseconds max_source_age_ns = 0;
   std::uint64_t is_awaiting_source = 0;  // 1 on an observer that has not been current since its start.
   Placements placements{};               // Of the members, as this node knows them.
+  // 1 if the state continues a snapshot that a later executable than the node's has computed.
+  std::uint64_t has_state_of_later_code = 0;
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

@@ -477,16 +477,24 @@ TEST(EmbeddedRollbackTest, PreviousExecutableReplacesTheSnapshotsOfAChangedOne) 
   // A node's first executable could replay the whole log, and would need no download.
   run_on_node_3(FLATLOG_INITIAL_SERVER, [&] { cluster.pay_amount(700); });
   run_on_node_3(FLATLOG_EMBEDDED_SERVER, [&] { cluster.pay_amount(100); });
-  run_on_node_3(FLATLOG_CHANGED_SERVER, [&] {
+  const auto overwrite_snapshots = [&] {
     for (int count = 0; count < 2; ++count) {
       cluster.pay_amount(50);
       ASSERT_EQ(cluster.run_command({"admin", "snapshot"}).exit_status, 0);
     }
-  });
+  };
+  run_on_node_3(FLATLOG_CHANGED_SERVER, overwrite_snapshots);
   run_on_node_3(FLATLOG_EMBEDDED_SERVER, [&] {
     cluster.transfer_leadership(3);
     EXPECT_EQ(cluster.read_total(), 900);
+    EXPECT_EQ(cluster.get_node_status(3).at("has_state_of_later_code"), false);
   });
+  run_on_node_3(FLATLOG_CHANGED_SERVER, overwrite_snapshots);
+  for (const ReplicaId id : {1, 2}) {
+    cluster.get_servers().signal_node(id, SIGKILL);
+    cluster.get_servers().wait_for_exit(id, kTimeoutNs);
+  }
+  run_on_node_3(FLATLOG_EMBEDDED_SERVER, [&] { cluster.wait_for_warning("computed by a later executable on node 3"); });
 }
 
 }  // namespace

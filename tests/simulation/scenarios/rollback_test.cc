@@ -37,6 +37,7 @@ class RollbackScenario : public PaymentScenario {
     return read_total();
   }
 
+  bool has_warning(ReplicaId id) { return get_node(id).get_details().has_state_of_later_code != 0; }
   Index get_snapshot_index(ReplicaId id) { return get_node(id).get_status().snapshot_index; }
 };
 
@@ -131,6 +132,11 @@ TEST_F(RollbackScenario, AllNodesServeAfterASimultaneousRollbackWithoutASource) 
   for (const ReplicaId id : {1, 2, 3}) restart_node(id, kCorrect, 0);
   EXPECT_TRUE(get_cluster().wait_until([&] { return get_cluster().find_leader() != 0; }, kSecond));
   EXPECT_EQ(pay_amount(10).total, 910);
+  save_both_slots();
+  restart_node(1, kCorrect);
+  EXPECT_TRUE(has_warning(1));
+  restart_node(1, {.executable_id = 5});
+  EXPECT_FALSE(has_warning(1));
 }
 
 TEST_F(RollbackScenario, SilentSourcesDelayTheStartForABoundedTime) {
@@ -143,6 +149,9 @@ TEST_F(RollbackScenario, SilentSourcesDelayTheStartForABoundedTime) {
   get_cluster().get_network().unblock_all_links();
   get_cluster().advance_time(kSecond);
   EXPECT_EQ(read_total_from(1), 800);
+  EXPECT_TRUE(has_warning(1));
+  restart_node(1, kCorrect);
+  EXPECT_FALSE(has_warning(1));
 }
 
 TEST_F(RollbackScenario, PowerLossAtAnyDiskOperationOfTheRepairLosesNothing) {
@@ -198,6 +207,7 @@ TEST_F(RollbackScenario, RebuildTakesASnapshotOfLaterCodeIfThereIsNoOther) {
   get_node(1).replace_disk({});
   restart_node(1, kCorrect, 3 * kSecond);
   EXPECT_EQ(read_total_from(1), 800);
+  EXPECT_TRUE(has_warning(1));
 }
 
 TEST_F(RollbackScenario, RebuildPrefersASnapshotWithoutLaterCode) {
