@@ -39,6 +39,10 @@ is not mounted. So it needs the mark, unless the directory is itself the root of
 directory was rejected, because a second volume may be missing inside it. The peers could tell the histories apart if the log stored each
 member's location. That needs a new entry format and a reply to a damaged replica, to save one command for each new host.
 
+A new member first needed the mark too, which broke every script that adds one. But the leader can tell it from history (2): a learner without an
+incarnation record has never counted, so no volume holds anything of it. The append request that permits the repair carries that as a flag.
+A founder without a record does not qualify, because it can acknowledge entries before its first one.
+
 A cluster on one host in the default layout needs no mark without a record. A volume there also holds `cluster.toml` and all other
 replicas, so nothing can lead a rebuild without it. The exception is wrong only for a volume at `replica-N` itself whose record is
 lost both before and after the rebuild.

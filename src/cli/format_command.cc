@@ -49,8 +49,7 @@ void run_format(const FormatArguments& arguments) {
   const NodeConfig& node = config.get_node(arguments.id);
   if (arguments.is_joining) return mark_directory(node, arguments.is_json);
   if (node.is_observer || !node.is_founding_member) {
-    throw_error("node {} is not a founding member and needs no format; run {}`flatlog serve`", node.id,
-                node.is_observer ? "" : "`flatlog format --join` and ");
+    throw_error("node {} is not a founding member and needs no format; run `flatlog serve`", node.id);
   }
   check_no_restore_intent(arguments.config_path);
   // format_replica refuses a directory that is already formatted.
@@ -81,7 +80,7 @@ void add_format_command(CLI::App& app) {
   add_replica_option(*command, arguments->id, "The replica")->required();
   command->add_flag("--join", arguments->is_joining,
                     "Only confirm that the data directory is on the intended volume, so that `serve` builds the "
-                    "replica there from its peers. For a new member, host or volume; it changes no data");
+                    "replica there from its peers. For a new host or volume; it changes no data");
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_format(*arguments); });
 }

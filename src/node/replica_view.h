@@ -92,6 +92,8 @@ struct NodeLatches {
   std::atomic<bool> is_removed = false;
   // The precondition of Storage::begin_repair holds.
   std::atomic<bool> is_repair_allowed = false;
+  // The argument of Storage::begin_repair. It is set before is_repair_allowed.
+  std::atomic<bool> is_new_member = false;
   // The serving or the background instance has other results than the cluster.
   std::atomic<bool> has_diverged = false;
 };

@@ -55,6 +55,8 @@ inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less th
 inline constexpr std::uint16_t kNoResponseFlag = 128;  // In a request: the recipient's responses do not arrive.
 inline constexpr std::uint16_t kUnresponsiveVoterFlag = 256;  // A voter does not answer it.
 inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
+// In an AppendRequest: the recipient is a learner without an incarnation record, so no directory of it has counted.
+inline constexpr std::uint16_t kNewMemberFlag = 1024;
 
 enum class LogSpace : std::uint8_t {
   kAvailable,

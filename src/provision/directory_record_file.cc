@@ -54,10 +54,10 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     location_.remove_join_mark();
   }
 
-  void check_rebuild_location() const override {
+  void check_rebuild_location(bool is_new_member) const override {
     RecordBytes bytes{};
     read_file_prefix(path_, bytes);
-    location_.check_rebuild(decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0), path_);
+    location_.check_rebuild(decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0), path_, is_new_member);
   }
 
   [[nodiscard]] std::string get_rebuild_path() const override { return rebuild_files_.get_pattern(); }

@@ -214,6 +214,7 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame, SenderCertifica
   refuse_request(context_, peer, frame);
   if (is_repair_permit(context_, frame)) {
     is_repair_allowed_ = true;
+    is_new_member_ = header.has_flag(kNewMemberFlag);
     follow_leader(peer.id);
     timer_.reset_deadline();
   }

@@ -92,6 +92,8 @@ class Raft {
   void finish_install(const SnapshotBase& base) { std::get<Follower>(role_).finish_install(base); }
   // True once a leader has shown that the cluster does not need this replica's read-only directory.
   [[nodiscard]] bool is_repair_allowed() const { return is_repair_allowed_; }
+  // The leader that allowed the repair knows of no earlier directory of this replica.
+  [[nodiscard]] bool is_new_member() const { return is_new_member_; }
 
   // ---- Election (election.cc) ----
 
@@ -201,6 +203,7 @@ class Raft {
   std::optional<Term> outdated_candidate_term_;     // The last term in which it refused a pre-vote for an outdated log.
   std::uint64_t refused_voter_incarnation_id_ = 0;  // The last one whose learner's certificate was logged.
   bool is_repair_allowed_ = false;
+  bool is_new_member_ = false;
   bool is_sealed_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "raft/replicator.h"
 
+#include "raft/recovery/read_only_follower.h"
+
 namespace flatlog {
 namespace {
 
@@ -132,6 +134,7 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
   if (context_.now_ns - std::max(progress.last_response_ns, term_start_ns_) > context_.options.election_timeout_ns) {
     header.frame.reserved |= kNoResponseFlag;
   }
+  if (is_new_member(context_, peer)) header.frame.reserved |= kNewMemberFlag;
   const AppendRequest request{.header = header,
                               .previous_id = context_.log.get_ring().get_entry_id(progress.next_index - 1),
                               .commit_index = context_.log.get_commit_index(),

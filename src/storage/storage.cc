@@ -89,12 +89,12 @@ class DirectoryStorage final : public Storage {
 
   [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }
 
-  void begin_repair() override {
+  void begin_repair(bool is_new_member) override {
     CHECK(is_read_only() && record_.is_damaged != 0);
     check_directory_path(devices_.log_disk);
     check_directory_path(devices_.snapshot_disk);
     DirectoryRecordStore* record_store = replaces_directory_ ? devices_.directory_record_store : nullptr;
-    if (record_store != nullptr) record_store->check_rebuild_location();
+    if (record_store != nullptr) record_store->check_rebuild_location(is_new_member);
     MetadataFile& metadata = directory_->metadata;
     if (metadata.has_file()) {
       // The flag is durable before the repair removes the evidence.

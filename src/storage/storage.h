@@ -261,7 +261,8 @@ class Storage {
   [[nodiscard]] virtual bool is_read_only() const = 0;
   // Persists the damaged state, discards what recovery could not use, and starts the writer. Blocks.
   // Precondition: is_read_only, and the cluster is known to hold every committed entry without this directory.
-  virtual void begin_repair() = 0;
+  // `is_new_member` means that the replica has never stored an entry that counted, so no volume of it can be missing.
+  virtual void begin_repair(bool is_new_member) = 0;
   // Returns the path of an open file that was deleted, replaced or truncated, or an empty string. Its content ends with
   // the process. Blocks; for one Task. Precondition: !is_read_only.
   [[nodiscard]] virtual std::string find_deleted_file() = 0;

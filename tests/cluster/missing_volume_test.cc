@@ -145,6 +145,21 @@ TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowItOnlyAfterTheMark) {
   EXPECT_FALSE(std::filesystem::exists(get_path("mount", 1) / "data/metadata.join"));
 }
 
+TEST_F(UnmountedVolumeTest, OnlyTheFirstDirectoryOfANewMemberNeedsNoMark) {
+  cluster_.configure_new_replica(4);
+  std::ofstream(cluster_.get_config_path(), std::ios::app) << "data_directory = \"mount-4/data\"\n";
+  cluster_.get_nodes().reload_config();
+  cluster_.run_request({"admin", "add-learner", "--replica", "4"});
+  cluster_.get_nodes().start_node(4);
+  wait_until("the verification", [&] { return cluster_.get_node_status(4).at("verified") == true; });
+  cluster_.reboot_node(4);
+  std::filesystem::remove_all(get_path("mount", 4));
+  const ClusterId cluster_id = load_config(cluster_.get_config_path()).cluster_id;
+  ASSERT_TRUE(std::filesystem::remove(get_directory_record_path(cluster_.get_config_path(), cluster_id, 4)));
+  EXPECT_THAT(run_flatlog({"serve", "--config", cluster_.get_config_path(), "--replica", "4"}),
+              FailsWith("does not show where"));
+}
+
 TEST_F(UnmountedVolumeTest, OldCopiesBelowAllVolumesAreDamaged) {
   for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
     cluster_.get_nodes().kill_node(id);

@@ -40,7 +40,7 @@ void StorageHarness::format_directory() {
 
 RecoveryState StorageHarness::start_process() {
   const RecoveryState state = start_without_leader();
-  if (storage->is_read_only()) storage->begin_repair();
+  if (storage->is_read_only()) storage->begin_repair(/*is_new_member=*/false);
   return state;
 }
 

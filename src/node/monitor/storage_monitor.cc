@@ -26,7 +26,7 @@ void StorageMonitor::run_step() {
 void StorageMonitor::begin_repair_if_allowed() {
   if (!replica_.tasks.latches.is_repair_allowed) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
   log_message(LogLevel::kInfo, "replica {} begins the repair of its directory", replica_.id);
-  replica_.storage.begin_repair();
+  replica_.storage.begin_repair(replica_.tasks.latches.is_new_member);
 }
 
 void StorageMonitor::monitor_files_for(Nanoseconds duration_ns) {

@@ -219,6 +219,7 @@ bool Sequencer::has_work(Nanoseconds now_ns) const {
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
   if (disk_.is_read_only) {
+    if (raft_.is_new_member()) parts_.replica.tasks.latches.is_new_member = true;
     if (raft_.is_repair_allowed()) parts_.replica.tasks.latches.is_repair_allowed = true;
     disk_.is_read_only = parts_.replica.storage.is_read_only();
   }

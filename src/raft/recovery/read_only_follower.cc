@@ -27,4 +27,10 @@ bool is_repair_permit(const RaftContext& context, Bytes frame) {
          request.rejoin_index != 0 && request.recipient_incarnation_id == context.state.incarnation_id;
 }
 
+// A founder can acknowledge entries before its first record, but no voter becomes a learner.
+bool is_new_member(const RaftContext& context, const Peer& peer) {
+  return peer.header.recovery_state == RecoveryState::kDamaged && !context.log.may_be_voter(peer.id) &&
+         context.log.find_incarnation_id(peer.id) == 0;
+}
+
 }  // namespace flatlog

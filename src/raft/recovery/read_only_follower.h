@@ -12,4 +12,7 @@ void refuse_request(const RaftContext& context, const Peer& peer, Bytes frame);
 // Returns whether `frame` comes from a leader that can repair this replica.
 bool is_repair_permit(const RaftContext& context, Bytes frame);
 
+// For a leader. Returns whether `peer` is damaged and has never been built, so that no volume can hold its data.
+bool is_new_member(const RaftContext& context, const Peer& peer);
+
 }  // namespace flatlog

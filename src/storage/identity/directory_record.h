@@ -86,7 +86,7 @@ class DirectoryRecordStore {
   // Returns nullopt if there is no valid one.
   [[nodiscard]] virtual std::optional<RebuildRecord> load_rebuild_record() const = 0;
   // Throws Error if the data directory may be below an unmounted volume, so that it must not replace the last one.
-  virtual void check_rebuild_location() const = 0;
+  virtual void check_rebuild_location(bool is_new_member) const = 0;
   // Precedes save_record.
   virtual void save_rebuilt_salt_hash(std::uint64_t salt_hash) = 0;
 };

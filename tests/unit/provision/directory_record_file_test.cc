@@ -31,9 +31,9 @@ class DirectoryRecordFileTest : public testing::Test {
     return open_directory_record_file(config_path_, config_, 1, directory_.get_path());
   }
   [[nodiscard]] fs::path get_record_path() const { return open_store()->get_path(); }
-  [[nodiscard]] bool is_rebuild_allowed() const {
+  [[nodiscard]] bool is_rebuild_allowed(bool is_new_member = false) const {
     try {
-      open_store()->check_rebuild_location();
+      open_store()->check_rebuild_location(is_new_member);
       return true;
     } catch (const Error& error) {
       EXPECT_THAT(error.what(), testing::HasSubstr("format --join"));
@@ -86,6 +86,13 @@ TEST_F(DirectoryRecordFileTest, RootOfAFilesystemIsRebuiltWithoutARecord) {
     mount_new_volume(data_directory_);
     EXPECT_TRUE(is_rebuild_allowed());
   });
+}
+
+TEST_F(DirectoryRecordFileTest, NewMemberIsBuiltUnlessItHasRunInAnotherDirectory) {
+  EXPECT_TRUE(is_rebuild_allowed(/*is_new_member=*/true));
+  open_store()->save_record({});
+  config_.nodes[0].data_directory = directory_.get_path() / "other";
+  EXPECT_FALSE(is_rebuild_allowed(/*is_new_member=*/true));
 }
 
 TEST_F(DirectoryRecordFileTest, MarkAllowsOneRebuild) {

@@ -20,7 +20,7 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   }
   [[nodiscard]] std::string get_rebuild_path() const override { return "rebuild record"; }
   [[nodiscard]] std::optional<RebuildRecord> load_rebuild_record() const override { return rebuild_record; }
-  void check_rebuild_location() const override {
+  void check_rebuild_location(bool /*is_new_member*/) const override {
     if (may_miss_volume) throw Error("missing volume");
   }
   void save_rebuilt_salt_hash(std::uint64_t salt_hash) override {
@@ -67,7 +67,7 @@ TEST_F(DirectoryVerdictTest, VolumeThatReturnsAfterARebuildIsDamaged) {
   ASSERT_EQ(reboot_with_image({}), kDamaged);
   EXPECT_EQ(reboot_with_image(volume), kUnverified);
   ASSERT_EQ(reboot_with_image({}), kDamaged);
-  storage->begin_repair();
+  storage->begin_repair(/*is_new_member=*/false);
   hard_state.recovery_state = kVerified;
   save_hard_state();
   const DiskImage rebuilt = disk.copy_image();
@@ -80,7 +80,7 @@ TEST_F(DirectoryVerdictTest, VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged) {
   const DiskImage volume = disk.copy_image();
   const std::array visible_records = {std::optional<DirectoryRecord>(), store_.saved_record};
   ASSERT_EQ(reboot_with_image({}), kDamaged);
-  storage->begin_repair();
+  storage->begin_repair(/*is_new_member=*/false);
   for (const std::optional<DirectoryRecord>& record : visible_records) {
     store_.saved_record = record;
     EXPECT_EQ(reboot_with_image(volume), kDamaged);
@@ -100,7 +100,7 @@ TEST_F(DirectoryVerdictTest, RebuildRecordThatCouldNotBeReplacedDoesNotDamageALa
   for (const bool is_writable : {true, false}) {
     store_.is_rebuild_record_writable = is_writable;
     ASSERT_EQ(reboot_with_image({}), kDamaged);
-    storage->begin_repair();
+    storage->begin_repair(/*is_new_member=*/false);
     hard_state.recovery_state = kVerified;
     save_hard_state();
     for (int count = 0; count < 2; ++count) EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
@@ -162,7 +162,7 @@ TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
   store_.is_read_only = true;
   EXPECT_EQ(inspect_and_start(), kVerified);
   ASSERT_EQ(reboot_with_image({}), kDamaged);
-  EXPECT_THROW(storage->begin_repair(), Error);
+  EXPECT_THROW(storage->begin_repair(/*is_new_member=*/false), Error);
   EXPECT_TRUE(disk.list_files().empty());
 }
 
@@ -182,7 +182,7 @@ TEST_F(DirectoryVerdictTest, RebuildThatMayMissAVolumeWritesNothing) {
   store_.may_miss_volume = true;
   for (const DiskImage& image : {DiskImage(), old_copy}) {
     ASSERT_EQ(reboot_with_image(image), kDamaged);
-    EXPECT_THROW(storage->begin_repair(), Error);
+    EXPECT_THROW(storage->begin_repair(/*is_new_member=*/false), Error);
     EXPECT_TRUE(disk.copy_image() == image);
   }
   EXPECT_EQ(reboot_with_image(volume), kUnverified);
@@ -213,7 +213,7 @@ TEST_F(DirectoryVerdictTest, RunningReplicaRestoresARemovedOrRevertedRecord) {
   const std::array deployed_records = {std::optional<DirectoryRecord>(), store_.saved_record};
   for (const std::optional<DirectoryRecord>& record : deployed_records) {
     ASSERT_EQ(reboot_with_image({}), kDamaged);
-    storage->begin_repair();
+    storage->begin_repair(/*is_new_member=*/false);
     store_.saved_record = record;
     EXPECT_EQ(storage->find_deleted_file(), "");
     EXPECT_EQ(reboot_with_image(volume), kDamaged);

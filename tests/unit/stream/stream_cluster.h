@@ -57,7 +57,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
 
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
   [[nodiscard]] bool is_read_only() const override { return is_damaged; }
-  void begin_repair() override {}
+  void begin_repair(bool /*is_new_member*/) override {}
   std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
   void save_archive_report(const ArchiveReport& /*report*/) override { ++archive_save_count; }
