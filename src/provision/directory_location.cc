@@ -66,7 +66,8 @@ DirectoryLocation::DirectoryLocation(const fs::path& config_path, const Config& 
       directory_hash_(compute_directory_hash(directory_)),
       is_local_cluster_(is_local_cluster(config_path, config, node)) {}
 
-void DirectoryLocation::check_rebuild(const std::optional<LocationRecord>& record, const fs::path& record_path, bool is_new_member) const {
+void DirectoryLocation::check_rebuild(const std::optional<LocationRecord>& record, const fs::path& record_path,
+                                      bool is_new_member) const {
   const bool is_volume_root = !location_.path.has_relative_path();
   const fs::path mark_path = directory_ / kJoinMarkName;
   if (is_volume_root || (fs::exists(mark_path) && !is_mark_outdated(mark_path, record_path))) return;

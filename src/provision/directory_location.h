@@ -28,7 +28,8 @@ class DirectoryLocation {
   [[nodiscard]] LocationRecord get_record() const { return {.location_hash = location_hash_}; }
   // Throws Error unless the directory was marked after the last start, or no volume can be missing there. `record` is
   // from the file `record_path`.
-  void check_rebuild(const std::optional<LocationRecord>& record, const std::filesystem::path& record_path, bool is_new_member) const;
+  void check_rebuild(const std::optional<LocationRecord>& record, const std::filesystem::path& record_path,
+                     bool is_new_member) const;
   // A mark allows one rebuild, because a volume may cover it later.
   void remove_join_mark() const;
 

@@ -57,7 +57,8 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
   void check_rebuild_location(bool is_new_member) const override {
     RecordBytes bytes{};
     read_file_prefix(path_, bytes);
-    location_.check_rebuild(decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0), path_, is_new_member);
+    location_.check_rebuild(decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0), path_,
+                            is_new_member);
   }
 
   [[nodiscard]] std::string get_rebuild_path() const override { return rebuild_files_.get_pattern(); }
