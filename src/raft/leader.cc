@@ -106,6 +106,7 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
 
 void Leader::handle_report(const Peer& peer, const SettingsReport& report) {
   reports_.record_report(peer, report);
+  clock_steering_.handle_report(peer);
   if (peer.header.feature_level < kPlacementFeatureLevel) return;
   if (report.member.placement.id == peer.id)
     context_.peers.get_or_add_peer(peer.id).placement = report.member.placement;

@@ -19,6 +19,8 @@ class ClockSteering {
   // Corrects drift, and sends the notices that are due.
   void run_timer();
   void send_notices();
+  // Call after a report of `peer` has been recorded.
+  void handle_report(const Peer& peer);
   // Steps log time forward to a majority's wall clocks, or slows it until they reach it. A cancellation only ends such
   // a slowdown. kChangeInProgress means that the request must be repeated, at the leader of the next term if needed.
   Reason adopt_wall_clocks(bool is_cancellation);

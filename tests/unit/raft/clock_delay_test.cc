@@ -310,6 +310,21 @@ TEST_F(ClockDelayTest, FollowerAcknowledgesEntriesOnlyWithTheSavedLagOfTheirTerm
   EXPECT_EQ(get_append_response(2).match_index, get_log().get_last_index());
 }
 
+TEST_F(ClockDelayTest, ReportOfARestartedFollowerGetsANoticeAtOnce) {
+  start_serving_leader();
+  const auto is_notice_sent = [&](Term clock_term) {
+    forget_sent_frames();
+    const SettingsReport report{.header = make_header(2, PeerMessageType::kSettingsReport, get_term()),
+                                .member = {.clock_term = clock_term}};
+    deliver_frame(2, view_bytes(report));
+    return has_sent(2, PeerMessageType::kClockNotice);
+  };
+  EXPECT_FALSE(is_notice_sent(get_term()));
+  EXPECT_TRUE(is_notice_sent(0));
+  get_peer(2).feature_level = kMinPeerFeatureLevel;
+  EXPECT_FALSE(is_notice_sent(0));
+}
+
 TEST_F(ClockDelayTest, LeaderCommitsOnlyWithItsSavedLag) {
   start_replica();
   receive_entry(1);
