@@ -80,6 +80,12 @@ TEST_F(LearnerCertificateTest, FetcherReadsNoLogOfALearner) {
     return connection.read_frame(10 * kSecond).has_value();
   };
   EXPECT_TRUE(read_frame(2));
+  // The fetcher would take an offer in place of the dial that fails.
+  const std::unique_ptr<Dialer> dialer = network->create_dialer();
+  dialer->start_dial(cluster_.get_node(4).address, Channel::kStream, 4);
+  ConnectionPointer offer;
+  wait_until("the connection", [&] { return (offer = dialer->poll_dial().connection) != nullptr; });
+  offers.store_connection(std::move(offer), kNoDeadline);
   EXPECT_THAT([&] { read_frame(4); },
               testing::ThrowsMessage<StreamFailure>(testing::HasSubstr("learner's certificate")));
 }

@@ -99,6 +99,9 @@ TEST(RemovedReplicaTest, DisksFromBeforeARemovalElectNoLeaderUntilTheRecordsAreD
   reboot_nodes();
   wait_until("the refusal", [&] { return cluster.get_node_status(1).at("wait_reason") == "later_log"; });
   EXPECT_THAT(read_file(cluster.get_nodes().get_log_path(1)), testing::HasSubstr(".membership records a membership"));
+  // Without the records, all three elect a leader after the recovery timeout.
+  const Nanoseconds end_ns = read_monotonic_ns() + (3 * cluster.get_nodes().get_config().recovery_timeout_ns);
+  while (read_monotonic_ns() < end_ns) ASSERT_EQ(cluster.get_status().at("leader_id"), nullptr);
 
   for (const ReplicaId id : {1, 2}) fs::remove(get_membership_path(cluster, id));
   reboot_nodes();

@@ -79,8 +79,8 @@ void ClockSteering::send_notices() {
   }
 }
 
-// A member that has restarted acknowledges nothing before its next notice, so that does not wait for the timer. A member
-// of version 0.3 needs none, and may refuse each one with another report.
+// A member that has restarted acknowledges nothing before its next notice, so that does not wait for the timer. A
+// member of version 0.3 needs none, and may refuse each one with another report.
 void ClockSteering::handle_report(const Peer& peer) {
   if (peer.header.feature_level < kTermClockFeatureLevel) return;
   if (reports_.get_report(peer).member.clock_term != context_.state.term) send_notices();

@@ -13,8 +13,10 @@ TEST_F(FeatureLevelTest, MemberThatIsStoppedForARollbackHoldsTheClusterLevelBack
   acknowledge_log({2});
   advance_time(kMillisecond);
   get_peer(3).feature_level = kFeatureLevel;
-  advance_time(kElectionTimeoutNs / 2, [&] { acknowledge_log({3}); });
-  EXPECT_FALSE(get_raft().has_cluster_feature_level(kFeatureLevel));
+  for (const Nanoseconds duration_ns : {kElectionTimeoutNs / 2, kSecond}) {
+    advance_time(duration_ns, [&] { acknowledge_log({3}); });
+    EXPECT_FALSE(get_raft().has_cluster_feature_level(kFeatureLevel));
+  }
   acknowledge_log({2});
   EXPECT_TRUE(get_raft().has_cluster_feature_level(kFeatureLevel));
 }

@@ -12,6 +12,7 @@ class RecoveryQuorumTest : public RaftTest {
  protected:
   void start_pre_vote(TestReplicaOptions options = {.voter_count = 5}) {
     options.recovery_state = RecoveryState::kUnverified;
+    options.peer_feature_level = peer_feature_level_;
     start_replica(options);
     wait_for_pre_vote();
   }
@@ -37,15 +38,26 @@ class RecoveryQuorumTest : public RaftTest {
       }
     });
   }
+
+  std::uint8_t peer_feature_level_ = kFeatureLevel;
 };
 
-TEST_F(RecoveryQuorumTest, SilentVoterIsLeftOutAfterTheRecoveryTimeout) {
+// The parameter is the feature level of the peers.
+class MixedVersionRecoveryTest : public RecoveryQuorumTest, public testing::WithParamInterface<int> {
+ protected:
+  MixedVersionRecoveryTest() { peer_feature_level_ = static_cast<std::uint8_t>(GetParam()); }
+};
+
+INSTANTIATE_TEST_SUITE_P(FeatureLevels, MixedVersionRecoveryTest,
+                         testing::Range<int>(kMinPeerFeatureLevel, kFeatureLevel + 1));
+
+TEST_P(MixedVersionRecoveryTest, SilentVoterIsLeftOutAfterTheRecoveryTimeout) {
   start_pre_vote();
   EXPECT_FALSE(is_elected_by({2, 3, 4}, kRecoveryTimeoutNs - kElectionTimeoutNs));
   EXPECT_TRUE(is_elected_by({2, 3, 4}, 2 * kElectionTimeoutNs));
 }
 
-TEST_F(RecoveryQuorumTest, OneRefusalPreventsIt) {
+TEST_P(MixedVersionRecoveryTest, OneRefusalPreventsIt) {
   start_pre_vote();
   advance_time(2 * kRecoveryTimeoutNs, [&] {
     deliver_frame(5, view_bytes(make_vote_response(5, VoteResult::kRefused)));
@@ -62,7 +74,7 @@ TEST_F(RecoveryQuorumTest, RefusalOfAVoterWithAStalledDiskAndALaterLogPreventsIt
   EXPECT_EQ(get_status().wait_reason, WaitReason::kLaterLog);
 }
 
-TEST_F(RecoveryQuorumTest, DamagedVoterIsLeftOutAlthoughItAnswers) {
+TEST_P(MixedVersionRecoveryTest, DamagedVoterIsLeftOutAlthoughItAnswers) {
   start_pre_vote();
   get_peer(5).recovery_state = RecoveryState::kDamaged;
   EXPECT_FALSE(is_elected_despite_refusal(kRecoveryTimeoutNs - kHeartbeatIntervalNs));
@@ -127,13 +139,13 @@ TEST_F(RecoveryQuorumTest, LearnerIsNotElectedByASingleVoterThatRebooted) {
   EXPECT_FALSE(is_elected_by({1}));
 }
 
-TEST_F(RecoveryQuorumTest, FirstElectionNeedsEveryVoter) {
+TEST_P(MixedVersionRecoveryTest, FirstElectionNeedsEveryVoter) {
   start_pre_vote({.voter_count = 5, .entry_count = 0});
   EXPECT_FALSE(is_elected_by({2, 3, 4}));
   EXPECT_TRUE(is_elected_by({2, 3, 4, 5}));
 }
 
-TEST_F(RecoveryQuorumTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
+TEST_P(MixedVersionRecoveryTest, VoteOfAnUnrecordedIncarnationDoesNotCount) {
   start_pre_vote({});
   win_pre_vote();
   grant_votes({2});
@@ -165,7 +177,7 @@ TEST_F(RecoveryQuorumTest, VoteIsNotUpgradedByAnotherHeader) {
   }
 }
 
-TEST_F(RecoveryQuorumTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
+TEST_P(MixedVersionRecoveryTest, CandidacyOutlastsTheElectionTimeoutForASlowVoter) {
   start_pre_vote({});
   win_pre_vote();
   grant_votes({2});
