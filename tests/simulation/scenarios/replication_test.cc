@@ -245,6 +245,9 @@ TEST_F(ReplicationScenario, LeaderRefusesCommandsWhileNoMajorityHasLogSpace) {
   ASSERT_EQ(reply.status, Status::kBusy);
   EXPECT_EQ(reply.reason, Reason::kLogFull);
   EXPECT_GT(get_status(1).log_free_bytes, get_status(1).log_capacity_bytes / 4);
+  const Index last_index = get_status(1).last_index;
+  advance_time(20 * kMillisecond);
+  EXPECT_GE(get_status(1).commit_index, last_index);
   advance_time(get_cluster().get_config().election_timeout_ns);  // The last result record follows within this time.
   EXPECT_EQ(get_status(1).commit_index, get_status(1).last_index);
 
