@@ -27,6 +27,11 @@ source whose term starts agree, as in a catch-up. A rollback therefore reads the
 **Wrong guess.** Two tests expected the snapshot's index to stay at the older snapshot's. The replay passes the entry of `admin snapshot` again, so the node
 saves a correct snapshot at once. The first process test rebuilt the node under the changed executable, and found the third limit below.
 
+The first version erased the snapshots before the replay. An independent model tester then stopped a cluster for good: executable B changed results, started from
+a snapshot of A, and saved two of its own. After a rollback of all nodes, A diverged at B's results, and B at A's. An obsolete executable likewise erased the snapshot that
+a raised `min_version` needs. The replacement is now only selected, and the others are erased after a replay without a divergence. Leaving that to the next
+snapshot would let a further upgrade start from the later executable's state.
+
 **Limits.** In each pair, a node has the same files, code and messages, but must act differently.
 
 | Limit | One history | The other |

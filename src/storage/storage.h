@@ -191,9 +191,12 @@ class SnapshotStore {
   // The code that has run on this node, whether or not it saved a snapshot. Empty if the file is missing or corrupt.
   [[nodiscard]] virtual CodeHistory load_start_history() const { return {}; }
   virtual void save_start_history(const CodeHistory& /*history*/) {}
+  // Durably discards the snapshots that a SnapshotReplacer has replaced. Call before any other write.
+  virtual void discard_replaced_snapshots() {}
 };
 
 // Exchanges the snapshot from which recovery starts. All methods block, and none may follow one that has replaced it.
+// The replaced snapshot stays on disk until SnapshotStore::discard_replaced_snapshots.
 class SnapshotReplacer {
  public:
   virtual ~SnapshotReplacer() = default;
@@ -203,10 +206,10 @@ class SnapshotReplacer {
   [[nodiscard]] virtual bool can_replay_from(const EntryId& id) = 0;
   // Whether the committed entry `id` is beyond the log, and its history, which has `term_starts`, continues this one.
   [[nodiscard]] virtual bool can_skip_to(const EntryId& id, const TermStarts& term_starts) = 0;
-  // These two durably discard the newest snapshot, or both, if the remaining files have all entries.
+  // These two replace the newest snapshot by the previous one, or by none, if the remaining files have all entries.
   [[nodiscard]] virtual bool try_revert_to_previous() = 0;
   [[nodiscard]] virtual bool try_discard_snapshots() = 0;
-  // Durably makes `source` the only snapshot. After a false result or an exception, the newest one is unchanged.
+  // Stores `source` over the previous snapshot. After a false result or an exception, the newest one is unchanged.
   // Precondition: can_replay_from or can_skip_to holds for its last entry.
   [[nodiscard]] virtual bool try_store_snapshot(SnapshotReader& source, const PaceCallback& pace) = 0;
 };

@@ -50,17 +50,17 @@ bool SlotReplacer::try_revert_to_previous() {
   const EntryId id = slots_.get_previous_info().last_id;
   const std::size_t slot = 1 - slots_.get_newest_slot();
   if (id.index == 0 || !can_replay_from(id) || !slots_.verify_slot(slot).empty()) return false;
-  slots_.retain_slot(slot);
+  slots_.select_only_slot(slot);
   return true;
 }
 
 bool SlotReplacer::try_discard_snapshots() {
   if (!can_replay_from({})) return false;
-  slots_.retain_slot(std::nullopt);
+  slots_.select_only_slot(std::nullopt);
   return true;
 }
 
-// A crash before retain_slot leaves both snapshots, and the log continues either.
+// A crash before discard_replaced_snapshots leaves both snapshots, and the log continues either.
 bool SlotReplacer::try_store_snapshot(SnapshotReader& source, const PaceCallback& pace) {
   CHECK(is_directory_intact());
   const SnapshotInfo info = source.get_info();
@@ -79,7 +79,7 @@ bool SlotReplacer::try_store_snapshot(SnapshotReader& source, const PaceCallback
     return false;
   }
   writer->publish_snapshot();
-  slots_.retain_slot(slots_.get_newest_slot());
+  slots_.select_only_slot(slots_.get_newest_slot());
   return true;
 }
 

@@ -185,27 +185,35 @@ void SnapshotSlots::create_files() {
 
 void SnapshotSlots::clear_slots() {
   CHECK_EQ(get_newest_sequence(), 0);
-  retain_slot(std::nullopt);
+  select_only_slot(std::nullopt);
+  discard_replaced_snapshots();
 }
 
-void SnapshotSlots::retain_slot(std::optional<std::size_t> retained_slot) {
-  create_files();
-  SlotContents retained;
-  if (retained_slot) {
-    retained = *retained_slot == get_newest_slot() ? newest_.load() : previous_.load();
-    CHECK(retained.slot == *retained_slot && retained.header.sequence != 0);
-    retained.file_size_bytes = files_.at(retained.slot)->get_size_bytes();
+void SnapshotSlots::select_only_slot(std::optional<std::size_t> slot) {
+  SlotContents selected;
+  if (slot) {
+    selected = *slot == get_newest_slot() ? newest_.load() : previous_.load();
+    CHECK(selected.slot == *slot && selected.header.sequence != 0);
+    selected.file_size_bytes = files_.at(selected.slot)->get_size_bytes();
   }
-  // The newest is last, so that a crash leaves it or the intended result.
-  for (const std::size_t slot : {1 - get_newest_slot(), get_newest_slot()}) {
-    headers_.at(slot) = slot == retained_slot ? retained.header : SnapshotHeader{};
+  last_replaced_slot_ = slot ? 1 - *slot : get_newest_slot();
+  newest_.store(selected);
+  previous_.store({});
+}
+
+void SnapshotSlots::discard_replaced_snapshots() {
+  const std::optional<std::size_t> last_slot = std::exchange(last_replaced_slot_, std::nullopt);
+  if (!last_slot) return;
+  create_files();
+  const SlotContents selected = newest_.load();
+  for (const std::size_t slot : {1 - *last_slot, *last_slot}) {
+    const bool is_selected = selected.header.sequence != 0 && slot == selected.slot;
+    headers_.at(slot) = is_selected ? selected.header : SnapshotHeader{};
     File& file = *files_.at(slot);
-    if (slot != retained_slot && file.get_size_bytes() > 0) {
+    if (!is_selected && file.get_size_bytes() > 0) {
       write_record(file, 0, get_slot_size_bytes(disk_), SnapshotHeader{}, 0);
     }
   }
-  newest_.store(retained);
-  previous_.store({});
 }
 
 CodeHistory SnapshotSlots::load_start_history() const {

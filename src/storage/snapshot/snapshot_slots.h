@@ -48,8 +48,8 @@ class SnapshotSlots final : public SnapshotStore {
   void create_files();
   // Durably discards both snapshots.
   void clear_slots();
-  // Durably discards the other snapshot, or both. Precondition: the content of `retained_slot` is verified.
-  void retain_slot(std::optional<std::size_t> retained_slot);
+  // Ignores the other snapshot, or both, and writes nothing. Precondition: the content of `slot` is verified.
+  void select_only_slot(std::optional<std::size_t> slot);
   // As create_writer, but the snapshot is published even at a lower index than the newest one.
   std::unique_ptr<SnapshotWriter> create_replacement_writer();
 
@@ -65,6 +65,7 @@ class SnapshotSlots final : public SnapshotStore {
   std::unique_ptr<SnapshotReader> open_for_salvage(Index max_index) override;
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
   bool restore_deleted_files() override;
+  void discard_replaced_snapshots() override;
   [[nodiscard]] CodeHistory load_start_history() const override;
   void save_start_history(const CodeHistory& history) override;
 
@@ -96,6 +97,8 @@ class SnapshotSlots final : public SnapshotStore {
   StorageStatistics* statistics_;
   std::array<std::unique_ptr<File>, kSnapshotSlotCount> files_;
   std::array<SnapshotHeader, kSnapshotSlotCount> headers_;
+  // Set by select_only_slot. This slot is cleared last, so that a crash leaves its snapshot or the intended result.
+  std::optional<std::size_t> last_replaced_slot_;
   Seqlock<SlotContents> newest_;
   Seqlock<SlotContents> previous_;
   std::atomic<std::uint64_t> last_sequence_ = 0;

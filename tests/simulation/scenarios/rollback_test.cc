@@ -190,6 +190,46 @@ TEST_F(RollbackScenario, DamagedDirectoryStaysUnchanged) {
   EXPECT_EQ(get_snapshot_index(1), index);
 }
 
+// Neither executable reproduces the results of the whole log, so only the later one's snapshots allow a start.
+TEST_F(RollbackScenario, ReplayThatDivergesKeepsTheSnapshots) {
+  constexpr PaymentBuild kLowerLimit{.version_1_limit = 1000, .executable_id = 2};
+  const auto restart_all_nodes = [this](const PaymentBuild& build) {
+    for (const ReplicaId id : {1, 2, 3}) restart_node(id, build, 0);
+  };
+  start_embedded_cluster();
+  ASSERT_EQ(pay_amount(800).total, 1600);
+  save_snapshots();
+  restart_all_nodes(kLowerLimit);
+  ASSERT_EQ(pay_amount(10).total, 1600);
+  save_both_slots();
+  restart_all_nodes(kVersion1);
+  expect_no_service();
+  restart_all_nodes(kLowerLimit);
+  EXPECT_EQ(read_total(), 1600);
+}
+
+TEST_F(RollbackScenario, ObsoleteExecutableKeepsTheSnapshots) {
+  constexpr PaymentBuild kOnlyVersion2{.min_version = 2, .max_version = 2, .executable_id = 3};
+  start_embedded_cluster(1);
+  restart_node(1, {.max_version = 2, .executable_id = 2});
+  save_snapshots();
+  restart_node(1, kOnlyVersion2);
+  expect_refusal(1, kVersion1, "has version 2");
+  restart_node(1, kOnlyVersion2);
+  EXPECT_EQ(read_total(), 800);
+}
+
+TEST_F(RollbackScenario, UpgradeAfterARollbackFindsNoSnapshotOfTheLaterExecutable) {
+  start_embedded_cluster(1);
+  restart_node(1, kChanged);
+  save_both_slots();
+  restart_node(1, kVersion1, 0);
+  get_node(1).pause_task("snapshotter", 60 * kSecond);
+  EXPECT_EQ(read_total(), 800);
+  restart_node(1, kCorrect);
+  EXPECT_EQ(read_total(), 800);
+}
+
 TEST_F(RollbackScenario, UpgradeKeepsTheSnapshot) {
   start_embedded_cluster(1);
   save_both_slots();
