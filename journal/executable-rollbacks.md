@@ -32,6 +32,9 @@ a snapshot of A, and saved two of its own. After a rollback of all nodes, A dive
 a raised `min_version` needs. The replacement is now only selected, and the others are erased after a replay without a divergence. Leaving that to the next
 snapshot would let a further upgrade start from the later executable's state.
 
+That change exposed a torn write: zeroing a header slot could erase the list and leave the header, so a later executable's snapshot passed for one of
+version 0.3. The header is now invalidated first, and alone. That costs an embedded node one more sync per snapshot.
+
 **Limits.** In each pair, a node has the same files, code and messages, but must act differently.
 
 | Limit | One history | The other |

@@ -132,8 +132,8 @@ void repair_rollback(const ReplicaView& replica, const CodeId& code_id, Snapshot
   log_message(LogLevel::kInfo, "replica {} was rolled back: a later executable computed its snapshot at index {}",
               replica.id, store.get_newest_info().last_id.index);
   if (!RollbackRepair(replica, code_id, history, replacer).try_replace_snapshot()) return;
-  log_message(LogLevel::kInfo, "replica {} ignores that snapshot, and computes its state from index {}",
-              replica.id, store.get_newest_info().last_id.index + 1);
+  log_message(LogLevel::kInfo, "replica {} ignores that snapshot, and computes its state from index {}", replica.id,
+              store.get_newest_info().last_id.index + 1);
 }
 
 }  // namespace flatlog

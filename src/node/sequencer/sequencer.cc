@@ -104,7 +104,8 @@ void Sequencer::recover() {
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
   check_recovered_results();
   // If this executable cannot reproduce the log, the later one needs its snapshots again.
-  if (!parts_.replica.tasks.latches.has_diverged) parts_.replica.storage.get_snapshot_store().discard_replaced_snapshots();
+  if (!parts_.replica.tasks.latches.has_diverged)
+    parts_.replica.storage.get_snapshot_store().discard_replaced_snapshots();
   freshness_.reset_term_starts(parts_.state.get_term_starts());
   if (recovered.has_format_marker) raft_.record_format_marker();
   const Nanoseconds now_ns = parts_.replica.clock.get_monotonic_ns();

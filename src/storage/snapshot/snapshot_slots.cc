@@ -209,11 +209,20 @@ void SnapshotSlots::discard_replaced_snapshots() {
   for (const std::size_t slot : {1 - *last_slot, *last_slot}) {
     const bool is_selected = selected.header.sequence != 0 && slot == selected.slot;
     headers_.at(slot) = is_selected ? selected.header : SnapshotHeader{};
-    File& file = *files_.at(slot);
-    if (!is_selected && file.get_size_bytes() > 0) {
-      write_record(file, 0, get_slot_size_bytes(disk_), SnapshotHeader{}, 0);
-    }
+    if (!is_selected) clear_header(slot);
   }
+}
+
+// The other records of the slot stay, because a torn write could erase them and leave the header.
+void SnapshotSlots::clear_header(std::size_t slot) {
+  File& file = *files_.at(slot);
+  if (file.get_size_bytes() == 0) return;
+  const AlignedBuffer buffer(get_slot_size_bytes(disk_));
+  buffer.read_file(file, 0);
+  SnapshotHeader header;
+  encode_record(header, 0, buffer.get_bytes());
+  file.write_at(0, buffer.get_bytes());
+  file.sync_data();
 }
 
 CodeHistory SnapshotSlots::load_start_history() const {
@@ -324,6 +333,8 @@ std::unique_ptr<SnapshotSlots::SlotWriter> SnapshotSlots::create_slot_writer(
                               .sequence = ++last_sequence_};
   const std::size_t slot = 1 - newest_.load().slot;
   previous_.store({});
+  // A snapshot without its code history would pass the review of a rollback.
+  if (options_.review_snapshot) clear_header(slot);
   // Allocates the header's block, so that publish_snapshot needs no free space.
   files_.at(slot)->write_at(0, AlignedBuffer(get_slot_size_bytes(disk_)).get_bytes());
   return std::make_unique<SlotWriter>(*this, SlotContents{slot, header}, std::move(before_write));

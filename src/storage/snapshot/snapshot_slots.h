@@ -79,6 +79,8 @@ class SnapshotSlots final : public SnapshotStore {
   };
 
   [[nodiscard]] std::optional<SnapshotHeader> read_header(std::size_t slot) const;
+  // Durably invalidates the slot's snapshot.
+  void clear_header(std::size_t slot);
   [[nodiscard]] bool is_foreign(const SnapshotHeader& header) const {
     return header.cluster_id != options_.cluster_id || header.replica_id != options_.replica_id;
   }

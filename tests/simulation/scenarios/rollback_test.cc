@@ -177,6 +177,32 @@ TEST_F(RollbackScenario, PowerLossAtAnyDiskOperationOfTheRepairLosesNothing) {
   }
 }
 
+// A header that outlasted its code history would make the slot's snapshot look like one of an earlier executable.
+TEST_F(RollbackScenario, PowerLossDuringTheReuseOfASlotHidesNoLaterCode) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    ClusterOptions options{.seed = seed, .replica_count = 1};
+    options.node.is_embedded = true;
+    start_cluster(kVersion1, options);
+    allow_divergence();
+    pay_amount(800);
+    restart_node(1, kChanged);
+    save_both_slots();
+    SimulatedDisk& disk = get_node(1).get_disk();
+    const DiskImage image = disk.copy_image();
+    get_node(1).set_exit_callback([&] { disk.lose_power(/*survival_probability=*/0.5); });
+    disk.set_operation_hook([&] {
+      if (disk.copy_image().at("snapshot-0") != image.at("snapshot-0")) disk.crash_at_operation(1);
+    });
+    save_snapshots();
+    ASSERT_FALSE(get_node(1).is_running());
+    disk.set_operation_hook({});
+    disk.crash_at_operation(0);
+    get_node(1).set_exit_callback({});
+    restart_node(1, kVersion1);
+    EXPECT_EQ(read_total(), 800) << "seed=" << seed;
+  }
+}
+
 TEST_F(RollbackScenario, DamagedDirectoryStaysUnchanged) {
   start_embedded_cluster(1);
   restart_node(1, kChanged);
