@@ -73,6 +73,17 @@ Single runs of slightly earlier code:
 | Clients of 0.3.0, 1 Gbit/s, 300,000/s (`client_us`) | 53,000 to 56,000 | 18 to 21 |
 | Clients of 0.3.0, unlimited links, 1,000,000/s (`client_us`) | 517,000 | 17 |
 
+## Dips of capacity
+
+In one of three 12 s runs of the peak on the shared disk, the first version refused 7,622 commands. The slowest request took 19 ms, and 0.3.0 had
+served runs with 26 ms without a miss. The disk had written less than it was offered for a moment, without a stall that would explain the delay.
+The allowance for that, 16 times the median commit delay, was only about 10 ms on this disk.
+
+A larger allowance would delay the detection of every surge. But a surge and a dip differ in the request rate, which rises only in a surge. So the
+detector averages the rate that it served without a queue, and at up to 1.25 times that rate it waits for a delay of 60 ms or a duration of 200 ms.
+This replaced the multiple of the median. The cost is that a lasting loss of capacity, or a slow rise of the load, queues for that long once.
+In the model, 40 ms at an eighth of the needed throughput now causes no refusal, and all bottleneck tests keep their bounds.
+
 ## What is missed
 
 - **5 ms holds only for a saturated link in the steady state.** At 1,000,000/s the generator's own lag is 1 to 2 ms of the p99. At 3,000,000/s the generator is

@@ -14,8 +14,12 @@ constexpr Nanoseconds kStallFactor = 4;
 constexpr Nanoseconds kAllowanceDecayDivisor = 2;
 // A saturated disk also works in long steps, so no stall explains more than this.
 constexpr Nanoseconds kMaxAllowanceNs = 200 * kMillisecond;
-// A slow disk also has periods of low throughput without a stall, so this multiple of its typical delay is allowed.
-constexpr Nanoseconds kTypicalDelayFactor = 16;
+// A disk or host also has dips: periods of low throughput without a stall. While the load is about what was recently
+// served without a queue, a queue is taken for one, until it exceeds either limit.
+constexpr double kMaxDipRateFactor = 1.25;
+constexpr Nanoseconds kMaxDipDelayNs = 60 * kMillisecond;
+constexpr Nanoseconds kMaxDipDurationNs = 200 * kMillisecond;
+constexpr double kServedRateAveragingNs = 250 * kMillisecond;
 // A time without requests may be a stall of the clients, whose burst follows. This covers one of 40 ms.
 constexpr Nanoseconds kMaxIdleAllowanceNs = 60 * kMillisecond;
 // The requests of a whole failover arrive at once.
@@ -29,11 +33,13 @@ void OverloadDetector::restart() {
 }
 
 void OverloadDetector::resume(Nanoseconds unloaded_delay_ns) {
+  const double served_rate = served_rate_;
   *this = {};
+  served_rate_ = served_rate;
   unloaded_delay_ns_ = unloaded_delay_ns;
 }
 
-bool OverloadDetector::record_sample(const DelaySample& sample, Nanoseconds typical_delay_ns) {
+bool OverloadDetector::record_sample(const DelaySample& sample, double request_rate) {
   if (sample.commit_delay_ns) {
     // A step of the commit delay either leaves it normal, or causes a stall of at least half of its new value.
     const Nanoseconds limit_ns =
@@ -42,16 +48,21 @@ bool OverloadDetector::record_sample(const DelaySample& sample, Nanoseconds typi
   }
   stall_allowance_ns_ = std::max({stall_allowance_ns_ - sample.duration_ns / kAllowanceDecayDivisor,
                                   std::min(kStallFactor * sample.get_waited_stall_ns(), kMaxAllowanceNs),
-                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs),
-                                  kTypicalDelayFactor * typical_delay_ns});
+                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs)});
   const Nanoseconds delay_ns =
       sample.input_delay_ns + std::max(sample.get_longest_commit_delay_ns(), predict_commit_delay_ns(sample));
   const bool has_queue = delay_ns > kNormalDelayFactor * unloaded_delay_ns_ + kStartExcessNs;
   queue_duration_ns_ = has_queue ? queue_duration_ns_ + sample.duration_ns : 0;
   max_allowance_ns_ = has_queue ? std::max(max_allowance_ns_, stall_allowance_ns_) : 0;
+  if (!has_queue) {
+    const auto duration_ns = static_cast<double>(sample.duration_ns);
+    served_rate_ += (request_rate - served_rate_) * duration_ns / (kServedRateAveragingNs + duration_ns);
+  }
+  const bool is_dip = request_rate <= kMaxDipRateFactor * served_rate_ && queue_duration_ns_ <= kMaxDipDurationNs &&
+                      sample.input_delay_ns + sample.get_longest_commit_delay_ns() <= kMaxDipDelayNs;
   // Full socket buffers limit the delay, and frequent stalls would then renew the allowance for ever.
   const bool is_excessive =
-      has_queue && (delay_ns > stall_allowance_ns_ + kStartExcessNs ||
+      has_queue && !is_dip && (delay_ns > stall_allowance_ns_ + kStartExcessNs ||
                     queue_duration_ns_ > kAllowanceDecayDivisor * (max_allowance_ns_ + kStartExcessNs));
   // A stall of this thread is one long sample.
   excess_duration_ns_ = is_excessive ? excess_duration_ns_ + std::min(sample.duration_ns, kStartDurationNs / 2) : 0;

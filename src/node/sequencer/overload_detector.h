@@ -15,8 +15,8 @@ class OverloadDetector {
   void restart();
   // Call when an overload ends, with what was measured during it.
   void resume(Nanoseconds unloaded_delay_ns);
-  // Returns whether an overload has started. `typical_delay_ns` is the median commit delay of the last seconds.
-  bool record_sample(const DelaySample& sample, Nanoseconds typical_delay_ns);
+  // Returns whether an overload has started. `request_rate` is that of the last milliseconds, per nanosecond.
+  bool record_sample(const DelaySample& sample, double request_rate);
 
   // Returns an upper estimate of the commit delay without load.
   [[nodiscard]] Nanoseconds get_unloaded_delay_ns() const { return unloaded_delay_ns_; }
@@ -27,6 +27,7 @@ class OverloadDetector {
 
   Nanoseconds unloaded_delay_ns_ = 0;
   Nanoseconds stall_allowance_ns_ = 0;  // The delay that recent stalls explain.
+  double served_rate_ = 0;  // A moving average of the request rate while there was no queue.
   // Since the delay was last normal.
   Nanoseconds queue_duration_ns_ = 0;
   Nanoseconds max_allowance_ns_ = 0;

@@ -119,6 +119,29 @@ TEST_F(OverloadControllerTest, ShortPeriodOfLowThroughputOnASlowDiskCausesNoRefu
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
 }
 
+TEST_F(OverloadControllerTest, ShortDipOfCapacityAtAnUnchangedLoadCausesNoRefusal) {
+  for (const double capacity : {kPeakRate / 8, kPeakRate / 2}) {
+    start_model({.commit_capacity = kCapacity, .write_duration_ns = 300 * kMicrosecond});
+    model_.conditions.commit_capacity = capacity;
+    EXPECT_EQ(model_.run_for(40 * kMillisecond).count_refusals(), 0) << capacity;
+    model_.conditions.commit_capacity = kCapacity;
+    EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0) << capacity;
+  }
+}
+
+TEST_F(OverloadControllerTest, LastingLossOfCapacityAtAnUnchangedLoadIsAnOverload) {
+  for (const double capacity : {kPeakRate / 4, kPeakRate * 0.9}) {
+    start_model({.commit_capacity = kCapacity});
+    model_.conditions.commit_capacity = capacity;
+    model_.run_for(300 * kMillisecond);
+    EXPECT_TRUE(is_overloaded()) << capacity;
+    model_.run_for(kSecond);
+    EXPECT_LE(model_.run_for(kSecond).ok_p99_ns, 5 * kMillisecond) << capacity;
+    model_.conditions.commit_capacity = kCapacity;
+    model_.run_for(kSecond);
+  }
+}
+
 TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
   start_model({});
   model_.conditions.is_disk_paused = true;
