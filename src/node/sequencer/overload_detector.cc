@@ -61,9 +61,9 @@ bool OverloadDetector::record_sample(const DelaySample& sample, double request_r
   const bool is_dip = request_rate <= kMaxDipRateFactor * served_rate_ && queue_duration_ns_ <= kMaxDipDurationNs &&
                       sample.input_delay_ns + sample.get_longest_commit_delay_ns() <= kMaxDipDelayNs;
   // Full socket buffers limit the delay, and frequent stalls would then renew the allowance for ever.
-  const bool is_excessive =
-      has_queue && !is_dip && (delay_ns > stall_allowance_ns_ + kStartExcessNs ||
-                    queue_duration_ns_ > kAllowanceDecayDivisor * (max_allowance_ns_ + kStartExcessNs));
+  const bool is_excessive = has_queue && !is_dip &&
+                            (delay_ns > stall_allowance_ns_ + kStartExcessNs ||
+                             queue_duration_ns_ > kAllowanceDecayDivisor * (max_allowance_ns_ + kStartExcessNs));
   // A stall of this thread is one long sample.
   excess_duration_ns_ = is_excessive ? excess_duration_ns_ + std::min(sample.duration_ns, kStartDurationNs / 2) : 0;
   return excess_duration_ns_ >= kStartDurationNs;

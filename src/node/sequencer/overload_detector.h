@@ -27,7 +27,7 @@ class OverloadDetector {
 
   Nanoseconds unloaded_delay_ns_ = 0;
   Nanoseconds stall_allowance_ns_ = 0;  // The delay that recent stalls explain.
-  double served_rate_ = 0;  // A moving average of the request rate while there was no queue.
+  double served_rate_ = 0;              // A moving average of the request rate while there was no queue.
   // Since the delay was last normal.
   Nanoseconds queue_duration_ns_ = 0;
   Nanoseconds max_allowance_ns_ = 0;
