@@ -207,7 +207,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"disk_stall_timeout_ms", make_integer_codec(FIELD(disk_stall_timeout_ns), 1, kHourMs, kMillisecond),
      "A leader whose log write takes this long transfers leadership."},
     {"leader_return_delay_ms", make_integer_codec(FIELD(leader_return_delay_ns), 0, kHourMs, kMillisecond),
-     "A leader hands over to a voter of a higher leader_priority that has been healthy this long. 0: never."},
+     "A leader hands over to a voter of a higher leader_priority that has been healthy this long. 0: never.", true},
 
     {"ring_size_mib", make_integer_codec(FIELD(ring_size_bytes), 1, 1 << 16, kMebibyte),
      "The recent log entries in memory. A power of two; size it for 2 s of peak traffic."},
@@ -230,7 +230,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"emulated_write_latency_us", make_integer_codec(FIELD(emulated_write_latency_ns), 0, 1'000'000, kMicrosecond),
      "The minimum time of a log write, to emulate a drive on tmpfs. Needs allow_volatile_storage."},
     {"emulated_site_round_trip_us", make_integer_codec(FIELD(emulated_site_round_trip_ns), 0, 1'000'000, kMicrosecond),
-     "Added to peer messages between replicas of different sites, half in each direction. Needs fault_injection."},
+     "Added to peer messages between replicas of different sites, half in each direction. Needs fault_injection.", true},
     {"snapshot_mib_per_s", make_integer_codec(FIELD(snapshot_bytes_per_s), 1, 1 << 20, kMebibyte),
      "The rate of snapshot writes. It is raised as needed to finish before the log fills."},
     {"scrub_mib_per_s", make_integer_codec(FIELD(scrub_bytes_per_s), 0, 1 << 20, kMebibyte),

@@ -256,7 +256,7 @@ std::filesystem::path init_cluster(const ClusterInitOptions& options) {
   if (error) throw_error("cannot create {}: {}; use another --directory", options.directory.string(), error.message());
   // A tls_directory of the user's choice holds the user's own certificates.
   if (resolved.tls.is_enabled && !overrides.contains("tls_directory")) create_certificates(resolved);
-  write_new_file(path, format_config(config));
+  write_new_file(path, format_config(config, find_state_machine_type(config, options.state_machine_types)));
   sync_directory_entries(options.directory);
   return path;
 }

@@ -7,6 +7,7 @@
 namespace flatlog {
 
 // Returns the commented text of cluster.toml. Paths are written as they are.
-std::string format_config(const Config& config);
+// `type` has the defaults of the state machine's options. If it is null, no option is written as a comment.
+std::string format_config(const Config& config, const StateMachineType* type = nullptr);
 
 }  // namespace flatlog
