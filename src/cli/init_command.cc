@@ -25,7 +25,9 @@ struct InitArguments {
 void warn_of_shared_locations(const Config& config, std::string_view kind,
                               std::string_view (*get_location)(const NodeConfig&)) {
   std::map<std::string_view, std::size_t> voter_counts;
-  for (const NodeConfig& node : config.nodes) voter_counts[get_location(node)] += node.is_observer ? 0 : 1;
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.is_observer && node.is_founding_member) ++voter_counts[get_location(node)];
+  }
   const std::size_t voter_count = config.get_founding_membership().member_count;
   for (const auto& [location, count] : voter_counts) {
     if (location.empty() || count < 2 || 2 * count < voter_count) continue;

@@ -47,6 +47,34 @@ TEST(CliTest, HostsDoNotChangeTheReplicaCount) {
   EXPECT_EQ(run_init("three", "a.example,b.example,c.example").error, "");
 }
 
+TEST(CliTest, InitWritesKeysThatThePreviousReleaseRefusesOnlyIfTheyAreChanged) {
+  const TemporaryDirectory directory;
+  const auto create_config_text = [&](const std::string& setting) {
+    const CommandResult result = run_flatlog({"init", "--directory", directory.get_path() / setting, "--observers", "1",
+                                              "--set", "fault_injection=true", "--set", setting, "--json"});
+    std::ifstream file(result.parse_json().at("config").get<std::string>());
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  const std::string default_text = create_config_text("thread_mode=compact");
+  for (const std::string key : {"scrub_mib_per_s", "emulated_site_round_trip_us", "leader_return_delay_ms",
+                                "id_retention_s", "max_card_records"}) {
+    EXPECT_THAT(default_text, HasSubstr("\n# " + key + " = "));
+    EXPECT_THAT(create_config_text(key + "=77"), HasSubstr("\n" + key + " = 77\n"));
+  }
+  for (const std::string key : {"site", "leader_priority", "max_source_age_ms"}) {
+    EXPECT_THAT(default_text, testing::Not(HasSubstr("\n" + key + " = ")));
+  }
+}
+
+TEST(CliTest, InitDoesNotCountSparesAsVoters) {
+  const TemporaryDirectory directory;
+  const CommandResult result =
+      run_flatlog({"init", "--directory", directory.get_path() / "cluster", "--sites", "a,b,c", "--set",
+                   "replica.4.founding_member=false", "--set", "replica.5.founding_member=false", "--json"});
+  EXPECT_EQ(result.parse_json().at("replica_count"), 3);
+  EXPECT_EQ(result.error, "");
+}
+
 TEST(CliTest, NumbersMustBeDecimalAndInRange) {
   const TestCluster cluster;
   for (const char* amount : {"-1", "1.5", "1e3", "0x10", "1,000", " 1", "18446744073709551616"}) {
