@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "protocol/type_names.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -15,11 +16,13 @@ std::vector<NamedSetting> list_settings(const ReplicaStatus& status, const Statu
   const ClusterSettings& logged = status.settings;
   std::vector<NamedSetting> settings = {{"max_sessions", local.max_sessions, logged.max_sessions},
                                         {"max_window_slots", local.max_window_slots, logged.max_window_slots}};
+  // The node's version may lack a setting of `type`. Versions before 0.3.0 report no names.
+  const StateMachineType node_type = type != nullptr && details.names == EncodedNames{} ? *type : decode_names(details.names);
   const auto add_logged_settings = [&](auto names, auto values, std::string_view unnamed_prefix) {
     for (std::size_t index = 0; index < (local.state_machine.*values).size(); ++index) {
       NamedSetting setting{type == nullptr ? "" : (type->*names)[index], (local.state_machine.*values)[index],
                            (logged.state_machine.*values)[index]};
-      if (setting.key.empty() && setting.configured_value == 0) continue;
+      if ((setting.key.empty() || (node_type.*names)[index].empty()) && setting.configured_value == 0) continue;
       if (setting.key.empty()) setting.key = fmt::format("{}_{}", unnamed_prefix, index);
       settings.push_back(setting);
     }

@@ -4,6 +4,7 @@
 
 #include "cli/status_details_json.h"
 #include "flatlog/ledger.h"
+#include "protocol/type_names.h"
 
 namespace flatlog {
 namespace {
@@ -47,7 +48,7 @@ class StatusHealthTest : public testing::Test {
           make_details_json(node, &get_ledger_type()));
       element.update({{"id", node.id}, {"applied_index", 1}});
     }
-    if (observer_id != 0) report["tables"]["max_sessions"] = Json::object();
+    if (observer_id != 0) report["tables"]["max_sessions"] = report["tables"]["max_card_records"] = Json::object();
     add_health_json(report, kNowS);
     EXPECT_EQ(format_health(report).find("WARNING") == std::string::npos, report["warnings"].empty());
     return report["warnings"];
@@ -87,6 +88,21 @@ TEST_F(StatusHealthTest, SettingWarnsIfFilesDifferOrItIsNotInForce) {
   EXPECT_THAT(get_warnings(),
               ElementsAre(HasSubstr("max_sessions=8 is in force, but the files have 16 on nodes 1, 2, 3"),
                           HasSubstr("0 on nodes 1, 2; 1000 on node 3")));
+}
+
+TEST_F(StatusHealthTest, SettingThatTheVersionOfANodeLacksDoesNotWarn) {
+  StateMachineType previous_type = get_ledger_type();
+  previous_type.capacity_names[5] = previous_type.parameter_names[2] = "";
+  get_details(3).names = encode_names(previous_type);
+  for (ReplicaId id = 1; id <= 2; ++id) {
+    get_details(id).names = encode_names(get_ledger_type());
+    get_details(id).local_settings.state_machine.capacities[5] = 128;
+    get_details(id).local_settings.state_machine.parameters[2] = 600;
+  }
+  EXPECT_THAT(get_warnings(), IsEmpty());
+  EXPECT_THAT(get_warnings(3), IsEmpty());
+  get_details(3).names = encode_names(get_ledger_type());
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("max_card_records=0"), HasSubstr("id_retention_s=0")));
 }
 
 TEST_F(StatusHealthTest, ArchiveWarnsOnlyIfEveryReplicaAgrees) {
