@@ -17,7 +17,8 @@ std::vector<NamedSetting> list_settings(const ReplicaStatus& status, const Statu
   std::vector<NamedSetting> settings = {{"max_sessions", local.max_sessions, logged.max_sessions},
                                         {"max_window_slots", local.max_window_slots, logged.max_window_slots}};
   // The node's version may lack a setting of `type`. Versions before 0.3.0 report no names.
-  const StateMachineType node_type = type != nullptr && details.names == EncodedNames{} ? *type : decode_names(details.names);
+  const StateMachineType node_type =
+      type != nullptr && details.names == EncodedNames{} ? *type : decode_names(details.names);
   const auto add_logged_settings = [&](auto names, auto values, std::string_view unnamed_prefix) {
     for (std::size_t index = 0; index < (local.state_machine.*values).size(); ++index) {
       NamedSetting setting{type == nullptr ? "" : (type->*names)[index], (local.state_machine.*values)[index],
