@@ -84,6 +84,9 @@ detector averages the rate that it served without a queue, and at up to 1.25 tim
 This replaced the multiple of the median. The cost is that a lasting loss of capacity, or a slow rise of the load, queues for that long once.
 In the model, 40 ms at an eighth of the needed throughput now causes no refusal, and all bottleneck tests keep their bounds.
 
+An independent model tester found that saturated workers hide the rise: the sequencer sees at most their capacity. In the model, a tenfold surge from
+83% of it was detected after 65 ms instead of 10, and requests waited for up to 517 ms instead of 98. So an input delay above 8 ms is no dip.
+
 ## What is missed
 
 - **5 ms holds only for a saturated link in the steady state.** At 1,000,000/s the generator's own lag is 1 to 2 ms of the p99. At 3,000,000/s the generator is

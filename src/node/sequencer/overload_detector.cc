@@ -19,6 +19,8 @@ constexpr Nanoseconds kMaxAllowanceNs = 200 * kMillisecond;
 constexpr double kMaxDipRateFactor = 1.25;
 constexpr Nanoseconds kMaxDipDelayNs = 60 * kMillisecond;
 constexpr Nanoseconds kMaxDipDurationNs = 200 * kMillisecond;
+// Saturated workers limit the request rate that this thread sees, so a surge then shows only in the input delay.
+constexpr Nanoseconds kMaxDipInputDelayNs = 8 * kMillisecond;
 constexpr double kServedRateAveragingNs = 250 * kMillisecond;
 // A time without requests may be a stall of the clients, whose burst follows. This covers one of 40 ms.
 constexpr Nanoseconds kMaxIdleAllowanceNs = 60 * kMillisecond;
@@ -59,6 +61,7 @@ bool OverloadDetector::record_sample(const DelaySample& sample, double request_r
     served_rate_ += (request_rate - served_rate_) * duration_ns / (kServedRateAveragingNs + duration_ns);
   }
   const bool is_dip = request_rate <= kMaxDipRateFactor * served_rate_ && queue_duration_ns_ <= kMaxDipDurationNs &&
+                      sample.input_delay_ns <= kMaxDipInputDelayNs &&
                       sample.input_delay_ns + sample.get_longest_commit_delay_ns() <= kMaxDipDelayNs;
   // Full socket buffers limit the delay, and frequent stalls would then renew the allowance for ever.
   const bool is_excessive = has_queue && !is_dip &&

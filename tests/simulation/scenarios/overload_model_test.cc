@@ -142,6 +142,13 @@ TEST_F(OverloadControllerTest, LastingLossOfCapacityAtAnUnchangedLoadIsAnOverloa
   }
 }
 
+TEST_F(OverloadControllerTest, SurgeIsDetectedAtOnceIfTheWorkersWereNearlySaturated) {
+  start_model({.offered_rate = 0.85 * kCapacity, .input_capacity = kCapacity});
+  model_.run_for(kSecond);
+  run_at(10 * kCapacity, 15 * kMillisecond);
+  EXPECT_TRUE(is_overloaded());
+}
+
 TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
   start_model({});
   model_.conditions.is_disk_paused = true;
