@@ -30,7 +30,7 @@ An independent model tester then filled the table and found three gaps.
 |---|---|---|
 | A capture or partial reversal of a version 2 hold got `ids_full`, because closing that hold frees no card record. | Memory for one record per possible version 2 hold adds 143 MB per instance to the defaults, and 12 GB at 250 million. An outcome in the old table of ids is forgotten by count. Declining version 2 holds while the card table is full would let a trial of card commands stop the old authorizations. | Each open version 2 hold withholds an unused record, up to half the table. Holds that are opened after the table filled stay uncovered. |
 | Forced posts without a hold used the whole reserve. The first of two captures then closed its hold, so the second got `ids_full`, and no clearing file could start. | A larger reserve is used up the same way. | Half the reserve is only for messages on open holds, reversals and batches. |
-| A lowering `adjust` with `force`, such as a reversal advice or a fuel completion, got `ids_full`. | | It is applied without a record, like one without `force`. |
+| A lowering `adjust` with `force`, such as a reversal advice or a fuel completion, got `ids_full`. | Applying it without a record, like one without `force`. That landed first, and a second tester's repeat then reopened a released hold. | It still gets `ids_full` unless it closes the hold. A reversal needs no `force`. |
 
 Two limits remain once that half is used too, and no design with bounded memory removes them. After n reversals of unknown
 messages, or n partial captures of one hold, the ledger must tell any of those n ids from a new one. For n above the capacity,

@@ -188,8 +188,8 @@ CardLedger::Decision CardLedger::book_message(Message& message, bool needs_recor
     // A message that lowers an open hold still applies. It takes the hold's record, or is safe to apply twice.
     if (request.operation == Operation::kPost) effect.hold.remaining = 0;
     const bool frees_record = may_lower_hold && effect.hold.remaining == 0 && has_hold_record(message.hold, 0);
-    const bool is_reduction = request.operation == Operation::kAdjust && !request.has_flag(kBatch) &&
-                              effect.hold.remaining <= message.hold.row.remaining;
+    // With force, the repeat of an unrecorded adjust could raise the hold or open it again.
+    const bool is_reduction = request.operation == Operation::kAdjust && request.flags == 0;
     if (effect.code != kOk || !(frees_record || is_reduction)) {
       return {.code = request.has_flag(kBatch) ? kBatchesFull : kIdsFull};
     }

@@ -339,8 +339,8 @@ class CardModel(LedgerModel):
             return evaluation
         if evaluation.code == Code.OK and is_capture_or_adjust and has_hold_record and not remaining:
             return evaluation
-        is_online_adjust = message.operation == CardOperation.ADJUST and not message.flags & Flag.BATCH
-        if evaluation.code == Code.OK and is_online_adjust and remaining <= (open_hold.remaining if open_hold else 0):
+        is_reduction = message.operation == CardOperation.ADJUST and not message.flags & (Flag.FORCE | Flag.BATCH)
+        if evaluation.code == Code.OK and is_reduction:
             return evaluation._replace(is_recorded=False)
         return Evaluation(Code.IDS_FULL)
 

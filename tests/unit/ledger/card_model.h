@@ -313,7 +313,7 @@ class CardModel {
     Index index = code == kHoldsFull ? 0 : index_;
     if (lacks_record) {
       const bool takes_record = names_open_hold && has_hold_record && (is_post || remaining == 0);
-      const bool is_reduction = is_adjust && !request.has_flag(kBatch) && remaining <= old.remaining;
+      const bool is_reduction = is_adjust && !request.has_flag(kForce | kBatch);
       if (code != kOk || (!takes_record && !is_reduction)) return {.code = get_full_code(request)};
       if (takes_record) remaining = 0;
       if (!takes_record) index = 0;

@@ -159,7 +159,8 @@ TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {
 
   Balance posted = 0;
   for (std::uint64_t hold_id = 1; hold_id <= hold_count; ++hold_id) {
-    EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 90, kForce)).hold_remaining, 90);
+    // Without a record, its repeat could open the hold again after a release.
+    EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 90, kForce)).code, kIdsFull);
     EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 80)).hold_remaining, 80);
     Request request = make_message(Operation::kPost, ++id, hold_id, 30, kForce);
     if (hold_id % 4 == 0) request = make_message(Operation::kAdjust, id, hold_id, 0);
