@@ -81,11 +81,17 @@ The allowance for that, 16 times the median commit delay, was only about 10 ms o
 
 A larger allowance would delay the detection of every surge. But a surge and a dip differ in the request rate, which rises only in a surge. So the
 detector averages the rate that it served without a queue, and at up to 1.25 times that rate it waits for a delay of 60 ms or a duration of 200 ms.
-This replaced the multiple of the median. The cost is that a lasting loss of capacity, or a slow rise of the load, queues for that long once.
+It first replaced the multiple of the median, but a dip just after a rise of the load needs that too. The cost is that a lasting loss of capacity, or a slow rise of the load, queues for that long once.
 In the model, 40 ms at an eighth of the needed throughput now causes no refusal, and all bottleneck tests keep their bounds.
 
 An independent model tester found that saturated workers hide the rise: the sequencer sees at most their capacity. In the model, a tenfold surge from
 83% of it was detected after 65 ms instead of 10, and requests waited for up to 517 ms instead of 98. So an input delay above 8 ms is no dip.
+
+Three more alternating runs fell on a noisy host, whose virtual CPUs waited 51 to 226 s per run. The peak on the disk had no refusal in 90 s, with requests of up to
+81 ms; 0.3.0 missed 47,954 in its noisiest run. But the emulated peak refused 9,841 commands in one run, with a slowest request of 40 ms, and a surge's normal phases
+refused 6,535 and 20,787 in another. 0.3.0 queued such delays instead. The cause was not traced. The guess is that some workers lose their CPUs, which gives an input
+delay above 8 ms without a stall of the sequencer, and then a burst above 1.25 times the served rate. An untried remedy is to accumulate the deficit of the request
+rate against the served rate, and to let that explain both; saturated workers have no such deficit.
 
 ## What is missed
 

@@ -82,7 +82,7 @@ void OverloadController::record_cycle(Nanoseconds now_ns, Index last_index, Inde
   update_rates(*sample);
   const bool has_many_clients = get_active_count() >= kMinActiveCount;
   if (!overload_ && has_many_clients) update_typical_delay(sample->get_longest_commit_delay_ns());
-  if (!overload_ && detector_.record_sample(*sample, request_rate_) && has_many_clients) {
+  if (!overload_ && detector_.record_sample(*sample, request_rate_, typical_delay_ns_) && has_many_clients) {
     // An equal share of what is applied drains the queue. With few entries, the overload is one of queries.
     // During a long stall that rate says nothing about the capacity, so the first interval limits few connections.
     const bool is_stalled = sample->longest_stall_ns > kMaxStallNs && sample->applied_count == 0 &&

@@ -14,6 +14,8 @@ constexpr Nanoseconds kStallFactor = 4;
 constexpr Nanoseconds kAllowanceDecayDivisor = 2;
 // A saturated disk also works in long steps, so no stall explains more than this.
 constexpr Nanoseconds kMaxAllowanceNs = 200 * kMillisecond;
+// A slow disk's delay varies more, so this multiple of its typical delay is allowed at any load.
+constexpr Nanoseconds kTypicalDelayFactor = 16;
 // A disk or host also has dips: periods of low throughput without a stall. While the load is about what was recently
 // served without a queue, a queue is taken for one, until it exceeds either limit.
 constexpr double kMaxDipRateFactor = 1.25;
@@ -41,7 +43,7 @@ void OverloadDetector::resume(Nanoseconds unloaded_delay_ns) {
   unloaded_delay_ns_ = unloaded_delay_ns;
 }
 
-bool OverloadDetector::record_sample(const DelaySample& sample, double request_rate) {
+bool OverloadDetector::record_sample(const DelaySample& sample, double request_rate, Nanoseconds typical_delay_ns) {
   if (sample.commit_delay_ns) {
     // A step of the commit delay either leaves it normal, or causes a stall of at least half of its new value.
     const Nanoseconds limit_ns =
@@ -50,7 +52,8 @@ bool OverloadDetector::record_sample(const DelaySample& sample, double request_r
   }
   stall_allowance_ns_ = std::max({stall_allowance_ns_ - sample.duration_ns / kAllowanceDecayDivisor,
                                   std::min(kStallFactor * sample.get_waited_stall_ns(), kMaxAllowanceNs),
-                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs)});
+                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs),
+                                  kTypicalDelayFactor * typical_delay_ns});
   const Nanoseconds delay_ns =
       sample.input_delay_ns + std::max(sample.get_longest_commit_delay_ns(), predict_commit_delay_ns(sample));
   const bool has_queue = delay_ns > kNormalDelayFactor * unloaded_delay_ns_ + kStartExcessNs;

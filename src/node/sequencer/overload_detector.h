@@ -15,8 +15,9 @@ class OverloadDetector {
   void restart();
   // Call when an overload ends, with what was measured during it.
   void resume(Nanoseconds unloaded_delay_ns);
-  // Returns whether an overload has started. `request_rate` is that of the last milliseconds, per nanosecond.
-  bool record_sample(const DelaySample& sample, double request_rate);
+  // Returns whether an overload has started. `request_rate` is that of the last milliseconds, per nanosecond, and
+  // `typical_delay_ns` the median commit delay of the last seconds.
+  bool record_sample(const DelaySample& sample, double request_rate, Nanoseconds typical_delay_ns);
 
   // Returns an upper estimate of the commit delay without load.
   [[nodiscard]] Nanoseconds get_unloaded_delay_ns() const { return unloaded_delay_ns_; }

@@ -129,6 +129,15 @@ TEST_F(OverloadControllerTest, ShortDipOfCapacityAtAnUnchangedLoadCausesNoRefusa
   }
 }
 
+TEST_F(OverloadControllerTest, ShortDipOfASlowDiskAfterARiseOfTheLoadCausesNoRefusal) {
+  start_model({.offered_rate = kPeakRate / 3, .commit_capacity = kCapacity, .write_duration_ns = 2 * kMillisecond});
+  EXPECT_EQ(run_at(kPeakRate, 100 * kMillisecond).count_refusals(), 0);
+  model_.conditions.commit_capacity = kPeakRate / 2;
+  EXPECT_EQ(model_.run_for(40 * kMillisecond).count_refusals(), 0);
+  model_.conditions.commit_capacity = kCapacity;
+  EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
+}
+
 TEST_F(OverloadControllerTest, LastingLossOfCapacityAtAnUnchangedLoadIsAnOverload) {
   for (const double capacity : {kPeakRate / 4, kPeakRate * 0.9}) {
     start_model({.commit_capacity = kCapacity});
