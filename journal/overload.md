@@ -90,8 +90,10 @@ An independent model tester found that saturated workers hide the rise: the sequ
 Three more alternating runs fell on a noisy host, whose virtual CPUs waited 51 to 226 s per run. The peak on the disk had no refusal in 90 s, with requests of up to
 81 ms; 0.3.0 missed 47,954 in its noisiest run. But the emulated peak refused 9,841 commands in one run, with a slowest request of 40 ms, and a surge's normal phases
 refused 6,535 and 20,787 in another. 0.3.0 queued such delays instead. The cause was not traced. The guess is that some workers lose their CPUs, which gives an input
-delay above 8 ms without a stall of the sequencer, and then a burst above 1.25 times the served rate. An untried remedy is to accumulate the deficit of the request
-rate against the served rate, and to let that explain both; saturated workers have no such deficit.
+delay above 8 ms without a stall of the sequencer, and then a burst above 1.25 times the served rate. The model reproduces that: 40 ms of workers at an eighth
+or half of the needed rate caused 1,314 and 1,560 refusals. The detector now accumulates how far the requests are behind the served rate, and treats that deficit like a
+time without requests. Saturated workers have no deficit, so a surge is still detected at once. The model then refuses nothing; a host as noisy as that one has not
+been measured since.
 
 ## What is missed
 

@@ -24,6 +24,7 @@ constexpr Nanoseconds kMaxDipDurationNs = 200 * kMillisecond;
 // Saturated workers limit the request rate that this thread sees, so a surge then shows only in the input delay.
 constexpr Nanoseconds kMaxDipInputDelayNs = 8 * kMillisecond;
 constexpr double kServedRateAveragingNs = 250 * kMillisecond;
+constexpr double kDeficitDecayNs = 50 * kMillisecond;
 // A time without requests may be a stall of the clients, whose burst follows. This covers one of 40 ms.
 constexpr Nanoseconds kMaxIdleAllowanceNs = 60 * kMillisecond;
 // The requests of a whole failover arrive at once.
@@ -50,10 +51,11 @@ bool OverloadDetector::record_sample(const DelaySample& sample, double request_r
         std::min(kNormalDelayFactor * sample.longest_stall_ns, kMaxAllowanceNs / kNormalDelayFactor);
     unloaded_delay_ns_ = std::min(std::max(unloaded_delay_ns_, limit_ns), *sample.commit_delay_ns);
   }
-  stall_allowance_ns_ = std::max({stall_allowance_ns_ - sample.duration_ns / kAllowanceDecayDivisor,
-                                  std::min(kStallFactor * sample.get_waited_stall_ns(), kMaxAllowanceNs),
-                                  std::min(kStallFactor * sample.longest_stall_ns, kMaxIdleAllowanceNs),
-                                  kTypicalDelayFactor * typical_delay_ns});
+  stall_allowance_ns_ = std::max(
+      {stall_allowance_ns_ - sample.duration_ns / kAllowanceDecayDivisor,
+       std::min(kStallFactor * sample.get_waited_stall_ns(), kMaxAllowanceNs),
+       std::min(kStallFactor * std::max(sample.longest_stall_ns, update_deficit_ns(sample)), kMaxIdleAllowanceNs),
+       kTypicalDelayFactor * typical_delay_ns});
   const Nanoseconds delay_ns =
       sample.input_delay_ns + std::max(sample.get_longest_commit_delay_ns(), predict_commit_delay_ns(sample));
   const bool has_queue = delay_ns > kNormalDelayFactor * unloaded_delay_ns_ + kStartExcessNs;
@@ -73,6 +75,16 @@ bool OverloadDetector::record_sample(const DelaySample& sample, double request_r
   // A stall of this thread is one long sample.
   excess_duration_ns_ = is_excessive ? excess_duration_ns_ + std::min(sample.duration_ns, kStartDurationNs / 2) : 0;
   return excess_duration_ns_ >= kStartDurationNs;
+}
+
+// Workers or clients that lose some of their CPUs still make progress, but fewer requests arrive, and the rest follow
+// in a burst. Saturated workers cause no deficit.
+Nanoseconds OverloadDetector::update_deficit_ns(const DelaySample& sample) {
+  if (served_rate_ == 0) return 0;
+  const auto duration_ns = static_cast<double>(sample.duration_ns);
+  const double missing_ns = duration_ns - static_cast<double>(sample.request_count) / served_rate_;
+  deficit_ns_ = std::max(deficit_ns_ / (1 + duration_ns / kDeficitDecayNs) + missing_ns, 0.0);
+  return static_cast<Nanoseconds>(deficit_ns_);
 }
 
 // The measured delay is that of the oldest entries. At ten times the capacity, the newest will wait ten times as long.

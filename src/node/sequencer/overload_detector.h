@@ -23,12 +23,15 @@ class OverloadDetector {
   [[nodiscard]] Nanoseconds get_unloaded_delay_ns() const { return unloaded_delay_ns_; }
 
  private:
+  // Returns how far the recent requests are behind served_rate_, as a time.
+  Nanoseconds update_deficit_ns(const DelaySample& sample);
   // Returns how long the entries in flight will at least take, or 0 unless the commit rate is the capacity.
   Nanoseconds predict_commit_delay_ns(const DelaySample& sample);
 
   Nanoseconds unloaded_delay_ns_ = 0;
   Nanoseconds stall_allowance_ns_ = 0;  // The delay that recent stalls explain.
   double served_rate_ = 0;              // A moving average of the request rate while there was no queue.
+  double deficit_ns_ = 0;
   // Since the delay was last normal.
   Nanoseconds queue_duration_ns_ = 0;
   Nanoseconds max_allowance_ns_ = 0;

@@ -138,6 +138,16 @@ TEST_F(OverloadControllerTest, ShortDipOfASlowDiskAfterARiseOfTheLoadCausesNoRef
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
 }
 
+TEST_F(OverloadControllerTest, WorkersThatLoseTheirCpusBrieflyCauseNoRefusal) {
+  for (const double capacity : {kPeakRate / 8, kPeakRate / 2}) {
+    start_model({.input_capacity = kCapacity});
+    model_.conditions.input_capacity = capacity;
+    EXPECT_EQ(model_.run_for(40 * kMillisecond).count_refusals(), 0) << capacity;
+    model_.conditions.input_capacity = kCapacity;
+    EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0) << capacity;
+  }
+}
+
 TEST_F(OverloadControllerTest, LastingLossOfCapacityAtAnUnchangedLoadIsAnOverload) {
   for (const double capacity : {kPeakRate / 4, kPeakRate * 0.9}) {
     start_model({.commit_capacity = kCapacity});
