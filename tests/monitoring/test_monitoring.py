@@ -21,17 +21,18 @@ ALERTS_PATH = REPOSITORY_ROOT / "packaging/prometheus/alerts.yml"
 DASHBOARD = json.loads((REPOSITORY_ROOT / "packaging/grafana/dashboard.json").read_text())
 QUERIES = {f"{panel['title']} {target['refId']}": target["expr"]
            for panel in DASHBOARD["panels"] for target in panel.get("targets", [])}
+SITES = {f"replica.{replica_id}.site": f"zone-{replica_id}" for replica_id in (1, 2, 3)}
 OBSERVER_PORT_OFFSET = 97
 PROMETHEUS_PORT_OFFSET = 99  # The last port of the cluster's range.
 
 
 class Deployment:
-    """Three replicas with TLS, an observer, an archiver and a Prometheus server."""
+    """Three replicas in three sites with TLS, an observer, an archiver and a Prometheus server."""
 
     def __init__(self, directory, cleanup):
         self.directory = directory
         self.cleanup = cleanup
-        self.cluster = LocalCluster(directory, {"tls": "true", "max_accounts": 1})
+        self.cluster = LocalCluster(directory, {"tls": "true", "max_accounts": 1, **SITES})
         cleanup.callback(self.cluster.stop)
         self.cluster.start()
         self.archiver = self.start_process([EXECUTABLE, "archive", "--config", self.cluster.config_path,
