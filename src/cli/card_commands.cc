@@ -2,7 +2,7 @@
 #include <map>
 
 #include "base/check.h"
-#include "cli/card_json.h"
+#include "json/card_json.h"
 #include "cli/completion_output.h"
 #include "cli/ledger_options.h"
 #include "os/linux_clock.h"

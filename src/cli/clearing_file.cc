@@ -10,7 +10,7 @@
 #include "base/checksum.h"
 #include "base/units.h"
 #include "cli/csv_reader.h"
-#include "cli/text_encoding.h"
+#include "json/text_encoding.h"
 
 namespace flatlog {
 namespace {

@@ -27,8 +27,6 @@ class CommandPrinter {
   void flush_output();
 
  private:
-  void start_line(const CommandContext& context, std::uint64_t checksum);
-  void append_payload(Bytes payload, bool is_ledger_command);
   void finish_line();
 
   bool is_ledger_;

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "cli/json_integer.h"
+#include "json/json_integer.h"
 #include "cli/standard_output.h"
 
 namespace flatlog {

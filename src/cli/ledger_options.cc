@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "cli/built_in_types.h"
 #include "cli/standard_output.h"
-#include "cli/text_encoding.h"
+#include "json/text_encoding.h"
 
 namespace flatlog {
 

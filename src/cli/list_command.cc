@@ -5,9 +5,9 @@
 #include "cli/audit_output.h"
 #include "cli/command_json.h"
 #include "cli/commands.h"
-#include "cli/json_integer.h"
+#include "json/json_integer.h"
 #include "cli/standard_output.h"
-#include "cli/text_encoding.h"
+#include "json/text_encoding.h"
 
 namespace flatlog {
 namespace {

@@ -1,7 +1,7 @@
 #include "base/check.h"
 #include "cli/commands.h"
 #include "cli/completion_output.h"
-#include "cli/text_encoding.h"
+#include "json/text_encoding.h"
 
 namespace flatlog {
 namespace {

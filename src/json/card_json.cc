@@ -1,8 +1,8 @@
-#include "cli/card_json.h"
+#include "json/card_json.h"
 
 #include <utility>
 
-#include "cli/json_integer.h"
+#include "json/json_integer.h"
 
 namespace flatlog {
 namespace {

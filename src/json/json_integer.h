@@ -6,7 +6,7 @@
 
 #include <cstdint>
 
-#include "cli/text_encoding.h"
+#include "json/text_encoding.h"
 
 namespace flatlog {
 

@@ -1,4 +1,4 @@
-#include "cli/text_encoding.h"
+#include "json/text_encoding.h"
 
 #include <fmt/compile.h>
 
