@@ -76,7 +76,8 @@ std::optional<Index> LogReplay::query_commit_index(Index sufficient_index) {
   return log_->query_commit_index(source_.unavailable_timeout_ns, sufficient_index);
 }
 
-bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied) {
+bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied,
+                              const std::function<void(const Entry&)>& before_apply) {
   if (is_state_incomplete_) throw_error("an earlier error left the copy of the state incomplete; create a new reader");
   const Nanoseconds start_time_ns = read_monotonic_ns();
   const auto get_remaining_ns = [&] {
@@ -99,6 +100,7 @@ bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
     if (upcoming.size() == entries.size()) get_state().prefetch_entries(upcoming);
     const std::optional<Entry> entry = take_entry(entries);
     CHECK(entry.has_value());
+    if (before_apply) before_apply(*entry);
     state_.apply_entry(*entry);
     on_applied(*entry);
   }

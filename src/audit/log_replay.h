@@ -30,8 +30,9 @@ class LogReplay {
 
   // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
   // valid until the next call. Before the first entry, it loads a snapshot at or below start_index. Returns whether
-  // it applied any. Throws IndexNotRetained and ClusterUnavailable.
-  bool apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied);
+  // it applied any. Throws IndexNotRetained and ClusterUnavailable. `before_apply`, if set, precedes each entry.
+  bool apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied,
+                     const std::function<void(const Entry&)>& before_apply = {});
 
   // See RemoteLog::query_commit_index. Returns nullopt without a cluster.
   std::optional<Index> query_commit_index(Index sufficient_index);
@@ -45,6 +46,8 @@ class LogReplay {
   }
   [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
+  // See EntryStream::get_up_to_date_time_ns. Returns 0 without a cluster.
+  [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const { return stream_ ? stream_->get_up_to_date_time_ns() : 0; }
 
  private:
   EntryStream open_stream(EntryStreamOptions options);

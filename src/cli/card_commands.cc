@@ -2,9 +2,9 @@
 #include <map>
 
 #include "base/check.h"
-#include "json/card_json.h"
 #include "cli/completion_output.h"
 #include "cli/ledger_options.h"
+#include "json/card_json.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {

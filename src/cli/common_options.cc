@@ -4,8 +4,8 @@
 
 #include <charconv>
 
-#include "json/json_integer.h"
 #include "cli/standard_output.h"
+#include "json/json_integer.h"
 
 namespace flatlog {
 namespace {

@@ -5,8 +5,8 @@
 #include "cli/audit_output.h"
 #include "cli/command_json.h"
 #include "cli/commands.h"
-#include "json/json_integer.h"
 #include "cli/standard_output.h"
+#include "json/json_integer.h"
 #include "json/text_encoding.h"
 
 namespace flatlog {

@@ -81,7 +81,8 @@ void append_hold_fields(fmt::memory_buffer& output, const ledger::HoldRecord& ho
   output.append(std::string_view(R"(,"is_card_hold":true)"));
 }
 
-void append_expiry(fmt::memory_buffer& output, const CommandContext& context, std::uint64_t checksum, const ledger::Expiry& expiry) {
+void append_expiry(fmt::memory_buffer& output, const CommandContext& context, std::uint64_t checksum,
+                   const ledger::Expiry& expiry) {
   append_entry_start(output, context.index, checksum);
   append_json_field(output, "timestamp_ns", context.timestamp_ns);
   output.append(std::string_view(R"(,"operation":"expiry")"));
