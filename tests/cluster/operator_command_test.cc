@@ -131,7 +131,7 @@ TEST(OperatorCommandTest, RecoverRefusesWhileAnEmptyReplicaFollowsALeader) {
 }
 
 TEST(OperatorCommandTest, StalledReplicaHidesNoMajorityAndIsRecoveredAfterItsLoss) {
-  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=600000"}});
+  TestCluster cluster;
   TestCluster new_cluster;
   stall_term_write(cluster);
   const std::string config_path = hide_nodes(cluster, {1, 2}, new_cluster);
@@ -258,7 +258,7 @@ TEST(OperatorCommandTest, BackupOutlastsTheTimeoutOfALaggingSource) {
 }
 
 TEST(OperatorCommandTest, ChecksumIncludesANodeThatSkippedTheCheckpoint) {
-  TestCluster cluster;
+  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=30000"}});
   const ReplicaId leader_id = cluster.start_cluster();
   const ReplicaId follower_id = cluster.find_follower();
   cluster.run_request(

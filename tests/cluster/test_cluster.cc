@@ -46,7 +46,8 @@ Arguments get_overrides(const TestClusterOptions& options) {
       "max_window_slots=16384",
       "heartbeat_interval_ms=20",
       "election_timeout_ms=1000",
-      "disk_stall_timeout_ms=30000",
+      // Longer than any test, so that a stalled disk is reported only where a test sets this key, on a slow host too.
+      "disk_stall_timeout_ms=600000",
   };
   if (options.state_machine == "ledger") {
     overrides = concatenate_arguments(overrides, {"max_accounts=4096", "max_holds=4096", "max_early_releases=64"});
