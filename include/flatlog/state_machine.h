@@ -53,6 +53,13 @@ class SnapshotInput {
   virtual ~SnapshotInput() = default;
   // Fills all of `bytes`.
   virtual void read_bytes(MutableBytes bytes) = 0;
+
+  // Calls task(0) to task(task_count - 1), on up to get_thread_count threads at once, and returns when all calls have.
+  // After an exception no further task starts, and it is rethrown. Tasks may call read_bytes, but only one at a time.
+  virtual void run_tasks(std::size_t task_count, const std::function<void(std::size_t)>& task) {
+    for (std::size_t index = 0; index < task_count; ++index) task(index);
+  }
+  [[nodiscard]] virtual std::size_t get_thread_count() const { return 1; }
 };
 
 // Each replica runs two instances: one serves, and one applies the same log in the background and

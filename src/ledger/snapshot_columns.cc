@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <bit>
 #include <cstring>
 #include <limits>
+#include <mutex>
 
 namespace flatlog::ledger {
 namespace {
@@ -38,8 +40,8 @@ void throw_invalid_snapshot(std::string_view cause) {
   throw Error(fmt::format("the ledger snapshot is invalid: {}", cause));
 }
 
-void check_maximum(std::string_view field, std::uint64_t value, std::uint64_t maximum) {
-  if (value > maximum) throw_invalid_snapshot(fmt::format("{}={} is above {}", field, value, maximum));
+void throw_above_maximum(std::string_view field, std::uint64_t value, std::uint64_t maximum) {
+  throw_invalid_snapshot(fmt::format("{}={} is above {}", field, value, maximum));
 }
 
 void check_account_slot(std::uint64_t account_slot, std::size_t account_count) {
@@ -72,22 +74,54 @@ void ColumnBlock::write_columns(SnapshotOutput& output, std::size_t row_count) {
   output.write_bytes({encoded_.data(), end});
 }
 
-void ColumnBlock::read_columns(SnapshotInput& input, std::size_t row_count) {
-  for (std::size_t column = 0; column < column_count_; ++column) {
-    input.read_bytes({encoded_.data(), kColumnHeaderBytes});
-    std::uint64_t minimum = 0;
-    std::memcpy(&minimum, encoded_.data(), kValueBytes);
-    const auto width_bytes = static_cast<std::size_t>(encoded_[kValueBytes]);
-    check_maximum("column width", width_bytes, kValueBytes);
+ColumnDecoder::ColumnDecoder(Bytes& encoded, std::size_t row_count)
+    : offsets_(encoded.data() + kColumnHeaderBytes),
+      width_bytes_(static_cast<std::size_t>(encoded[kValueBytes])),
+      mask_(static_cast<std::uint64_t>((static_cast<__uint128_t>(1) << (8 * width_bytes_)) - 1)) {
+  std::memcpy(&minimum_, encoded.data(), kValueBytes);
+  encoded = encoded.subspan(kColumnHeaderBytes + row_count * width_bytes_);
+}
 
-    input.read_bytes({encoded_.data(), row_count * width_bytes});
-    const auto mask = static_cast<std::uint64_t>((static_cast<__uint128_t>(1) << (8 * width_bytes)) - 1);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      std::uint64_t offset = 0;
-      std::memcpy(&offset, &encoded_[row * width_bytes], kValueBytes);
-      get_cell(column, row) = minimum + (offset & mask);
-    }
+void read_columns(SnapshotInput& input, std::size_t column_count, std::size_t row_count,
+                  std::vector<std::byte>& buffer) {
+  // A decoder reads kValueBytes for each value, also beyond the last column.
+  buffer.resize(std::max(buffer.size(), column_count * (kColumnHeaderBytes + row_count * kValueBytes) + kValueBytes));
+  MutableBytes free_bytes = buffer;
+  for (std::size_t column = 0; column < column_count; ++column) {
+    input.read_bytes(free_bytes.first(kColumnHeaderBytes));
+    const auto width_bytes = static_cast<std::size_t>(free_bytes[kValueBytes]);
+    check_maximum("column width", width_bytes, kValueBytes);
+    input.read_bytes(free_bytes.subspan(kColumnHeaderBytes, row_count * width_bytes));
+    free_bytes = free_bytes.subspan(kColumnHeaderBytes + row_count * width_bytes);
   }
+}
+
+void load_blocks(SnapshotInput& input, std::size_t block_count, const BlockFunction& read_block,
+                 const BlockFunction& decode_block) {
+  std::mutex mutex;
+  std::size_t next_block = 0;
+  std::atomic<bool> has_failed = false;
+  input.run_tasks(std::min(input.get_thread_count(), block_count), [&](std::size_t /*task*/) {
+    std::vector<std::byte> buffer;
+    for (std::unique_lock lock(mutex); next_block < block_count && !has_failed; lock.lock()) {
+      try {
+        const std::size_t block = next_block++;
+        read_block(block, buffer);
+        lock.unlock();
+        decode_block(block, buffer);
+      } catch (...) {
+        has_failed = true;
+        throw;
+      }
+    }
+  });
+}
+
+void run_on_ranges(SnapshotInput& input, std::size_t count,
+                   const std::function<void(std::size_t, std::size_t)>& function) {
+  constexpr std::size_t kRangeSize = 16 * kBlockRowCount;
+  input.run_tasks((count + kRangeSize - 1) / kRangeSize,
+                  [&](std::size_t task) { function(task * kRangeSize, std::min((task + 1) * kRangeSize, count)); });
 }
 
 }  // namespace flatlog::ledger
