@@ -48,20 +48,25 @@ inline Expiry make_expiry(const HoldRecord& hold, const Account& account) {
 using AccountSlot = std::uint32_t;  // The account's rank in creation order. It has 31 bits.
 inline constexpr AccountSlot kNoAccount = std::numeric_limits<AccountSlot>::max();
 
+class HeldSum;
+
 // Accounts in creation order, which does not depend on the capacity, with an index by id. In each currency, the
 // accounts' `posted` and the external balance sum to 0.
 class AccountTable {
  public:
   static constexpr std::size_t kMaxCapacity = 2'000'000'000;
 
-  AccountTable(std::size_t capacity, std::pmr::memory_resource& memory)
-      : accounts_(capacity, memory), index_(capacity, memory) {}
+  AccountTable(std::size_t capacity, TableSet& tables)
+      : accounts_(capacity, tables), index_(capacity, tables.get_memory()) {
+    tables.add_value(account_count_);
+    tables.add_value(external_balances_);
+  }
 
   [[nodiscard]] std::size_t get_account_count() const { return account_count_; }
   [[nodiscard]] std::span<const Account> get_accounts() const { return accounts_.get_rows().first(account_count_); }
   [[nodiscard]] const Account& get_account(AccountSlot slot) const { return accounts_[slot]; }
   // Those that are not 0, by currency.
-  [[nodiscard]] std::vector<ExternalBalance> get_external_balances() const;
+  [[nodiscard]] std::vector<ExternalBalance> get_external_balances() const { return list_balances(external_balances_); }
 
   // Returns kNoAccount for an unknown id.
   [[nodiscard]] AccountSlot find_account(AccountId id) const {
@@ -128,21 +133,26 @@ class AccountTable {
   }
   void prefetch_slot(AccountSlot slot) const { accounts_.prefetch_row(slot); }
 
-  // Before version 3, the snapshot has only the available amount, and restore_hold adds each open hold after the load.
-  void save_snapshot(SnapshotOutput& output, StateMachineVersion version) const;
-  void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t max_accounts);
+  // Throws Error if the balances do not sum to 0.
+  void save_snapshot(SnapshotView& view, SnapshotOutput& output, StateMachineVersion version, HeldSum& held_sum) const;
+  void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t max_accounts, HeldSum& held_sum);
+  // Before version 3, the snapshot has only the available amount. After the load, any threads call restore_hold for
+  // each open hold, and post_restored_holds follows.
   void restore_hold(AccountSlot slot, Amount amount);
+  void post_restored_holds(SnapshotInput& input);
 
  private:
-  void load_version_3(SnapshotInput& input, std::size_t row_count);
-  void check_external_balances(SnapshotInput& input) const;
-  void load_account(std::size_t slot, const Account& account);
+  using ExternalBalances = std::array<decltype(ExternalBalance::posted), kMaxCurrency + 1>;
+
+  static std::vector<ExternalBalance> list_balances(const ExternalBalances& balances);
+  void load_version_3(SnapshotInput& input, HeldSum& held_sum);
+  void index_loaded_accounts(SnapshotInput& input);
 
   RowArray<Account> accounts_;
   std::size_t account_count_ = 0;
   HashIndex index_;
   IdHasher hasher_;
-  std::array<decltype(ExternalBalance::posted), kMaxCurrency + 1> external_balances_{};
+  ExternalBalances external_balances_{};
 };
 
 }  // namespace flatlog::ledger

@@ -142,15 +142,16 @@ HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
           .is_card_hold = true};
 }
 
-void CardLedger::save_snapshot(SnapshotOutput& output) const {
-  write_integer(output, static_cast<std::uint64_t>(window_start_s_));
-  table_.save_snapshot(output);
+void CardLedger::save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
+                               HeldSum& held_sum) const {
+  write_integer(output, static_cast<std::uint64_t>(view.read_value(window_start_s_)));
+  table_.save_snapshot(view, output, layout, held_sum);
 }
 
-void CardLedger::load_snapshot(SnapshotInput& input) {
+void CardLedger::load_snapshot(SnapshotInput& input, HeldSum& held_sum) {
   window_start_s_ =
       static_cast<std::int64_t>(read_integer(input, "window_start_s", static_cast<std::uint64_t>(get_now_s())));
-  table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count());
+  table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count(), held_sum);
 }
 
 }  // namespace flatlog::ledger::card

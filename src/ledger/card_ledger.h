@@ -21,15 +21,16 @@ namespace card {
 class CardLedger {
  public:
   // All references must outlive the instance. `now_ns` is the log time of the present entry.
-  CardLedger(std::size_t capacity, std::pmr::memory_resource& memory, const Settings& settings,
-             const Nanoseconds& now_ns, AccountTable& accounts, HoldTable& version_2_holds,
-             const ExpiryObserver& expiry_observer)
+  CardLedger(std::size_t capacity, TableSet& tables, const Settings& settings, const Nanoseconds& now_ns,
+             AccountTable& accounts, HoldTable& version_2_holds, const ExpiryObserver& expiry_observer)
       : settings_(settings),
         now_ns_(now_ns),
         accounts_(accounts),
         version_2_holds_(version_2_holds),
         expiry_observer_(expiry_observer),
-        table_(capacity, memory) {}
+        table_(capacity, tables) {
+    tables.add_value(window_start_s_);
+  }
 
   // Both return 0 unless the bytes are a valid card command or card query, respectively.
   std::size_t apply_command(Index index, Bytes command, ResultBuffer buffer);
@@ -45,8 +46,10 @@ class CardLedger {
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   void prefetch_commands(std::span<const Bytes> commands) const;
 
-  void save_snapshot(SnapshotOutput& output) const;
-  void load_snapshot(SnapshotInput& input);
+  [[nodiscard]] CardTable::SavedLayout read_layout(SnapshotView& view) const { return table_.read_layout(view); }
+  void save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
+                     HeldSum& held_sum) const;
+  void load_snapshot(SnapshotInput& input, HeldSum& held_sum);
   void clear_state() {
     window_start_s_ = 0;
     table_.clear_rows();

@@ -12,13 +12,13 @@ constexpr std::size_t kPrefetchGroupCount = 8;
 
 }  // namespace
 
-CardTable::CardTable(std::size_t capacity, std::pmr::memory_resource& memory)
-    : pool_(capacity / kPageRowCount + kPartialPageCount, memory),
-      rows_(pool_.get_page_count() * kPageRowCount, memory),
-      timed_(pool_, memory),
-      outcomes_(pool_, memory),
-      deadlines_(capacity / kGroupRowCount + 1, memory),
-      index_(capacity, memory, kEntriesPerBucket) {}
+CardTable::CardTable(std::size_t capacity, TableSet& tables)
+    : pool_(capacity / kPageRowCount + kPartialPageCount, tables.get_memory()),
+      rows_(pool_.get_page_count() * kPageRowCount, tables),
+      timed_(pool_, tables),
+      outcomes_(pool_, tables),
+      deadlines_(capacity / kGroupRowCount + 1, tables),
+      index_(capacity, tables.get_memory(), kEntriesPerBucket) {}
 
 RowAddress CardTable::find_earliest_row(const AccountTable& accounts) {
   const std::int64_t deadline_s = get_earliest_deadline_s();

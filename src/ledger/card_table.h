@@ -22,7 +22,7 @@ class CardTable {
   static constexpr std::size_t kMaxCapacity = 4'290'000'000;
   static constexpr std::int64_t kNoDeadlineS = kNoDeadline;
 
-  CardTable(std::size_t capacity, std::pmr::memory_resource& memory);
+  CardTable(std::size_t capacity, TableSet& tables);
 
   [[nodiscard]] std::size_t get_timed_count() const { return timed_.get_count(); }
   [[nodiscard]] std::size_t get_outcome_count() const { return outcomes_.get_count(); }
@@ -78,8 +78,14 @@ class CardTable {
   }
 
   // Defined in card_table_snapshot.cc.
-  void save_snapshot(SnapshotOutput& output) const;
-  void load_snapshot(SnapshotInput& input, std::size_t max_row_count, std::size_t account_count);
+  struct SavedLayout {
+    PagedSequence::SavedPages timed;
+    PagedSequence::SavedPages outcomes;
+  };
+  // Releases the rows that save_snapshot does not read.
+  [[nodiscard]] SavedLayout read_layout(SnapshotView& view) const;
+  void save_snapshot(SnapshotView& view, SnapshotOutput& output, const SavedLayout& layout, HeldSum& held_sum) const;
+  void load_snapshot(SnapshotInput& input, std::size_t max_row_count, std::size_t account_count, HeldSum& held_sum);
   void clear_rows();
 
  private:
@@ -92,6 +98,7 @@ class CardTable {
   [[nodiscard]] HashIndex::Position find_index_entry(std::uint64_t hash, RowAddress address) const {
     return index_.find_entry(hash, [&](RowAddress other) { return other == address; });
   }
+  [[nodiscard]] std::size_t count_groups() const { return (get_timed_count() + kGroupRowCount - 1) / kGroupRowCount; }
   [[nodiscard]] std::span<const CardRow> get_group(std::size_t group) const {
     const std::size_t first_position = group * kGroupRowCount;
     return rows_.get_rows().subspan(timed_.get_address(first_position),
@@ -115,7 +122,7 @@ class CardTable {
   void remove_deadline(std::size_t position, std::int64_t deadline_s);
   void prefetch_earliest_groups(const AccountTable& accounts);
 
-  void index_loaded_rows(const PagedSequence& sequence);
+  void index_loaded_rows(SnapshotInput& input, const PagedSequence& sequence);
 
   PagePool pool_;
   RowArray<CardRow> rows_;

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "ledger/card_table.h"
+#include "ledger/held_sum.h"
 #include "ledger/snapshot_columns.h"
 
 namespace flatlog::ledger::card {
@@ -45,57 +46,86 @@ CardRow decode_outcome(const Row<7>& cells) {
 
 }  // namespace
 
-void CardTable::save_snapshot(SnapshotOutput& output) const {
-  write_integer(output, get_timed_count());
-  write_rows<6>(output, get_timed_count(), [&](std::size_t position) {
-    const CardRow& row = rows_[timed_.get_address(position)];
+CardTable::SavedLayout CardTable::read_layout(SnapshotView& view) const {
+  view.release_table(deadlines_.get_leaves());
+  SavedLayout layout{timed_.read_pages(view), outcomes_.read_pages(view)};
+  std::vector<bool> is_used(pool_.get_page_count());
+  for (const PagePool::Page page : layout.timed.pages) is_used[page] = true;
+  for (const PagePool::Page page : layout.outcomes.pages) is_used[page] = true;
+  for (std::size_t page = 0; page < is_used.size(); ++page) {
+    if (!is_used[page]) view.release_rows(rows_, page * kPageRowCount, (page + 1) * kPageRowCount);
+  }
+  return layout;
+}
+
+void CardTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, const SavedLayout& layout,
+                              HeldSum& held_sum) const {
+  RowScanner<CardRow> scanner(view, rows_);
+  HeldSum::Part held_part(held_sum);
+  write_integer(output, layout.timed.row_count);
+  write_rows<6>(output, layout.timed.row_count, [&](std::size_t position) {
+    const CardRow& row = layout.timed.read_row(scanner, position);
+    if (row.is_hold()) held_part.add_hold(row.tag, row.first_value);
     return Row<6>{row.id.low, row.id.high, row.first_value, row.second_value, row.tag, row.time_s};
   });
-  write_integer(output, get_outcome_count());
-  write_rows<7>(output, get_outcome_count(), [&](std::size_t offset) {
-    const auto row = get_row<OutcomeRow>(outcomes_.get_address(offset));
+  write_integer(output, layout.outcomes.row_count);
+  write_rows<7>(output, layout.outcomes.row_count, [&](std::size_t offset) {
+    const auto row = convert_row<OutcomeRow>(layout.outcomes.read_row(scanner, offset));
     const auto code = static_cast<unsigned>(row.get_code());
     return Row<7>{row.id.low, row.id.high,        row.origin_time_s, row.get_fingerprint(),
                   code,       row.applied_amount, row.get_index()};
   });
 }
 
-void CardTable::load_snapshot(SnapshotInput& input, std::size_t max_row_count, std::size_t account_count) {
+void CardTable::load_snapshot(SnapshotInput& input, std::size_t max_row_count, std::size_t account_count,
+                              HeldSum& held_sum) {
   clear_rows();
-  read_rows<6>(input, read_integer(input, "card_hold_and_batch_count", max_row_count),
-               [&](std::size_t position, const Row<6>& cells) {
-                 const CardRow row = decode_timed_row(cells, account_count);
-                 rows_.edit_row(timed_.append_row()) = row;
-                 lower_group_deadline(position / kGroupRowCount, row.time_s);
-               });
-  read_rows<7>(
-      input, read_integer(input, "outcome_count", max_row_count - get_timed_count()),
-      [&](std::size_t, const Row<7>& cells) { rows_.edit_row(outcomes_.append_row()) = decode_outcome(cells); });
-  index_loaded_rows(timed_);
-  index_loaded_rows(outcomes_);
+  timed_.append_rows(read_integer(input, "card_hold_and_batch_count", max_row_count));
+  const auto load_timed_row = [&](std::size_t position, const Row<6>& cells) {
+    copy_row(rows_.edit_row(timed_.get_address(position)), decode_timed_row(cells, account_count));
+  };
+  load_rows<6>(input, get_timed_count(), load_timed_row, [&](std::size_t begin, std::size_t end) {
+    HeldSum::Part held_part(held_sum);
+    for (std::size_t group = begin / kGroupRowCount; group * kGroupRowCount < end; ++group) {
+      std::int64_t earliest_s = kNoDeadlineS;
+      for (const CardRow& row : get_group(group)) {
+        if (row.is_hold()) held_part.add_hold(row.tag, row.first_value);
+        earliest_s = std::min<std::int64_t>(earliest_s, row.time_s);
+      }
+      deadlines_.load_deadline(group, earliest_s);
+    }
+  });
+  deadlines_.build_tree(count_groups());
+  outcomes_.append_rows(read_integer(input, "outcome_count", max_row_count - get_timed_count()));
+  load_rows<7>(input, get_outcome_count(), [&](std::size_t offset, const Row<7>& cells) {
+    copy_row(rows_.edit_row(outcomes_.get_address(offset)), decode_outcome(cells));
+  });
+  index_loaded_rows(input, timed_);
+  index_loaded_rows(input, outcomes_);
 }
 
 void CardTable::clear_rows() {
   if (get_row_count() != 0) index_.clear_entries();
-  for (std::size_t group = 0; group * kGroupRowCount < get_timed_count(); ++group) {
-    deadlines_.set_deadline(group, kNoDeadlineS);
-  }
+  deadlines_.clear_deadlines(count_groups());
   timed_.clear_rows();
   outcomes_.clear_rows();
   pool_.free_all_pages();
 }
 
-void CardTable::index_loaded_rows(const PagedSequence& sequence) {
-  for (std::size_t offset = 0; offset < sequence.get_count(); ++offset) {
-    prefetch_bucket(rows_[sequence.get_address(offset + kScanPrefetchDistance)].get_key());
-    const RowAddress address = sequence.get_address(offset);
-    const CardKey key = rows_[address].get_key();
-    if (find_row(key) != kNoRow) {
-      throw_invalid_snapshot(
-          fmt::format("the card record with id=0x{:016x}{:016x} occurs twice", key.id.high, key.id.low));
+void CardTable::index_loaded_rows(SnapshotInput& input, const PagedSequence& sequence) {
+  const auto get_entries = [&](std::size_t offset, std::span<HashIndex::LoadedEntry> entries) {
+    for (HashIndex::LoadedEntry& entry : entries) {
+      const RowAddress address = sequence.get_address(offset++);
+      entry = {compute_hash(rows_[address].get_key()), address};
     }
-    index_.insert_entry(compute_hash(key), address);
-  }
+  };
+  const auto check_distinct = [&](RowAddress address, RowAddress other_address) {
+    const CardKey key = rows_[address].get_key();
+    if (key != rows_[other_address].get_key()) return;
+    throw_invalid_snapshot(
+        fmt::format("the card record with id=0x{:016x}{:016x} occurs twice", key.id.high, key.id.low));
+  };
+  index_.load_entries(input, {sequence.get_count(), get_entries, check_distinct});
 }
 
 }  // namespace flatlog::ledger::card

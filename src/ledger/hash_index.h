@@ -9,10 +9,12 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <limits>
 #include <span>
 
 #include "base/check.h"
+#include "flatlog/state_machine.h"
 #include "ledger/table_memory.h"
 
 namespace flatlog::ledger {
@@ -82,6 +84,23 @@ class HashIndex {
     buckets_[position >> kSlotBits].values[position & kSlotMask] = value;
   }
 
+  struct LoadedEntry {
+    std::uint64_t hash;  // A Position after the insertion.
+    std::uint32_t value;
+  };
+  // All three are called on the threads of the SnapshotInput.
+  struct EntrySource {
+    std::size_t entry_count = 0;
+    // Fills the span with the entries from the given number on.
+    std::function<void(std::size_t, std::span<LoadedEntry>)> get_entries;
+    // Gets two values with similar hashes, and throws if their keys are equal.
+    std::function<void(std::uint32_t, std::uint32_t)> check_distinct;
+    // Optional. Gets the inserted entries.
+    std::function<void(std::span<const LoadedEntry>)> store_positions;
+  };
+  // Inserts the entries of `source` in parallel. Precondition: no entry was erased since clear_entries.
+  void load_entries(SnapshotInput& input, const EntrySource& source);
+
   void clear_entries() { std::ranges::fill(buckets_, Bucket{}); }
 
   void prefetch_entry(Position position) const { prefetch_line(&buckets_[position >> kSlotBits]); }
@@ -148,6 +167,10 @@ class HashIndex {
     }
   };
   static_assert(sizeof(Bucket) == kCacheLineBytes);
+
+  // Whether the probes for `hash` in an index without erasures end before the bucket `end_index`.
+  [[nodiscard]] bool has_space_before(std::uint64_t hash, std::size_t end_index) const;
+  void insert_loaded_entry(LoadedEntry& entry, const EntrySource& source);
 
   static std::size_t get_first_slot(unsigned mask) { return static_cast<std::size_t>(std::countr_zero(mask)); }
   static std::uint8_t get_tag(std::uint64_t hash) { return std::max<std::uint8_t>(static_cast<std::uint8_t>(hash), 1); }

@@ -3,14 +3,16 @@
 namespace flatlog::ledger {
 
 // The forgettable ring and the index have one more element, for the record that is added before the oldest is removed.
-HoldTable::HoldTable(const HoldCapacities& capacities, std::pmr::memory_resource& memory)
+HoldTable::HoldTable(const HoldCapacities& capacities, TableSet& tables)
     : capacities_(capacities),
-      open_holds_(capacities.max_holds + capacities.reserved_time_ordered_holds, memory),
-      deadlines_(open_holds_.get_capacity(), memory),
-      permanent_(capacities.max_holds + capacities.max_early_releases, memory),
-      forgettable_(capacities.max_remembered_ids + 1, memory),
-      sources_(memory),
-      index_(open_holds_.get_capacity() + capacities.max_early_releases + capacities.max_remembered_ids + 1, memory) {
+      open_holds_(capacities.max_holds + capacities.reserved_time_ordered_holds, tables),
+      deadlines_(open_holds_.get_capacity(), tables),
+      permanent_(capacities.max_holds + capacities.max_early_releases, tables),
+      forgettable_(capacities.max_remembered_ids + 1, tables),
+      sources_(tables),
+      index_(open_holds_.get_capacity() + capacities.max_early_releases + capacities.max_remembered_ids + 1,
+             tables.get_memory()) {
+  tables.add_value(open_count_);
   CHECK_LE(open_holds_.get_capacity(), kFirstPermanent);
   CHECK_LE(capacities.max_holds + capacities.max_early_releases, kFirstForgettable - kFirstPermanent);
 }

@@ -52,7 +52,7 @@ struct HoldCapacities {
 // switch moves nothing.
 class HoldTable {
  public:
-  HoldTable(const HoldCapacities& capacities, std::pmr::memory_resource& memory);
+  HoldTable(const HoldCapacities& capacities, TableSet& tables);
 
   // Sets the capacities in force. Precondition: none exceeds the constructor's.
   void set_limits(const HoldCapacities& limits);
@@ -126,8 +126,12 @@ class HoldTable {
   }
 
   // Defined in hold_table_snapshot.cc. Versions 2 and 3 have the same format.
-  void save_snapshot(SnapshotOutput& output, StateMachineVersion version) const;
-  void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t account_count);
+  void release_unused_rows(SnapshotView& view) const;
+  void save_snapshot(SnapshotView& view, SnapshotOutput& output, StateMachineVersion version,
+                     const SourceTable::SavedSources& sources, HeldSum& held_sum) const;
+  void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t account_count, HeldSum& held_sum);
+  // For a snapshot before version 3.
+  void restore_held_amounts(SnapshotInput& input, AccountTable& accounts) const;
 
  private:
   // An index value: a HoldSlot, or one of these constants plus a position in that ring.
@@ -146,7 +150,6 @@ class HoldTable {
     return permanent_.get_count() != 0 && permanent_.get_record_at_offset(0).outcome.get_value() < time_ms;
   }
 
-  void append_open_hold(const OpenHold& hold, Nanoseconds deadline_ns);
   Reference append_record(Retention retention, const IdRecord& record);
   void forget_excess_id();
   void erase_oldest_holds(std::uint64_t time_ms, std::size_t max_count);
@@ -156,11 +159,13 @@ class HoldTable {
   void clear_ids();
   void load_version_1(SnapshotInput& input, std::size_t account_count);
   void load_version_2(SnapshotInput& input, StateMachineVersion version, std::size_t account_count);
-  void load_open_hold(const std::array<std::uint64_t, 5>& row, Retention retention, std::size_t account_count);
-  void save_records(SnapshotOutput& output, Retention retention) const;
+  void load_open_hold(std::size_t slot, const std::array<std::uint64_t, 5>& row, Retention retention,
+                      std::size_t account_count);
+  void save_records(SnapshotView& view, SnapshotOutput& output, Retention retention,
+                    const SourceTable::SavedSources& sources) const;
   void load_records(SnapshotInput& input, StateMachineVersion version, Retention retention, std::size_t max_count);
-  void index_loaded_ids();
-  HashIndex::Position index_loaded_id(HoldId id, IdNamespace id_namespace, Reference reference);
+  void count_loaded_ids(SnapshotInput& input, HeldSum& held_sum);
+  void index_loaded_ids(SnapshotInput& input);
 
   HoldCapacities capacities_;
   HoldCapacities limits_;
@@ -178,20 +183,16 @@ class HoldTable {
 
 inline void HoldTable::open_hold(HoldId id, Retention retention, AccountSlot account_slot, Amount amount,
                                  Nanoseconds deadline_ns) {
+  CHECK_LT(open_count_, open_holds_.get_capacity());
   const HashIndex::Position position =
       index_.insert_entry(hasher_.compute_hash(id), static_cast<HoldSlot>(open_count_));
-  append_open_hold({.id = id,
-                    .amount = amount,
-                    .account_slot = account_slot,
-                    .is_forgettable = retention == Retention::kForgettable,
-                    .index_position = static_cast<std::uint32_t>(position)},
-                   deadline_ns);
-}
-
-inline void HoldTable::append_open_hold(const OpenHold& hold, Nanoseconds deadline_ns) {
-  CHECK_LT(open_count_, open_holds_.get_capacity());
-  open_holds_.edit_row(open_count_) = hold;
-  forgettable_open_count_ += hold.is_forgettable;
+  const bool is_forgettable = retention == Retention::kForgettable;
+  open_holds_.edit_row(open_count_) = {.id = id,
+                                       .amount = amount,
+                                       .account_slot = account_slot,
+                                       .is_forgettable = is_forgettable,
+                                       .index_position = static_cast<std::uint32_t>(position)};
+  forgettable_open_count_ += static_cast<std::size_t>(is_forgettable);
   deadlines_.set_deadline(open_count_++, deadline_ns);
 }
 

@@ -63,7 +63,10 @@ static_assert(sizeof(IdRecord) == 40);
 // A FIFO queue. A record keeps its position until it is removed.
 class RecordRing {
  public:
-  RecordRing(std::size_t capacity, std::pmr::memory_resource& memory) : records_(capacity, memory) {}
+  RecordRing(std::size_t capacity, TableSet& tables) : records_(capacity, tables) {
+    tables.add_value(head_);
+    tables.add_value(count_);
+  }
 
   [[nodiscard]] std::size_t get_count() const { return count_; }
   [[nodiscard]] const IdRecord& get_record(std::size_t position) const { return records_[position]; }
@@ -91,7 +94,25 @@ class RecordRing {
     --count_;
   }
 
-  void clear_records() { head_ = count_ = 0; }
+  // For saves.
+  [[nodiscard]] std::size_t read_count(SnapshotView& view) const { return view.read_value(count_); }
+  [[nodiscard]] RowScanner<IdRecord> scan_records(SnapshotView& view) const {
+    return {view, records_, view.read_value(head_)};
+  }
+  void release_unused_rows(SnapshotView& view) const {
+    const std::size_t head = view.read_value(head_);
+    const std::size_t end = head + read_count(view);
+    view.release_rows(records_, end, records_.get_capacity());
+    view.release_rows(records_, end - std::min(end, records_.get_capacity()), head);
+  }
+
+  // For loads. After reset_records, any threads set the records, whose positions are their offsets.
+  void reset_records(std::size_t count) {
+    CHECK_LE(count, records_.get_capacity());
+    head_ = 0;
+    count_ = count;
+  }
+  void load_record(std::size_t offset, const IdRecord& record) { records_.edit_row(offset) = record; }
 
  private:
   RowArray<IdRecord> records_;

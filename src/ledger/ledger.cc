@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "ledger/held_sum.h"
 #include "ledger/ledger_machine.h"
 #include "ledger/snapshot_columns.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::uint64_t kMaxTableSize = 500'000'000;
 constexpr std::uint64_t kMaxDuration = std::numeric_limits<std::uint32_t>::max();
+constexpr std::string_view kWrongHeldCause = "an account's held amount is not the sum of its open holds";
 static_assert(3 * kMaxTableSize < HashIndex::kMaxCapacityFor32Bits);
 
 std::uint64_t get_option(const StateMachineOptions& options, const std::string& key, std::uint64_t minimum,
@@ -58,12 +60,17 @@ std::vector<std::string> get_result_names() {
 
 Ledger::Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry_observer,
                std::pmr::memory_resource& memory)
-    : local_settings_(local_settings),
-      accounts_(Settings(local_settings).max_accounts, memory),
-      holds_(Settings(local_settings).hold_capacities, memory),
+    : TableStateMachine(memory),
+      local_settings_(local_settings),
+      accounts_(Settings(local_settings).max_accounts, get_tables()),
+      holds_(Settings(local_settings).hold_capacities, get_tables()),
       expiry_observer_(std::move(expiry_observer)),
-      cards_(Settings(local_settings).max_card_records, memory, settings_, now_ns_, accounts_, holds_,
-             expiry_observer_) {}
+      cards_(Settings(local_settings).max_card_records, get_tables(), settings_, now_ns_, accounts_, holds_,
+             expiry_observer_) {
+  get_tables().add_value(version_);
+  get_tables().add_value(now_ns_);
+  get_tables().add_value(last_hold_start_ns_);
+}
 
 void Ledger::apply_settings(const StateMachineSettings& settings) {
   settings_ = Settings(settings);
@@ -93,13 +100,21 @@ std::array<std::uint64_t, 6> Ledger::get_occupancy() const {
 }
 
 // The format's number is the version in force, so that members that lack a later version can install a snapshot.
-void Ledger::save_snapshot(SnapshotOutput& output) const {
-  write_integer(output, version_);
-  write_integer(output, static_cast<std::uint64_t>(now_ns_));
-  write_integer(output, static_cast<std::uint64_t>(last_hold_start_ns_));
-  accounts_.save_snapshot(output, version_);
-  holds_.save_snapshot(output, version_);
-  if (version_ >= 3) cards_.save_snapshot(output);
+void Ledger::save_view(SnapshotView& view, SnapshotOutput& output) const {
+  // These three release rows that would otherwise collect before-images until the scan reaches them.
+  const SourceTable::SavedSources sources(view, holds_.get_sources());
+  const card::CardTable::SavedLayout card_layout = cards_.read_layout(view);
+  holds_.release_unused_rows(view);
+
+  const StateMachineVersion version = view.read_value(version_);
+  write_integer(output, version);
+  write_integer(output, static_cast<std::uint64_t>(view.read_value(now_ns_)));
+  write_integer(output, static_cast<std::uint64_t>(view.read_value(last_hold_start_ns_)));
+  HeldSum held_sum;
+  accounts_.save_snapshot(view, output, version, held_sum);
+  holds_.save_snapshot(view, output, version, sources, held_sum);
+  if (version >= 3) cards_.save_snapshot(view, output, card_layout, held_sum);
+  if (!held_sum.is_balanced()) throw_corrupt_memory(kWrongHeldCause);
 }
 
 void Ledger::load_snapshot(SnapshotInput& input) {
@@ -109,30 +124,16 @@ void Ledger::load_snapshot(SnapshotInput& input) {
   }
   now_ns_ = static_cast<Nanoseconds>(read_integer(input, "timestamp_ns", kNoDeadline));
   last_hold_start_ns_ = static_cast<Nanoseconds>(read_integer(input, "last_hold_start_ns", kNoDeadline));
-  accounts_.load_snapshot(input, version_, settings_.max_accounts);
-  holds_.load_snapshot(input, version_, accounts_.get_account_count());
+  HeldSum held_sum;
+  accounts_.load_snapshot(input, version_, settings_.max_accounts, held_sum);
+  holds_.load_snapshot(input, version_, accounts_.get_account_count(), held_sum);
   if (version_ >= 3) {
-    cards_.load_snapshot(input);
-    check_held_amounts();
+    cards_.load_snapshot(input, held_sum);
+    if (!held_sum.is_balanced()) throw_invalid_snapshot(kWrongHeldCause);
   } else {
     cards_.clear_state();
-    for (const OpenHold& hold : holds_.get_open_holds()) accounts_.restore_hold(hold.account_slot, hold.amount);
+    holds_.restore_held_amounts(input, accounts_);
   }
-}
-
-// Compares two sums with a random weight per account, which needs no random access to the accounts.
-void Ledger::check_held_amounts() const {
-  const IdHasher hasher;
-  const auto weigh_amount = [&](AccountSlot slot, Amount amount) {
-    return static_cast<__uint128_t>(hasher.compute_hash(slot)) * amount;
-  };
-  __uint128_t difference = 0;
-  for (AccountSlot slot = 0; slot < accounts_.get_account_count(); ++slot) {
-    difference += weigh_amount(slot, accounts_.get_account(slot).held);
-  }
-  for (const OpenHold& hold : holds_.get_open_holds()) difference -= weigh_amount(hold.account_slot, hold.amount);
-  cards_.visit_holds([&](const card::HoldRow& hold) { difference -= weigh_amount(hold.account_slot, hold.remaining); });
-  if (difference != 0) throw_invalid_snapshot("an account's held amount is not the sum of its open holds");
 }
 
 StateMachineType make_observed_type(std::function<void(const Expiry&)> observer) {

@@ -16,7 +16,7 @@ namespace flatlog::ledger {
 
 // The commands of versions 1 and 2 are in ledger_rules.cc, and those of version 3 in CardLedger. The settings,
 // snapshots and factory are in ledger.cc.
-class Ledger final : public StateMachine {
+class Ledger final : public TableStateMachine {
  public:
   static constexpr StateMachineVersion kMaxVersion = 3;
 
@@ -32,7 +32,7 @@ class Ledger final : public StateMachine {
   }
   void prefetch_commands(std::span<const Bytes> commands) const override;
 
-  void save_snapshot(SnapshotOutput& output) const override;
+  void save_view(SnapshotView& view, SnapshotOutput& output) const override;
   void load_snapshot(SnapshotInput& input) override;
   [[nodiscard]] StateMachineSettings get_local_settings() const override { return local_settings_; }
   void apply_settings(const StateMachineSettings& settings) override;
@@ -57,7 +57,6 @@ class Ledger final : public StateMachine {
   void close_hold(HoldSlot slot, IdState state, Amount debit);
   void expire_hold(HoldSlot slot);
   void expire_holds();
-  void check_held_amounts() const;
 
   [[nodiscard]] Result make_account_result(ResultCode code, AccountId account_id) const;
   [[nodiscard]] std::size_t write_hold(HoldId id, ResultBuffer buffer) const;

@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <limits>
 #include <span>
+#include <vector>
 
 #include "base/check.h"
+#include "flatlog/table.h"
 #include "ledger/table_memory.h"
 
 namespace flatlog::ledger {
@@ -14,7 +16,7 @@ namespace flatlog::ledger {
 using RowAddress = std::uint32_t;
 inline constexpr RowAddress kNoRow = std::numeric_limits<RowAddress>::max();
 
-inline constexpr std::size_t kPageRowCount = 4096;
+inline constexpr std::size_t kPageRowCount = kTableBlockRowCount;
 
 // Divides an array of rows into pages, so that several PagedSequences can share it in any proportion.
 class PagePool {
@@ -55,8 +57,27 @@ class PagePool {
 // sequence wastes less than one page at each end from which it removes rows.
 class PagedSequence {
  public:
-  PagedSequence(PagePool& pool, std::pmr::memory_resource& memory)
-      : pool_(pool), pages_(allocate_zeroed_array<PagePool::Page>(memory, std::bit_ceil(pool.get_page_count()))) {}
+  // The sequence at a snapshot's index.
+  struct SavedPages {
+    std::size_t first_offset = 0;  // Of the first row in the first page.
+    std::size_t row_count = 0;
+    std::vector<PagePool::Page> pages;
+
+    // Call for each offset in order.
+    template <typename RowType>
+    const RowType& read_row(RowScanner<RowType>& scanner, std::size_t offset) const {
+      const std::size_t position = first_offset + offset;
+      if (offset == 0 || position % kPageRowCount == 0) {
+        scanner.seek_row(pages[position / kPageRowCount] * kPageRowCount + position % kPageRowCount);
+      }
+      return scanner.read_row();
+    }
+  };
+
+  PagedSequence(PagePool& pool, TableSet& tables) : pool_(pool), pages_(std::bit_ceil(pool.get_page_count()), tables) {
+    tables.add_value(begin_);
+    tables.add_value(end_);
+  }
 
   [[nodiscard]] std::size_t get_count() const { return end_ - begin_; }
   // `offset` counts from the first row. For an offset beyond the last row, it returns some address of the pool.
@@ -66,7 +87,7 @@ class PagedSequence {
   }
 
   RowAddress append_row() {
-    if (end_ % kPageRowCount == 0) get_page(end_) = pool_.allocate_page(end_);
+    if (end_ % kPageRowCount == 0) pages_.edit_row(get_page_index(end_)) = pool_.allocate_page(end_);
     return get_address(end_++ - begin_);
   }
   // Use only one of these two on a sequence. Precondition: it is not empty.
@@ -78,14 +99,32 @@ class PagedSequence {
   }
   // The caller frees the pages.
   void clear_rows() { begin_ = end_ = 0; }
-
- private:
-  [[nodiscard]] PagePool::Page& get_page(std::size_t position) const {
-    return pages_[position / kPageRowCount & (pages_.size() - 1)];
+  // Precondition: the sequence was cleared.
+  void append_rows(std::size_t row_count) {
+    while (end_ < row_count) {
+      append_row();
+      end_ = std::min(end_ - 1 + kPageRowCount, row_count);
+    }
   }
 
+  [[nodiscard]] SavedPages read_pages(SnapshotView& view) const {
+    const std::size_t begin = view.read_value(begin_);
+    SavedPages saved{begin % kPageRowCount, view.read_value(end_) - begin};
+    saved.pages.resize(SnapshotView::count_blocks(saved.first_offset + saved.row_count));
+    RowScanner scanner(view, pages_, get_page_index(begin));
+    for (PagePool::Page& page : saved.pages) page = scanner.read_row();
+    view.release_table(pages_);
+    return saved;
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_page_index(std::size_t position) const {
+    return position / kPageRowCount & (pages_.get_capacity() - 1);
+  }
+  [[nodiscard]] PagePool::Page get_page(std::size_t position) const { return pages_[get_page_index(position)]; }
+
   PagePool& pool_;
-  std::span<PagePool::Page> pages_;  // A ring.
+  Table<PagePool::Page> pages_;  // A ring.
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
 };

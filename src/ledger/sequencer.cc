@@ -1,12 +1,17 @@
 #include <cstring>
 
 #include "flatlog/ledger.h"
+#include "flatlog/table.h"
 
 namespace flatlog {
 namespace {
 
-class SequencerStateMachine final : public StateMachine {
+class SequencerStateMachine final : public TableStateMachine {
  public:
+  explicit SequencerStateMachine(std::pmr::memory_resource& memory) : TableStateMachine(memory) {
+    get_tables().add_value(last_index_);
+  }
+
   std::size_t apply_command(const CommandContext& context, Bytes /*command*/, ResultBuffer result) override {
     last_index_ = context.index;
     return execute_query({}, result);
@@ -17,8 +22,9 @@ class SequencerStateMachine final : public StateMachine {
     return sizeof(last_index_);
   }
 
-  void save_snapshot(SnapshotOutput& output) const override {
-    output.write_bytes(std::as_bytes(std::span(&last_index_, 1)));
+  void save_view(SnapshotView& view, SnapshotOutput& output) const override {
+    const Index last_index = view.read_value(last_index_);
+    output.write_bytes(std::as_bytes(std::span(&last_index, 1)));
   }
 
   void load_snapshot(SnapshotInput& input) override {
@@ -33,8 +39,8 @@ class SequencerStateMachine final : public StateMachine {
 
 const StateMachineType& get_sequencer_type() {
   static const StateMachineType type{
-      .name = "sequencer", .create = [](const StateMachineOptions& /*options*/, std::pmr::memory_resource& /*memory*/) {
-        return std::make_unique<SequencerStateMachine>();
+      .name = "sequencer", .create = [](const StateMachineOptions& /*options*/, std::pmr::memory_resource& memory) {
+        return std::make_unique<SequencerStateMachine>(memory);
       }};
   return type;
 }

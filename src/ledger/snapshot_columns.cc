@@ -8,6 +8,8 @@
 #include <limits>
 #include <mutex>
 
+#include "base/check.h"
+
 namespace flatlog::ledger {
 namespace {
 
@@ -38,6 +40,10 @@ std::byte* encode_column(std::span<const std::uint64_t> values, std::byte* curso
 
 void throw_invalid_snapshot(std::string_view cause) {
   throw Error(fmt::format("the ledger snapshot is invalid: {}", cause));
+}
+
+void throw_corrupt_memory(std::string_view cause) {
+  throw_error("the ledger's memory is corrupt: {}; a restart computes the state again from the last snapshot", cause);
 }
 
 void throw_above_maximum(std::string_view field, std::uint64_t value, std::uint64_t maximum) {

@@ -28,6 +28,8 @@ inline void check_maximum(std::string_view field, std::uint64_t value, std::uint
 }
 void check_account_slot(std::uint64_t account_slot, std::size_t account_count);
 [[noreturn]] void throw_invalid_snapshot(std::string_view cause);
+// For a save that finds an invariant broken.
+[[noreturn]] void throw_corrupt_memory(std::string_view cause);
 
 // Encodes the columns of one block.
 class ColumnBlock {

@@ -5,9 +5,11 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/units.h"
 #include "flatlog/ledger.h"
+#include "flatlog/table.h"
 #include "ledger/table_memory.h"
 
 namespace flatlog::ledger {
@@ -27,8 +29,11 @@ class SourceTable {
   static constexpr std::size_t kSlotCount = kWayCount << kSetBits;
   static constexpr Nanoseconds kMaxUntrackedLeadNs = kSecond;
 
-  explicit SourceTable(std::pmr::memory_resource& memory)
-      : sets_(allocate_zeroed_array<Set>(memory, std::size_t{1} << kSetBits)) {}
+  class SavedSources;
+
+  explicit SourceTable(TableSet& tables) : sets_(std::size_t{1} << kSetBits, tables) {
+    tables.add_value(shared_watermark_);
+  }
 
   // Precondition of this and the next two: is_time_ordered(id).
   [[nodiscard]] bool may_be_forgotten(HoldId id) const {
@@ -40,18 +45,21 @@ class SourceTable {
   // Call for an unknown id. Returns kIdTooOld, kIdTooNew, or kOk if the id may be recorded.
   [[nodiscard]] ResultCode admit_id(HoldId id, Nanoseconds now_ns) {
     if (id.high <= shared_watermark_) return ResultCode::kIdTooOld;
-    Set& set = sets_[get_set_index(id.low)];
+    const std::size_t set_index = get_set_index(id.low);
+    const Set& set = sets_[set_index];
     const std::size_t way = set.find_way(id.low);
     if (way == kWayCount) [[unlikely]] {
-      return admit_source(set, id, now_ns);
+      return admit_source(set_index, id, now_ns);
     }
     if (id.high <= set.watermarks[way]) return ResultCode::kIdTooOld;
-    set.keys[way] = std::max(set.keys[way], make_key(id));
+    if (make_key(id) > set.keys[way]) [[unlikely]] {
+      sets_.edit_row(set_index).keys[way] = make_key(id);
+    }
     return ResultCode::kOk;
   }
 
   void record_forgotten_id(HoldId id) {
-    Set& set = sets_[get_set_index(id.low)];
+    Set& set = sets_.edit_row(get_set_index(id.low));
     const std::size_t way = set.find_way(id.low);
     std::uint64_t& watermark = way == kWayCount ? shared_watermark_ : set.watermarks[way];
     watermark = std::max(watermark, id.high);
@@ -63,11 +71,9 @@ class SourceTable {
     prefetch_line(&set.watermarks);
   }
 
-  // For snapshots: `low` of a time-ordered id as its source's slot, or as kSlotCount plus the source if there is none.
-  [[nodiscard]] std::uint64_t encode_source(std::uint64_t id_low) const;
+  // The inverse of SavedSources::encode_source.
   [[nodiscard]] std::uint64_t decode_source(std::uint64_t code) const;
 
-  void save_snapshot(SnapshotOutput& output) const;
   void load_snapshot(SnapshotInput& input);
   void clear_sources();
 
@@ -98,10 +104,28 @@ class SourceTable {
     return ((id.high >> kEpochBits) + 1) << kSourceBits | (id.low & kSourceMask);
   }
 
-  ResultCode admit_source(Set& set, HoldId id, Nanoseconds now_ns);
+  ResultCode admit_source(std::size_t set_index, HoldId id, Nanoseconds now_ns);
 
-  std::span<Set> sets_;
+  Table<Set> sets_;
   std::uint64_t shared_watermark_ = 0;
+};
+
+// A copy of the table at a snapshot's index.
+class SourceTable::SavedSources {
+ public:
+  SavedSources(SnapshotView& view, const SourceTable& table);
+
+  // Returns `low` of a time-ordered id as its source's slot, or as kSlotCount plus the source if there is none.
+  [[nodiscard]] std::uint64_t encode_source(std::uint64_t id_low) const {
+    const std::size_t set_index = get_set_index(id_low);
+    const std::size_t way = sets_[set_index].find_way(id_low);
+    return way == kWayCount ? kSlotCount + (id_low & kSourceMask) : set_index * kWayCount + way;
+  }
+  void save_snapshot(SnapshotOutput& output) const;
+
+ private:
+  std::vector<Set> sets_;
+  std::uint64_t shared_watermark_;
 };
 
 }  // namespace flatlog::ledger

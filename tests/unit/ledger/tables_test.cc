@@ -49,7 +49,8 @@ TEST(DeadlineTreeTest, FindsTheLowestSlotWithTheEarliestDeadline) {
   expect_property([] {
     const auto capacity = *rc::gen::element<std::size_t>(1, 2, 8, 9, 64, 65, 700);
     Arena arena(kMebibyte);
-    DeadlineTree tree(capacity, arena);
+    TableSet tables(arena);
+    DeadlineTree tree(capacity, tables);
     std::vector<Nanoseconds> expected(capacity, kNoDeadline);
     for (const auto& [slot, deadline] : *rc::gen::arbitrary<std::vector<std::pair<std::size_t, std::uint8_t>>>()) {
       const auto earliest_slot = static_cast<std::size_t>(std::ranges::min_element(expected) - expected.begin());
