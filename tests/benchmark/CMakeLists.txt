@@ -9,3 +9,7 @@ target_link_libraries(client_benchmark PRIVATE flatlog::c flatlog::client flatlo
 add_executable(ledger_benchmark ledger_benchmark.cc)
 flatlog_set_compile_options(ledger_benchmark)
 target_link_libraries(ledger_benchmark PRIVATE flatlog_ledger CLI11::CLI11)
+
+add_executable(replication_probe replication_probe.cc)
+flatlog_set_compile_options(replication_probe)
+target_link_libraries(replication_probe PRIVATE flatlog_bench CLI11::CLI11)
