@@ -54,6 +54,7 @@ enum flatlog_reason {
   FLATLOG_REASON_WINDOW_FULL = 2,
   FLATLOG_REASON_QUEUE_FULL = 5,
   FLATLOG_REASON_COMMAND_TOO_LARGE = 17,
+  FLATLOG_REASON_PERMISSION_DENIED = 22,  // Only in a completion: the certificate lacks the role of the command.
 };
 
 // Returned by flatlog_client_submit and flatlog_client_poll after flatlog_client_shut_down.

@@ -214,7 +214,7 @@ std::optional<ResultType> decode_result(Bytes bytes) noexcept {
 // Returns the external balances that are not 0, by currency. Throws Error unless `machine` is a ledger.
 std::vector<ExternalBalance> get_external_balances(const StateMachine& machine);
 
-enum class Role : std::uint8_t { kAuthorizer = 1, kClearing = 2, kAccountAdmin = 3 };
+using Role = CommandRole;
 
 // Returns the role that may send `command`, which is any bytes: a card command or one of version 2.
 constexpr Role get_required_role(Bytes command) noexcept {
@@ -226,9 +226,8 @@ constexpr Role get_required_role(Bytes command) noexcept {
   return is_message(operation) && is_advice ? Role::kClearing : Role::kAuthorizer;
 }
 
-// Return the snake_case names used in JSON, such as "set_account" and "account_admin". kHold is "card_hold" and
+// Returns the snake_case name used in JSON, such as "set_account". kHold is "card_hold" and
 // kGetHold is "get_card_hold", which differ from the operations of version 2.
 const char* get_name(Operation operation) noexcept;
-const char* get_name(Role role) noexcept;
 
 }  // namespace flatlog::ledger::card

@@ -128,6 +128,9 @@ struct StateMachineType {
   // by these names. At most 32. Position 0 is success, and every other one a decline.
   std::vector<std::string> result_names;
   std::array<std::string, 6> parameter_names;  // The option behind each parameter, for `status` and metrics.
+  // If set, the leader refuses a command with kPermissionDenied unless the client's certificate has this role. It runs
+  // on the hot path, and `command` is any bytes that a client sent.
+  CommandRole (*get_required_role)(Bytes command) noexcept = nullptr;
 };
 
 }  // namespace flatlog

@@ -65,8 +65,15 @@ enum class Reason : std::uint8_t {
   kLearnerCertificate = 29,
 };
 
+// What a client's certificate must grant for a command. See StateMachineType::get_required_role.
+enum class CommandRole : std::uint8_t { kAuthorizer = 1, kClearing = 2, kAccountAdmin = 4 };
+
 // Return the snake_case names used in JSON and metrics, such as "not_leader" and "window_full".
 const char* get_name(Status status) noexcept;
 const char* get_name(Reason reason) noexcept;
+constexpr const char* get_name(CommandRole role) noexcept {
+  if (role == CommandRole::kAuthorizer) return "authorizer";
+  return role == CommandRole::kClearing ? "clearing" : "account_admin";
+}
 
 }  // namespace flatlog

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <utility>
 
 #include "base/check.h"
 #include "cli/built_in_types.h"
@@ -84,19 +84,31 @@ void run_remove_authorities(const Config& config, const CertificateArguments& ar
   print_authority_result(config, arguments, "Left only the newest CA in");
 }
 
+void parse_roles(const std::vector<std::string>& names, CertificateRequest& request) {
+  for (const std::string& name : names) {
+    CertificateRole role = CertificateRole::kClient;
+    for (const CertificateRole other : {CertificateRole::kSubscriber, CertificateRole::kAdmin}) {
+      if (name == get_name(other)) role = other;
+    }
+    for (const CommandRole command_role : kCommandRoles) {
+      if (name == get_name(command_role)) request.command_roles.insert(command_role);
+    }
+    if (std::exchange(request.role, role).value_or(role) != role)
+      throw CLI::ValidationError("--role", "subscriber and admin cannot be combined with another role");
+  }
+}
+
 void add_issue_options(CLI::App& command, CertificateArguments& arguments) {
-  static const std::map<std::string, CertificateRole> roles = {{"client", CertificateRole::kClient},
-                                                               {"subscriber", CertificateRole::kSubscriber},
-                                                               {"admin", CertificateRole::kAdmin}};
   CLI::App* subject = command.add_option_group("Subject")->require_option(1);
   CLI::Option* name = subject->add_option("--name", arguments.request.name, "A client, subscriber or administrator");
   CLI::Option* replica = add_replica_option(*subject, arguments.id, "A replica or observer");
   subject->add_flag("--all", arguments.renews_all, "Every certificate in tls_directory");
   command
-      .add_option_function<std::string>(
-          "--role", [&arguments](const std::string& role) { arguments.request.role = roles.at(role); },
-          "The role of --name; without it, a renewal keeps its roles")
-      ->check(CLI::IsMember(roles))
+      .add_option_function<std::vector<std::string>>(
+          "--role", [&arguments](const std::vector<std::string>& names) { parse_roles(names, arguments.request); },
+          "The roles of --name; without it, a renewal keeps its roles, and a new gateway is an authorizer")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"authorizer", "clearing", "account_admin", "client", "subscriber", "admin"}))
       ->needs(name);
   command.add_flag("--voter", arguments.is_voter, "Let a --replica that is not a founding member be promoted and vote")
       ->needs(replica);

@@ -23,6 +23,7 @@ struct ConnectionInfo {
   IpEndpoint remote;
   bool has_observer_certificate = false;  // Both describe the remote side.
   bool has_learner_certificate = false;
+  std::uint8_t withheld_roles = 0;  // The CommandRole bits that the remote certificate lacks.
 };
 
 struct TransferResult {

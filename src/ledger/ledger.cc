@@ -155,7 +155,8 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
               },
           .max_version = Ledger::kMaxVersion,
           .result_names = get_result_names(),
-          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms", "id_retention_s"}};
+          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms", "id_retention_s"},
+          .get_required_role = card::get_required_role};
 }
 
 void visit_accounts(const StateMachine& machine, const std::function<void(const AccountRecord&)>& visitor) {

@@ -140,17 +140,5 @@ const char* get_name(Operation operation) noexcept {
   return "unknown";
 }
 
-const char* get_name(Role role) noexcept {
-  switch (role) {
-    case Role::kAuthorizer:
-      return "authorizer";
-    case Role::kClearing:
-      return "clearing";
-    case Role::kAccountAdmin:
-      return "account_admin";
-  }
-  return "unknown";
-}
-
 }  // namespace card
 }  // namespace flatlog::ledger

@@ -181,11 +181,31 @@ CertificateRole get_implied_role(std::string_view name) {
   return CertificateRole::kClient;
 }
 
+std::set<CommandRole> select_command_roles(const CertificateRequest& request) {
+  if (!request.command_roles.empty()) return request.command_roles;
+  if (request.name == get_name(CertificateRole::kClient)) return {kCommandRoles.begin(), kCommandRoles.end()};
+  return {CommandRole::kAuthorizer};
+}
+
+bool keeps_subject(const std::filesystem::path& previous_path, const CertificateRequest& request) {
+  if (!std::filesystem::exists(previous_path)) return false;
+  if (!request.role) return true;
+  if (request.role != CertificateRole::kClient || !request.command_roles.empty()) return false;
+  const CertificateSubject subject(*read_pem_file<CertificatePointer>(previous_path, PEM_read_bio_X509));
+  const auto has_role = [&](CertificateRole role) { return subject.check_role(request.cluster_id, role).empty(); };
+  return has_role(CertificateRole::kClient) && !has_role(CertificateRole::kSubscriber) &&
+         !has_role(CertificateRole::kAdmin);
+}
+
 // The subject holds the roles, and is the identity that owns sessions.
 void set_subject(X509& certificate, const std::filesystem::path& previous_path, const CertificateRequest& request) {
-  if (request.role || !std::filesystem::exists(previous_path)) {
-    add_subject_field(certificate, NID_organizationalUnitName,
-                      get_name(request.role.value_or(get_implied_role(request.name))));
+  if (!keeps_subject(previous_path, request)) {
+    const CertificateRole role = request.role.value_or(get_implied_role(request.name));
+    add_subject_field(certificate, NID_organizationalUnitName, get_name(role));
+    if (role == CertificateRole::kClient) {
+      for (const CommandRole command_role : select_command_roles(request))
+        add_subject_field(certificate, NID_organizationalUnitName, get_name(command_role));
+    }
     add_subject_field(certificate, NID_commonName, request.name);
     return;
   }

@@ -2,9 +2,11 @@
 // and CN=<name>. The name of a peer is node-<id>.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +16,9 @@
 namespace flatlog {
 
 enum class CertificateRole : std::uint8_t { kPeer, kClient, kSubscriber, kAdmin };
+
+// Beside the role client, they select its commands.
+inline constexpr std::array kCommandRoles{CommandRole::kAuthorizer, CommandRole::kClearing, CommandRole::kAccountAdmin};
 
 // Beside the role peer, it withholds the peer channel.
 inline constexpr const char* kObserverRoleName = "observer";
@@ -62,6 +67,9 @@ struct CertificateRequest {
   int validity_days = 825;
   bool is_observer = false;  // Adds kObserverRoleName, also to a subject that is kept.
   bool is_learner = false;   // The same for kLearnerRoleName.
+  // For kClient. If it is empty, an existing client certificate keeps its subject, a new one with the name "client"
+  // gets all, and any other gets kAuthorizer.
+  std::set<CommandRole> command_roles;
 };
 
 // Returns whether `directory` has a certificate for node `id` with neither kObserverRoleName nor kLearnerRoleName.

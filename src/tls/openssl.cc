@@ -63,6 +63,17 @@ bool CertificateSubject::is_observer() const { return std::ranges::count(roles_,
 
 bool CertificateSubject::is_learner() const { return std::ranges::count(roles_, kLearnerRoleName) > 0; }
 
+std::uint8_t CertificateSubject::get_withheld_roles() const {
+  std::uint8_t withheld_roles = 0;
+  bool names_role = false;
+  for (const CommandRole role : kCommandRoles) {
+    const bool is_named = std::ranges::count(roles_, get_name(role)) > 0;
+    if (!is_named) withheld_roles |= static_cast<std::uint8_t>(role);
+    names_role = names_role || is_named;
+  }
+  return names_role || std::ranges::count(roles_, get_name(CertificateRole::kClient)) == 0 ? withheld_roles : 0;
+}
+
 std::string CertificateSubject::check_role(ClusterId cluster_id, CertificateRole role) const {
   if (!has_cluster_id(cluster_id)) {
     return fmt::format("cluster_id {0} needs a certificate with O={0}, not \"{1}\"", cluster_id, text_);

@@ -56,6 +56,8 @@ class CertificateSubject {
   [[nodiscard]] const std::string& get_display_name() const { return names_.empty() ? text_ : names_.front(); }
   [[nodiscard]] bool is_observer() const;
   [[nodiscard]] bool is_learner() const;
+  // Returns the bits of the command roles that it does not name. A client that names none has all, as in version 0.3.
+  [[nodiscard]] std::uint8_t get_withheld_roles() const;
   [[nodiscard]] bool has_cluster_id(ClusterId cluster_id) const;
   // Never 0. It depends only on the subject, so it survives renewal.
   [[nodiscard]] std::uint64_t compute_identity() const;

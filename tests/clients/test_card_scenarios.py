@@ -1,7 +1,7 @@
 """Runs tests/vectors/card_scenarios.json through each language and the command line, on a real cluster.
 
-A driver program reads the fields of a Step from each line, and prints `invalid` or the fields of the result, in the
-order of the Python client's result types.
+A driver program reads the fields of a Step from each line, and prints `invalid`, `permission_denied` or the fields of
+the result, in the order of the Python client's result types.
 """
 
 import json
@@ -12,9 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from typing import NamedTuple
 
+import pytest
 from local_cluster import EXECUTABLE, REPOSITORY_ROOT, TIMEOUT_S
 
-from flatlog import CardLedger, Client, card
+from flatlog import CardLedger, Client, Ledger, RefusedError, card
 from flatlog.audit import AuditSubscription, CommandEvent, ExpiryEvent, list_ledger
 from flatlog.card import AccountStatus, Flag, MessageId, Operation
 from flatlog.ledger import Code
@@ -25,6 +26,7 @@ DRIVER_SOURCES = {
     "java": "clients/java/tests/CardDriver.java",
     "go": "clients/go/flatlog/internal/carddriver/main.go",
 }
+PERMISSION_DENIED = "permission_denied"
 RESULT_TYPES = {Operation.GET_ACCOUNT: card.AccountResult, Operation.GET_HOLD: card.HoldResult,
                 Operation.GET_OUTCOME: card.OutcomeResult, Operation.GET_BATCH: card.BatchResult}
 
@@ -67,6 +69,8 @@ class ProgramDriver:
         with self._lock:
             print(*step[:2], *map(int, step[2:]), file=self._process.stdin, flush=True)
             words = self._process.stdout.readline().split()
+        if words == [PERMISSION_DENIED]:
+            return PERMISSION_DENIED
         return None if words == ["invalid"] else step.make_result(map(json.loads, words))
 
 
@@ -75,6 +79,12 @@ class PythonDriver:
         self._ledger = CardLedger(client)
 
     def execute_step(self, step):
+        try:
+            return self._execute_request(step)
+        except RefusedError as error:
+            return error.completion.reason.name.lower()
+
+    def _execute_request(self, step):
         request, ledger = step.make_request(), self._ledger
         try:
             assert card.decode_request(card.encode_request(request)) == request
@@ -124,6 +134,9 @@ class CommandLineDriver:
         if not process.stdout:
             return None
         report = json.loads(process.stdout)
+        if report.get("reason") == PERMISSION_DENIED:
+            assert process.returncode == 1 and "lacks the role" in process.stderr
+            return PERMISSION_DENIED
         assert (process.returncode == 0) == (report["result"] == "ok")
         report |= {"code": Code[report["result"].upper()], "outcome_code": Code[report.get("outcome", "ok").upper()],
                    "status": AccountStatus[report.get("account_status", "active").upper()],
@@ -218,10 +231,54 @@ def check_audit(cluster, results, driver_count):
     assert expiries.count((200, 400, 600)) == driver_count
 
 
-def test_scenarios_pass_in_every_language(installation, start_cluster, tmp_path_factory):
-    commands = {language: getattr(installation, f"build_{language}")(REPOSITORY_ROOT / path,
-                                                                     tmp_path_factory.mktemp(language))
-                for language, path in DRIVER_SOURCES.items()}
+@pytest.fixture(scope="module")
+def commands(installation, tmp_path_factory):
+    return {language: getattr(installation, f"build_{language}")(REPOSITORY_ROOT / path,
+                                                                 tmp_path_factory.mktemp(language))
+            for language, path in DRIVER_SOURCES.items()}
+
+
+def check_command_roles(driver, key, roles):
+    """No account exists, so an admitted command gets a decline."""
+    hold = Step(key, "H", Operation.HOLD, origin_time_s=int(time.time()), account_id=1, amount=1, currency=840)
+    post = hold._replace(key=key + "/post", operation=Operation.POST, counterparty_id=2)
+    adjust = hold._replace(key=key + "/adjust", operation=Operation.ADJUST)
+    required_roles = [
+        *((step, "authorizer") for step in (hold, adjust, post, post._replace(flags=Flag.REVERSE))),
+        *((step._replace(flags=Flag.FORCE), "clearing") for step in (hold, adjust, post)),
+        (post._replace(flags=Flag.BATCH, row=1), "clearing"),
+        (Step(operation=Operation.SET_ACCOUNT, account_id=9, version=1, currency=840), "account_admin"),
+    ]
+    for step, role in required_roles:
+        result = driver.execute_step(step)
+        assert result is not None and (result == PERMISSION_DENIED) == (role not in roles), (key, step)
+    assert driver.execute_step(Step(operation=Operation.GET_ACCOUNT, account_id=1)).code == Code.UNKNOWN_ACCOUNT
+
+
+def test_each_role_admits_only_its_commands_in_every_language(commands, start_cluster, tmp_path):
+    cluster = start_cluster(tls="true")
+    (tmp_path / "rows.csv").write_text("account,counterparty,amount,currency\n1,2,5,840\n")
+    for roles in ("authorizer", "clearing", "account_admin", "authorizer,account_admin"):
+        cluster.run("admin", "issue-certificate", "--name=client", f"--role={roles}")
+        with ExitStack() as cleanup:
+            for language, driver in start_drivers(cleanup, commands, cluster).items():
+                check_command_roles(driver, f"{roles}/{language}", roles)
+        load = subprocess.run([EXECUTABLE, "ledger", "load", tmp_path / "rows.csv", "--config", cluster.config_path,
+                               "--batch-name", roles], capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert (PERMISSION_DENIED in load.stderr) == (roles != "clearing")
+        for arguments, role in ((("deposit", "--account=7", "--amount=5"), "clearing"),
+                                (("hold", "--account=8", "--hold-id=1", "--amount=5"), "authorizer"),
+                                (("release", "--hold-id=1"), "authorizer"),
+                                (("settle", "--hold-id=1", "--amount=5"), "authorizer")):
+            report = json.loads(cluster.run("ledger", *arguments, "--json", check=False))
+            assert (report.get("reason") == PERMISSION_DENIED) == (role not in roles), (roles, arguments)
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        with pytest.raises(RefusedError, match=PERMISSION_DENIED):
+            Ledger(client).deposit(7, 9 * 10**18)
+        assert Ledger(client).get_balance(7).available == 5
+
+
+def test_scenarios_pass_in_every_language(commands, start_cluster):
     assert card.derive_id("abc") == 0x2322AE5DDE404141EACF018FBF1678BA and len(VECTORS["scenarios"]) == 40
     # Only the scenarios that wait depend on time, so the others get a cluster with the default durations.
     for selects_waiting in (False, True):

@@ -5,12 +5,15 @@ import flatlog.Client;
 import flatlog.ClientOptions;
 import flatlog.Ledger;
 import flatlog.LedgerId;
+import flatlog.RefusedException;
 import flatlog.ResultCode;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.Scanner;
+import java.util.concurrent.ExecutionException;
 
 /** Executes the card requests on standard input. tests/clients/test_card_scenarios.py has the format. */
 public final class CardDriver {
@@ -28,9 +31,19 @@ public final class CardDriver {
           System.out.println("invalid");
           continue;
         }
-        printFields(executeRequest(new Ledger(client), request));
+        try {
+          printFields(executeRequest(new Ledger(client), request));
+        } catch (ExecutionException exception) {
+          printRefusal((RefusedException) exception.getCause());
+        } catch (RefusedException exception) {
+          printRefusal(exception);
+        }
       }
     }
+  }
+
+  private static void printRefusal(RefusedException refusal) {
+    System.out.println(refusal.getReason().name().toLowerCase(Locale.ROOT));
   }
 
   private static LedgerId deriveId(String key) {

@@ -133,6 +133,7 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   if (free_slots_.empty()) return 1;
   Slot& slot = slots_[free_slots_.pop()];
   slot.identity = connection->get_info().identity;
+  slot.withheld_roles = connection->get_info().withheld_roles;
   slot.is_admin = connection->get_info().channel == Channel::kAdmin;
   slot.token = shared_.connections.get_token(get_channel_slot_index(slot));
   slot.connection = std::move(connection);
@@ -329,7 +330,8 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
                               .read_time_ns = read_time_ns_,
                               .payload_checksum = compute_payload_checksum(payload),
                               .channel_index = channel_.index,
-                              .type = RequestType{request.frame.type}},
+                              .type = RequestType{request.frame.type},
+.withheld_roles = slot.withheld_roles},
                              slot.identity,
                              request.mark,
                              slot.token,

@@ -70,6 +70,7 @@ class ClientAgent final : public Agent {
     Nanoseconds last_read_ns = 0;
     bool is_paused = false;  // Not in the poller, because of flow control.
     bool is_admin = false;
+    std::uint8_t withheld_roles = 0;
     bool is_admitted = false;  // Any other client connection gets kBusy for the requests that need a leader.
     bool is_queued = false;    // In ready_slots_ or blocked_slots_.
     bool has_datagram_channel = false;

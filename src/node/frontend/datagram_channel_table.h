@@ -15,7 +15,9 @@ struct DatagramChannelInfo {
   std::uint64_t channel_id = 0;
   std::uint64_t connection_token = 0;
   std::uint64_t identity = 0;
-  std::uint64_t client_token = 0;
+  std::uint32_t client_token = 0;
+  std::uint8_t withheld_roles = 0;
+  std::array<std::uint8_t, 3> reserved_bytes{};
   IpAddress remote_host{};
   IpAddress local_host{};
   PacketKeys keys;

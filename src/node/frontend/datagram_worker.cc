@@ -119,7 +119,8 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
               .request_number = header.min_request_number + request.frame.reserved,
               .request_number_offset = request.frame.reserved,
               .remote_port = datagram.remote.port,
-              .type = type},
+              .type = type,
+.withheld_roles = channel.withheld_roles},
              channel.identity,
              request.mark,
              channel.connection_token,
@@ -165,7 +166,7 @@ void DatagramWorker::queue_packet(const DatagramChannelInfo& channel, std::uint1
                                   std::size_t body_size_bytes) {
   const PacketHeader header{.channel_id = channel.channel_id,
                             .packet_number = ++packet_number_,
-                            .client_token = static_cast<std::uint32_t>(channel.client_token)};
+                            .client_token = channel.client_token};
   output_[output_count_] = {
       seal_packet(cipher_.get(), channel.keys.sending, header, output_buffers_[output_count_], body_size_bytes),
       {channel.remote_host, remote_port},

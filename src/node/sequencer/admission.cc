@@ -243,6 +243,9 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
   WindowSlot& slot = sessions.get_window_slot(session, sequence);
   if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
   const bool is_appended = is_in_flight(requester, slot.admitted_index);
+  if (!is_appended && !has_required_role(requester, payload)) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kPermissionDenied);
+  }
   if (requester.is_datagram() && (requester.is_repeat != 0 || !replies_.has_room_for_datagram())) {
     // A repeat that is not in the log was refused the first time, and stays refused. One that is gets the first's
     // reply.
@@ -260,6 +263,12 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
                                             .type = EntryType::kCommand},
                                            payload);
   defer_appended(requester, slot.admitted_index);
+}
+
+bool Admission::has_required_role(const Requester& requester, Bytes command) const {
+  const auto get_required_role = state_.get_type().get_required_role;
+  return requester.withheld_roles == 0 || get_required_role == nullptr ||
+         (requester.withheld_roles & static_cast<std::uint8_t>(get_required_role(command))) == 0;
 }
 
 // Returns whether the entry at `index` is the requester's command, and not yet applied.

@@ -44,6 +44,7 @@ class Admission {
   void admit_query(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const RequestRecord& record, Session& session, Bytes payload);
+  [[nodiscard]] bool has_required_role(const Requester& requester, Bytes command) const;
   [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "support/io_test_support.h"
+#include "tls/openssl.h"
 
 namespace flatlog {
 namespace {
@@ -40,6 +41,36 @@ TEST_F(CertificatesTest, RenewalByRootKeepsTheOwner) {
   struct stat status{};
   ASSERT_EQ(stat(key_path.c_str(), &status), 0);
   EXPECT_EQ(status.st_uid, kServiceUserId);
+}
+
+TEST_F(CertificatesTest, NewGatewayGetsTheLeastRoleAndARenewalKeepsItsRoles) {
+  using testing::ElementsAre;
+  for (const std::optional role : {std::optional<CertificateRole>(), std::optional(CertificateRole::kClient)}) {
+    CertificateRequest request{kClusterId, role, role ? "gateway-1" : "gateway-2"};
+    EXPECT_THAT(issue_certificate(path_, request), ElementsAre("client", "authorizer"));
+    issue_certificate(path_, {.cluster_id = kClusterId,
+                              .role = CertificateRole::kClient,
+                              .name = request.name,
+                              .command_roles = {CommandRole::kClearing}});
+    EXPECT_THAT(issue_certificate(path_, request), ElementsAre("client", "clearing"));
+  }
+  EXPECT_THAT(issue_certificate(path_, {kClusterId, CertificateRole::kClient, "client"}),
+              ElementsAre("client", "authorizer", "clearing", "account_admin"));
+}
+
+std::uint8_t get_withheld_roles(const std::vector<std::string>& roles) {
+  const OpensslPointer<X509, X509_free> certificate(X509_new());
+  for (const std::string& role : roles) {
+    X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName, MBSTRING_UTF8,
+                               get_octets(role), -1, -1, 0);
+  }
+  return CertificateSubject(*certificate).get_withheld_roles();
+}
+
+TEST(CertificateSubjectTest, OnlyAClientWithoutCommandRolesHasAll) {
+  EXPECT_EQ(get_withheld_roles({"client"}), 0);
+  EXPECT_EQ(get_withheld_roles({"client", "authorizer"}), 0b110);
+  EXPECT_EQ(get_withheld_roles({"admin"}), 0b111) << "the admin channel also accepts commands";
 }
 
 }  // namespace

@@ -76,8 +76,11 @@ func main() {
 		if row != 0 {
 			request.ID = request.ID.RowID(row)
 		}
+		var refusal *flatlog.RefusedError
 		if result, err := executeRequest(context.Background(), client, request); errors.Is(err, flatlog.ErrInvalidRequest) {
 			fmt.Println("invalid")
+		} else if errors.As(err, &refusal) && refusal.Reason == flatlog.ReasonPermissionDenied {
+			fmt.Println("permission_denied")
 		} else if err != nil {
 			log.Fatal(err)
 		} else {
