@@ -26,7 +26,8 @@ public final class Gateway {
   private static final long POLL_TIMEOUT_NANOS = 100_000_000;
   private static final long BACKOFF_MILLIS = 2;
   private static final Map<CardOperation, String> KEY_PREFIXES =
-      Map.of(CardOperation.HOLD, "card_hold ", CardOperation.POST, "post ", CardOperation.ADJUST, "adjust ");
+      Map.of(CardOperation.HOLD, "card_hold ", CardOperation.POST, "post ", CardOperation.ADJUST, "adjust ",
+          CardOperation.GET_OUTCOME, "card_hold ");
 
   private static final class Payment {
     String key; // The network's name for the payment.
@@ -59,14 +60,28 @@ public final class Gateway {
       throw new IllegalArgumentException("usage: Gateway CLUSTER_TOML PAYMENTS");
     }
     String text = Files.readString(Path.of(arguments[1])).replace("\uFEFF", ""); // A byte order mark.
-    // The writer of a line without a newline may not have written all digits yet.
+    // The writer of a line without a newline may not have written all digits yet. It is sent only if the ledger has its
+    // hold, and can therefore compare the fields.
     int completeLength = text.lastIndexOf('\n') + 1;
     List<Payment> payments = readPayments(text.substring(0, completeLength));
+    boolean hasPartialLine = false;
+    try {
+      for (Payment payment : readPayments(text.substring(completeLength))) {
+        payment.nextOperation = CardOperation.GET_OUTCOME;
+        payments.add(payment);
+      }
+    } catch (IOException exception) {
+      hasPartialLine = true;
+    }
     try (EventLoop loop = EventLoop.open(Path.of(arguments[0]), ClientOptions.DEFAULT)) {
       new Gateway(payments, loop).chargePayments();
     }
+    hasPartialLine |= payments.removeIf(payment -> payment.nextOperation == CardOperation.GET_OUTCOME);
     printOutcomes(payments);
-    if (!text.substring(completeLength).isBlank()) {
+    if (payments.stream().anyMatch(payment -> payment.code == ResultCode.ID_CONFLICT)) {
+      throw new IOException("a payment differs from an earlier one with its KEY and TIME, which may be charged");
+    }
+    if (hasPartialLine) {
       throw new IOException("the last line has no newline, so it was not sent; complete it and run again");
     }
   }
@@ -100,6 +115,7 @@ public final class Gateway {
       String outcome = switch (payment.code) {
         case OK -> "charged";
         case ID_TOO_OLD -> "unknown";
+        case ID_CONFLICT -> "conflict";
         default -> "declined";
       };
       text.append(payment.key + " " + outcome + " " + payment.code.name().toLowerCase(Locale.ROOT) + "\n");
@@ -124,14 +140,16 @@ public final class Gateway {
   }
 
   /** Each message of a payment has its own id, which every gateway derives alike. */
-  private void encodeNextMessage(Payment payment) {
+  private void encodeNextRequest(Payment payment) {
     request.reset(payment.nextOperation)
         .setId(LedgerId.derive(KEY_PREFIXES.get(payment.nextOperation) + payment.key))
-        .setOriginTimeSeconds(payment.timeSeconds)
-        .setAccountId(payment.accountId)
-        .setHoldId(LedgerId.derive(payment.key))
-        .setAmount(payment.nextOperation == CardOperation.ADJUST ? 0 : payment.amount)
-        .setCurrency(payment.currency);
+        .setOriginTimeSeconds(payment.timeSeconds);
+    if (payment.nextOperation != CardOperation.GET_OUTCOME) {
+      request.setAccountId(payment.accountId)
+          .setHoldId(LedgerId.derive(payment.key))
+          .setAmount(payment.nextOperation == CardOperation.ADJUST ? 0 : payment.amount)
+          .setCurrency(payment.currency);
+    }
     if (payment.nextOperation == CardOperation.POST) {
       request.setFlags(CardRequest.FINAL).setCounterpartyId(payment.merchantId);
     }
@@ -141,8 +159,11 @@ public final class Gateway {
   /** Stops at a full window. The rest is submitted after the next completions. */
   private void submitReadyPayments() {
     for (; !ready.isEmpty(); ready.removeFirst()) {
-      encodeNextMessage(payments.get(ready.getFirst()));
-      if (loop.queueCommand(ready.getFirst(), payload, 0, payload.length) != Reason.NONE) {
+      encodeNextRequest(payments.get(ready.getFirst()));
+      Reason reason = request.getOperation() == CardOperation.GET_OUTCOME
+          ? loop.submitQuery(ready.getFirst(), payload, 0, payload.length)
+          : loop.queueCommand(ready.getFirst(), payload, 0, payload.length);
+      if (reason != Reason.NONE) {
         return;
       }
     }
@@ -166,7 +187,16 @@ public final class Gateway {
     if (payment.nextOperation == CardOperation.ADJUST) {
       return false;
     }
+    if (payment.nextOperation == CardOperation.GET_OUTCOME) {
+      if (code == ResultCode.OK) {
+        payment.nextOperation = CardOperation.HOLD;
+      }
+      return code == ResultCode.OK;
+    }
     payment.code = code;
+    if (code == ResultCode.ID_CONFLICT) {
+      return false; // The hold belongs to another payment.
+    }
     if (payment.nextOperation == CardOperation.HOLD) {
       payment.nextOperation = CardOperation.POST;
       return code == ResultCode.OK;

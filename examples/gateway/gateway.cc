@@ -3,6 +3,7 @@
 #include <flatlog/client.h>
 #include <flatlog/ledger_card.h>
 
+#include <algorithm>
 #include <chrono>
 #include <deque>
 #include <fstream>
@@ -44,22 +45,29 @@ PaymentFile read_payments(const std::string& path) {
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);  // A byte order mark.
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    if (file.eof()) return {.payments = std::move(payments), .has_partial_line = true};
     std::smatch fields;
     if (!std::regex_match(line, fields, pattern) || std::stoull(fields[2]) > UINT32_MAX ||
         std::stoull(fields[3]) == std::stoull(fields[4])) {
+      if (file.eof()) return {.payments = std::move(payments), .has_partial_line = true};
       throw std::runtime_error("expected KEY TIME ACCOUNT MERCHANT AMOUNT CURRENCY with two accounts, found " + line);
     }
     payments.push_back({fields[1], static_cast<std::uint32_t>(std::stoull(fields[2])), std::stoull(fields[3]),
                         std::stoull(fields[4]), std::stoull(fields[5]),
                         static_cast<ledger::Currency>(std::stoi(fields[6]))});
+    // A line without a newline is sent only if the ledger has its hold, and can therefore compare the fields.
+    if (file.eof()) payments.back().next_operation = card::Operation::kGetOutcome;
   }
   if (file.bad()) throw std::runtime_error("cannot read " + path);
   return {.payments = std::move(payments)};
 }
 
 // Each message of a payment has its own id, which every gateway derives alike.
-card::Request make_next_message(const Payment& payment) {
+card::Request make_next_request(const Payment& payment) {
+  if (payment.next_operation == card::Operation::kGetOutcome) {
+    return {.operation = payment.next_operation,
+            .id = card::derive_id("card_hold " + payment.key),
+            .origin_time_s = payment.time_s};
+  }
   card::Request request{.operation = payment.next_operation,
                         .id = card::derive_id(get_name(payment.next_operation) + (" " + payment.key)),
                         .origin_time_s = payment.time_s,
@@ -114,9 +122,12 @@ class Gateway {
   // Stops at a full window. The rest is submitted after the next completions.
   void submit_ready_payments() {
     for (; !ready_.empty(); ready_.pop_front()) {
-      const card::EncodedRequest request = card::encode_request(make_next_message(payments_[ready_.front()]));
+      const card::EncodedRequest request = card::encode_request(make_next_request(payments_[ready_.front()]));
       const flatlog::RequestOptions options{.token = ready_.front(), .defers_send = true};
-      if (!loop_->submit_command(session_, card::get_bytes(request), options).is_accepted()) return;
+      const flatlog::SubmitResult result = card::is_command(request.operation)
+                                               ? loop_->submit_command(session_, card::get_bytes(request), options)
+                                               : loop_->submit_query(session_, card::get_bytes(request), options);
+      if (!result.is_accepted()) return;
     }
   }
 
@@ -133,7 +144,13 @@ class Gateway {
   // Returns whether the payment has another message. A repeat has the original's code, so it takes the same steps.
   static bool advance_payment(Payment& payment, const flatlog::Completion& completion) {
     if (payment.next_operation == card::Operation::kAdjust) return false;
+    if (payment.next_operation == card::Operation::kGetOutcome) {
+      const auto outcome = card::decode_result<card::OutcomeResult>(completion.get_result()).value();
+      if (outcome.code == ledger::ResultCode::kOk) payment.next_operation = card::Operation::kHold;
+      return outcome.code == ledger::ResultCode::kOk;
+    }
     payment.code = card::decode_result(completion.get_result()).value().code;
+    if (payment.code == ledger::ResultCode::kIdConflict) return false;  // The hold belongs to another payment.
     const bool is_approved = payment.code == ledger::ResultCode::kOk;
     if (payment.next_operation == card::Operation::kHold) {
       payment.next_operation = card::Operation::kPost;
@@ -154,6 +171,7 @@ class Gateway {
 void print_outcome(const Payment& payment) {
   const char* outcome = payment.code == ledger::ResultCode::kOk ? "charged" : "declined";
   if (payment.code == ledger::ResultCode::kIdTooOld) outcome = "unknown";
+  if (payment.code == ledger::ResultCode::kIdConflict) outcome = "conflict";
   std::cout << payment.key << ' ' << outcome << ' ' << get_name(payment.code) << '\n';
 }
 
@@ -164,8 +182,15 @@ int main(int argument_count, char** arguments) {
     if (argument_count != 3) throw std::runtime_error("usage: gateway CLUSTER_TOML PAYMENTS");
     auto [payments, has_partial_line] = read_payments(arguments[2]);
     Gateway(arguments[1], payments).charge_payments();
+    if (!payments.empty() && payments.back().next_operation == card::Operation::kGetOutcome) {
+      payments.pop_back();
+      has_partial_line = true;
+    }
     for (const Payment& payment : payments) print_outcome(payment);
     if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");
+    if (std::ranges::count(payments, ledger::ResultCode::kIdConflict, &Payment::code) > 0) {
+      throw std::runtime_error("a payment differs from an earlier one with its KEY and TIME, which may be charged");
+    }
     if (has_partial_line) {
       throw std::runtime_error("the last line has no newline, so it was not sent; complete it and run again");
     }

@@ -24,7 +24,9 @@ const char* find_remedy(Status status, Reason reason) {
       {Reason::kCommandTooLarge, "a command has at most 4096 bytes"},
       {Reason::kQueryFailed,
        "the state machine threw an exception or returned too large a result; the leader's log has the cause"},
-      {Reason::kPermissionDenied, "the certificate lacks the role, which is account_admin for set-account, clearing for --force, load and deposit, "
+      {Reason::kPermissionDenied,
+       "the certificate lacks the role, which is account_admin for set-account, clearing for --force, load and "
+       "deposit, "
        "and otherwise authorizer; pass another with --certificate"},
       {Reason::kFaultInjectionDisabled, "set fault_injection = true and restart the replica"},
       {Reason::kUnknownReplica, "the replica is not a member in the required role; see `flatlog status`"},

@@ -72,7 +72,7 @@ void complete_connection(LinuxConnection& connection, const NetworkState& state,
                        .identity = subject ? subject->compute_identity() : 0,
                        .has_observer_certificate = subject && subject->is_observer(),
                        .has_learner_certificate = subject && subject->is_learner(),
- .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0}});
+                       .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0}});
   // The other replicas see a learner's new certificate only in a new handshake.
   if (tls && channel == Channel::kPeer) connection.set_closing_flag(state.tls->find_promotion_flag(tls->get_ssl()));
 }

@@ -32,7 +32,7 @@ struct Requester {
   std::uint16_t remote_port = 0;            // Of its datagram.
   std::uint32_t channel_index = 0;          // Of its client agent.
   RequestType type{};
-  std::uint8_t is_repeat = 0;  // Another copy of this datagram request may have been appended.
+  std::uint8_t is_repeat = 0;       // Another copy of this datagram request may have been appended.
   std::uint8_t withheld_roles = 0;  // Of its connection.
 };
 

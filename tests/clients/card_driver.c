@@ -69,7 +69,8 @@ int main(int argument_count, char** arguments) {
                       0);
       flatlog_completion completion;
       while (flatlog_client_poll(client, &completion, 1, INT64_MAX) == 0) continue;
-      if (completion.status == FLATLOG_STATUS_INVALID_REQUEST && completion.reason == FLATLOG_REASON_PERMISSION_DENIED) {
+      if (completion.status == FLATLOG_STATUS_INVALID_REQUEST &&
+          completion.reason == FLATLOG_REASON_PERMISSION_DENIED) {
         puts("permission_denied");
       } else {
         print_result(request.operation, completion.result, completion.result_size_bytes);

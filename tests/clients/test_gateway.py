@@ -106,6 +106,48 @@ def test_ids_are_those_of_the_guide_and_a_partial_line_is_not_sent(gateway_comma
         assert subprocess.run(["sh", "-c", '"$@" > /dev/full', "sh", *command], timeout=TIMEOUT_S).returncode == 1
 
 
+@pytest.fixture
+def run_gateway(gateway_command, start_cluster, tmp_path):
+    """Returns a function that returns the exit status, the output and the total that account 2 has paid."""
+    cluster, now_s = start_cluster(), int(time.time())
+    command = [*gateway_command, cluster.config_path, tmp_path / "payments"]
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        ledger = CardLedger(client)
+        open_accounts(ledger)
+
+        def run_with_payments(text, redirection=""):
+            (tmp_path / "payments").write_text(text.replace("TIME", str(now_s)))
+            process = subprocess.run(["sh", "-c", f'"$@" {redirection}', "sh", *command], stdout=subprocess.PIPE,
+                                     text=True, timeout=TIMEOUT_S)
+            account = ledger.get_account(2)
+            assert account.held == 0
+            return process.returncode, process.stdout, -account.posted
+
+        yield run_with_payments
+
+
+def test_changed_payment_under_the_same_key_is_an_error(run_gateway):
+    assert run_gateway("a TIME 2 50 100 840\n") == (0, "a charged ok\n", 100)
+    for fields in ("2 50 101 840", "3 50 100 840", "2 3 100 840"):
+        assert run_gateway(f"a TIME {fields}\nb TIME 2 50 7 840\n") == (
+            1, "a conflict id_conflict\nb charged ok\n", 107)
+    assert run_gateway("a TIME 2 50 100 840\n") == (0, "a charged ok\n", 107)
+
+
+def test_line_without_a_newline_gets_its_earlier_outcome(run_gateway):
+    text = "a TIME 2 50 100 840\nb TIME 2 50 30 840\n"
+    for partial_text in (text[:-1], text[:-5]):
+        assert run_gateway(partial_text) == (1, "a charged ok\n", 100)
+    for complete_text in (text, text[:-1]):
+        assert run_gateway(complete_text) == (0, "a charged ok\nb charged ok\n", 130)
+    assert run_gateway(text[:-2]) == (1, "a charged ok\nb conflict id_conflict\n", 130)
+
+
+def test_closed_standard_output_is_an_error_and_the_next_run_has_the_outcome(run_gateway):
+    assert run_gateway("a TIME 2 50 100 840\n", ">&-") == (1, "", 100)
+    assert run_gateway("a TIME 2 50 100 840\n") == (0, "a charged ok\n", 100)
+
+
 def test_start_error_at_a_full_session_table_names_the_limit(gateway_command, start_cluster, tmp_path):
     cluster = start_cluster(max_sessions=1)
     write_payments(tmp_path / "payments", [(2, MERCHANT_ID, 100)])

@@ -331,7 +331,7 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
                               .payload_checksum = compute_payload_checksum(payload),
                               .channel_index = channel_.index,
                               .type = RequestType{request.frame.type},
-.withheld_roles = slot.withheld_roles},
+                              .withheld_roles = slot.withheld_roles},
                              slot.identity,
                              request.mark,
                              slot.token,

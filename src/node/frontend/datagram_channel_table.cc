@@ -24,7 +24,14 @@ std::uint64_t DatagramChannelTable::open_channel(std::size_t slot_index, const C
   const std::uint64_t channel_id = generation << kSlotIndexBits | slot_index;
   const ConnectionInfo& info = connection.get_info();
   slot.replay_window = std::bit_cast<std::uint64_t>(ReplayWindow{static_cast<std::uint8_t>(generation), 0, 1});
-  slot.info.store({channel_id, connection_token, info.identity, client_token, info.withheld_roles, {}, info.remote.host, info.local.host,
+  slot.info.store({channel_id,
+                   connection_token,
+                   info.identity,
+                   client_token,
+                   info.withheld_roles,
+                   {},
+                   info.remote.host,
+                   info.local.host,
                    connection.derive_packet_keys(channel_id)});
   return channel_id;
 }

@@ -120,7 +120,7 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
               .request_number_offset = request.frame.reserved,
               .remote_port = datagram.remote.port,
               .type = type,
-.withheld_roles = channel.withheld_roles},
+              .withheld_roles = channel.withheld_roles},
              channel.identity,
              request.mark,
              channel.connection_token,
@@ -164,9 +164,8 @@ std::size_t DatagramWorker::queue_replies(std::span<DatagramReply> replies, Nano
 
 void DatagramWorker::queue_packet(const DatagramChannelInfo& channel, std::uint16_t remote_port,
                                   std::size_t body_size_bytes) {
-  const PacketHeader header{.channel_id = channel.channel_id,
-                            .packet_number = ++packet_number_,
-                            .client_token = channel.client_token};
+  const PacketHeader header{
+      .channel_id = channel.channel_id, .packet_number = ++packet_number_, .client_token = channel.client_token};
   output_[output_count_] = {
       seal_packet(cipher_.get(), channel.keys.sending, header, output_buffers_[output_count_], body_size_bytes),
       {channel.remote_host, remote_port},
