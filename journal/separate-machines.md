@@ -9,3 +9,28 @@ Questions that need separate machines:
 2. Which thread or link limits flatlog there, and does it hold the peak after the changes to packets and threads?
 
 The smallest cluster that answers them has five voters with 8 cores. Two gateway machines saturated earlier, so it has four.
+
+## The network is limited by packets
+
+One run of 10 s per row, at add07cd: 2,000 connections from four gateways, TLS, durable writes and an MTU of 60,000 bytes. The
+latencies are the range over the gateways, in ms.
+
+| Program | Offered per second | Answered `ok` | p50 | p99 |
+|---|---|---|---|---|
+| Probe | 40,000 | 39,800 | 11 to 13 | 130 to 424 |
+| Probe | 60,000 | 60,000 | 23 to 24 | 84 to 145 |
+| Probe | 80,000 | 69,000 | 48 to 65 | 131 to 944 |
+| Probe with 1, 2 and 3 threads | 300,000 | 78,000, 67,000, 51,000 | Up to 2,500 | Seconds |
+| flatlog | 60,000 | 55,000 | 35 to 37 | 392 to 663 |
+| flatlog | 100,000 | 63,000 | 98 to 319 | Seconds |
+| flatlog | 300,000 | 58,000 | 170 to 3,775 | Seconds |
+| flatlog, compact threads; two of the gateways did not finish in time | 300,000 | 34,000 at each of the other two | 26 to 33 | 524 to 713 |
+| 0.3.0 | 300,000 | 119,000 | 447 to 4,496 | Seconds |
+
+The leader's tunnel is one thread. It was at 87 to 99% of a core in every row in which it was sampled, and passed at most 95,000 packets/s
+in and 89,000 out, whether the leader sent 52 or 173 MB/s. The guess that bytes or flatlog's own threads limit these machines was wrong.
+
+- One datagram per command cannot exceed about 75,000 commands/s here. 0.3.0 probably commits more because refused sessions move to
+  TCP, which joins a session's commands into one packet.
+- At 60,000/s, flatlog's clients retransmitted 13% of their commands, on a path that lost none of the probe's.
+- Dedicated threads spun on six of the eight cores, and left less than half a core idle.

@@ -51,6 +51,17 @@ void check_call(ssize_t result, const char* call_name) {
   if (result < 0) throw_system_error("{} failed", call_name);
 }
 
+// Ends the process if `run` throws, since the other threads never return.
+template <typename Function>
+void run_or_exit(const Function& run) {
+  try {
+    run();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    _exit(1);
+  }
+}
+
 // Returns a blocking socket after `attach`, which is bind or connect.
 FileDescriptor open_socket(int type, const std::string& host, std::uint16_t port, decltype(&connect) attach) {
   const std::optional<SocketAddress> address = parse_numeric_address(host, port);
@@ -194,7 +205,8 @@ class LeaderThread {
 
 void run_leader(const Options& options) {
   std::vector<std::jthread> threads;
-  while (threads.size() < options.thread_count) threads.emplace_back([&] { LeaderThread(options).serve_commands(); });
+  while (threads.size() < options.thread_count)
+    threads.emplace_back([&] { run_or_exit([&] { LeaderThread(options).serve_commands(); }); });
 }
 
 // Sends one thread's share of the commands open loop, and returns the times from their due times to their replies.
@@ -234,7 +246,7 @@ void run_gateway(const Options& options) {
     std::vector<std::jthread> threads;
     threads.reserve(histograms.size());
     for (std::size_t index = 0; index < histograms.size(); ++index)
-      threads.emplace_back([&, index] { histograms[index] = measure_commands(options, index); });
+      threads.emplace_back([&, index] { run_or_exit([&] { histograms[index] = measure_commands(options, index); }); });
   }
   Histogram total;
   for (const Histogram& histogram : histograms) total.merge_histogram(histogram);
@@ -275,10 +287,7 @@ int run_probe(int argument_count, char** arguments) {
 }  // namespace flatlog::bench
 
 int main(int argument_count, char** arguments) {
-  try {
-    return flatlog::bench::run_probe(argument_count, arguments);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
-    return 1;
-  }
+  int exit_status = 0;
+  flatlog::bench::run_or_exit([&] { exit_status = flatlog::bench::run_probe(argument_count, arguments); });
+  return exit_status;
 }
