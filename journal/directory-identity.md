@@ -9,7 +9,7 @@ Both were found by independent model testers of 0.3.0.
    volumes resumed from the copies below them, and a balance of 1000 became 100. The `/etc/fstab` check made the same mistake.
 2. A replica was rebuilt in any empty directory. If that was a missing volume's mount point, only two record files kept the returning
    volume from counting. With both lost, the cluster resumed from the old log. No design can repair that afterwards
-   ([the two histories](bug-directory-record-lost.md)), so the rebuild itself has to be refused.
+   ([the two histories](bugs/identity/directory-record-lost.md)), so the rebuild itself has to be refused.
 
 ## Identity
 

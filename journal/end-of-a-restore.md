@@ -1,7 +1,7 @@
 # Where a restore may end
 
 **Problem.** `restore` took its sources for complete unless a heuristic objected. A copy of an archive that was made at index 508 of 1,013
-restored with exit status 0. [Earlier fixes](bug-archive-lacks-newest-file.md) had added a trailer, and then guesses from file sizes for files
+restored with exit status 0. [Earlier fixes](bugs/backup/archive-lacks-newest-file.md) had added a trailer, and then guesses from file sizes for files
 without one: a last file of 256 MiB, or just above the multiple of 1 MiB at which its predecessor ended.
 
 **Why no check of the files can work.** An archive whose archiver stopped at index N, and a copy that was made at N of one that went on,
@@ -18,7 +18,7 @@ A backup records its last index in each header. One with an `.uncommitted` file 
 A backup beside an archive does not: the archive is there to reach further.
 
 `--to latest` does not disable the exact evidence, which is a trailer, a `.gap` file or a recorded end. Scripts will pass it always, and would otherwise
-lose checks that they had. For that reason an archive that is [split at a gap](bug-archive-split-at-gap-refused.md) still needs `--to N`.
+lose checks that they had. For that reason an archive that is [split at a gap](bugs/backup/archive-split-at-gap-refused.md) still needs `--to N`.
 
 The refusal reads only the newest file of each directory, so it does not wait for a replay. `recover --from` needs no flag: `--lost-replicas` has
 already accepted that the result is whatever survived.

@@ -2,7 +2,7 @@
 
 **Problem.** An embedded state machine changed without a new version, and saved a snapshot before any result showed the change. After the
 return to the previous executable, the node answered a query with 10,000 instead of 10. A snapshot did not name the code that had computed it.
-[Comparing the states' bytes by vote](bug-unconfirmed-snapshot.md) had failed, because it stopped programs that answer correctly.
+[Comparing the states' bytes by vote](bugs/state-machines/unconfirmed-snapshot.md) had failed, because it stopped programs that answer correctly.
 
 **Decision.** A snapshot's header slot lists code ids in the order of their first use. A node whose id is listed but not last replaces the
 snapshot before recovery loads it. This compares no state, needs no vote, and at worst costs a correct program one download and a warning.

@@ -1,7 +1,7 @@
 # Learners' certificates
 
 **Problem.** A replica without a leader must follow one that was promoted after the end of its log. So it could not refuse a
-learner or a spare, and such a key could write its log or report a false removal. [The earlier analysis](bug-spare-key-reports-removal.md)
+learner or a spare, and such a key could write its log or report a false removal. [The earlier analysis](bugs/security/spare-key-reports-removal.md)
 concluded that only a protocol for Byzantine faults separates the two. That was wrong: the CA is a party that everyone trusts, and it can sign the promotion.
 
 | Option | Result |

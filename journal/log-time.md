@@ -46,7 +46,7 @@ durations.
 
 **Problem.** In 0.3.0 an old anchor could be ahead, because it had missed a slowdown, and a new one could be late, because its frame had waited.
 The code guessed which, from round trips and intervals. Six fixes each moved the error to another history, and
-[two](bug-anchor-bounds-lose-time.md) [sets](bug-log-time-behind-after-reboot.md) were reverted. On real processes with correct clocks, a hold of 300 s still
+[two](bugs/log-time/anchor-bounds-lose-time.md) [sets](bugs/log-time/log-time-behind-after-reboot.md) were reverted. On real processes with correct clocks, a hold of 300 s still
 expired after 2 s: log time lagged after a long outage, and the next reboot of all hosts took that lag for a second outage.
 
 The options were first compared in a randomized model of Raft with pauses, partitions, slow links, reboots and wrong clocks.
@@ -55,7 +55,7 @@ The options were first compared in a randomized model of Raft with pauses, parti
 |---|---|
 | No state: the time that a majority of wall clocks has reached | Early in nearly every seed, since a majority may be wrong. |
 | An approximation of the rules of 0.3.0 | Early in 827 of 6,000 runs. |
-| Record each slowdown in the log | A [prototype](bug-outdated-anchor-undoes-slowdown.md) needed a format and still failed. |
+| Record each slowdown in the log | A [prototype](bugs/log-time/outdated-anchor-undoes-slowdown.md) needed a format and still failed. |
 | A slowdown starts a term, so the log's terms show which anchors missed one; each replica saves its lag | Chosen. No violation in 6,000 runs with 62,191 elections. |
 
 Each rule is needed. Of 300 seeds, this many were early without it: the 0.1% for drift, 169; ranking by term, 73; comparing the anchor's term with the

@@ -2,7 +2,7 @@
 
 **Problem.** Voter 3 of {1, 2, 3} is down while the voters become {4, ..., 8}. Later 1 and 2 start on disks from before the
 changes, 3 starts too, and no member reaches them. They elect a second leader, and a client that finds it loses commands.
-The [first fix](bug-removed-replicas-elect-leader.md) tells removed replicas of their removal, so it needs a link to a member, or
+The [first fix](bugs/membership/removed-replicas-elect-leader.md) tells removed replicas of their removal, so it needs a link to a member, or
 a replica that was still running when its removal committed. A simulator scenario with a partition and without that luck
 broke a safety property of the history checker (`OldDisksWithOldStateDirectoriesCommitConflictingEntries`).
 

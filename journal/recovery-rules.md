@@ -43,8 +43,8 @@ In each row, the replicas that can communicate have the same disks, markers and 
 | A host reboots. | The directory moves to a host with the same machine id and `marker_directory`, and later returns. | Outside the bound, if fewer than Q others stored the move. |
 | A host without a stable machine id reboots. | Its volume is cloned to another such host with the same name, or to another container, and later returns. | The same. Treating it as a move would need an operator after each reboot of such a cluster. The directory's inode still reveals a copy of the files. |
 | Replicas 2 and 3 restart during an upgrade. | Replica 3 moved and returned, and replica 2 never stored its record. | Covered once all members are upgraded and hold all records, and removed replicas are stopped. |
-| Voters {1, 2, 3} reboot. | The cluster grew without replica 3, disks 1 and 2 are old, and no later voter is heard. | A replica that is cut off from the current leader and [all its followers](bug-followers-silent-to-old-disks.md) counts as unreachable. |
-| Voters {1, 2, 3} reboot. | All three were removed, two have old disks, none has a record of it, and no member can [tell them](bug-removed-replicas-elect-leader.md). | The same. |
+| Voters {1, 2, 3} reboot. | The cluster grew without replica 3, disks 1 and 2 are old, and no later voter is heard. | A replica that is cut off from the current leader and [all its followers](bugs/identity/followers-silent-to-old-disks.md) counts as unreachable. |
+| Voters {1, 2, 3} reboot. | All three were removed, two have old disks, none has a record of it, and no member can [tell them](bugs/membership/removed-replicas-elect-leader.md). | The same. |
 | A voter with a stalled disk has an uncommitted entry. | The entry is committed, and its two other copies were on disks that are now old. | Both wait, because that voter is reachable. |
 | A voter that reaches only Q voters has an uncommitted entry. | The entry is committed, and its two other copies were on disks that are now old. | It counts as unreachable, because Q + 1 connected voters are promised service. |
 

@@ -5,7 +5,7 @@
 A store through an open `mmap`, an AIO write and a fault of the device cause no event. An independent model tester overwrote 64 bytes of a
 segment through a mapping, and the node reported nothing. Such corruption stayed hidden until a restart, when the state in memory, from which
 the node could have saved a snapshot, was gone. No design finds it before the next acknowledgement
-([why](bug-external-write-unnoticed.md)), but rereading bounds how long it hides.
+([why](bugs/storage/external-write-unnoticed.md)), but rereading bounds how long it hides.
 
 ## Design
 

@@ -3,8 +3,8 @@
 **Problem.** `recover` inferred that the old cluster had stopped, and then did nothing to keep it so.
 
 - It took "no survivor follows a leader" as proof. That state depends on disks: a replica handles no message while it saves a term, and an observer
-  with a full ring fetches nothing. Three fixes ([1](bug-recover-forks-serving-cluster.md), [2](bug-recover-forks-behind-lagging-observer.md),
-  [3](bug-recover-forks-behind-stalled-survivor.md)) each added an inference. Two forks remained, and the third fix refused real losses.
+  with a full ring fetches nothing. Three fixes ([1](bugs/recover/recover-forks-serving-cluster.md), [2](bugs/recover/recover-forks-behind-lagging-observer.md),
+  [3](bugs/recover/recover-forks-behind-stalled-survivor.md)) each added an inference. Two forks remained, and the third fix refused real losses.
 - After a correct `recover` from one of three replicas, one lost replica returned before the survivor was stopped. The two acknowledged a deposit that the new cluster lacked.
 
 **Design.**

@@ -44,13 +44,13 @@ a commit: `DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveRollbacks`.
 
 That scenario needs a log with a block for each no-op that fits in the ring. With a smaller one, 328 uncommitted rounds filled a
 follower's log, and it could not truncate them for the next leader, because its writer waited for space. That is
-[not fixed](bug-uncommitted-no-ops-fill-log.md).
+[not fixed](bugs/consensus/uncommitted-no-ops-fill-log.md).
 
 **Retention.** `RetentionScenario` requires no `IndexNotRetained` for 4 s, and the expected failure that it replaced required 8 s.
-The limit of 5 s [remains](bug-false-not-retained.md), so that expected failure is restored.
+The limit of 5 s [remains](bugs/streams/false-not-retained.md), so that expected failure is restored.
 
-The stricter runs found [a corrupt header that outlasted a verification](bug-corrupt-header-outlasts-verification.md) and
-[an unsynced host record](bug-unsynced-host-record.md). One failure was the injector's: it ignored the log of a stopped node, and so
+The stricter runs found [a corrupt header that outlasted a verification](bugs/storage/corrupt-header-outlasts-verification.md) and
+[an unsynced host record](bugs/identity/unsynced-host-record.md). One failure was the injector's: it ignored the log of a stopped node, and so
 took a returned replica for repaired.
 
 **A false failure.** Seed 3102350 drew its unreachable minority while every node was starting, and so from the three founders. Two of

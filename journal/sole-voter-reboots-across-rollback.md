@@ -16,4 +16,4 @@ reboot, only a later entry proves that, and on an idle replica it depends on tim
 **No change.** The replica has not moved, so `bare_majority` is accurate, and `moved_replica` is conservative. In both cases it waits
 until the operator asserts that its disk is current. All 80 runs then had every deposit.
 
-The record has since been [bound to the location id](bug-stale-host-record-hides-move.md), so this sequence now counts as a move.
+The record has since been [bound to the location id](bugs/identity/stale-host-record-hides-move.md), so this sequence now counts as a move.

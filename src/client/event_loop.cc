@@ -214,7 +214,7 @@ class PollingEventLoop final : public EventLoop {
   }
 
   // With one step per poll, a caller that submits more requests per poll than a step reads would leave the replies in
-  // its sockets for seconds. See journal/bug-slow-busy-on-compact-thread.md.
+  // its sockets for seconds. See journal/bugs/overload/slow-busy-on-compact-thread.md.
   void read_backlog() {
     const std::size_t max_step_count =
         std::min<std::size_t>(std::exchange(submit_count_, 0) / DatagramEndpoint::kBatchSize, kMaxCatchUpStepCount);

@@ -1,5 +1,5 @@
 // A session id is a 44-bit number above a 20-bit table slot. The number is the registration's index until that nears
-// 2^44, and then comes from a counter. See journal/bug-session-ids-repeat.md.
+// 2^44, and then comes from a counter. See journal/bugs/overload/session-ids-repeat.md.
 #pragma once
 
 #include <algorithm>

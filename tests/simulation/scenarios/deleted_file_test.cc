@@ -154,7 +154,7 @@ TEST_F(DeletedFileScenario, EveryRebootDuringAPendingCommandIsVerified) {
   converge_cluster();
 }
 
-// See journal/bug-pending-command-blocks-rejoin.md.
+// See journal/bugs/consensus/pending-command-blocks-rejoin.md.
 TEST_F(DeletedFileScenario, TenthRebootIsVerifiedWhileAMemberIsStopped) {
   start_with_learner();
   crash_nodes({4});
@@ -169,7 +169,7 @@ TEST_F(DeletedFileScenario, TenthRebootIsVerifiedWhileAMemberIsStopped) {
   EXPECT_TRUE(get_cluster().wait_until([&] { return get_status(3).recovery_state == RecoveryState::kVerified; }));
 }
 
-// See journal/bug-uncommitted-no-ops-fill-log.md.
+// See journal/bugs/consensus/uncommitted-no-ops-fill-log.md.
 TEST_F(DeletedFileScenario, KnownIssueRebootsDuringAPendingCommandFillTheLogs) {
   ClusterOptions options{.replica_count = 3};
   options.node.disk.block_size_bytes = 4096;

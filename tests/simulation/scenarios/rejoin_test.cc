@@ -226,7 +226,7 @@ TEST_F(RejoinScenario, DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveR
   expect_full_recovery();
 }
 
-// See journal/bug-uncommitted-no-ops-fill-log.md.
+// See journal/bugs/consensus/uncommitted-no-ops-fill-log.md.
 TEST_F(RejoinScenario, RebuildsWhileAMajorityIsStalledDoNotFillAFollowersLog) {
   ClusterOptions options;
   options.node.disk.block_size_bytes = 4096;

@@ -1,4 +1,5 @@
-// Reboots beside voters whose writes exceed the disk stall timeout. See journal/bug-slow-disks-replace-rounds.md.
+// Reboots beside voters whose writes exceed the disk stall timeout. See
+// journal/bugs/consensus/slow-disks-replace-rounds.md.
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"
 

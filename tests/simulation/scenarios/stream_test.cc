@@ -171,7 +171,7 @@ TEST_F(StreamScenario, UpgradedObserverWithoutASourceServesTheEntriesOfItsLastRu
   start_nodes({1, 2, 3});
 }
 
-// The last run of the earlier version wrote no batch. See journal/bug-upgraded-observer-hides-last-entries.md.
+// The last run of the earlier version wrote no batch. See journal/bugs/streams/upgraded-observer-hides-last-entries.md.
 TEST_F(StreamScenario, KnownIssueUpgradedObserverWithoutASourceWithholdsItsLastEntries) {
   start_cluster({.replica_count = 3, .observer_count = 1});
   commit_commands(20);
@@ -424,7 +424,7 @@ TEST_F(RetentionScenario, ReplicaThatRestartsIsAwaited) {
   expect_entries_from_replica_3(stream);
 }
 
-// See journal/bug-false-not-retained.md.
+// See journal/bugs/streams/false-not-retained.md.
 TEST_F(RetentionScenario, KnownIssueEntryOfAStoppedReplicaIsReportedAsNotRetained) {
   EntryStream stream = open_stream({1, 2, 3}, 1);
   check_known_issue(!does_read_throw<IndexNotRetained>(stream), "IndexNotRetained, although replica 3 has index 1");

@@ -481,7 +481,7 @@ TEST_F(DivergenceScenario, FullRingDoesNotDelayTheResultRecord) {
   EXPECT_EQ(get_node(leader_id).get_status().last_index, last_index + 1);
 }
 
-// An expected failure; see journal/bug-changed-leader-answers-alone.md.
+// An expected failure; see journal/bugs/state-machines/changed-leader-answers-alone.md.
 TEST_F(DivergenceScenario, ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWrongAnswer) {
   start_cluster(kVersion1);
   allow_divergence();
@@ -492,7 +492,7 @@ TEST_F(DivergenceScenario, ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWron
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(800).total, 1600), "1600");
 }
 
-// An expected failure; see journal/bug-diverging-leader-answers.md.
+// An expected failure; see journal/bugs/state-machines/diverging-leader-answers.md.
 TEST_F(DivergenceScenario, LeaderWithAnUnchangedExecutableGivesNoWrongAnswer) {
   start_cluster(kVersion1);
   allow_divergence();
@@ -875,7 +875,7 @@ TEST_F(EmbeddedScenario, SnapshotRequestIsKeptWhileAnEarlierSnapshotAwaitsItsRec
   for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_node(id).get_status().snapshot_count, 2);
 }
 
-// See journal/bug-unconfirmed-snapshot.md.
+// See journal/bugs/state-machines/unconfirmed-snapshot.md.
 TEST_F(EmbeddedScenario, KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot) {
   start_embedded_cluster(kVersion1, 3, /*segment_size_factor=*/4);
   restart_node(2, kUnversionedChange);
@@ -890,7 +890,8 @@ TEST_F(EmbeddedScenario, KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot) 
   check_known_issue(get_node(2).get_status().snapshot_index == snapshot_index, "a diverged state is published");
 }
 
-// Both builds have one code id, as after a change outside the code. See journal/bug-unconfirmed-snapshot.md.
+// Both builds have one code id, as after a change outside the code. See
+// journal/bugs/state-machines/unconfirmed-snapshot.md.
 TEST_F(EmbeddedScenario, KnownIssueSnapshotKeepsAChangeOutsideTheCode) {
   start_embedded_cluster({.snapshot_error = 1});
   save_snapshots();

@@ -394,7 +394,7 @@ TEST_F(ApplyBacklogTest, LeaderAnswersItsCommandsWhileTheTargetHasABacklogToo) {
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
-// See journal/bug-slow-leader-timers-run-slow.md.
+// See journal/bugs/consensus/slow-leader-timers-run-slow.md.
 TEST_F(ApplyBacklogTest, CommandsLongerThanTwoHeartbeatIntervalsDoNotDelayTheTransfer) {
   constexpr Nanoseconds kApplyDurationNs = 8 * kHeartbeatIntervalNs;
   delays_ms_ = {{1, 5000}};

@@ -82,7 +82,7 @@ TEST_F(CoveredCorruptionTest, SkippedSegmentHeaderIsNoDamageAfterARebootAtARollo
   EXPECT_EQ(read_ids(21, last_index), get_appended_ids(21, last_index));
 }
 
-// See journal/bug-corrupt-header-outlasts-verification.md.
+// See journal/bugs/storage/corrupt-header-outlasts-verification.md.
 TEST_F(CoveredCorruptionTest, KnownIssueUnreadableFirstBlockIsDamageAfterARebootAtARollover) {
   disk.fail_block_reads(find_batch(1).file_name, 0);
   ASSERT_EQ(start_process(), kVerified);

@@ -1,0 +1,121 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and why one was chosen. A file
+describes the code at the time of writing. The [manual](../docs) describes the current product.
+
+## Latency and throughput
+
+- [The baseline, and the final commit against it](baseline.md)
+- [A data path that hides stalled threads and lost packets](data-path.md)
+- [How bytes reach peers and clients](transport.md)
+- [Which threads run the agents](threading.md)
+- [The median, and the serial step's share of the time](median-and-serial-step.md)
+- [The cost of applying an entry](apply-throughput.md)
+- [Capacity on the datagram path](capacity.md)
+- [Admission by measured delay](overload.md)
+- [Connection setup and closing](connection-setup.md)
+- [Balancing connections among client agents](connection-balancing.md)
+- [Delay that the host adds](host-jitter.md)
+- [Instruments for a tail of 250 µs](instruments.md)
+- [The peak on separate machines](separate-machines.md)
+- [Scale and separate machines](scale.md)
+
+## Consensus and availability
+
+- [How a follower that is behind catches up, and what follows from it](replication-design.md)
+- [The structure of Raft, and four outages](raft-structure.md)
+- [Detecting a dead or silent leader](failure-detection.md)
+- [One health model and one leadership policy](health-model.md)
+- [Sites and leader priorities](sites.md)
+- [Elections and transfers under packet loss](peer-packet-loss.md)
+- [The tail during follower and disk faults](follower-faults.md)
+- [Log time](log-time.md)
+- [The rules of the recovery quorum](recovery-rules.md)
+- [Membership records](membership-records.md)
+- [Moves between hosts, and the bare majority](host-moves.md)
+- [Why a sole voter's reboot after a rollback only sometimes counts as a move](sole-voter-reboots-across-rollback.md)
+
+## Storage
+
+- [The on-disk log format](log-format.md)
+- [Which interface writes the log](disk-backend.md)
+- [How many log writes are in flight](write-depth.md)
+- [Rereading the files](scrubbing.md)
+- [A data directory's identity, and where a rebuild may begin](directory-identity.md)
+- [A damaged start writes nothing](missing-volumes.md)
+- [When a data directory may be formatted](format-guards.md)
+- [When to start a snapshot](snapshot-schedule.md)
+- [Snapshots of 50 million accounts on one host](large-state.md)
+
+## The ledger and other state machines
+
+- [The rules of ledger version 3](card-ledger.md)
+- [The tables of card holds, outcomes and batches](card-tables.md)
+- [Loading a clearing file once](clearing-load.md)
+- [The ledger's tables](ledger-tables.md)
+- [Repeats at any age, in bounded memory](ledger-ids.md)
+- [Draining overdue timers](expiry-pacing.md)
+- [State machine versions and result checks](state-machine-versions.md)
+- [A rollback of the executable replaces the state that the later one computed](executable-rollbacks.md)
+
+## Clients and consumers
+
+- [Client failover and request memory](client-failover.md)
+- [The client's two overload deadlines](client-overload-deadlines.md)
+- [Ids, JSON integers and positions that gave wrong answers](client-id-and-position-safety.md)
+- [C, Java and Go clients](language-clients.md)
+- [Python client](python-client.md)
+- [Serving and fetching the stream](stream.md)
+- [The output path of `flatlog tail`](tail-output.md)
+- [Results and expiries for consumers](audit.md)
+- [When an observer counts as healthy](observer-source-age.md)
+
+## Operations
+
+- [Backup and archive files](backup.md)
+- [Where a restore may end](end-of-a-restore.md)
+- [Subscribers of a restored cluster](restored-indexes.md)
+- [Sealing the survivors of a lost majority](sealing-survivors.md)
+- [Showing what goes wrong while the cluster serves](visibility.md)
+- [Packaging](packaging.md)
+
+## Security
+
+- [TLS without allocation on hot threads](tls-memory.md)
+- [Protecting TLS records outside libssl](tls-records.md)
+- [Review of the packet protection](packet-protection.md)
+- [Learners' certificates](learner-certificates.md)
+- [Revocation](revocation-and-metrics-port.md)
+
+## Tests, benchmarks and reviews
+
+- [The simulator](simulator.md)
+- [The simulator's recovery checks were looser than in 0.2.0](simulator-recovery-checks.md)
+- [The benchmark's generator and verifier](benchmark-design.md)
+- [Large state, storms and failures on the datagram path](production-runs.md)
+- [The runs behind the figures of 0.2.0](release-runs.md)
+- [Independent check](independent-check.md)
+- [Independent review](independent-review.md)
+- [Review against the dependencies and the manual](review.md)
+
+## Bugs
+
+Each bug has a note with its cause, its fix and its test.
+
+| Directory | Subject |
+|---|---|
+| [consensus](bugs/consensus) | Elections, leadership transfers and catch-up |
+| [membership](bugs/membership) | Adding, promoting and removing members |
+| [log-time](bugs/log-time) | The clock in the log |
+| [identity](bugs/identity) | Data directories, volumes and hosts |
+| [storage](bugs/storage) | Damaged, deleted and foreign files |
+| [overload](bugs/overload) | Sessions, refusals and held replies |
+| [state-machines](bugs/state-machines) | Divergence, queries and the ledger |
+| [clients](bugs/clients) | The client libraries and example gateways |
+| [streams](bugs/streams) | Subscribers and observers |
+| [audit](bugs/audit) | Results for consumers |
+| [backup](bugs/backup) | Backups, archives and `restore` |
+| [recover](bugs/recover) | `recover` |
+| [security](bugs/security) | Certificates and roles |
+| [operations](bugs/operations) | `status`, `admin`, logs and startup |
+| [testing](bugs/testing) | Faults of the tests and instruments |
