@@ -20,6 +20,9 @@ class Agent {
   // only while this is true, so that a thread that stalls while it is idle stops nobody.
   [[nodiscard]] virtual bool has_work(Nanoseconds /*now_ns*/) const { return true; }
 
+  // Any thread, while the agent's own thread sleeps. Returns false only if no other agent has given it work.
+  [[nodiscard]] virtual bool has_queued_input() const { return true; }
+
   // Returns a descriptor that is readable when the kernel has input for poll, or -1.
   [[nodiscard]] virtual int get_wait_descriptor() const { return -1; }
 };

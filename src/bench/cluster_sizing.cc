@@ -27,6 +27,9 @@ constexpr std::size_t kMinPipelinedCpuCount = 7;
 // Above this rate, the generator and the leader's client agents each need one more CPU.
 constexpr double kHighPipelinedRate = 2'250'000;
 constexpr std::size_t kMinLeaderCpuCount = 8;
+// Above this rate, the default number of I/O threads would be busy for most of the time.
+constexpr double kMaxDefaultLayoutRate = 450'000;
+constexpr std::size_t kMaxWorkerCount = 8;
 constexpr std::size_t kRowsPerLoadFactor = 10'000'000;
 constexpr double kRatePerBackgroundCpu = 150'000;
 
@@ -121,7 +124,10 @@ double compute_peak_early_release_rate(const Workload& workload) {
 
 std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape& shape, const HostCpus& host) {
   if (workload.subscriber_count > kMaxBackgroundSubscriberCount) return {"thread_mode=compact"};
-  std::optional<HostCpuPlan> plan = plan_shared_host(host, shape.replica_count);
+  const bool needs_more_workers = workload.get_peak_rate() > kMaxDefaultLayoutRate;
+  std::optional<HostCpuPlan> plan =
+      plan_shared_host(host, shape.replica_count,
+                       needs_more_workers ? shape.replica_count - 1 + kMaxWorkerCount : kDefaultIoThreadCount);
   if (!plan) return {};
   ThreadConfig& threads = plan->threads;
   const std::size_t consumer_load = workload.observer_count + (workload.subscriber_count / 4);

@@ -14,7 +14,6 @@
 namespace flatlog::bench {
 namespace {
 
-constexpr std::size_t kMinDedicatedCpuCount = 8;
 constexpr std::uint64_t kMinDescriptorCount = 20'000;
 constexpr std::uint64_t kMinLockedBytes = 4 * kGibibyte;
 
@@ -67,9 +66,10 @@ std::vector<SettingCheck> check_host_settings(const HostSettings& settings) {
   return {
       check_storage(settings),
       make_check(
-          "CPUs", fmt::to_string(settings.cpus.allowed.size()), settings.cpus.allowed.size() >= kMinDedicatedCpuCount,
+          "CPUs", fmt::to_string(settings.cpus.allowed.size()),
+          settings.cpus.allowed.size() >= kMinSpinningHostCpuCount,
           fmt::format("With fewer than {} CPUs a replica's threads sleep when idle, and each wakeup adds latency.",
-                      kMinDedicatedCpuCount)),
+                      kMinSpinningHostCpuCount)),
       make_check("CPU quota", settings.cpus.is_throttled ? "below the allowed CPUs" : "", !settings.cpus.is_throttled,
                  "It pauses all threads once used up, so they sleep when idle. Limit the CPUs with a cpuset instead."),
       make_check("isolated CPUs", settings.isolated_cpus, !settings.isolated_cpus.empty(),

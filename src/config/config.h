@@ -36,7 +36,7 @@ struct NodeConfig {
 enum class ThreadMode : std::uint8_t {
   kAuto,       // kDedicated if the CPU map fits the CPUs that the process may use; else kCompact.
   kDedicated,  // Pinned, spinning threads.
-  kCompact,    // One hot thread and one disk thread, which sleep when idle.
+  kCompact,    // Unpinned threads, which sleep when idle.
 };
 
 struct ThreadConfig {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <iterator>
 #include <map>
@@ -13,6 +14,7 @@
 #include "config/config_file.h"
 #include "os/cpu_set.h"
 #include "os/host_resources.h"
+#include "os/socket.h"
 
 namespace flatlog {
 namespace {
@@ -62,7 +64,23 @@ class CpuPool {
   CpuList reserved_;
 };
 
-std::size_t get_max_leader_cpu_count(std::size_t replica_count) { return replica_count - 1 + kMaxClientCpuCount; }
+// Threads spin on at most 5/8 of a host's CPUs. The others take the kernel's network work and the background threads.
+std::size_t get_leader_cpu_count(std::size_t host_cpu_count) {
+  return std::min((host_cpu_count * 5 / 8) - kOwnCpuCount, kDefaultIoThreadCount);
+}
+
+std::size_t count_nodes_on_host(const Config& config, const NodeConfig& node) {
+  return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host);
+}
+
+std::size_t count_compact_cpus(const Config& config, const NodeConfig& node, const HostCpus& host) {
+  const std::size_t host_cpu_count = host.allowed.size() + host.isolated.size();
+  // On loopback, the clients share the host too.
+  const std::size_t sharer_count =
+      std::max<std::size_t>(count_nodes_on_host(config, node), is_loopback_host(node.address.get_host()) ? 2 : 1);
+  if (node.is_observer || host.allowed.size() * sharer_count > host_cpu_count) return 1;
+  return host.is_throttled ? std::max<std::size_t>(host.quota_cpu_count, 1) : host.allowed.size();
+}
 
 bool is_disk_interrupt(std::string_view line) {
   constexpr std::array<std::string_view, 5> kDriverNames = {"nvme", "-req", "ahci", "mpt3sas", "megasas"};
@@ -90,9 +108,7 @@ bool HostCpus::can_select_cpus(const CpuList& cpus) const {
   });
 }
 
-bool is_alone_on_host(const Config& config, const NodeConfig& node) {
-  return std::ranges::count(config.nodes, get_canonical_host(node), get_canonical_host) == 1;
-}
+bool is_alone_on_host(const Config& config, const NodeConfig& node) { return count_nodes_on_host(config, node) == 1; }
 
 bool is_whole_cluster_on_host(const Config& config, const NodeConfig& node) {
   return std::ranges::all_of(config.nodes, [&](const NodeConfig& other) {
@@ -108,6 +124,7 @@ HostCpus detect_host_cpus() {
   host.disk_interrupt = find_disk_interrupt_cpus(interrupts.str());
   const std::optional<double> quota_cpu_count = read_cpu_quota();
   host.is_throttled = quota_cpu_count && *quota_cpu_count < static_cast<double>(host.allowed.size());
+  if (host.is_throttled) host.quota_cpu_count = static_cast<std::size_t>(std::ceil(*quota_cpu_count));
   return host;
 }
 
@@ -142,7 +159,8 @@ CpuList find_disk_interrupt_cpus(std::string_view interrupts) {
   return column_cpus;
 }
 
-std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count) {
+std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t replica_count,
+                                            std::size_t max_leader_cpu_count) {
   CpuPool pool(host);
   if (host.is_throttled ||
       pool.get_free_count() < (replica_count * kOwnCpuCount) + kMinLeaderCpuCount + kMinGeneratorCpuCount) {
@@ -150,8 +168,7 @@ std::optional<HostCpuPlan> plan_shared_host(const HostCpus& host, std::size_t re
   }
   HostCpuPlan plan;
   for (std::size_t index = 0; index < replica_count; ++index) plan.replica_cpus.push_back(pool.take_cpus(kOwnCpuCount));
-  plan.threads.leader_cpus =
-      pool.take_cpus(std::min((pool.get_free_count() + 1) / 2, get_max_leader_cpu_count(replica_count)));
+  plan.threads.leader_cpus = pool.take_cpus(std::min((pool.get_free_count() + 1) / 2, max_leader_cpu_count));
   plan.threads.generator_cpus = pool.take_cpus(kMaxGeneratorCpuCount);
   plan.threads.background_cpus = pool.get_background_cpus();
   return plan;
@@ -169,7 +186,9 @@ CpuList take_disk_cpus(const Config& config, const HostCpus& host, CpuList& back
 CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host) {
   const NodeConfig& node = config.get_node(id);
   const ThreadConfig& threads = config.threads;
-  if (threads.mode == ThreadMode::kCompact || (threads.mode == ThreadMode::kAuto && host.is_throttled)) return {};
+  CpuMap compact_map{.compact_cpu_count = count_compact_cpus(config, node, host)};
+  if (threads.mode == ThreadMode::kCompact || (threads.mode == ThreadMode::kAuto && host.is_throttled))
+    return compact_map;
   if (node.is_observer && node.cpus.empty()) {
     // On a host that it shares with replicas, it must stay off their CPUs.
     CpuMap map{.background_cpus = host.can_select_cpus(threads.background_cpus) ? threads.background_cpus : CpuList{}};
@@ -194,15 +213,17 @@ CpuMap resolve_cpu_map(const Config& config, ReplicaId id, const HostCpus& host)
     if (threads.mode == ThreadMode::kDedicated) throw_error("{}, or set thread_mode = \"auto\"", cause);
     log_message(LogLevel::kWarning, "{}. It ignores them", cause);
   }
-  if (is_alone_on_host(config, node) && host.allowed.size() >= kMinDedicatedHostCpuCount) {
+  if (is_alone_on_host(config, node) &&
+      host.allowed.size() >=
+          (threads.mode == ThreadMode::kAuto ? kMinSpinningHostCpuCount : kMinDedicatedHostCpuCount)) {
     CpuPool pool(host);
     CpuMap map{.is_dedicated = true, .own_cpus = pool.take_cpus(kOwnCpuCount)};
-    map.leader_cpus = pool.take_cpus(get_max_leader_cpu_count(config.count_replicas()));
+    map.leader_cpus = pool.take_cpus(get_leader_cpu_count(host.allowed.size()));
     map.background_cpus = pool.get_background_cpus();
     map.disk_cpus = take_disk_cpus(config, host, map.background_cpus);
     return map;
   }
-  if (threads.mode == ThreadMode::kAuto) return {};
+  if (threads.mode == ThreadMode::kAuto) return compact_map;
   throw_error(
       "thread_mode = \"dedicated\" needs cpus, leader_cpus and background_cpus for replica {}, or a host of its own "
       "with "

@@ -36,7 +36,7 @@ struct Duty {
 };
 
 struct ThreadPlan {
-  [[nodiscard]] bool is_leader_only() const { return activation == Activation::kWhileLeader; }
+  [[nodiscard]] bool moves_with_role() const { return activation == Activation::kWhileLeader && !cpus.empty(); }
 
   std::string name;
   // Empty: inherited. A kWhileLeader thread has its inherited CPUs while it is inactive, because another
@@ -58,12 +58,12 @@ class PollingThread {
   // `get_state` returns the replica's state, on any thread.
   PollingThread(ThreadPlan plan, std::function<Activation()> get_state, ProcessStatistics& statistics);
 
-  // `other` sleeps, and needs a wake-up after this thread did work.
+  // `other` sleeps, and needs a wake-up when this thread's work has given input to one of its agents.
   void wake_after_work(PollingThread& other) { work_consumers_.push_back(&other); }
   // `other` needs a wake-up when this thread finds it inactive in a state in which it should run.
   void wake_after_role_change(PollingThread& other) { role_consumers_.push_back(&other); }
 
-  // Before the thread starts, for duties that name another thread.
+  // Before the thread starts.
   void add_duty(const Duty& duty) { plan_.duties.push_back(duty); }
   void add_rotating_duty(const Duty& duty) { plan_.rotating_duties.push_back(duty); }
   [[nodiscard]] const Heartbeat& get_heartbeat() const { return heartbeat_; }
@@ -83,10 +83,12 @@ class PollingThread {
 
   [[nodiscard]] bool is_active() const;
   void run_active_period();
+  void select_duties(Activation state);
   std::size_t poll_agents();
-  std::size_t run_duty(const Duty& duty, Activation state);
+  std::size_t run_duty(const Duty& duty);
   Nanoseconds read_clock();
   void sleep_until_woken(std::span<pollfd> descriptors, Nanoseconds timeout_ns);
+  void wake_for_queued_input(Activation state);
   void activate_if_needed(Activation state);
   static Usage read_usage();
   void record_usage();
@@ -98,6 +100,9 @@ class PollingThread {
   std::vector<PollingThread*> role_consumers_;
   std::size_t rotation_count_ = 0;
   EventSemaphore wake_semaphore_;
+  Activation state_ = Activation::kAlways;  // For which the next three were selected; at first, none.
+  std::vector<Duty> duties_;
+  std::vector<Duty> rotating_duties_;
   std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
   Usage usage_;
   Nanoseconds now_ns_ = 0;

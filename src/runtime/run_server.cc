@@ -96,6 +96,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   std::jthread startup_signal_thread = start_startup_signal_thread(signals);
   CpuMap cpu_map = resolve_cpu_map(config, id);
   const FileDescriptor cpu_claim = claim_spinning_cpus(config, cpu_map);
+  const ThreadLayout layout = plan_thread_layout(config, cpu_map);
   set_thread_affinity(cpu_map.background_cpus);
   const LogQueue log_queue;
   const AddressSpaceHolder address_space_holder;
@@ -135,7 +136,6 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   arena.request_huge_pages();
   ProcessStatistics statistics{.process_id = static_cast<std::uint32_t>(getpid())};
   std::random_device device;
-  const AgentCounts counts = get_agent_counts(config, cpu_map);
   Replica replica(
       config, id, type,
       {.arena = arena,
@@ -146,8 +146,8 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
        .tasks = tasks,
        .process = statistics,
        .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
-       .client_agent_count = counts.client_agent_count,
-       .peer_agent_count = counts.peer_agent_count,
+       .client_agent_count = layout.get_worker_count(),
+       .peer_agent_count = layout.get_peer_agent_count(),
        .is_alone_on_host = is_alone_on_host(config, node),
        .is_spinning = cpu_map.is_dedicated,
        .executable_id = compute_executable_id(!is_built_in(type)),
@@ -163,7 +163,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
 
   populate_code_pages();
   populate_writable_pages();
-  const ThreadRuntime runtime(config, cpu_map, replica, clock, statistics);
+  const ThreadRuntime runtime(config, cpu_map, layout, replica, clock, statistics);
   lock_program_memory();
   for (Nanoseconds next_host_status_ns = 0; !replica.is_ready_to_exit();) {
     if (clock.get_monotonic_ns() >= next_host_status_ns) {

@@ -7,39 +7,37 @@
 #include <vector>
 
 #include "os/linux_clock.h"
-#include "provision/cpu_map.h"
 #include "runtime/polling_thread.h"
+#include "runtime/thread_layout.h"
 
 namespace flatlog {
-
-struct AgentCounts {
-  std::size_t client_agent_count = 1;
-  std::size_t peer_agent_count = 1;
-};
-
-// Divides the leader's CPUs between peer and client agents.
-AgentCounts get_agent_counts(const Config& config, const CpuMap& cpu_map);
 
 // Runs a recovered replica's agents and tasks on threads, from construction to destruction. An
 // exception on one of them ends the process with exit status 1.
 class ThreadRuntime {
  public:
-  ThreadRuntime(const Config& config, const CpuMap& cpu_map, const Replica& replica, LinuxClock& clock,
-                ProcessStatistics& statistics);
+  ThreadRuntime(const Config& config, const CpuMap& cpu_map, const ThreadLayout& layout, const Replica& replica,
+                LinuxClock& clock, ProcessStatistics& statistics);
   ~ThreadRuntime();
   ThreadRuntime(const ThreadRuntime&) = delete;
   ThreadRuntime& operator=(const ThreadRuntime&) = delete;
 
  private:
-  std::vector<Duty> create_duties(const std::vector<Agent*>& agents);
+  SharedAgent* share_agent(Agent* agent) { return &shared_agents_.emplace_back(*agent); }
+  std::vector<SharedAgent*> share_agents(const std::vector<Agent*>& agents);
+  // Adds a thread that spins on `cpus[cpu_index]` in dedicated mode, and sleeps when idle in compact mode.
+  PollingThread& add_hot_thread(ThreadPlan plan, const CpuList& cpus, std::size_t cpu_index);
   PollingThread& add_poller(ThreadPlan plan);
-  void plan_dedicated(const CpuMap& cpu_map);
-  void plan_workers(std::span<const int> cpus, PollingThread& main, SharedAgent& sequencer);
-  void plan_compact();
+  void assign_peer_agents(PollingThread& main, PollingThread& writer);
+  void assign_client_agents(PollingThread& main, PollingThread& writer, SharedAgent& sequencer);
+  void assign_sequencer(PollingThread& main, PollingThread& writer, SharedAgent& sequencer) const;
+  void connect_wake_ups(PollingThread& main, PollingThread& writer);
   void keep_cpu_awake() const;
   void start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body);
 
   const Config& config_;
+  const CpuMap& cpu_map_;
+  const ThreadLayout layout_;
   const Replica& replica_;
   LinuxClock& clock_;
   ProcessStatistics& statistics_;

@@ -52,6 +52,18 @@ class StoppedThread {
   bool is_stopped_ = false;
 };
 
+// Restricts the calling thread, and the processes that it starts, to `cpu_count` of its CPUs.
+class CpuLimit {
+ public:
+  explicit CpuLimit(std::size_t cpu_count) { set_thread_affinity(std::span(cpus_).last(cpu_count)); }
+  ~CpuLimit() { move_thread(0, cpus_); }
+  CpuLimit(const CpuLimit&) = delete;
+  CpuLimit& operator=(const CpuLimit&) = delete;
+
+ private:
+  const CpuList cpus_ = get_thread_affinity();
+};
+
 // ext4 updates the modification time inside a submission, where it can wait for the journal.
 TEST(HotThreadTest, LeaderCommitsWhileItsLogWriterIsBlocked) {
   TestCluster cluster;
@@ -74,6 +86,33 @@ TEST(HotThreadTest, LeaderCommitsWhileItsLogWriterIsBlocked) {
   expect_consistent_state(cluster, run_deposits(cluster, 10), 3);
 }
 
+// The parameter is the number of CPUs in the affinity mask of each replica.
+using CompactLayoutTest = testing::TestWithParam<std::size_t>;
+
+TEST_P(CompactLayoutTest, CommitsAcrossATransferAndWithABlockedLogWriter) {
+  if (get_thread_affinity().size() < 3 * GetParam())
+    GTEST_SKIP() << "the host has too few CPUs for three such replicas";
+  const CpuLimit cpu_limit(GetParam());
+  TestCluster cluster;
+  cluster.start_cluster();
+  DepositLoad load(cluster);
+  load.wait_for_acknowledgements(500);
+  const ReplicaId leader_id = cluster.run_request({"admin", "transfer-leadership"}).at("leader_id");
+  load.wait_for_acknowledgements(500);
+  const std::uint64_t deposit_count = load.finish_load();
+  const pid_t process_id = cluster.get_nodes().get_process_id(leader_id);
+  if (GetParam() >= 4) find_thread(process_id, "hot-client-1");
+  if (GetParam() >= 8) find_thread(process_id, "hot-peer-0");
+  {
+    const StoppedThread writer(process_id, "disk-log");
+    for (int count = 0; count < 4; ++count) cluster.deposit_amount(1, 5);
+    EXPECT_EQ(cluster.read_balance(1), 20);
+  }
+  expect_consistent_state(cluster, deposit_count, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(CpuCounts, CompactLayoutTest, testing::Values(2, 4, 8));
+
 // With dedicated threads, a follower's sequencer usually runs on the log writer's thread.
 TEST(HotThreadTest, FollowerRunsItsSequencerWhileAWriteSubmissionBlocks) {
   TestCluster cluster({.overrides = {"thread_mode=auto", "disk_backend=aio"}});
@@ -95,6 +134,7 @@ TEST(HotThreadTest, FollowerRunsItsSequencerWhileAWriteSubmissionBlocks) {
 TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
   constexpr std::size_t kRequestCount = 4000;
   constexpr std::size_t kRequestBytes = 128;
+  const CpuLimit cpu_limit(1);  // One thread then runs both.
   TestCluster cluster({.replica_count = 1});
   cluster.start_cluster();
   const LoopbackSocket socket;

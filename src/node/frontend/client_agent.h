@@ -52,6 +52,7 @@ class ClientAgent final : public Agent {
 
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
+  [[nodiscard]] bool has_queued_input() const override { return channel_.replies.has_records(); }
   [[nodiscard]] int get_wait_descriptor() const override { return poller_->get_wait_descriptor(); }
 
   [[nodiscard]] ClientChannel& get_channel() { return channel_; }

@@ -36,6 +36,8 @@ class DatagramWorker final : public Agent {
   DatagramWorker(const ReplicaView& replica, const DatagramService& service, std::size_t worker_index, Arena& arena);
 
   std::size_t poll(Nanoseconds now_ns) override;
+  // Each further worker is woken only for replies that take longer to send than its wake-up.
+  [[nodiscard]] bool has_queued_input() const override { return service_.replies.count_waiting() > 8 * index_; }
   [[nodiscard]] int get_wait_descriptor() const override { return service_.sockets.get_wait_descriptor(index_); }
 
   [[nodiscard]] RecordQueue& get_request_queue() { return requests_; }

@@ -50,6 +50,12 @@ class SharedReplyQueue {
     }
   }
 
+  // Any thread.
+  [[nodiscard]] std::uint64_t count_waiting() const {
+    const std::uint64_t head = head_.load(std::memory_order_acquire);
+    return tail_.load(std::memory_order_acquire) - head;
+  }
+
   // Any thread. Takes the fraction 1 / `share_divisor` of the waiting replies, but at least one and `min_count`, and
   // then those that follow for the same channel. Returns their count.
   std::size_t take_replies(std::span<DatagramReply> replies, std::size_t share_divisor, std::size_t min_count = 1) {

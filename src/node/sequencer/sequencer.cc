@@ -211,13 +211,17 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
   if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
+  return has_queued_input() || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
+}
+
+bool Sequencer::has_queued_input() const {
   // No test is skipped, so that the cache misses of the next poll happen before it takes the lock.
   const bool has_frames = parts_.peers.has_frames();
   const bool has_requests = preload_requests(parts_.clients, parts_.state.get_sessions());
   if (has_frames)
     parts_.ring.preload_entries(polled_applied_index_.load(std::memory_order_relaxed) + 1, kPreloadedEntryCount);
   return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
-         has_requests || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
+         has_requests || latest_poll_ns_.load(std::memory_order_relaxed) == 0;
 }
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {

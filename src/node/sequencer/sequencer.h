@@ -46,6 +46,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
 
   // ---- Any thread ----
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
+  [[nodiscard]] bool has_queued_input() const override;
   [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_loaded_follower() const { return is_loaded_follower_.load(std::memory_order_relaxed); }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }

@@ -124,7 +124,14 @@ std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
   }
   work_count += submit_next_batch(now_ns);
   publish_oldest_write_time();
+  awaited_index_.store(window_.can_submit(now_ns) ? next_index_ : std::numeric_limits<Index>::max(),
+                       std::memory_order_relaxed);
   return work_count;
+}
+
+bool SegmentLogWriter::has_queued_input() const {
+  return ring_.get_published_index() >= awaited_index_.load(std::memory_order_relaxed) || hard_state_.is_pending() ||
+         restart_request_.get_version() != restart_version_;
 }
 
 void SegmentLogWriter::accept_restart() {

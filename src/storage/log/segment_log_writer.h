@@ -24,6 +24,7 @@ class SegmentLogWriter final : public LogWriter {
   OpenFileMonitor& get_file_monitor() { return file_monitor_; }
 
   std::size_t poll(Nanoseconds now_ns) override;
+  [[nodiscard]] bool has_queued_input() const override;
   [[nodiscard]] int get_wait_descriptor() const override { return queue_ ? queue_->get_wait_descriptor() : -1; }
 
   [[nodiscard]] Index get_durable_index() const override { return durable_index_.load(std::memory_order_acquire); }
@@ -71,7 +72,8 @@ class SegmentLogWriter final : public LogWriter {
   File* segment_file_ = nullptr;  // That of last_batch_.
   Index next_index_ = 1;          // Valid in ring_generation_.
   std::uint64_t ring_generation_ = 0;
-  std::uint64_t restart_version_ = 0;
+  std::atomic<std::uint64_t> restart_version_ = 0;
+  std::atomic<Index> awaited_index_ = 0;  // The next poll can submit a batch once the ring has published it.
   Index snapshot_index_ = 0;
   Nanoseconds segment_wait_time_ns_ = 0;  // Since when an entry has waited for a free segment, or 0.
   Nanoseconds event_poll_time_ns_ = 0;    // Of the next poll for external writes that follows no batch.

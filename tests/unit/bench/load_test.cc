@@ -230,9 +230,13 @@ TEST(ClusterSizingTest, LargeStateTakesLeaderCpusOnlyOnDisk) {
   std::iota(host.allowed.begin(), host.allowed.end(), 0);
   ClusterShape shape{.replica_count = 5};
   shape.profile = Profile::kEmulated;
-  EXPECT_EQ(plan_cpus(load_example("production"), shape, host), plan_cpus(load_example("peak"), shape, host));
+  // At a lower rate, the leader has no CPUs to spare.
+  Workload production = load_example("production");
+  Workload peak = load_example("peak");
+  production.phases.front().rate = peak.phases.front().rate = 500'000;
+  EXPECT_EQ(plan_cpus(production, shape, host), plan_cpus(peak, shape, host));
   shape.profile = Profile::kDisk;
-  EXPECT_NE(plan_cpus(load_example("production"), shape, host), plan_cpus(load_example("peak"), shape, host));
+  EXPECT_NE(plan_cpus(production, shape, host), plan_cpus(peak, shape, host));
 }
 
 TEST(ClusterSizingTest, RingAndEmulatedLogShrinkToFitMemory) {

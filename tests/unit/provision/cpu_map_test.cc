@@ -33,9 +33,9 @@ Config make_config(const std::vector<std::string>& hosts) {
 TEST(CpuPlanTest, FiveReplicasOn32CpusAvoidCpuZeroAndTheDiskInterrupt) {
   const HostCpuPlan plan = plan_shared_host(make_host(32, {17}), 5).value();
   EXPECT_THAT(plan.replica_cpus, testing::AllOf(SizeIs(5), testing::Each(SizeIs(2))));
-  EXPECT_THAT(plan.threads.leader_cpus, SizeIs(10));
+  EXPECT_THAT(plan.threads.leader_cpus, SizeIs(6));
   EXPECT_THAT(plan.threads.generator_cpus, SizeIs(9));
-  EXPECT_THAT(plan.threads.background_cpus, ElementsAre(0, 1, 17));
+  EXPECT_THAT(plan.threads.background_cpus, ElementsAre(0, 1, 17, 28, 29, 30, 31));
 }
 
 TEST(CpuPlanTest, EveryPlanUsesEachAllowedCpuOnce) {
@@ -114,15 +114,40 @@ TEST(CpuMapTest, NoCpuIsIsolatedIfTheMaskCannotBeChanged) {
   }).join();
 }
 
-TEST(CpuMapTest, ReplicaAloneOnItsHostDerivesAMapFromEightCpus) {
+TEST(CpuMapTest, ReplicaAloneOnItsHostDerivesAMapFromTwelveCpus) {
   Config config = make_config({"a.example", "b.example", "c.example"});
-  const CpuMap map = resolve_cpu_map(config, 2, make_host(8, {3}));
+  const CpuMap map = resolve_cpu_map(config, 2, make_host(12, {3}));
   EXPECT_THAT(map.own_cpus, ElementsAre(1, 2));
-  EXPECT_THAT(map.leader_cpus, ElementsAre(4, 5, 6, 7));
-  EXPECT_THAT(map.background_cpus, ElementsAre(0, 3));
-  EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(7)).is_dedicated);
+  EXPECT_THAT(map.leader_cpus, ElementsAre(4, 5, 6, 7, 8));
+  EXPECT_THAT(map.background_cpus, ElementsAre(0, 9, 10, 11));
+  EXPECT_THAT(map.disk_cpus, ElementsAre(3));
+  EXPECT_THAT(resolve_cpu_map(config, 2, make_host(96)).leader_cpus, SizeIs(6));
+  EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(11)).is_dedicated);
   config.nodes[1].is_observer = true;
-  EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(8)).is_dedicated);
+  EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(12)).is_dedicated);
+}
+
+TEST(CpuMapTest, DedicatedModeSpinsOnFiveOfEightCpus) {
+  Config config = make_config({"a.example", "b.example", "c.example"});
+  config.threads.mode = ThreadMode::kDedicated;
+  EXPECT_THAT(resolve_cpu_map(config, 2, make_host(8)).leader_cpus, SizeIs(3));
+  EXPECT_THROW(resolve_cpu_map(config, 2, make_host(7)), Error);
+}
+
+TEST(CpuMapTest, CompactReplicaCountsOnlyCpusThatCanBeItsOwn) {
+  const Config separate = make_config({"a.example", "b.example", "c.example"});
+  const Config local = make_config({"127.0.0.1", "127.0.0.1", "127.0.0.1"});
+  HostCpus host = make_host(4);
+  EXPECT_EQ(resolve_cpu_map(separate, 1, host).compact_cpu_count, 4);
+  EXPECT_EQ(resolve_cpu_map(local, 1, host).compact_cpu_count, 1);
+  EXPECT_EQ(resolve_cpu_map(make_config({"127.0.0.1"}), 1, host).compact_cpu_count, 1);
+  host.isolated = {4, 5, 6, 7, 8, 9, 10, 11};
+  EXPECT_EQ(resolve_cpu_map(local, 1, host).compact_cpu_count, 4);
+
+  host = make_host(64);
+  host.is_throttled = true;
+  host.quota_cpu_count = 3;
+  EXPECT_EQ(resolve_cpu_map(separate, 1, host).compact_cpu_count, 3);
 }
 
 TEST(CpuMapTest, ThreadsSpinUnderACpuQuotaOnlyOnRequest) {

@@ -16,10 +16,13 @@ struct HookedAgent final : Agent {
     if (hook) hook();
     ++poll_count;
     std::this_thread::yield();
-    return 0;
+    return work_count;
   }
+  [[nodiscard]] bool has_queued_input() const override { return has_input; }
 
   std::function<void()> hook;
+  std::size_t work_count = 0;
+  std::atomic<bool> has_input = false;
   std::atomic<std::size_t> poll_count = 0;
   SharedAgent shared{*this};
 };
@@ -87,6 +90,21 @@ TEST_F(PollingThreadTest, WorkerIsWokenAfterTwoRoleChangesWithinOneStall) {
   is_stall_requested_ = false;
   EXPECT_TRUE(wait_until([&] { return worker_agent_.poll_count > poll_count; }));
   EXPECT_LT(std::chrono::steady_clock::now() - start_time, std::chrono::seconds(8));  // Its ppoll ends after 10 s.
+}
+
+TEST_F(PollingThreadTest, SleepingThreadIsWokenOnlyForQueuedInput) {
+  main_agent_.work_count = 1;
+  PollingThread& main = add_thread({.duties = {{&main_agent_.shared}}});
+  main.wake_after_work(add_thread({.duties = {{&worker_agent_.shared}}, .idle_timeout_ns = 3600 * kSecond}));
+  start_threads();
+  // It polls twice before each sleep.
+  ASSERT_TRUE(wait_until([this] { return worker_agent_.poll_count >= 2; }));
+  const std::size_t main_poll_count = main_agent_.poll_count;
+  ASSERT_TRUE(wait_until([&] { return main_agent_.poll_count > main_poll_count + 100; }));
+  EXPECT_EQ(worker_agent_.poll_count, 2);
+
+  worker_agent_.has_input = true;
+  EXPECT_TRUE(wait_until([this] { return worker_agent_.poll_count > 2; }));
 }
 
 TEST_F(PollingThreadTest, BlockingIsCountedOutsideAWriteSubmission) {
