@@ -27,14 +27,19 @@
 | `backup --lost-replicas` | It had the first fault with no check at all, and now runs the probe. It does not seal: a backup during an outage must not prolong the outage. `admin seal` does that for embedded state machines. |
 
 **Why a generation, and not a file like `.removed`.** With a Boolean that spreads, a replica that missed the unseal would seal the cluster again on its return.
-So the state is a number: odd seals, even unseals, and the higher one wins. An unseal takes it from the wall clock, or above every value that it sees,
-and therefore also outranks a seal that only an absent replica knows. A request names the highest value that it may replace.
+So the state is a number: odd seals, and even unseals. Three orders of these numbers were tried.
 
-At first a seal did the same, and a failed `recover` cancelled it with the next number. An independent model tester recovered from replica 3, stopped it,
-and ran a `recover` on replica 1 that failed and advised starting replica 3. That one adopted the cancellation, and the old cluster acknowledged a deposit.
-So a seal now starts at the lowest possible number, which is all that a cancellation outranks, and only a success raises it to the wall clock.
-That last request also proves that no other command changed the seal in between. An unseal from a host whose clock is ahead can still outrank a later
-seal, if every survivor missed that unseal and the seal is given before that clock's time.
+| Order | Outcome |
+|---|---|
+| The higher number wins, and every command takes its number from the wall clock. A failed `recover` cancels with the next one. | An independent model tester recovered from replica 3, stopped it, and ran a `recover` on replica 1 that failed and advised starting replica 3. That one adopted the cancellation, and the old cluster acknowledged a deposit. |
+| The same, but a seal starts at the lowest possible number, and only a success raises it to the wall clock. | An unseal from a host whose clock was ahead outranked a later seal, if every survivor had missed it. Taking the clock only for seals moves the fault to the previous seal's host. |
+| **None.** A seal is a random number, only the next number ends it, and any seal replaces the end of another. | Chosen. |
+
+A seal on replica 3 followed by an unseal on replicas 1 and 2 leaves the same states as the reverse sequence, so without a clock one of the two must
+be misjudged. Letting the seal win costs an outage until a second `admin unseal`, and letting the unseal win forks the cluster. A sealed replica never adopts another seal, because that one may have been ended elsewhere.
+
+Each request is a compare-and-swap. A success replaces the provisional seal by a new number, which proves that no other command has changed it, and which no cancellation ends. The loser of two
+racing `recover` commands used to treat its refused cancellation as a failure, and advised `admin unseal`. It now cancels only where its own number still stands.
 
 Only a voter's seal is adopted. It stops even a cluster that has a leader: that cluster and the recovered one would both acknowledge commands, and
 `admin unseal` costs only time. The alternative, to spare a working leader, was rejected for that reason.

@@ -29,10 +29,11 @@ void seal_survivors(AdminSession& session) {
 void unseal_replicas(AdminSession& session) {
   ClusterSeal seal(session.get_config(), session.get_client().get_statuses(kSurvivorStatusTimeoutNs),
                    session.get_certificate_name(), session.get_timeout_ns());
-  seal.unseal_replicas();
-  session.print_result({{"replicas", seal.get_replica_ids()}},
-                       fmt::format("Replicas {} are not sealed. The others learn that when they reach one of these.",
-                                   fmt::join(seal.get_replica_ids(), ", ")));
+  const std::size_t sealed_count = seal.unseal_replicas();
+  session.print_result({{"replicas", seal.get_replica_ids()}, {"sealed_count", sealed_count}},
+                       fmt::format("Replicas {} are not sealed; {} of them were. If another replica returns with a seal "
+                       "that none of these had, it seals them, and this command must be repeated.",
+                                   fmt::join(seal.get_replica_ids(), ", "), sealed_count));
 }
 
 }  // namespace

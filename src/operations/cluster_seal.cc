@@ -1,7 +1,10 @@
 #include "operations/cluster_seal.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <chrono>
+#include <random>
+#include <set>
 
 #include "base/logging.h"
 #include "client/endpoint.h"
@@ -11,11 +14,18 @@ namespace {
 
 constexpr Nanoseconds kPollIntervalNs = 10 * kMillisecond;
 
-// The wall clock orders this command after one that only unreachable replicas know, and separates concurrent ones.
-SealRequest make_timed_request(SealGeneration previous, bool seals) {
-  const std::chrono::nanoseconds wall_time = std::chrono::system_clock::now().time_since_epoch();
-  const SealGeneration generation = std::max<SealGeneration>(previous + 1, std::max<Nanoseconds>(wall_time.count(), 0));
-  return {generation + (is_sealed(generation) == seals ? 0 : 1), previous};
+SealGeneration draw_seal_generation() {
+  std::random_device random;
+  return std::uniform_int_distribution<SealGeneration>(0, INT64_MAX)(random) | 1U;
+}
+
+[[noreturn]] void throw_concurrent_change(ReplicaId id, SealGeneration generation) {
+  if (!is_sealed(generation))
+    throw_error("another command has just unsealed replica {}; retry when it has finished", id);
+  throw_error(
+      "another `recover` or `admin seal` has just sealed replica {}. If it succeeds, use its result, and leave the old "
+      "cluster sealed; otherwise retry",
+      id);
 }
 
 }  // namespace
@@ -33,18 +43,22 @@ ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, std::string_v
   client_.emplace(std::move(config), *network_, clock_);
 }
 
-// The lowest possible generation keeps the cancellation below a confirmed seal that only absent replicas know.
 void ClusterSeal::seal_replicas() {
-  const SealGeneration previous = read_highest_generation();
-  is_cancellable_ = !is_sealed(previous);
-  generation_ = is_cancellable_ ? previous + 1 : previous;
-  raise_generation({generation_, previous});
+  own_generation_ = draw_seal_generation();
+  for (const ReplicaId id : replica_ids_) {
+    SealGeneration generation = send_request(id, {}).generation;
+    if (!is_sealed(generation)) generation = send_request(id, {own_generation_, generation}).generation;
+    if (!is_sealed(generation)) throw_concurrent_change(id, generation);
+    generations_[id] = generation;
+  }
+  for (const auto& [id, generation] : generations_) replace_generation(id, {generation, generation});
 }
 
+// The new generation is one that no cancellation ends. All commands take the replicas in the same order.
 void ClusterSeal::confirm_seal() {
-  CHECK(is_sealed(generation_));
-  raise_generation(make_timed_request(generation_, /*seals=*/true));
-  is_cancellable_ = false;
+  CHECK_EQ(generations_.size(), replica_ids_.size());
+  const SealGeneration confirmed_generation = draw_seal_generation();
+  for (const auto& [id, generation] : generations_) replace_generation(id, {confirmed_generation, generation});
   if (has_voter_) return;
   log_message(LogLevel::kWarning,
               "no voter is sealed, so the old cluster commits again if a majority of its voters returns; make sure "
@@ -52,16 +66,21 @@ void ClusterSeal::confirm_seal() {
 }
 
 void ClusterSeal::cancel_seal() {
-  if (!std::exchange(is_cancellable_, false)) return;
-  try {
-    raise_generation({generation_ + 1, generation_});
-  } catch (const Error& error) {
-    log_message(LogLevel::kWarning, "to let the old cluster continue, run `flatlog admin unseal`; it may be sealed: {}",
-                error.what());
+  if (own_generation_ == 0) return;
+  const SealRequest request{own_generation_ + 1, own_generation_};
+  for (const ReplicaId id : replica_ids_) {
+    try {
+      if (send_request(id, request).generation == request.generation) replace_generation(id, request);
+    } catch (const Error& error) {
+      log_message(LogLevel::kWarning,
+                  "replica {} may still be sealed: {}. Run `flatlog admin unseal` only if no other `recover` has "
+                  "succeeded or is running, because both clusters would then commit",
+                  id, error.what());
+    }
   }
 }
 
-void ClusterSeal::unseal_replicas() {
+std::size_t ClusterSeal::unseal_replicas() {
   // A replica of version 0.3 is never sealed.
   const SealRequest query;
   for (const NodeReply& reply :
@@ -69,46 +88,49 @@ void ClusterSeal::unseal_replicas() {
     if (reply.header.reason == Reason::kMalformedFrame) std::erase(replica_ids_, reply.id);
   }
   if (replica_ids_.empty()) throw_error("no replica of version 0.4.0 or later answers; see `flatlog status`");
-  raise_generation(make_timed_request(read_highest_generation(), /*seals=*/false));
-}
-
-ClusterSeal::SealStatuses ClusterSeal::send_request(const SealRequest& request) {
-  SealStatuses statuses;
-  for (const NodeReply& reply :
-       client_->send_to_nodes(replica_ids_, RequestType::kSetSeal, view_bytes(request), timeout_ns_)) {
-    if (reply.reachability != Reachability::kAnswered) {
-      throw_error("replica {} has stopped answering ({}); start it, and retry", reply.id, reply.error);
+  // Replicas with different seals pass them to those that were unsealed first, so this repeats until none has one.
+  const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns_;
+  std::set<ReplicaId> sealed_ids;
+  for (;; clock_.sleep_for(kPollIntervalNs)) {
+    std::vector<ReplicaId> pending_ids;
+    for (const ReplicaId id : replica_ids_) {
+      const SealStatus status = send_request(id, query);
+      if (is_sealed(status.generation)) {
+        sealed_ids.insert(id);
+        send_request(id, {status.generation + 1, status.generation});
+      }
+      if (is_sealed(status.generation | status.applied_generation | status.saved_generation)) pending_ids.push_back(id);
     }
-    if (!reply.is_ok()) throw_error("replica {} refuses the seal request: {}", reply.id, get_name(reply.header.reason));
-    statuses[reply.id] = load_extended_struct<SealStatus>(reply.payload);
+    if (pending_ids.empty()) return sealed_ids.size();
+    if (clock_.get_monotonic_ns() < deadline_ns) continue;
+    throw_error(
+        "replicas {} are still sealed after {} ms; check that their state directories are writable, and that every "
+        "running replica answers `flatlog status`",
+        fmt::join(pending_ids, ", "), timeout_ns_ / kMillisecond);
   }
-  return statuses;
 }
 
-SealGeneration ClusterSeal::read_highest_generation() {
-  SealGeneration generation = 0;
-  for (const auto& [id, status] : send_request({})) generation = std::max(generation, status.generation);
-  return generation;
+SealStatus ClusterSeal::send_request(ReplicaId id, const SealRequest& request) {
+  const NodeReply reply = client_->send_to_node(id, RequestType::kSetSeal, view_bytes(request), timeout_ns_);
+  if (reply.reachability != Reachability::kAnswered) {
+    throw_error("replica {} has stopped answering ({}); start it, and retry", id, reply.error);
+  }
+  if (!reply.is_ok()) throw_error("replica {} refuses the seal request: {}", id, get_name(reply.header.reason));
+  return load_extended_struct<SealStatus>(reply.payload);
 }
 
-void ClusterSeal::raise_generation(const SealRequest& request) {
+void ClusterSeal::replace_generation(ReplicaId id, const SealRequest& request) {
   const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns_;
   for (;; clock_.sleep_for(kPollIntervalNs)) {
     const bool has_timed_out = clock_.get_monotonic_ns() >= deadline_ns;
-    bool is_complete = true;
-    for (const auto& [id, status] : send_request(request)) {
-      if (status.generation != request.generation) {
-        throw_error("another command has just sealed or unsealed replica {}; retry when it has finished", id);
-      }
-      if (status.applied_generation == request.generation && status.saved_generation == request.generation) continue;
-      is_complete = false;
-      if (!has_timed_out) continue;
-      throw_error(
-          "replica {} has not {} the change of its seal within {} ms; check its log, and that its state directory is "
-          "writable. See \"Lost site\" in docs/runbook.md",
-          id, status.saved_generation != request.generation ? "saved" : "applied", timeout_ns_ / kMillisecond);
-    }
-    if (is_complete) return;
+    const SealStatus status = send_request(id, request);
+    if (status.generation != request.generation) throw_concurrent_change(id, status.generation);
+    if (status.applied_generation == request.generation && status.saved_generation == request.generation) return;
+    if (!has_timed_out) continue;
+    throw_error(
+        "replica {} has not {} the change of its seal within {} ms; check its log, and that its state directory is "
+        "writable. See \"Lost site\" in docs/runbook.md",
+        id, status.saved_generation != request.generation ? "saved" : "applied", timeout_ns_ / kMillisecond);
   }
 }
 

@@ -22,21 +22,19 @@ class ClusterSeal {
   void seal_replicas();
   // Makes the seal final, so that no cancellation ends it. Throws Error if a replica's seal has changed meanwhile.
   void confirm_seal();
-  // Reverses seal_replicas, unless it found a seal. No confirmed seal ends, even on an absent replica. Logs a failure.
+  // Reverses seal_replicas, where it found no seal and no command has confirmed one. Logs a failure.
   void cancel_seal();
-  // Ends every seal up to now. The other replicas learn that from these. Throws Error.
-  void unseal_replicas();
+  // Ends the seals of these replicas, and returns how many had one. Absent replicas with the same seals learn that from
+  // them. Throws Error.
+  std::size_t unseal_replicas();
 
   [[nodiscard]] const std::vector<ReplicaId>& get_replica_ids() const { return replica_ids_; }
 
  private:
-  using SealStatuses = std::map<ReplicaId, SealStatus>;
-
-  // Throws Error unless each replica accepts `request`.
-  SealStatuses send_request(const SealRequest& request);
-  SealGeneration read_highest_generation();
-  // Waits until each replica has applied and saved the generation of `request`.
-  void raise_generation(const SealRequest& request);
+  // Throws Error unless the replica accepts `request`.
+  SealStatus send_request(ReplicaId id, const SealRequest& request);
+  // Waits until the replica has applied and saved the generation of `request`. Throws Error if it has another one.
+  void replace_generation(ReplicaId id, const SealRequest& request);
 
   std::vector<ReplicaId> replica_ids_;
   Nanoseconds timeout_ns_;
@@ -44,8 +42,8 @@ class ClusterSeal {
   std::unique_ptr<Network> network_;
   std::optional<AdminClient> client_;
   bool has_voter_ = false;
-  SealGeneration generation_ = 0;  // Of seal_replicas.
-  bool is_cancellable_ = false;
+  SealGeneration own_generation_ = 0;  // What seal_replicas gives to a replica without a seal.
+  std::map<ReplicaId, SealGeneration> generations_;  // After seal_replicas.
 };
 
 }  // namespace flatlog

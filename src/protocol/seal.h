@@ -8,15 +8,21 @@
 
 namespace flatlog {
 
-// Orders the commands that seal and unseal a cluster: the highest generation applies. Odd generations seal.
+// Each seal is a random odd number, and the next number ends it. No clock or counter can order two commands that reached
+// disjoint replicas, so only a command that has seen a seal ends it.
 using SealGeneration = std::uint64_t;
 
 constexpr bool is_sealed(SealGeneration generation) { return generation % 2 == 1; }
 
-// Raises the replica's generation, unless that is above max_previous_generation. All zeros only queries it.
+// Returns whether a replica with the generation `local` adopts `remote` from a voter.
+constexpr bool supersedes_generation(SealGeneration remote, SealGeneration local) {
+  return is_sealed(local) ? remote == local + 1 : is_sealed(remote) && local != remote + 1;
+}
+
+// Replaces the replica's generation if that is previous_generation. All zeros only queries it.
 struct SealRequest {
   SealGeneration generation = 0;
-  SealGeneration max_previous_generation = 0;
+  SealGeneration previous_generation = 0;
 };
 
 struct SealStatus {

@@ -2,6 +2,7 @@
 #include "client/endpoint.h"
 #include "cluster/survivors.h"
 #include "net/linux_network.h"
+#include "operations/cluster_seal.h"
 #include "os/linux_clock.h"
 #include "provision/directory_record_file.h"
 #include "stream/stream_connection.h"
@@ -80,15 +81,44 @@ TEST_F(SealTest, SurvivorSealsAMajorityThatReturns) {
   EXPECT_EQ(get_cluster().read_balance(1), 110);
 }
 
-TEST_F(SealTest, UnsealPrecedesTheReturnOfTheOnlySealedReplica) {
+// The replicas cannot tell this from an unseal that came first, on a host whose clock was ahead.
+TEST_F(SealTest, UnsealEndsNoSealThatItHasNotSeen) {
   get_cluster().run_request({"admin", "seal"});
   restart_only(get_cluster(), {1, 2});
-  get_cluster().run_request({"admin", "unseal"});
+  EXPECT_EQ(get_cluster().run_request({"admin", "unseal"}).at("sealed_count"), 0);
   get_cluster().deposit_amount(1, 10);
   get_nodes().start_node(3);
+  for (const ReplicaId id : {1, 2, 3}) wait_for_seal(get_cluster(), id);
+  EXPECT_EQ(get_cluster().run_request({"admin", "unseal"}).at("sealed_count"), 3);
   get_cluster().wait_for_convergence();
   EXPECT_THAT(get_cluster().run_command({"admin", "seal"}), FailsWith("has not lost its majority"));
   EXPECT_EQ(get_cluster().read_balance(1), 110);
+}
+
+TEST_F(SealTest, UnsealEndsDifferentSeals) {
+  for (const ReplicaId id : {3, 1}) {
+    restart_only(get_cluster(), {id});
+    get_cluster().run_request({"admin", "seal"});
+  }
+  restart_only(get_cluster(), {1, 2, 3});
+  for (const ReplicaId id : {1, 2, 3}) wait_for_seal(get_cluster(), id);
+  get_cluster().run_request({"admin", "unseal"});
+  EXPECT_EQ(get_cluster().deposit_amount(1, 10).at("available"), 110);
+}
+
+TEST_F(SealTest, LoserOfTwoRecoveriesKeepsTheSealAndAdvisesNoUnseal) {
+  const Config& config = get_nodes().get_config();
+  LinuxClock clock;
+  const std::unique_ptr<Network> network = create_client_network(config, "admin");
+  ClusterSeal loser(config, AdminClient(config, *network, clock).get_statuses(kTimeoutNs), "admin", kTimeoutNs);
+  loser.seal_replicas();
+  ASSERT_THAT(run_recover(), Succeeds());
+  EXPECT_THAT([&] { loser.confirm_seal(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("leave the old cluster sealed")));
+  testing::internal::CaptureStderr();
+  loser.cancel_seal();
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+  restart_only(get_cluster(), {3});
+  EXPECT_TRUE(is_replica_sealed(get_cluster(), 3));
 }
 
 TEST_F(SealTest, FailedRecoverCancelsOnlyItsOwnSeal) {

@@ -85,8 +85,11 @@ bool SealMonitor::try_answer_request(const StreamRound& round, Consumer& consume
 // The key of a learner, a spare or a removed replica must not stop a cluster.
 void SealMonitor::adopt_generation(const StreamRound& round, ReplicaId source_id, SealGeneration generation) const {
   SealState& seal = replica_.tasks.seal;
-  if (round.is_partitioned || !round.notice.membership.has_voter(source_id) || generation <= seal.generation) return;
-  seal.handle_request({generation, generation});
+  const SealGeneration local = seal.generation;
+  if (round.is_partitioned || !round.notice.membership.has_voter(source_id) ||
+      !supersedes_generation(generation, local) || seal.handle_request({generation, local}).generation != generation) {
+    return;
+  }
   log_message(LogLevel::kWarning, "replica {} learns from replica {} that the cluster was {}", replica_.id, source_id,
               is_sealed(generation) ? "sealed" : "unsealed");
 }

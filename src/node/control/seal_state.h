@@ -6,7 +6,7 @@
 
 namespace flatlog {
 
-// Any thread may use it. No generation decreases.
+// Any thread may use it.
 struct SealState {
   std::atomic<SealGeneration> generation = 0;
   std::atomic<SealGeneration> applied_generation = 0;  // The sequencer stores it.
@@ -14,10 +14,8 @@ struct SealState {
 
   // Does not block or allocate.
   SealStatus handle_request(const SealRequest& request) {
-    SealGeneration previous = generation;
-    while (previous < request.generation && previous <= request.max_previous_generation &&
-           !generation.compare_exchange_weak(previous, request.generation)) {
-    }
+    SealGeneration previous = request.previous_generation;
+    if (request.generation != 0) generation.compare_exchange_strong(previous, request.generation);
     return {generation, applied_generation, saved_generation};
   }
 };
