@@ -30,10 +30,11 @@ void unseal_replicas(AdminSession& session) {
   ClusterSeal seal(session.get_config(), session.get_client().get_statuses(kSurvivorStatusTimeoutNs),
                    session.get_certificate_name(), session.get_timeout_ns());
   const std::size_t sealed_count = seal.unseal_replicas();
-  session.print_result({{"replicas", seal.get_replica_ids()}, {"sealed_count", sealed_count}},
-                       fmt::format("Replicas {} are not sealed; {} of them were. If another replica returns with a seal "
-                       "that none of these had, it seals them, and this command must be repeated.",
-                                   fmt::join(seal.get_replica_ids(), ", "), sealed_count));
+  session.print_result(
+      {{"replicas", seal.get_replica_ids()}, {"sealed_count", sealed_count}},
+      fmt::format("Replicas {} are not sealed; {} of them were. If another replica returns with a seal "
+                  "that none of these had, it seals them, and this command must be repeated.",
+                  fmt::join(seal.get_replica_ids(), ", "), sealed_count));
 }
 
 }  // namespace

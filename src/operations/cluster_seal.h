@@ -42,7 +42,7 @@ class ClusterSeal {
   std::unique_ptr<Network> network_;
   std::optional<AdminClient> client_;
   bool has_voter_ = false;
-  SealGeneration own_generation_ = 0;  // What seal_replicas gives to a replica without a seal.
+  SealGeneration own_generation_ = 0;                // What seal_replicas gives to a replica without a seal.
   std::map<ReplicaId, SealGeneration> generations_;  // After seal_replicas.
 };
 

@@ -8,8 +8,8 @@
 
 namespace flatlog {
 
-// Each seal is a random odd number, and the next number ends it. No clock or counter can order two commands that reached
-// disjoint replicas, so only a command that has seen a seal ends it.
+// Each seal is a random odd number, and the next number ends it. No clock or counter can order two commands that
+// reached disjoint replicas, so only a command that has seen a seal ends it.
 using SealGeneration = std::uint64_t;
 
 constexpr bool is_sealed(SealGeneration generation) { return generation % 2 == 1; }

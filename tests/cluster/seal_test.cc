@@ -113,7 +113,8 @@ TEST_F(SealTest, LoserOfTwoRecoveriesKeepsTheSealAndAdvisesNoUnseal) {
   ClusterSeal loser(config, AdminClient(config, *network, clock).get_statuses(kTimeoutNs), "admin", kTimeoutNs);
   loser.seal_replicas();
   ASSERT_THAT(run_recover(), Succeeds());
-  EXPECT_THAT([&] { loser.confirm_seal(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("leave the old cluster sealed")));
+  EXPECT_THAT([&] { loser.confirm_seal(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("leave the old cluster sealed")));
   testing::internal::CaptureStderr();
   loser.cancel_seal();
   EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
