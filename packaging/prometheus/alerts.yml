@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: A working voter has a higher leader_priority than the leader.
           description: Check that voter's links to the other voters, and leader_return_delay_ms.
+      - alert: FlatlogHandoverSuspended
+        expr: max by (job) (flatlog_handover_suspended) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Fast handovers have repeated, so a silent leader now costs the election timeout.
+          description: Find the cause of the leaders' pauses, or raise handover_timeout_us.
       - alert: FlatlogFollowerLagging
         expr: flatlog_follower_lag_entries > 100000
         for: 1m

@@ -82,6 +82,18 @@ tests:
               description: Check that voter's links to the other voters, and leader_return_delay_ms.
   - interval: 15s
     input_series:
+      - {series: 'flatlog_handover_suspended{job="flatlog",instance="a"}', values: 0x4 1x4}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogHandoverSuspended}
+      - eval_time: 2m
+        alertname: FlatlogHandoverSuspended
+        exp_alerts:
+          - exp_labels: {job: flatlog, severity: warning}
+            exp_annotations:
+              summary: Fast handovers have repeated, so a silent leader now costs the election timeout.
+              description: Find the cause of the leaders' pauses, or raise handover_timeout_us.
+  - interval: 15s
+    input_series:
       - {series: 'flatlog_follower_lag_entries{job="flatlog",instance="a"}', values: 50x4 600000x40}
     alert_rule_test:
       - {eval_time: 1m, alertname: FlatlogFollowerLagging}

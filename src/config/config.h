@@ -79,6 +79,10 @@ struct Config {
   Nanoseconds disk_stall_timeout_ns = 500 * kMillisecond;
   Nanoseconds subscriber_timeout_ns = 10 * kSecond;   // A consumer that accepts nothing for this long is disconnected.
   Nanoseconds leader_return_delay_ns = 10 * kSecond;  // 0 disables transfers to a voter of a higher leader_priority.
+  // A successor takes over from a leader that a majority has not heard for this long, so a frozen or cut-off leader costs
+  // a few milliseconds instead of 60. It is off (0) because every longer pause then causes an election. Turn it on for
+  // dedicated hosts whose pauses and network jitter stay below it. See journal/fast-handover.md.
+  Nanoseconds handover_timeout_ns = 0;
 
   std::size_t ring_size_bytes = 256 * kMebibyte;
   std::size_t queue_size_bytes = 4 * kMebibyte;  // Each queue between two agents.
@@ -104,6 +108,10 @@ struct Config {
   [[nodiscard]] Membership get_founding_membership() const;
   // Of the [[replica]] tables. The founding members may all have been replaced.
   [[nodiscard]] std::size_t count_replicas() const;
+  // Shortens `interval_ns` so that an idle thread sends and misses heartbeats in time for a fast handover.
+  [[nodiscard]] Nanoseconds limit_poll_interval(Nanoseconds interval_ns) const {
+    return handover_timeout_ns == 0 || interval_ns < handover_timeout_ns / 8 ? interval_ns : handover_timeout_ns / 8;
+  }
 };
 
 }  // namespace flatlog

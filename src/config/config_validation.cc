@@ -9,6 +9,7 @@
 
 #include "config/config_file.h"
 #include "os/socket.h"
+#include "protocol/peer_messages.h"
 
 namespace flatlog {
 namespace {
@@ -49,6 +50,14 @@ void check_timeouts(const Config& config) {
   if (config.recovery_timeout_ns < config.election_timeout_ns) {
     refuse_key({"recovery_timeout_ms"}, "recovery_timeout_ms = {} is below election_timeout_ms = {}; raise it",
                config.recovery_timeout_ns / kMillisecond, config.election_timeout_ns / kMillisecond);
+  }
+  const Nanoseconds max_handover_timeout_ns = config.election_timeout_ns / 4;
+  if (config.handover_timeout_ns != 0 &&
+      (config.handover_timeout_ns < kMinHandoverTimeoutNs || config.handover_timeout_ns > max_handover_timeout_ns)) {
+    refuse_key({"handover_timeout_us"},
+               "handover_timeout_us = {} must be 0, or from {} to {}, a quarter of election_timeout_ms = {}",
+               config.handover_timeout_ns / kMicrosecond, kMinHandoverTimeoutNs / kMicrosecond,
+               max_handover_timeout_ns / kMicrosecond, config.election_timeout_ns / kMillisecond);
   }
   if (config.emulated_site_round_trip_ns > 0 && !config.fault_injection) {
     refuse_key({"emulated_site_round_trip_us"},

@@ -102,7 +102,7 @@ struct Replica::Parts final : StatusSource {
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
                        fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker,
-                       compute_build_id(config, type, environment.executable_id), environment.is_embedded},
+                       compute_build_id(config, type, environment.executable_id), environment.is_embedded, environment.is_alone_on_host},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
@@ -207,6 +207,8 @@ void Replica::recover() {
 const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
 
 bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
+
+bool Replica::needs_leader_cpus() const { return parts_->sequencer->needs_leader_cpus(); }
 
 bool Replica::is_loaded_follower() const { return parts_->sequencer->is_loaded_follower(); }
 

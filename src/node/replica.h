@@ -95,6 +95,8 @@ class Replica {
 
   // True from winning an election until stepping down.
   [[nodiscard]] bool is_leader() const;
+  // True on a leader, unless it shares its host and may already have been replaced.
+  [[nodiscard]] bool needs_leader_cpus() const;
   // Returns whether the leader sends so many entries that the sequencer needs a whole thread.
   [[nodiscard]] bool is_loaded_follower() const;
   [[nodiscard]] ReplicaStatus get_status() const;

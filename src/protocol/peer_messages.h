@@ -27,6 +27,11 @@ enum class PeerMessageType : std::uint16_t {
   kCommitNotice = 13,
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
   kPlacementNotice = 15,       // Only to a peer of kPlacementFeatureLevel.
+  // The fast handover, from kHandoverFeatureLevel.
+  kSuccessorNotice = 33,
+  kSilenceProbe = 35,
+  kSilenceResponse = 36,
+  kMissingEntries = 37,  // An AppendRequest of which only the header and previous_id are set, from a follower.
 };
 
 // Even types answer a request, or go to the leader.
@@ -43,6 +48,7 @@ inline constexpr std::uint8_t kMinPeerFeatureLevel = 2;
 // From this level, a leader starts a slowdown of log time only with a term, and a vote has ClockAnchors and a lag.
 inline constexpr std::uint8_t kTermClockFeatureLevel = 3;
 inline constexpr std::uint8_t kPlacementFeatureLevel = 3;
+inline constexpr std::uint8_t kHandoverFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
@@ -81,11 +87,14 @@ struct PeerHeader {
 };
 static_assert(sizeof(PeerHeader) == 32);
 
+// All but kPreVote override leader stickiness. Below kHandoverFeatureLevel, kHandover is read as kTransfer.
+enum class CandidacyCause : std::uint64_t { kPreVote, kTransfer, kHandover };
+
 struct VoteRequest {
   PeerHeader header;
   Term proposed_term = 0;
   EntryId last_id;
-  std::uint64_t is_transfer = 0;  // Overrides leader stickiness.
+  CandidacyCause cause = CandidacyCause::kPreVote;
 };
 
 enum class VoteResult : std::uint64_t {
@@ -167,6 +176,31 @@ struct MemberReport {
 struct PlacementNotice {
   PeerHeader header;
   Placements placements;
+};
+
+inline constexpr Nanoseconds kMinHandoverTimeoutNs = 500 * kMicrosecond;
+
+// From a leader with a handover timeout, on each change and four times per election timeout.
+struct SuccessorNotice {
+  PeerHeader header;
+  std::uint64_t successor_id = 0;  // 0 if there is none.
+  Nanoseconds timeout_ns = 0;
+  Nanoseconds debt_ns = 0;  // Of the cluster's HandoverBudget.
+};
+
+// From the successor to the other voters, while it does not hear the leader.
+struct SilenceProbe {
+  PeerHeader header;
+  std::uint64_t silence_number = 0;  // Changes whenever the sender hears the leader.
+  EntryId last_id;
+  std::uint64_t has_leader_exited = 0;
+};
+
+struct SilenceResponse {
+  PeerHeader header;
+  std::uint64_t silence_number = 0;  // Echoed.
+  std::uint32_t is_confirmed = 0;    // The sender has not heard the leader for the handover timeout either.
+  std::uint32_t has_leader_exited = 0;
 };
 
 // A follower's local settings, from which the leader derives the cluster's. After kNoResponseFlag it goes to all

@@ -47,6 +47,13 @@ struct ArchiveStatus {
   [[nodiscard]] bool has_lag() const { return segment_count != 0; }
 };
 
+struct HandoverStatus {
+  Nanoseconds timeout_ns = 0;  // From the node's own file.
+  std::uint64_t successor_id = 0;  // As named by the current leader, or 0.
+  std::uint64_t handover_count = 0;  // The elections that the process has won as the successor.
+  Nanoseconds suspension_ns = 0;  // Until the budget allows the next one.
+};
+
 inline constexpr Nanoseconds kMaxWallClockOffsetNs = 5 * kSecond;
 
 // A type's capacity_names, parameter_names and result_names, each followed by a zero byte.
@@ -84,6 +91,7 @@ struct StatusDetails {
   Placements placements{};               // Of the members, as this node knows them.
   // 1 if the state continues a snapshot that a later executable than the node's has computed.
   std::uint64_t has_state_of_later_code = 0;
+  HandoverStatus handover;
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

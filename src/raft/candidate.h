@@ -1,5 +1,5 @@
 // The two roles that collect votes. Raft replaces either one when the membership changes, so all votes of a ballot
-// belong to one set of voters, and the log does not change during it.
+// belong to one set of voters. During it, the log changes only by append_missing_entries.
 #pragma once
 
 #include <optional>
@@ -29,7 +29,8 @@ class Ballot {
 
   // Asks the voters, at least once per heartbeat interval. Returns whether that was due.
   // Precondition: the term and the vote are durable, so that this replica's own vote may count.
-  bool send_due_requests(std::uint64_t is_transfer);
+  bool send_due_requests(CandidacyCause cause);
+  void repeat_requests() { next_request_ns_ = 0; }
   // Returns false, and ignores `response`, if it answers another ballot.
   bool record_response(const Peer& peer, const VoteResponse& response);
   [[nodiscard]] const Vote& get_vote(const Peer& peer) const { return votes_[context_.peers.get_slot_index(peer)]; }
@@ -51,8 +52,6 @@ class Ballot {
   Nanoseconds request_interval_ns_ = 0;
 };
 
-enum class CandidacyCause : std::uint8_t { kPreVote, kTransfer };
-
 // Starts the next term, votes for itself, and collects votes (Raft paper, section 5.2).
 class Candidate {
  public:
@@ -60,13 +59,16 @@ class Candidate {
   Candidate(RaftContext& context, RecoveryQuorum& recovery, CandidacyCause cause, Nanoseconds slowdown_ns);
 
   // Each of these returns whether has_won may have changed.
-  bool send_due_requests() { return ballot_.send_due_requests(cause_ == CandidacyCause::kTransfer ? 1 : 0); }
+  bool send_due_requests() { return ballot_.send_due_requests(cause_); }
   bool handle_response(const Peer& peer, const VoteResponse& response);
   [[nodiscard]] bool has_won() const;
 
   // Returns whether a majority has voted for it, and it waits only for slower members of the recovery set. Another
   // candidacy would have to wait for them as well, so this one outlasts the election timeout.
   [[nodiscard]] bool is_awaiting_recovery_set() const;
+  // The log has grown, so the voters that have refused may now agree.
+  void repeat_requests() { ballot_.repeat_requests(); }
+  [[nodiscard]] CandidacyCause get_cause() const { return cause_; }
   [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
   [[nodiscard]] Nanoseconds get_duration_ns() const { return context_.now_ns - start_ns_; }
   [[nodiscard]] Nanoseconds get_slowdown_ns() const { return slowdown_ns_; }
@@ -92,7 +94,7 @@ class PreCandidate {
         candidacy_(candidacy) {}
 
   // Each of these returns whether has_won may have changed.
-  bool send_due_requests() { return ballot_.send_due_requests(0); }
+  bool send_due_requests() { return ballot_.send_due_requests(CandidacyCause::kPreVote); }
   bool handle_response(const Peer& peer, const VoteResponse& response);
   [[nodiscard]] bool has_won() const;
   // This term's candidacy, if it has timed out. Late votes still count, because the term, the vote, the log and the

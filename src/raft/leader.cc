@@ -22,7 +22,7 @@ Nanoseconds get_election_duration_ns(const Candidate& candidate) {
 
 }  // namespace
 
-Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& candidate)
+Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& candidate, ReplicaId previous_leader_id)
     : context_(context),
       replicator_(context, recovery),
       health_(context, replicator_),
@@ -32,6 +32,7 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
       clock_steering_(context, reports_, candidate),
       monitor_(context, recovery, replicator_, health_, get_election_duration_ns(candidate)),
       policy_(context, replicator_, health_, monitor_, reports_, transfer_, get_election_duration_ns(candidate)),
+      planner_(context, policy_, candidate.get_cause() == CandidacyCause::kHandover ? previous_leader_id : 0),
       term_start_index_(context.log.get_last_index() + 1),
       next_timer_ns_(context.now_ns + context.options.heartbeat_interval_ns) {
   CHECK(candidate.has_won());
@@ -56,6 +57,17 @@ bool Leader::meets_serving_preconditions() const {
 
 // Until an entry of its term commits, a leader does not know which entries are committed (Raft paper, section 8).
 bool Leader::can_serve() const { return meets_serving_preconditions() && has_committed_in_term(); }
+
+bool Leader::check_isolation() {
+  const Nanoseconds oldest_ns = context_.now_ns - (get_successor_id() != 0 ? context_.options.handover_timeout_ns
+                                                                           : context_.timing.min_idle_timeout_ns);
+  if (quorum_response_ns_ > oldest_ns) return false;
+  const auto get_response_ns = [&](const Peer& peer) {
+    return context_.is_local(peer) ? context_.now_ns : replicator_.get_progress(peer).last_response_ns;
+  };
+  quorum_response_ns_ = context_.peers.get_quorum_value(get_response_ns);
+  return quorum_response_ns_ <= oldest_ns;
+}
 
 bool Leader::has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes) const {
   const EntryRing& ring = context_.log.get_ring();
@@ -100,6 +112,7 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
   replicator_.handle_response(peer, response);
   rounds_.handle_acknowledgement(peer);
   health_.record_response(peer);
+  planner_.record_response(peer);
   if (!monitor_.has_reachable_quorum()) monitor_.update_reachability();
   needs_commit_check_ = true;
 }
@@ -168,10 +181,14 @@ Leader::Action Leader::run_timers() {
   monitor_.run_timer();
   const auto [kind, successor] = policy_.select_action(has_committed_in_term(), can_serve());
   if (kind == LeadershipAction::Kind::kStepDown) {
-    if (successor != nullptr) transfer_.send_timeout_now(*successor);
+    if (successor == nullptr) return Action::kStepDown;
+    planner_.withdraw_successor();
+    transfer_.send_timeout_now(*successor);
     return Action::kStepDown;
   }
   if (kind == LeadershipAction::Kind::kTransfer) transfer_.start_transfer(*successor);
+  // A leader that can only send would withdraw the successor that its step-down needs.
+  if (!check_isolation()) planner_.run_timer(can_serve());
   rounds_.run_timer();
   update_uncommitted_limit();
   return Action::kContinue;

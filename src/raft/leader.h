@@ -1,6 +1,6 @@
 #pragma once
 
-#include "raft/availability/leadership_policy.h"
+#include "raft/availability/successor_planner.h"
 #include "raft/candidate.h"
 #include "raft/clock/clock_steering.h"
 #include "raft/member_reports.h"
@@ -15,7 +15,7 @@ class Leader {
   enum class Action : std::uint8_t { kContinue, kStepDown };
 
   // Appends the term's first no-op. Precondition: `candidate` has won.
-  Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& candidate);
+  Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& candidate, ReplicaId previous_leader_id);
   Leader(const Leader&) = delete;
   Leader& operator=(const Leader&) = delete;
   ~Leader() = default;
@@ -37,6 +37,9 @@ class Leader {
   // True if this replica is verified, has committed an entry of its term, reaches a majority, and is not handing over
   // leadership.
   [[nodiscard]] bool can_serve() const;
+  // Returns whether a majority has been silent for so long that it may be electing another leader.
+  bool check_isolation();
+  [[nodiscard]] ReplicaId get_successor_id() const { return planner_.get_successor_id(); }
   [[nodiscard]] Index get_term_start_index() const { return term_start_index_; }
   // Returns whether an entry of this size leaves the space that consensus itself needs, even after
   // `preceding_bytes` of other entries.
@@ -89,9 +92,11 @@ class Leader {
   ClockSteering clock_steering_;
   ProgressMonitor monitor_;
   LeadershipPolicy policy_;
+  SuccessorPlanner planner_;
 
   Index term_start_index_;  // Entries from here on have the current term.
   Nanoseconds next_timer_ns_;
+  Nanoseconds quorum_response_ns_ = context_.now_ns;  // A majority has responded since then.
   bool needs_commit_check_ = true;
   std::size_t max_uncommitted_bytes_ = 0;
   // confirmed_read_round_ <= read_round_, and requested_read_round_ <= read_round_ + 1.

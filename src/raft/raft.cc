@@ -19,6 +19,7 @@ std::size_t get_min_frame_size(PeerMessageType type) {
     case PeerMessageType::kVoteResponse:
       return 104;
     case PeerMessageType::kAppendRequest:
+    case PeerMessageType::kMissingEntries:
       return sizeof(AppendRequest);
     case PeerMessageType::kAppendResponse:
       return 96;
@@ -29,6 +30,12 @@ std::size_t get_min_frame_size(PeerMessageType type) {
       return sizeof(CommitNotice);
     case PeerMessageType::kPlacementNotice:
       return sizeof(PlacementNotice);
+    case PeerMessageType::kSuccessorNotice:
+      return sizeof(SuccessorNotice);
+    case PeerMessageType::kSilenceProbe:
+      return sizeof(SilenceProbe);
+    case PeerMessageType::kSilenceResponse:
+      return sizeof(SilenceResponse);
     case PeerMessageType::kSettingsReport:
       return 208;
     case PeerMessageType::kClockNotice:
@@ -100,6 +107,8 @@ void Raft::end_cycle() {
     if (auto* follower = std::get_if<Follower>(&role_)) {
       follower->run_cycle();
       commit_notices_.send_due_notices(follower->get_leader_id());
+      if (silence_detector_.get_successor_id() != 0) run_handover();
+      if (context_.is_vote_unsaved()) return;
     }
     run_election();
   }
@@ -186,6 +195,8 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame, SenderCertifica
     commit_notices_.record_response(sender_id);
     return InputStatus::kDone;
   }
+  if (type == PeerMessageType::kSilenceProbe || type == PeerMessageType::kSilenceResponse)
+    return handle_silence_frame(sender_id, frame);
   // Also while a leader is heard, because that one may be recovering from old disks.
   if (is_vote_request(header) && is_sender_authorized(context_, sender_id, frame, 0)) {
     record_announcement(context_.peers.get_or_add_peer(sender_id), load_struct<VoteRequest>(frame));
@@ -327,6 +338,13 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
     case PeerMessageType::kClockNotice:
       if (follower != nullptr) follower->handle_clock_notice(load_struct<ClockNotice>(frame));
       break;
+    case PeerMessageType::kSuccessorNotice:
+      if (follower != nullptr && follower->get_leader_id() == peer.id)
+        silence_detector_.handle_notice(load_struct<SuccessorNotice>(frame));
+      break;
+    case PeerMessageType::kMissingEntries:
+      handle_missing_entries(frame.subspan(sizeof(AppendRequest)));
+      break;
     case PeerMessageType::kTimeoutNow:
       // A new leader whose majority includes a leader with a backlog would hold all replies until that is applied.
       if (follower != nullptr && follower->get_leader_id() == peer.id && can_campaign() &&
@@ -352,6 +370,7 @@ InputStatus Raft::handle_append_request(const Peer& peer, const AppendRequest& r
   if (is_leader()) return InputStatus::kRejected;
   Follower& follower = follow_leader(peer.id);
   timer_.record_leader_contact(peer.id);
+  silence_detector_.record_leader_contact();
   follower.handle_append_request(peer, request, entries);
   return InputStatus::kDone;
 }

@@ -11,7 +11,9 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/seal.h"
+#include "protocol/status_details.h"
 #include "raft/availability/election_timer.h"
+#include "raft/availability/silence_detector.h"
 #include "raft/candidate.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
@@ -48,6 +50,7 @@ class Raft {
   [[nodiscard]] Nanoseconds get_running_time_ns() const { return context_.now_ns; }
   [[nodiscard]] ReplicaId get_leader_id() const;
   [[nodiscard]] const RaftOptions& get_options() const { return context_.options; }
+  [[nodiscard]] const Timing& get_timing() const { return context_.timing; }
   [[nodiscard]] PeerTable& get_peers() { return context_.peers; }
   [[nodiscard]] const PeerTable& get_peers() const { return context_.peers; }
   // Returns whether all other members, learners included, were running with at least `feature_level` at one recent
@@ -64,6 +67,7 @@ class Raft {
     context_.min_ring_size_log2 = static_cast<std::uint8_t>(size_bytes == 0 ? 0 : std::countr_zero(size_bytes));
   }
   void fill_status(ReplicaStatus& status) const;
+  [[nodiscard]] HandoverStatus get_handover_status() const;
 
   // A replica serves only while it is kConsistent. From kOutvoted on, it hands over leadership and avoids it.
   void set_result_state(ResultState state);
@@ -120,6 +124,7 @@ class Raft {
   [[nodiscard]] bool is_transferring() const { return is_leader() && get_leader().is_transferring(); }
 
   // The rest have the precondition is_leader().
+  bool check_isolation() { return get_leader().check_isolation(); }
   [[nodiscard]] Index get_term_start_index() const { return get_leader().get_term_start_index(); }
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const {
     return get_leader().has_room_for(payload_size_bytes, preceding_bytes);
@@ -191,13 +196,23 @@ class Raft {
   [[nodiscard]] bool is_log_current(const VoteRequest& request) const;
   void handle_vote_response(const Peer& peer, const VoteResponse& response);
 
+  // handover.cc
+  void run_handover();
+  InputStatus handle_silence_frame(ReplicaId sender_id, Bytes frame);
+  void handle_missing_entries(Bytes entries);
+  void assist_successor(const Peer& successor, const VoteRequest& request);
+
   RaftContext context_;
   RecoveryQuorum recovery_{context_};
   ElectionTimer timer_{context_};
+  SilenceDetector silence_detector_{context_};
   CommitNotices commit_notices_{context_};
   std::variant<Follower, PreCandidate, Candidate, Leader> role_{std::in_place_type<Follower>, context_, 0};
   std::uint64_t log_version_ = 0;  // The sum of the log's two versions when the peer table last matched it.
   std::uint64_t election_count_ = 0;
+  std::uint64_t handover_count_ = 0;  // Of those elections.
+  Term charged_term_ = 0;  // Of the last handover that this replica has added to its budget.
+  Term postponed_term_ = 0;  // The last term in which it postponed its own election for the successor's.
   Term deferred_term_ = 0;                          // The last term in which this replica deferred to a pre-candidate.
   std::optional<Term> outdated_candidate_term_;     // The last term in which it refused a pre-vote for an outdated log.
   std::uint64_t refused_voter_incarnation_id_ = 0;  // The last one whose learner's certificate was logged.

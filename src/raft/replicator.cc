@@ -119,7 +119,8 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
   const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
   // A member applies only what it knows to be committed.
   const Nanoseconds notice_delay_ns = needs_results(progress) ? 0 : heartbeat_ns / kCommitNoticeDivisor;
-  const Nanoseconds interval_ns = has_new_commit ? notice_delay_ns : heartbeat_ns;
+  const Nanoseconds interval_ns =
+      std::min(has_new_commit ? notice_delay_ns : heartbeat_ns, context_.timing.liveness_interval_ns);
   if (progress.sent_read_round < announcement.read_round || context_.now_ns - progress.last_send_ns >= interval_ns) {
     send_append(peer, progress.next_index - 1, announcement);
   }

@@ -6,10 +6,13 @@
 
 namespace flatlog {
 
-// The durations that consensus derives from its four configured ones. Only availability depends on them.
+// The durations that consensus derives from its configured ones. Only availability depends on them.
 struct Timing {
   explicit Timing(const RaftOptions& options)
-      : max_cycle_gap_ns(2 * options.heartbeat_interval_ns),
+      : liveness_interval_ns(options.handover_timeout_ns == 0
+                                 ? options.heartbeat_interval_ns
+                                 : std::min(options.heartbeat_interval_ns, options.handover_timeout_ns / 4)),
+        max_cycle_gap_ns(2 * options.heartbeat_interval_ns),
         max_apply_gap_ns(std::max(max_cycle_gap_ns, options.disk_stall_timeout_ns / 8)),
         max_response_age_ns(options.election_timeout_ns / 2),
         min_idle_timeout_ns(std::max(options.election_timeout_ns / 2, options.election_timeout_ns - 50 * kMillisecond) +
@@ -26,6 +29,9 @@ struct Timing {
 
   // Two successive TCP retransmission timeouts cause no election.
   static constexpr Nanoseconds kMinProgressTimeoutNs = 700 * kMillisecond;
+
+  // The longest interval between a leader's requests, and between a follower's responses to them.
+  Nanoseconds liveness_interval_ns;
 
   // ---- This replica's own pauses ----
 

@@ -92,6 +92,13 @@ void add_consensus_metrics(MetricsWriter& writer, const ReplicaStatus& status, c
   writer.add_counter("elections_total", status.election_count, "Elections that this node won.");
 }
 
+void add_handover_metrics(MetricsWriter& writer, const HandoverStatus& handover) {
+  writer.add_gauge("handover_successor_id", handover.successor_id, "The successor that the leader has named, or 0.");
+  writer.add_counter("handovers_total", handover.handover_count, "Elections that this node won as the successor.");
+  writer.add_gauge("handover_suspended", handover.suspension_ns > 0 ? 1 : 0,
+                   "1 while fast handovers are suspended because they repeat.");
+}
+
 void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
   const auto add_samples = [&](auto get_value) {
     for (const PeerStatus& peer : status.peers) {
@@ -294,6 +301,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node
   writer.add_gauge("ready", is_node_ready(metrics), "1 if /readyz succeeds.");
   if (status.id == 0) return writer.get_text();
   add_consensus_metrics(writer, status, node);
+  add_handover_metrics(writer, metrics.details.handover);
   if (status.role == Role::kLeader) add_follower_metrics(writer, status);
   if (status.role == Role::kLeader) add_site_metrics(writer, status, metrics.details.placements);
   add_client_metrics(writer, metrics);

@@ -37,6 +37,8 @@ SETTINGS: dict[str, object] = {
 SPARE_SETTINGS: dict[str, object] = {f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)}
 # Spare replicas would take the CPUs of the leader's client threads.
 OVERLOAD_SETTINGS: dict[str, object] = {"thread_mode": "dedicated", "max_connections": 1024}
+# 2 + 2 + 1 voters that are 1 ms apart.
+SITE_SETTINGS: dict[str, object] = {"emulated_site_round_trip_us": 1000, "leader_return_delay_ms": 200}
 # By seed, the card table is never full, sometimes full, or mostly full.
 CARD_RECORD_COUNTS = (100_000, 2000, 300)
 FLOOD_PROCESS_COUNT = 6
@@ -53,6 +55,7 @@ class RunOptions:
     settings: dict[str, object] = field(default_factory=dict)
     fault_names: list[str] = field(default_factory=list)  # Empty: all kinds.
     has_product_clients: bool = False
+    has_sites: bool = False
 
 
 def build_command(program: str, *arguments: str) -> list[str]:
@@ -72,6 +75,9 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     """Returns the path of the history. Raises RuntimeError if the cluster did not recover from a fault."""
     init_options = [f"--replicas={5 if options.is_overloaded else 8}", "--observers=1"] + ["--tls"] * (seed % 2 == 0)
     settings = SETTINGS | (OVERLOAD_SETTINGS if options.is_overloaded else SPARE_SETTINGS) | options.settings
+    if options.has_sites:
+        init_options.append("--sites=a,b,c")
+        settings = SITE_SETTINGS | settings
     settings.setdefault("max_remembered_ids", 256)
     if not options.previous_executable:  # 0.3.0 refuses these keys.
         settings = {"max_card_records": CARD_RECORD_COUNTS[seed % 3], "id_retention_s": 2} | settings
@@ -127,11 +133,13 @@ def main() -> None:
     parser.add_argument("--previous-executable", type=Path, help="each run starts with a rolling upgrade from this one")
     parser.add_argument("--overload", action="store_true", help="dedicated threads and a query flood; needs 24 CPUs")
     parser.add_argument("--product-clients", action="store_true", help="also check the C library and the archiver")
+    parser.add_argument("--sites", action="store_true", help="three sites, of which one at a time is lost")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of cluster.toml")
     arguments = parser.parse_args()
     options = RunOptions(
         arguments.executable, arguments.fault_count, arguments.rate, arguments.previous_executable, arguments.overload,
         dict(assignment.split("=", 1) for assignment in arguments.set), arguments.fault, arguments.product_clients,
+        arguments.sites,
     )
 
     def check_seed(seed: int) -> bool:

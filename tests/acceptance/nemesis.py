@@ -47,6 +47,10 @@ class Nemesis:
             "fail_new_leader": self.fail_new_leader,
             "kill_during_catch_up": self.kill_during_catch_up,
         }
+        if "site" in cluster.file.nodes[1]:
+            self.faults["lose_site"] = self.lose_site
+        if cluster.file.values.get("handover_timeout_us"):
+            self.faults["force_handovers"] = self.force_handovers
 
     def run_fault(self, name: str) -> None:
         self.faults[name]()
@@ -155,6 +159,37 @@ class Nemesis:
         self.cluster.send_signal(node_ids, signal.SIGCONT)
         self.sleep_through_election()
         self.set_faults(node_ids)
+
+    def lose_site(self) -> None:
+        """Cuts off, freezes or kills the voters of one site. Afterwards, a voter of the highest priority must lead."""
+        nodes = self.cluster.file.nodes
+        site = nodes[self.choose_voters(1)[0]]["site"]
+        node_ids = [each for each in self.cluster.voter_ids if nodes[each]["site"] == site]
+        method = self.random.choice(("partition", "pause", "kill"))
+        if method == "partition":
+            self.set_faults(node_ids, "--partition")
+        elif method == "pause":
+            self.cluster.send_signal(node_ids, signal.SIGSTOP)
+        else:
+            self.cluster.stop_nodes(node_ids)
+        self.sleep_through_election()
+        if len(node_ids) < 3:
+            self.cluster.wait_for_commits(100)
+        self.cluster.send_signal(self.cluster.processes, signal.SIGCONT)
+        self.cluster.start_stopped_nodes()
+        self.set_faults(node_ids)
+        priorities = {each: nodes[each].get("leader_priority", 1) for each in self.cluster.voter_ids}
+        self.cluster.wait_for_leader(lambda leader: priorities.get(leader.node_id) == max(priorities.values()))
+
+    def force_handovers(self) -> None:
+        """Pauses each leader for about the handover timeout, so that it resumes during its successor's election."""
+        timeout_s = self.cluster.file.values["handover_timeout_us"] / 1e6
+        for _ in range(8):
+            node_ids = [self.cluster.wait_for_leader().node_id]
+            self.cluster.send_signal(node_ids, signal.SIGSTOP)
+            time.sleep(timeout_s * self.random.choice((self.random.uniform(0.8, 2), 10)))
+            self.cluster.send_signal(node_ids, signal.SIGCONT)
+            self.cluster.wait_for_commits(100)
 
     def fail_new_leader(self) -> None:
         """Slow disks delay a new leader's first commit. It fails while the requests that it accepted wait for that."""

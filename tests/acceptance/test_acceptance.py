@@ -44,6 +44,15 @@ def test_promises_hold_under_faults(tmp_path: Path, seed: int, fault_names: list
     assert checker.log[-1].term > checker.log[0].term
 
 
+def test_promises_hold_with_sites_and_fast_handovers(tmp_path: Path) -> None:
+    options = RunOptions(EXECUTABLE, fault_count=4, rate_per_s=RATE_PER_S, has_sites=True,
+                         settings={"handover_timeout_us": 20_000}, fault_names=["lose_site", "force_handovers"])
+    checker = Checker(load_history(record_run(options, tmp_path, seed=4)))
+    assert list(checker.find_violations()) == []
+    assert len(checker.acknowledged) > 500
+    assert any("takes over from replica" in path.read_text() for path in tmp_path.glob("node-*.log"))
+
+
 @pytest.fixture(scope="module")
 def history_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
     options = RunOptions(EXECUTABLE, fault_count=0, rate_per_s=RATE_PER_S)

@@ -68,9 +68,8 @@ class FuzzedReplica final : public RaftHost {
   // Returns a frame that a correct peer could send now.
   std::vector<std::byte> create_frame(Bytes& input) const {
     const auto choice = take_value<std::uint8_t>(input);
-    // Types 10 to 12 are no PeerMessageType.
-    const int number = 1 + choice % 12;
-    const auto type = static_cast<PeerMessageType>(number < 10 ? number : number + 3);
+    constexpr std::array kTypeNumbers{1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 33, 35, 36, 37};
+    const auto type = static_cast<PeerMessageType>(kTypeNumbers.at(choice % kTypeNumbers.size()));
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
     const PeerHeader header{.frame = make_frame_header(type, 0),
                             .term = term,
@@ -87,6 +86,7 @@ class FuzzedReplica final : public RaftHost {
       case PeerMessageType::kVoteResponse:
         return encode_struct(VoteResponse{header, term, kIncarnationId, now_ns_, VoteResult::kGranted});
       case PeerMessageType::kAppendRequest:
+      case PeerMessageType::kMissingEntries:
         return create_append_request(header, input);
       case PeerMessageType::kAppendResponse:
         return encode_struct(AppendResponse{header, last_request_.stream_id, 0, last_index, last_index});
@@ -98,6 +98,12 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(CommitNotice{header, ring_.get_entry_id(log_.get_commit_index())});
       case PeerMessageType::kPlacementNotice:
         return encode_struct(PlacementNotice{header, {{{.id = 2, .leader_priority = choice}}}});
+      case PeerMessageType::kSuccessorNotice:
+        return encode_struct(SuccessorNotice{header, 1, kMinHandoverTimeoutNs});
+      case PeerMessageType::kSilenceProbe:
+        return encode_struct(SilenceProbe{header, 1, ring_.get_entry_id(log_.get_commit_index()), 1});
+      case PeerMessageType::kSilenceResponse:
+        return encode_struct(SilenceResponse{header, take_value<std::uint8_t>(input), 1, 1});
       case PeerMessageType::kCommitNoticeResponse:
       case PeerMessageType::kTimeoutNow:
         break;

@@ -76,12 +76,17 @@ add_test(NAME RandomRun.BoundedMovesWithDatagramFaults COMMAND flatlog_simulator
 # From kSiteSeedOffset on, leadership must also return to a voter with the highest priority.
 add_test(NAME RandomRun.Sites COMMAND flatlog_simulator --seeds 700001..700300)
 add_test(NAME RandomRun.SitesWithRecoveryFaults COMMAND flatlog_simulator --seeds 3700001..3700200)
+# From kHandoverSeedOffset on, most failures of the leader cause a fast handover.
+add_test(NAME RandomRun.Handovers COMMAND flatlog_simulator --seeds 600001..600150)
+add_test(NAME RandomRun.HandoversWithRecoveryFaults COMMAND flatlog_simulator --seeds 3600001..3600080)
 
 # Passes if a random run with the deliberate bug `name` fails with a message that matches `pattern`.
 function(flatlog_add_random_mutation_test name pattern)
-  cmake_parse_arguments(PARSE_ARGV 2 argument "STORAGE_FAULTS;DATAGRAM_FAULTS;RECOVERY_FAULTS;CLOCK_FAULTS;OTHER_SYMPTOMS" "" "")
+  cmake_parse_arguments(PARSE_ARGV 2 argument "STORAGE_FAULTS;DATAGRAM_FAULTS;RECOVERY_FAULTS;CLOCK_FAULTS;HANDOVERS;OTHER_SYMPTOMS" "" "")
   set(seeds 1..2000)
-  if(argument_STORAGE_FAULTS)
+  if(argument_HANDOVERS)
+    set(seeds 600001..602000)
+  elseif(argument_STORAGE_FAULTS)
     set(seeds 1000001..1002000)
   elseif(argument_DATAGRAM_FAULTS)
     set(seeds 2000001..2002000)
@@ -128,6 +133,7 @@ flatlog_add_random_mutation_test(serve_before_no_op "CHECK|${lost_commit}|refuse
 flatlog_add_random_mutation_test(skip_deduplication "applied twice|CHECK")
 flatlog_add_random_mutation_test(skip_log_comparison ${lost_commit})
 flatlog_add_random_mutation_test(skip_request_ordering "send order changed" DATAGRAM_FAULTS)
+flatlog_add_random_mutation_test(commit_missing_entries "${lost_commit}|without a durable majority" HANDOVERS OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(verify_before_commit ${lost_commit})
 flatlog_add_random_mutation_test(verify_other_incarnation ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(vote_before_sync ${lost_commit})
@@ -139,6 +145,10 @@ endforeach()
 foreach(name trust_outdated_anchor slow_down_within_term ignore_lag)
   flatlog_add_random_mutation_test(${name} "log time is early" CLOCK_FAULTS)
 endforeach()
+flatlog_add_scenario_mutation_test(omit_missing_entries LeaderThatResumesAtAnyMomentOfTheHandoverCostsNoMore "FAILED")
+flatlog_add_scenario_mutation_test(trust_successor,omit_missing_entries
+                                   SuccessorThatLacksCommittedEntriesTakesThemFromTheVoters "${lost_commit}|conflicts with")
+flatlog_add_scenario_mutation_test(confirm_any_silence LeaderThatAMajorityHearsIsNotReplaced "FAILED")
 flatlog_add_scenario_mutation_test(omit_drift_discount OldAnchorDoesNotUndoTheDriftOfTheLeader "FAILED")
 flatlog_add_scenario_mutation_test(commit_before_lag_is_saved LeaderCommitsOnlyWithItsSavedLag "FAILED")
 flatlog_add_scenario_mutation_test(limit_outage_from_last_entry UncommittedStepCountsTowardTheLimitOfItsOutage "FAILED")

@@ -380,6 +380,10 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   options.node.is_embedded = seed % 1'000'000 >= kEmbeddedSeedOffset;
   if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset)
     draw_placements(random, options);
+  if (seed % 1'000'000 >= kHandoverSeedOffset && seed % 1'000'000 < kSiteSeedOffset) {
+    options.config.handover_timeout_ns = draw_one_of(random, {2, 4, 10}) * kMillisecond;
+    if (draw_one_of(random, {false, true})) draw_placements(random, options);
+  }
   if (seed >= kFirstClockFaultSeed) {
     // A spare has no anchor, so each election would count as one after a reboot.
     if (draw_one_of(random, {false, true})) options.spare_count = options.observer_count = 0;

@@ -19,6 +19,8 @@ inline constexpr std::uint64_t kEmbeddedSeedOffset = 900'000;
 inline constexpr std::uint64_t kBoundedMoveSeedOffset = 800'000;
 // From this offset to kBoundedMoveSeedOffset, the nodes have sites and leader priorities.
 inline constexpr std::uint64_t kSiteSeedOffset = 700'000;
+// From this offset to kSiteSeedOffset, they have a handover timeout, and half of them sites too.
+inline constexpr std::uint64_t kHandoverSeedOffset = 600'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;

@@ -44,7 +44,8 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .max_state_machine_version = parts.state.get_type().max_version,
           .build_id = parts.build_id,
           .is_embedded = parts.is_embedded,
-          .leader_return_delay_ns = config.leader_return_delay_ns};
+          .leader_return_delay_ns = config.leader_return_delay_ns,
+.handover_timeout_ns = config.handover_timeout_ns};
 }
 
 VoteState get_vote_state(const HardState& state) {
@@ -191,7 +192,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
     query_count =
-        replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock, config_.heartbeat_interval_ns);
+        replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock, raft_.get_timing().liveness_interval_ns);
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
@@ -259,6 +260,9 @@ std::size_t Sequencer::synchronize_hard_state() {
 
 void Sequencer::track_leadership() {
   const Term term = raft_.is_leader() ? raft_.get_vote_state().term : 0;
+  // Replicas on one host share leader_cpus, which the next leader needs before this one learns of it.
+  publish_if_changed(needs_leader_cpus_, published_.needs_leader_cpus,
+                     term != 0 && (parts_.is_alone_on_host || !raft_.check_isolation()));
   if (term == leader_term_) return;
   leader_term_ = term;
   replies_.abort_deferred();
@@ -325,7 +329,7 @@ std::size_t Sequencer::apply_entries() {
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
     // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
     if ((is_embedded || applied_index_ % kAppliesPerClockRead == 0) && start_ns != 0 &&
-        clock.get_monotonic_ns() - start_ns > config_.heartbeat_interval_ns) {
+        clock.get_monotonic_ns() - start_ns > raft_.get_timing().liveness_interval_ns) {
       break;
     }
   }

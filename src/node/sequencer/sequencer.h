@@ -33,6 +33,7 @@ struct SequencerParts {
   MarkerPage& marker;
   std::uint64_t build_id = 0;
   bool is_embedded = false;
+  bool is_alone_on_host = false;
 };
 
 // The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
@@ -48,6 +49,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
   [[nodiscard]] bool has_queued_input() const override;
   [[nodiscard]] bool is_leader() const { return is_leader_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool needs_leader_cpus() const { return needs_leader_cpus_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_loaded_follower() const { return is_loaded_follower_.load(std::memory_order_relaxed); }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return replies_.get_commit_latency(); }
   void request_shutdown() { is_shutdown_requested_ = true; }
@@ -111,6 +113,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
     Term term = 0;
     Index commit_index = 0;
     bool is_fetch_needed = false;
+    bool needs_leader_cpus = false;
   } published_;
   Membership published_membership_;  // The committed one.
   LeaderNotice notice_;
@@ -122,6 +125,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Nanoseconds exit_time_ns_ = 0;
 
   alignas(kCacheLineBytes) std::atomic<bool> is_leader_ = false;
+  std::atomic<bool> needs_leader_cpus_ = false;
   std::atomic<bool> is_loaded_follower_ = false;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;

@@ -50,6 +50,7 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
   seal.applied_generation = seal_generation;
   parts_.published.contacts.store(raft_.list_contacts());
   raft_.fill_status(status_);
+  details_.handover = raft_.get_handover_status();
   details_.placements = raft_.get_peers().get_placements();
   parts_.published.recovery_state.store(status_.recovery_state, std::memory_order_release);
   parts_.published.min_ring_size_bytes.store(raft_.get_min_ring_size_bytes(), std::memory_order_relaxed);

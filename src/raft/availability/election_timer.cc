@@ -47,6 +47,7 @@ void ElectionTimer::record_leader_contact(ReplicaId leader_id) {
   // A longer gap is an outage, which no timeout would have tolerated.
   const Nanoseconds gap_ns = context_.monotonic_ns - leader_contact_monotonic_ns_;
   if (leader_contact_term_ == context_.state.term && gap_ns <= election_timeout_ns * 3 / 2) gaps_.record_gap(gap_ns);
+  last_leader_id_ = leader_id;
   leader_contact_term_ = context_.state.term;
   leader_contact_monotonic_ns_ = context_.monotonic_ns;
   leader_contact_ns_ = context_.now_ns;
@@ -73,9 +74,9 @@ bool ElectionTimer::has_recent_leader_contact() const {
   return context_.now_ns - leader_contact_ns_ < get_idle_timeout_ns();
 }
 
-void ElectionTimer::record_leader_disconnect(ReplicaId leader_id) {
+void ElectionTimer::record_leader_disconnect(ReplicaId leader_id, Nanoseconds delay_ns) {
   disconnected_leader_id_ = leader_id;
-  deadline_ns_ = context_.now_ns + get_stagger_ns(leader_id);
+  deadline_ns_ = context_.now_ns + delay_ns + get_stagger_ns(leader_id);
 }
 
 // All followers notice a failure at once. They campaign in the order of their precedence, so that votes do not split.

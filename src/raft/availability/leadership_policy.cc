@@ -76,6 +76,30 @@ const Peer* LeadershipPolicy::find_transfer_target(ReplicaId target_id, ApplyHea
   });
 }
 
+// A successor in this site would be lost with it. But if that loss stops the cluster anyway, only the priority counts.
+const Peer* LeadershipPolicy::find_handover_successor(ReplicaId current_id) const {
+  const auto can_vote = [&](const Peer& peer, const PeerHealth& health) {
+    return !context_.is_local(peer) && peer.header.feature_level >= kHandoverFeatureLevel && health.is_keeping_up();
+  };
+  if (!health_.has_majority(can_vote)) return nullptr;
+  const auto is_remote = [&](const Peer& peer) {
+    return peer.placement.site != context_.peers.get_local().placement.site;
+  };
+  const bool prefers_remote = health_.has_majority(
+      [&](const Peer& peer, const PeerHealth& health) { return can_vote(peer, health) && is_remote(peer); });
+  const Nanoseconds oldest_ns = context_.now_ns - 2 * context_.options.heartbeat_interval_ns;
+  const auto is_suitable = [&](const Peer& peer, const PeerHealth& health) {
+    return can_vote(peer, health) && health.can_store_entries() && health.apply == ApplyHealth::kCurrent &&
+           replicator_.get_progress(peer).last_response_ns >= oldest_ns;
+  };
+  return find_best_voter(is_suitable, [&](const Peer& peer) {
+    const PeerHealth health = health_.get_health(peer);
+    return std::tuple(health.log == LogHealth::kCaughtUp && !health.has_stalled_recently,
+                      prefers_remote && is_remote(peer), peer.placement.leader_priority, peer.id == current_id,
+                      replicator_.get_progress(peer).match_index);
+  });
+}
+
 // Nothing brings its log up to date first, so the longest one is the most likely to win.
 const Peer* LeadershipPolicy::find_successor_with_healthy_majority() const {
   const auto is_suitable = [&](const Peer& peer, const PeerHealth& health) {

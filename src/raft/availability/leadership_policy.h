@@ -31,6 +31,8 @@ class LeadershipPolicy {
   // Returns `target_id`, or the best voter if that is 0; or null if it cannot take over at once, or if its apply delay
   // exceeds `max_apply`.
   [[nodiscard]] const Peer* find_transfer_target(ReplicaId target_id, ApplyHealth max_apply) const;
+  // Returns the voter that should take over if this leader falls silent, or null if no majority could without it.
+  [[nodiscard]] const Peer* find_handover_successor(ReplicaId current_id) const;
 
  private:
   // Returns the follower with the highest `get_rank` among those that can lead and satisfy `is_suitable`, or null.

@@ -151,6 +151,8 @@ INSTANTIATE_TEST_SUITE_P(
         {"TooFewSegments", make_text("segment_count = 3"), 2, "from 4"},
         {"RingSize", make_text("ring_size_mib = 100"), 2, "use 64 or 128"},
         {"ShortElectionTimeout", make_text("election_timeout_ms = 10"), 2, "at least 15"},
+        {"ShortHandoverTimeout", make_text("handover_timeout_us = 499"), 2, "from 500 to 25000"},
+        {"LongHandoverTimeout", make_text("handover_timeout_us = 25001"), 2, "from 500 to 25000"},
         {"EmulationOnDisk", make_text("emulated_write_latency_us = 20"), 2, "allow_volatile_storage"},
         {"RepeatedCpu", make_text("leader_cpus = [1, 1]"), 2, "distinct"},
         {"TooManyWorkers", make_text(fmt::format("leader_cpus = [{}]", fmt::join(std::views::iota(0, 257), ","))), 2,

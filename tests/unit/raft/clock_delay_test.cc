@@ -142,7 +142,7 @@ TEST_F(ClockDelayTest, AnchorOfATermThatTheLogLacksIsIgnored) {
   start_replica();
   deliver_notice(make_notice());
   receive_entry(1);
-  ASSERT_TRUE(request_vote(3, 2, get_log().get_last_id(), /*is_transfer=*/1));
+  ASSERT_TRUE(request_vote(3, 2, get_log().get_last_id(), CandidacyCause::kTransfer));
   start_candidacy();
   win_election(make_vote(export_true_anchor(2, kSecond)));
   EXPECT_EQ(get_error_ns(), 0);

@@ -25,7 +25,7 @@ TEST_F(VoterTest, NewIncarnationOfTheCandidateIsAnotherCandidate) {
 
 TEST_F(VoterTest, RefusesAnEarlierTerm) {
   send_entries(2, 3, {.previous_id = get_last_id()});
-  EXPECT_FALSE(request_vote(3, 2, get_last_id(), 1));
+  EXPECT_FALSE(request_vote(3, 2, get_last_id(), CandidacyCause::kTransfer));
 }
 
 TEST_F(VoterTest, ComparesLogsByTermAndThenByIndex) {
@@ -67,7 +67,7 @@ TEST_F(VoterTest, RefusesToReplaceALiveLeader) {
 
 TEST_F(VoterTest, TransferOverridesALiveLeader) {
   receive_heartbeat();
-  EXPECT_TRUE(request_vote(3, 2, get_last_id(), 1));
+  EXPECT_TRUE(request_vote(3, 2, get_last_id(), CandidacyCause::kTransfer));
 }
 
 TEST_F(VoterTest, DamagedReplicaNeitherVotesNorCampaigns) {

@@ -30,7 +30,7 @@ TEST_F(FeatureLevelTest, EarlierVersionsAreRefusedAndEachIsNamedOnce) {
   get_peer(2).feature_level = 0;
   get_peer(3).feature_level = 1;
   acknowledge_log({2, 3, 2, 3});
-  EXPECT_FALSE(request_vote(3, 9, get_log().get_last_id(), /*is_transfer=*/1));
+  EXPECT_FALSE(request_vote(3, 9, get_log().get_last_id(), CandidacyCause::kTransfer));
   EXPECT_EQ(get_log().get_commit_index(), 0);
   EXPECT_THAT(messages, testing::ElementsAre(testing::HasSubstr("refuses replica 2, which runs version 0.1"),
                                              testing::HasSubstr("refuses replica 3, which runs version 0.2")));

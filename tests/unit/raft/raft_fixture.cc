@@ -131,8 +131,8 @@ bool RaftTest::request_pre_vote(ReplicaId id, Term proposed_term, const EntryId&
       id, {make_header(id, PeerMessageType::kPreVoteRequest, proposed_term - 1), proposed_term, last_id});
 }
 
-bool RaftTest::request_vote(ReplicaId id, Term term, const EntryId& last_id, std::uint64_t is_transfer) {
-  return send_vote_request(id, {make_header(id, PeerMessageType::kVoteRequest, term), term, last_id, is_transfer});
+bool RaftTest::request_vote(ReplicaId id, Term term, const EntryId& last_id, CandidacyCause cause) {
+  return send_vote_request(id, {make_header(id, PeerMessageType::kVoteRequest, term), term, last_id, cause});
 }
 
 VoteResponse RaftTest::make_vote_response(ReplicaId id, VoteResult result) {

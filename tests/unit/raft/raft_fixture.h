@@ -85,7 +85,7 @@ class RaftTest : public testing::Test, private RaftHost {
   // Each of these returns whether a grant was sent.
   bool send_vote_request(ReplicaId id, const VoteRequest& request);
   bool request_pre_vote(ReplicaId id, Term proposed_term, const EntryId& last_id);
-  bool request_vote(ReplicaId id, Term term, const EntryId& last_id, std::uint64_t is_transfer = 0);
+  bool request_vote(ReplicaId id, Term term, const EntryId& last_id, CandidacyCause cause = CandidacyCause::kPreVote);
   VoteResponse make_vote_response(ReplicaId id, VoteResult result = VoteResult::kGranted);
   // Answers the current pre-vote or vote.
   void grant_votes(TestIds ids);

@@ -16,7 +16,7 @@ class SenderAuthorityTest : public RaftTest {
     const Term previous_term = get_term();
     const EntryId last_id = get_log().get_last_id();
     send_entries(id, term, {.previous_id = last_id, .commit_index = last_id.index + 1}, {create_entry(last_id, term)});
-    EXPECT_FALSE(request_vote(id, term, last_id, /*is_transfer=*/1));
+    EXPECT_FALSE(request_vote(id, term, last_id, CandidacyCause::kTransfer));
     EXPECT_EQ(get_term(), previous_term);
     EXPECT_EQ(get_log().get_last_id(), last_id);
   }
