@@ -137,7 +137,12 @@ void ClientSession::buffer_requests() {
 }
 
 bool ClientSession::prepare_connection() {
-  if (transport_.is_connected_to_leader()) return true;
+  if (transport_.is_connected_to_leader()) {
+    if (!transport_.can_end_loan()) return true;
+    // The two connections have no common order.
+    is_draining_ = is_awaiting_replies();
+    if (is_draining_) return true;
+  }
   const auto& leader = context_.tracker.get_leader();
   if (!leader || context_.tracker.may_leader_have_restarted()) return false;
   // A deposed leader may be paused or partitioned, so its replies are not waited for.
@@ -147,7 +152,8 @@ bool ClientSession::prepare_connection() {
   if (std::exchange(rollback_count_, rollback_count) != rollback_count && session_id_ != 0) handle_session_expiry();
   datagrams_.close_channel();
   resume_time_ns_ = 0;
-  if (!transport_.activate_connection(*leader)) return false;
+  if (!transport_.activate_connection(*leader) && !transport_.borrow_connection(*leader, session_id_, *this))
+    return false;
   // An idle session shows the leader that it is connected, or a full table could evict it. The delay keeps the
   // keep-alives and channel requests of many clients out of a failover.
   const auto delay_ns = kMaxAnnouncementDelayNs / 16 * static_cast<Nanoseconds>(1 + session_id_ % 16);
@@ -208,6 +214,7 @@ bool ClientSession::append_control_request() {
   const bool closes = lifecycle_ == Lifecycle::kClosing && requests_.is_empty();
   if (is_control_request_pending_ || (!closes && context_.now_ns < control_time_ns_)) return true;
   if (session_id_ == 0) {
+    if (transport_.is_borrowing()) return true;
     const auto payload = append_session_request(RequestType::kRegisterSession, sizeof(RegisterRequest));
     if (!payload) return false;
     store_struct(*payload, RegisterRequest{options_.window_size});
@@ -223,7 +230,8 @@ bool ClientSession::append_control_request() {
 
 // Returns false if the output buffer is full.
 bool ClientSession::append_channel_request() {
-  if (is_channel_request_pending_ || datagrams_.is_open() || context_.now_ns < channel_time_ns_ || !is_open())
+  if (is_channel_request_pending_ || datagrams_.is_open() || context_.now_ns < channel_time_ns_ || !is_open() ||
+      transport_.is_borrowing())
     return true;
   const auto payload = append_session_request(RequestType::kOpenDatagramChannel, sizeof(OpenChannelRequest));
   if (!payload) return false;
@@ -281,19 +289,36 @@ void ClientSession::handle_connection_failure() {
 
 // Returns false if the connection is closed or violates the protocol.
 bool ClientSession::read_replies() {
-  const bool is_open = transport_.get_connection().read_input();
+  FrameConnection& connection = transport_.get_connection();
+  const bool is_open = connection.read_input();
   for (;;) {
-    const auto [status, frame] = transport_.take_reply();
+    const auto [status, frame] = connection.take_frame(sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes);
     if (status != FrameStatus::kComplete) return is_open && status == FrameStatus::kIncomplete;
-    const auto header = load_struct<ReplyHeader>(frame);
-    const RequestType type{header.frame.type};
-    if (type == RequestType::kCommand || type == RequestType::kQuery) {
-      if (connection_attempt_count_ == 0) return false;
-      --connection_attempt_count_;
-    }
-    if (!handle_reply(header, frame.subspan(sizeof(header)), transport_.get_connection().get_arrival_time_ns()))
-      return false;
+    if (!handle_connection_reply(frame, connection.get_arrival_time_ns())) return false;
   }
+}
+
+bool ClientSession::handle_connection_reply(Bytes frame, Nanoseconds arrival_time_ns) {
+  auto header = load_struct<ReplyHeader>(frame);
+  if (!transport_.record_reply(header)) return false;
+  const RequestType type{header.frame.type};
+  if (type == RequestType::kCommand || type == RequestType::kQuery) {
+    if (connection_attempt_count_ == 0) return false;
+    --connection_attempt_count_;
+  }
+  if (type == RequestType::kQuery && transport_.is_borrowing()) header.session_id = 0;
+  return handle_reply(header, frame.subspan(sizeof(header)), arrival_time_ns);
+}
+
+// The tracker is reading that connection, so any further send waits for the timer.
+bool ClientSession::handle_borrowed_reply(Bytes frame, Nanoseconds arrival_time_ns) {
+  schedule_timer(context_.now_ns);
+  return frame.size() <= sizeof(ReplyHeader) + kMaxResultBytes && handle_connection_reply(frame, arrival_time_ns);
+}
+
+void ClientSession::handle_borrowed_close() {
+  abandon_connection();
+  schedule_timer(context_.now_ns);
 }
 
 bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds arrival_time_ns) {

@@ -31,6 +31,9 @@ class ClientSession : public ListNode, public TimerNode {
   void buffer_requests();
 
   void handle_readable(std::size_t slot_index);
+  // Returns false if `frame` violates the protocol.
+  bool handle_borrowed_reply(Bytes frame, Nanoseconds arrival_time_ns);
+  void handle_borrowed_close();
   void handle_datagram(const Datagram& datagram, DatagramEndpoint::Socket socket);
   void handle_datagram_timer();
   void handle_member_removal() { transport_.drop_former_members(); }
@@ -59,6 +62,7 @@ class ClientSession : public ListNode, public TimerNode {
 
   void handle_connection_failure();
   bool read_replies();
+  bool handle_connection_reply(Bytes frame, Nanoseconds arrival_time_ns);
   bool handle_reply(ReplyHeader header, Bytes payload, Nanoseconds arrival_time_ns);
   bool handle_channel_reply(const ReplyHeader& header, Bytes payload);
   bool handle_registration_reply(const ReplyHeader& header, Bytes payload);

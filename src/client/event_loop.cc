@@ -154,6 +154,7 @@ class PollingEventLoop final : public EventLoop {
     context_.closed_session_indexes.reserve(sessions_.capacity());
     context_.session_timers.reserve_timers(sessions_.capacity());
     context_.datagram_timers.reserve_timers(sessions_.capacity());
+    context_.loans.reserve_loans(sessions_.capacity());
     context_.dialer.reserve_dialers(sessions_.size());
     return {static_cast<std::uint32_t>(sessions_.size() - 1), 1};
   }

@@ -29,6 +29,10 @@ class LeaderTracker {
   // Indexed by slot. The size never changes.
   [[nodiscard]] std::span<const ReplicaWatch> get_watches() const { return watches_; }
   [[nodiscard]] const std::optional<Leader>& get_leader() const { return leader_; }
+  [[nodiscard]] Term get_leader_term() const { return leader_term_; }
+  [[nodiscard]] FrameConnection& get_watch_connection(std::size_t slot_index) {
+    return watches_[slot_index].get_connection();
+  }
   // If true, only connections that the leader has already answered on may be used.
   [[nodiscard]] bool may_leader_have_restarted() const { return may_leader_have_restarted_; }
   // How often the cluster was seen to return to an earlier state.

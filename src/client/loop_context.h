@@ -8,6 +8,7 @@
 #include "client/request_pool.h"
 #include "client/request_throttle.h"
 #include "client/session_dialer.h"
+#include "client/watch_loans.h"
 
 namespace flatlog {
 
@@ -28,7 +29,8 @@ struct LoopContext {
       : options(loop_options),
         channel_number_limit(number_limit),
         poller(network.create_poller()),
-        tracker(config, network, *poller, {.silence_timeout_ns = options.retransmission_timeout_ns}),
+        tracker(config, network, *poller,
+                {.silence_timeout_ns = options.retransmission_timeout_ns, .listener = &loans}),
         dialer(network, *poller, tracker, options),
         datagrams(network, *poller, std::bit_cast<std::uint64_t>(PollerToken{0, PollerToken::kDatagramSockets})),
         pool(options.max_requests, options.payload_pool_bytes) {
@@ -39,6 +41,7 @@ struct LoopContext {
   std::uint32_t channel_number_limit;
   Nanoseconds now_ns = 0;  // The loop's latest reading of the clock.
   std::unique_ptr<Poller> poller;
+  WatchLoans loans;
   LeaderTracker tracker;
   SessionDialer dialer;
   DatagramEndpoint datagrams;

@@ -15,6 +15,7 @@ constexpr Nanoseconds kRejectedRedialIntervalNs = kSecond;
 // A loop that is not polled does not redial, so the cause of an older rejection may have been corrected.
 constexpr Nanoseconds kMaxRejectionAgeNs = 2 * kRejectedRedialIntervalNs;
 constexpr std::size_t kNoticeFrameBytes = sizeof(ReplyHeader) + sizeof(LeaderNotice);
+static_assert(kNoticeFrameBytes >= sizeof(ReplyHeader) + kMaxResultBytes);
 constexpr FrameHeader kRequestFrameHeader = make_frame_header(RequestType::kWatchLeader, sizeof(RequestHeader));
 
 }  // namespace
@@ -25,7 +26,7 @@ ReplicaWatch::ReplicaWatch(Network& network, Poller& poller, std::uint64_t token
       token_(token),
       options_(options),
       dial_(network),
-      connection_(4 * kNoticeFrameBytes, sizeof(RequestHeader)) {}
+      connection_(4 * kNoticeFrameBytes, options.listener == nullptr ? sizeof(RequestHeader) : 2 * kMaxRequestBytes) {}
 
 void ReplicaWatch::assign_replica(ReplicaId id, const Address& address) {
   close_connection("no answer to the handshake", 0);
@@ -59,8 +60,10 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
       request_notice(now_ns);
     }
   }
+  if (is_request_unsent_) is_request_unsent_ = !connection_.append_frame(RequestHeader{.frame = kRequestFrameHeader});
   if (connection_.has_output() && !connection_.write_output()) handle_remote_close(now_ns);
-  if (connection_.is_open()) return connection_.has_output() ? now_ns + 100 * kMicrosecond : silence_deadline_ns_;
+  if (connection_.is_open())
+    return connection_.has_output() || is_request_unsent_ ? now_ns + 100 * kMicrosecond : silence_deadline_ns_;
 
   if (id_ == 0) return dial_.get_poll_deadline(now_ns);
   if (!dial_.is_pending() && now_ns >= next_dial_time_ns_) {
@@ -78,18 +81,27 @@ void ReplicaWatch::read_notices(Nanoseconds now_ns) {
     return;
   }
   for (;;) {
-    const auto [status, frame] = connection_.take_frame(kNoticeFrameBytes, kNoticeFrameBytes);
+    const auto [status, frame] = connection_.take_frame(sizeof(ReplyHeader), kNoticeFrameBytes);
     if (status == FrameStatus::kIncomplete) return;
-    if (status == FrameStatus::kMalformed || load_struct<FrameHeader>(frame).type != kRequestFrameHeader.type) {
+    if (status == FrameStatus::kMalformed || !handle_frame(frame, now_ns)) {
       close_connection("malformed leader notice", now_ns);
       return;
     }
-    notice_ = load_struct<LeaderNotice>(frame.subspan(sizeof(ReplyHeader)));
-    has_notice_ = true;
-    is_notice_inherited_ = false;
-    is_awaiting_notice_ = false;
-    silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
   }
+}
+
+bool ReplicaWatch::handle_frame(Bytes frame, Nanoseconds now_ns) {
+  if (load_struct<FrameHeader>(frame).type != kRequestFrameHeader.type) {
+    return options_.listener != nullptr &&
+           options_.listener->handle_reply(token_, frame, connection_.get_arrival_time_ns());
+  }
+  if (frame.size() != kNoticeFrameBytes) return false;
+  notice_ = load_struct<LeaderNotice>(frame.subspan(sizeof(ReplyHeader)));
+  has_notice_ = true;
+  is_notice_inherited_ = false;
+  is_awaiting_notice_ = false;
+  silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
+  return true;
 }
 
 void ReplicaWatch::invalidate_notice(Nanoseconds now_ns) {
@@ -121,14 +133,15 @@ void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
 }
 
 void ReplicaWatch::request_notice(Nanoseconds now_ns) {
-  // The output is full only if it still holds the previous request, which has the same effect.
-  std::ignore = connection_.append_frame(RequestHeader{.frame = kRequestFrameHeader});
+  is_request_unsent_ = true;
   is_awaiting_notice_ = true;
   silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
 }
 
 void ReplicaWatch::close_connection(std::string_view error, Nanoseconds now_ns) {
   connection_.replace_connection(nullptr);
+  is_request_unsent_ = false;
+  if (options_.listener != nullptr) options_.listener->handle_close(token_);
   store_error(error);
   next_dial_time_ns_ = has_notice_ ? now_ns : now_ns + kRedialIntervalNs;
   has_notice_ = false;

@@ -13,9 +13,19 @@ namespace flatlog {
 // Keeps a kWatchLeader connection to one replica, and that replica's latest notice.
 class ReplicaWatch {
  public:
+  // For requests that others send on the connection. Neither call may close it.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Returns false if `frame` violates the protocol.
+    virtual bool handle_reply(std::size_t slot_index, Bytes frame, Nanoseconds arrival_time_ns) = 0;
+    virtual void handle_close(std::size_t slot_index) = 0;
+  };
+
   struct Options {
     Channel channel = Channel::kClient;
     Nanoseconds silence_timeout_ns = 0;  // Also the interval between probes of an idle connection.
+    Listener* listener = nullptr;
   };
 
   ReplicaWatch(Network& network, Poller& poller, std::uint64_t token, const Options& options);
@@ -33,6 +43,8 @@ class ReplicaWatch {
   [[nodiscard]] DialStatus get_dial_status() const { return dial_status_; }
   [[nodiscard]] bool is_rejection_outdated() const { return is_rejection_outdated_; }
   [[nodiscard]] std::string describe_state() const;
+  // For the requests whose replies go to the Listener.
+  [[nodiscard]] FrameConnection& get_connection() { return connection_; }
 
   // Dials, probes and detects silence. Returns the time of the next call.
   Nanoseconds advance_time(Nanoseconds now_ns);
@@ -48,6 +60,7 @@ class ReplicaWatch {
  private:
   void finish_dial(Nanoseconds now_ns);
   void request_notice(Nanoseconds now_ns);
+  bool handle_frame(Bytes frame, Nanoseconds now_ns);
   void close_connection(std::string_view error, Nanoseconds now_ns);
   void handle_remote_close(Nanoseconds now_ns);
   void store_error(std::string_view error);
@@ -67,6 +80,7 @@ class ReplicaWatch {
   Nanoseconds next_dial_time_ns_ = 0;
   FrameConnection connection_;
   bool is_connection_outdated_ = false;
+  bool is_request_unsent_ = false;
   bool is_awaiting_notice_ = false;
   Nanoseconds silence_deadline_ns_ = 0;
   bool has_notice_ = false;

@@ -36,7 +36,7 @@ Nanoseconds SessionTransport::get_silence_deadline() const {
 }
 
 bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) {
-  if (active_ && context_.options.uses_standby_connections &&
+  if (active_ && !is_borrowing() && context_.options.uses_standby_connections &&
       active_->id == context_.tracker.get_watches()[active_->slot_index].get_id()) {
     links_[active_->slot_index].connection = connection_.replace_connection(nullptr);
     active_.reset();
@@ -49,15 +49,31 @@ bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) 
   if (link.connection == nullptr) return false;
   connection_.replace_connection(std::move(link.connection));
   active_ = leader;
+  active_term_ = context_.tracker.get_leader_term();
   has_answered_ = false;
+  return true;
+}
+
+bool SessionTransport::borrow_connection(const LeaderTracker::Leader& leader, SessionId session_id,
+                                         ClientSession& session) {
+  const Term term = context_.tracker.get_leader_term();
+  if (session_id == 0 || active_term_ == term || !context_.tracker.get_watch_connection(leader.slot_index).is_open() ||
+      !context_.loans.begin_loan(leader.slot_index, session_id, session)) {
+    return false;
+  }
+  borrower_id_ = session_id;
+  active_ = leader;
+  active_term_ = term;
   return true;
 }
 
 void SessionTransport::drop_connection() {
   if (!active_) return;
   connection_.replace_connection(nullptr);
-  unanswered_count_ = 0;
-  if (refusing_leader_) {
+  const std::size_t unanswered_count = std::exchange(unanswered_count_, 0);
+  if (is_borrowing()) {
+    context_.loans.end_loan(active_->slot_index, std::exchange(borrower_id_, 0), unanswered_count);
+  } else if (refusing_leader_) {
     defer_link(active_->slot_index);
   } else {
     replace_link(active_->slot_index);
@@ -96,22 +112,22 @@ void SessionTransport::check_standby_connection(std::size_t slot_index) {
 }
 
 std::optional<MutableBytes> SessionTransport::append_request(const RequestHeader& header) {
-  const MutableBytes frame = connection_.append_output(header.frame.size_bytes);
+  const MutableBytes frame = get_connection().append_output(header.frame.size_bytes);
   if (frame.empty()) return std::nullopt;
   store_struct(frame, header);
+  // A query needs no session, but its reply must name the borrower.
+  if (is_borrowing()) store_struct(frame.subspan(offsetof(RequestHeader, session_id)), borrower_id_);
   if (unanswered_count_++ == 0) progress_time_ns_ = context_.now_ns;
   return frame.subspan(sizeof(header));
 }
 
-FrameResult SessionTransport::take_reply() {
-  const FrameResult result = connection_.take_frame(sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes);
-  if (result.status != FrameStatus::kComplete) return result;
-  if (!is_awaiting_replies()) return {FrameStatus::kMalformed};
+bool SessionTransport::record_reply(const ReplyHeader& header) {
+  if (!is_awaiting_replies()) return false;
   --unanswered_count_;
   has_answered_ = true;
-  refusing_leader_ = load_struct<ReplyHeader>(result.frame).reason == Reason::kSessionsFull ? active_ : std::nullopt;
+  refusing_leader_ = header.reason == Reason::kSessionsFull && !is_borrowing() ? active_ : std::nullopt;
   progress_time_ns_ = context_.now_ns;
-  return result;
+  return true;
 }
 
 void SessionTransport::defer_link(std::size_t slot_index) {

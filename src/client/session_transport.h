@@ -8,14 +8,19 @@
 
 namespace flatlog {
 
-// The connections of one session: an active one, which carries the requests, and standby ones.
+// The connections of one session: an active one, which carries the requests, and standby ones. The active one may
+// be borrowed from WatchLoans.
 class SessionTransport {
  public:
   SessionTransport(LoopContext& context, std::uint32_t session_index, std::size_t window_size);
 
   [[nodiscard]] bool is_connected_to_leader() const { return active_ && active_ == context_.tracker.get_leader(); }
   [[nodiscard]] bool is_active_slot(std::size_t slot_index) const {
-    return active_ && active_->slot_index == slot_index;
+    return active_ && !is_borrowing() && active_->slot_index == slot_index;
+  }
+  [[nodiscard]] bool is_borrowing() const { return borrower_id_ != 0; }
+  [[nodiscard]] bool can_end_loan() const {
+    return is_borrowing() && links_[get_active_slot_index()].connection != nullptr;
   }
   [[nodiscard]] bool has_all_standby_connections() const;
   // Whether the leader has answered kSessionsFull, and has no connection with the session since it closed that one.
@@ -29,6 +34,8 @@ class SessionTransport {
   // Makes the connection to `leader` the active one, or returns false if there is none yet.
   // Precondition: !is_awaiting_replies().
   bool activate_connection(const LeaderTracker::Leader& leader);
+  // Call if that fails. Returns false unless the term has changed since the last active connection.
+  bool borrow_connection(const LeaderTracker::Leader& leader, SessionId session_id, ClientSession& session);
   // Closes the active connection, if any, and asks for a replacement.
   void drop_connection();
   void close_all_connections();
@@ -40,13 +47,15 @@ class SessionTransport {
   [[nodiscard]] std::size_t get_active_slot_index() const {
     return active_.value_or(LeaderTracker::Leader{}).slot_index;
   }
-  FrameConnection& get_connection() { return connection_; }
+  FrameConnection& get_connection() {
+    return is_borrowing() ? context_.tracker.get_watch_connection(get_active_slot_index()) : connection_;
+  }
   // The connection has failed. If it never answered, the next dial to its replica waits.
   void throttle_redial();
   // Returns the space for a request's payload, or nullopt if the output buffer is too full.
   std::optional<MutableBytes> append_request(const RequestHeader& header);
-  // Returns kMalformed also for a reply that no request is waiting for.
-  FrameResult take_reply();
+  // Returns false if no request is waiting for a reply.
+  bool record_reply(const ReplyHeader& header);
 
  private:
   void replace_link(std::size_t slot_index);
@@ -56,6 +65,8 @@ class SessionTransport {
   std::optional<LeaderTracker::Leader> active_;
   std::optional<LeaderTracker::Leader> refusing_leader_;  // Set if the last reply was kSessionsFull.
   FrameConnection connection_;
+  SessionId borrower_id_ = 0;  // The session's id at the start of the loan, or 0 without one.
+  Term active_term_ = 0;       // When a connection last became active.
   bool has_answered_ = false;
   std::size_t unanswered_count_ = 0;
   Nanoseconds progress_time_ns_ = 0;  // Of the last reply, or of the first request after all were answered.

@@ -79,9 +79,9 @@ struct Config {
   Nanoseconds disk_stall_timeout_ns = 500 * kMillisecond;
   Nanoseconds subscriber_timeout_ns = 10 * kSecond;   // A consumer that accepts nothing for this long is disconnected.
   Nanoseconds leader_return_delay_ns = 10 * kSecond;  // 0 disables transfers to a voter of a higher leader_priority.
-  // A successor takes over from a leader that a majority has not heard for this long, so a frozen or cut-off leader costs
-  // a few milliseconds instead of 60. It is off (0) because every longer pause then causes an election. Turn it on for
-  // dedicated hosts whose pauses and network jitter stay below it. See journal/fast-handover.md.
+  // A successor takes over from a leader that a majority has not heard for this long, so a frozen or cut-off leader
+  // costs a few milliseconds instead of 60. It is off (0) because every longer pause then causes an election. Turn it
+  // on for dedicated hosts whose pauses and network jitter stay below it. See journal/fast-handover.md.
   Nanoseconds handover_timeout_ns = 0;
 
   std::size_t ring_size_bytes = 256 * kMebibyte;

@@ -102,7 +102,8 @@ struct Replica::Parts final : StatusSource {
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
                        fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker,
-                       compute_build_id(config, type, environment.executable_id), environment.is_embedded, environment.is_alone_on_host},
+                       compute_build_id(config, type, environment.executable_id), environment.is_embedded,
+                       environment.is_alone_on_host},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();

@@ -48,10 +48,10 @@ struct ArchiveStatus {
 };
 
 struct HandoverStatus {
-  Nanoseconds timeout_ns = 0;  // From the node's own file.
-  std::uint64_t successor_id = 0;  // As named by the current leader, or 0.
+  Nanoseconds timeout_ns = 0;        // From the node's own file.
+  std::uint64_t successor_id = 0;    // As named by the current leader, or 0.
   std::uint64_t handover_count = 0;  // The elections that the process has won as the successor.
-  Nanoseconds suspension_ns = 0;  // Until the budget allows the next one.
+  Nanoseconds suspension_ns = 0;     // Until the budget allows the next one.
 };
 
 inline constexpr Nanoseconds kMaxWallClockOffsetNs = 5 * kSecond;

@@ -211,9 +211,9 @@ class Raft {
   std::uint64_t log_version_ = 0;  // The sum of the log's two versions when the peer table last matched it.
   std::uint64_t election_count_ = 0;
   std::uint64_t handover_count_ = 0;  // Of those elections.
-  Term charged_term_ = 0;  // Of the last handover that this replica has added to its budget.
-  Term postponed_term_ = 0;  // The last term in which it postponed its own election for the successor's.
-  Term deferred_term_ = 0;                          // The last term in which this replica deferred to a pre-candidate.
+  Term charged_term_ = 0;             // Of the last handover that this replica has added to its budget.
+  Term postponed_term_ = 0;           // The last term in which it postponed its own election for the successor's.
+  Term deferred_term_ = 0;            // The last term in which this replica deferred to a pre-candidate.
   std::optional<Term> outdated_candidate_term_;     // The last term in which it refused a pre-vote for an outdated log.
   std::uint64_t refused_voter_incarnation_id_ = 0;  // The last one whose learner's certificate was logged.
   bool is_repair_allowed_ = false;

@@ -33,7 +33,7 @@ struct RaftOptions {
   std::uint64_t build_id = 0;
   bool is_embedded = false;                // The state machine is not built in.
   Nanoseconds leader_return_delay_ns = 0;  // 0 disables transfers to a voter of a higher priority.
-  Nanoseconds handover_timeout_ns = 0;  // 0: as the leader, this replica names no successor.
+  Nanoseconds handover_timeout_ns = 0;     // 0: as the leader, this replica names no successor.
 };
 
 // The persistent state besides the log (Raft paper, figure 2).

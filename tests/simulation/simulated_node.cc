@@ -353,7 +353,8 @@ bool SimulatedNode::poll_agents() {
 
 void SimulatedNode::schedule_idle_poll() {
   const Nanoseconds now_ns = scheduler_.get_now_ns();
-  poll_timer_.schedule_no_later_than(now_ns + process_->config.limit_poll_interval(process_->config.heartbeat_interval_ns / 2));
+  poll_timer_.schedule_no_later_than(now_ns +
+                                     process_->config.limit_poll_interval(process_->config.heartbeat_interval_ns / 2));
   // A completion that is already due belongs to a paused agent.
   const Nanoseconds completion_time_ns = disk_.get_next_completion_time_ns().value_or(0);
   if (completion_time_ns > now_ns) poll_timer_.schedule_no_later_than(completion_time_ns);

@@ -45,7 +45,7 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .build_id = parts.build_id,
           .is_embedded = parts.is_embedded,
           .leader_return_delay_ns = config.leader_return_delay_ns,
-.handover_timeout_ns = config.handover_timeout_ns};
+          .handover_timeout_ns = config.handover_timeout_ns};
 }
 
 VoteState get_vote_state(const HardState& state) {
@@ -191,8 +191,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
     work_count += apply_entries();
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
-    query_count =
-        replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock, raft_.get_timing().liveness_interval_ns);
+    query_count = replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock,
+                                            raft_.get_timing().liveness_interval_ns);
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();

@@ -115,7 +115,8 @@ TEST_F(HandoverScenario, PauseOfTheFollowersOrOfAllHostsCausesNoHandover) {
   const Term term = get_status(1).term;
   for (const ReplicaId first_id : {2, 1}) {
     // The leader resumes last.
-    for (ReplicaId id = first_id; id <= 5; ++id) get_node(id).pause_process(5 * kTimeoutNs + (id == 1 ? kTimeoutNs / 4 : 0));
+    for (ReplicaId id = first_id; id <= 5; ++id)
+      get_node(id).pause_process(5 * kTimeoutNs + (id == 1 ? kTimeoutNs / 4 : 0));
     advance_time(kSecond);
     EXPECT_EQ(get_status(1).term, term);
   }
