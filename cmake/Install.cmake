@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 
 get_directory_property(library_targets BUILDSYSTEM_TARGETS)
 list(FILTER library_targets INCLUDE REGEX "^flatlog_")
-list(REMOVE_ITEM library_targets flatlog_bench flatlog_c_api flatlog_cli flatlog_installable)
+list(REMOVE_ITEM library_targets flatlog_bench flatlog_c_api flatlog_cli flatlog_history flatlog_installable)
 install(TARGETS ${library_targets} EXPORT flatlogTargets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/flatlog TYPE INCLUDE)
 install(DIRECTORY docs/ examples TYPE DOC)
@@ -15,9 +15,11 @@ if(FLATLOG_BUILD_JAVA)
 endif()
 if(FLATLOG_BUILD_SERVER)
   install(TARGETS flatlog EXPORT flatlogTargets)
+  install(TARGETS flatlog-events)
   install(DIRECTORY workloads packaging/grafana packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/flatlog
           PATTERN *_test.yml EXCLUDE)
   install(FILES packaging/systemd/flatlog@.service packaging/systemd/flatlog-archive.service
+                packaging/systemd/flatlog-events.service
           DESTINATION lib/systemd/system)
 endif()
 

@@ -44,14 +44,15 @@ install_client_packages() {
 }
 
 install_build_packages() {
-  install_client_packages libcli11-dev libcsv-dev libmicrohttpd-dev liburing-dev nlohmann-json3-dev
+  install_client_packages libboost1.81-dev libcli11-dev libcsv-dev libisal-dev libmicrohttpd-dev librocksdb-dev \
+    liburing-dev nlohmann-json3-dev
 }
 
 install_test_packages() {
   install_build_packages
   install_packages libboost-context1.81-dev libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-xxhash \
     python3-cryptography python3-pip python3-setuptools python3-wheel gnuplot-nox patch git golang-go \
-    openjdk-17-jdk-headless
+    openjdk-17-jdk-headless kcat python3-confluent-kafka python3-kafka
 }
 
 # clang-tidy reads the sanitizer headers from libclang-rt.

@@ -31,8 +31,8 @@ check_files '*.py' ':!tests/*' ':!*/tests/*' -- /usr/bin/python3 -m mypy --stric
 
 unpack_prometheus
 promtool=build/prometheus/usr/bin/promtool
-$promtool check rules packaging/prometheus/alerts.yml
-$promtool test rules packaging/prometheus/alerts_test.yml
+$promtool check rules packaging/prometheus/{alerts,events_alerts}.yml
+$promtool test rules packaging/prometheus/{alerts,events_alerts}_test.yml
 
 # A build directory of its own, because build/release may be in use.
 cmake --preset release -B build/lint --log-level=WARNING > /dev/null

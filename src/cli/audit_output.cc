@@ -9,13 +9,13 @@
 namespace flatlog {
 namespace {
 
-constexpr int kNotRetainedExitCode = 3;
 constexpr int kBeyondLogExitCode = 4;
 constexpr int kLogConflictExitCode = 5;
 constexpr Nanoseconds kPositionIntervalNs = 20 * kMillisecond;
 
-// `report` has the error's name and message, and its other fields.
-[[noreturn]] void exit_with_error(const Json& report, int exit_code, bool is_json) {
+}  // namespace
+
+void exit_with_error(const Json& report, int exit_code, bool is_json) {
   if (is_json) {
     fmt::print(stderr, "{}\n", format_json(report));
   } else {
@@ -24,8 +24,6 @@ constexpr Nanoseconds kPositionIntervalNs = 20 * kMillisecond;
   }
   throw CLI::RuntimeError(exit_code);
 }
-
-}  // namespace
 
 CLI::Option* add_results_flag(CLI::App& command, bool& has_results) {
   return command.add_flag("--results", has_results, "Also print each ledger command's result, and each expiry");

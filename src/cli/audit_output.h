@@ -8,6 +8,11 @@
 
 namespace flatlog {
 
+inline constexpr int kNotRetainedExitCode = 3;
+
+// `report` has the error's name and message, and its other fields.
+[[noreturn]] void exit_with_error(const Json& report, int exit_code, bool is_json);
+
 // Adds --results.
 CLI::Option* add_results_flag(CLI::App& command, bool& has_results);
 // Adds the repeatable --archive.

@@ -110,6 +110,9 @@ void add_issue_options(CLI::App& command, CertificateArguments& arguments) {
       ->delimiter(',')
       ->check(CLI::IsMember({"authorizer", "clearing", "account_admin", "client", "subscriber", "admin"}))
       ->needs(name);
+  command.add_option("--host", arguments.request.hosts, "The hosts on which a subscriber may run `flatlog events`")
+      ->delimiter(',')
+      ->needs(name);
   command.add_flag("--voter", arguments.is_voter, "Let a --replica that is not a founding member be promoted and vote")
       ->needs(replica);
   add_decimal_option(command, "--days", arguments.request.validity_days, "Until it expires", 1, 36'500)

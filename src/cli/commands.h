@@ -16,6 +16,8 @@ void add_ledger_command(CLI::App& app);
 void add_list_command(CLI::App& ledger_command);
 void add_submit_command(CLI::App& app);
 void add_tail_command(CLI::App& app);
+void add_events_command(CLI::App& app);
+void add_history_command(CLI::App& app);
 void add_admin_command(CLI::App& app);
 void add_inspect_command(CLI::App& app);
 void add_backup_command(CLI::App& app);

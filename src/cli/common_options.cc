@@ -6,6 +6,7 @@
 
 #include "cli/standard_output.h"
 #include "json/json_integer.h"
+#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {
@@ -85,6 +86,13 @@ std::string format_json(Json value) {
 void print_json(const Json& value) {
   fmt::print("{}\n", format_json(value));
   flush_standard_output();
+}
+
+void print_json_log_message(LogLevel level, std::string_view message) {
+  constexpr std::array kLevelNames = {"info", "warning", "error"};
+  print_json({{"time_ns", LinuxClock().get_wall_ns()},
+              {"level", kLevelNames.at(static_cast<std::size_t>(level))},
+              {"message", message}});
 }
 
 }  // namespace flatlog

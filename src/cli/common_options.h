@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/logging.h"
 #include "config/config.h"
 
 namespace flatlog {
@@ -57,6 +58,8 @@ std::string format_json(Json value);
 
 // Prints one line on standard output.
 void print_json(const Json& value);
+// The LogSink of a server with --json.
+void print_json_log_message(LogLevel level, std::string_view message);
 
 inline CLI::Option* add_replica_list_option(CLI::App& command, const std::string& name, std::vector<ReplicaId>& ids,
                                             const std::string& description) {

@@ -7,7 +7,6 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "flatlog/server.h"
-#include "os/linux_clock.h"
 
 namespace flatlog {
 namespace {
@@ -17,13 +16,6 @@ struct ServeArguments {
   ReplicaId id = 0;
   bool is_json = false;
 };
-
-void print_json_log_message(LogLevel level, std::string_view message) {
-  constexpr std::array kLevelNames = {"info", "warning", "error"};
-  print_json({{"time_ns", LinuxClock().get_wall_ns()},
-              {"level", kLevelNames.at(static_cast<std::size_t>(level))},
-              {"message", message}});
-}
 
 void run_serve(const ServeArguments& arguments) {
   if (arguments.is_json) set_log_sink(print_json_log_message);

@@ -3,67 +3,26 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iterator>
 
+#include "base/metrics_writer.h"
 #include "runtime/status_values.h"
 
 namespace flatlog {
 namespace {
 
-double convert_to_seconds(std::integral auto duration_ns) { return static_cast<double>(duration_ns) / kSecond; }
-
-std::string format_label(std::string_view name, std::string_view value) {
-  std::string label = fmt::format("{}=\"", name);
-  for (const char character : value) {
-    if (character == '\\' || character == '"' || character == '\n') label += '\\';
-    label += character == '\n' ? 'n' : character;
+void add_histogram(MetricsWriter& writer, std::string_view name, const LatencyCounters& counters,
+                   std::string_view help) {
+  writer.start_family(name, "histogram", help);
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; index < counters.buckets.size(); ++index) {
+    count += counters.buckets[index].get();
+    const bool is_last = index + 1 == counters.buckets.size();
+    writer.add_sample(format_label("le", is_last ? "+Inf" : fmt::to_string(convert_to_seconds(kMicrosecond << index))),
+                      count, "_bucket");
   }
-  return label + '"';
+  writer.add_sample("", convert_to_seconds(counters.sum_ns.get()), "_sum");
+  writer.add_sample("", count, "_count");
 }
-
-class MetricsWriter {
- public:
-  // Later samples belong to this family.
-  void start_family(std::string_view name, std::string_view type, std::string_view help) {
-    name_ = name;
-    fmt::format_to(std::back_inserter(text_), "# HELP flatlog_{0} {1}\n# TYPE flatlog_{0} {2}\n", name, help, type);
-  }
-
-  void add_sample(std::string_view labels, auto value, std::string_view suffix = "") {
-    const std::string label_set = labels.empty() ? "" : fmt::format("{{{}}}", labels);
-    // Unary plus prints a bool as a number.
-    fmt::format_to(std::back_inserter(text_), "flatlog_{}{}{} {}\n", name_, suffix, label_set, +value);
-  }
-
-  void add_gauge(std::string_view name, auto value, std::string_view help) {
-    start_family(name, "gauge", help);
-    add_sample("", value);
-  }
-
-  void add_counter(std::string_view name, std::uint64_t value, std::string_view help) {
-    start_family(name, "counter", help);
-    add_sample("", value);
-  }
-
-  void add_histogram(std::string_view name, const LatencyCounters& counters, std::string_view help) {
-    start_family(name, "histogram", help);
-    std::uint64_t count = 0;
-    for (std::size_t index = 0; index < counters.buckets.size(); ++index) {
-      count += counters.buckets[index].get();
-      const bool is_last = index + 1 == counters.buckets.size();
-      add_sample(format_label("le", is_last ? "+Inf" : fmt::to_string(convert_to_seconds(kMicrosecond << index))),
-                 count, "_bucket");
-    }
-    add_sample("", convert_to_seconds(counters.sum_ns.get()), "_sum");
-    add_sample("", count, "_count");
-  }
-
-  [[nodiscard]] const std::string& get_text() const { return text_; }
-
- private:
-  std::string_view name_;
-  std::string text_;
-};
 
 // A founding member that is not listed has an empty log: it was a voter from the start, so it never joins.
 Role get_local_role(const ReplicaStatus& status, const NodeConfig& node) {
@@ -148,8 +107,8 @@ void add_client_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   writer.add_gauge("connections", metrics.connection_count, "Open client and admin connections.");
   writer.add_gauge("subscribers", metrics.subscriber_count, "Open streams.");
   if (metrics.commit_latency != nullptr) {
-    writer.add_histogram("commit_latency_seconds", *metrics.commit_latency,
-                         "From the leader's read of a request to its knowledge of the commit.");
+    add_histogram(writer, "commit_latency_seconds", *metrics.commit_latency,
+                  "From the leader's read of a request to its knowledge of the commit.");
   }
 }
 
@@ -169,8 +128,8 @@ void add_storage_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   if (metrics.storage != nullptr) {
     writer.add_counter("log_written_bytes_total", metrics.storage->written_bytes.get(),
                        "Bytes written to the log, with padding.");
-    writer.add_histogram("write_latency_seconds", metrics.storage->write_latency,
-                         "The duration of a durable log write.");
+    add_histogram(writer, "write_latency_seconds", metrics.storage->write_latency,
+                  "The duration of a durable log write.");
   }
 }
 

@@ -12,6 +12,7 @@
 
 #include "os/private_directory.h"
 #include "os/small_file.h"
+#include "os/socket.h"
 #include "tls/openssl.h"
 
 namespace flatlog {
@@ -198,6 +199,33 @@ bool keeps_subject(const std::filesystem::path& previous_path, const Certificate
 }
 
 // The subject holds the roles, and is the identity that owns sessions.
+// Returns whether the certificate now names a host.
+bool set_hosts(X509& certificate, const std::filesystem::path& previous_path, const CertificateRequest& request) {
+  if (request.hosts.empty()) {
+    if (!keeps_subject(previous_path, request)) return false;
+    const auto previous = read_pem_file<CertificatePointer>(previous_path, PEM_read_bio_X509);
+    X509_EXTENSION* hosts = X509_get_ext(previous.get(), X509_get_ext_by_NID(previous.get(), NID_subject_alt_name, -1));
+    check_openssl(hosts == nullptr || X509_add_ext(&certificate, hosts, -1) == 1, "copy the hosts of a certificate");
+    return hosts != nullptr;
+  }
+  if (!CertificateSubject(certificate).check_role(request.cluster_id, CertificateRole::kSubscriber).empty()) {
+    throw_error("only a certificate with the role subscriber can name a host; add --role subscriber");
+  }
+  std::vector<std::string> names;
+  for (const std::string& host : request.hosts) {
+    const bool is_address = host != "localhost" && parse_numeric_address(host, 0);
+    const auto is_allowed = [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '-' || character == '.';
+    };
+    if (!is_address && (host.empty() || !std::ranges::all_of(host, is_allowed))) {
+      throw_error("host \"{}\" is not valid; use a DNS name or an IP address, without a port", host);
+    }
+    names.push_back((is_address ? "IP:" : "DNS:") + host);
+  }
+  add_extension(certificate, certificate, NID_subject_alt_name, fmt::to_string(fmt::join(names, ",")).c_str());
+  return true;
+}
+
 void set_subject(X509& certificate, const std::filesystem::path& previous_path, const CertificateRequest& request) {
   if (!keeps_subject(previous_path, request)) {
     const CertificateRole role = request.role.value_or(get_implied_role(request.name));
@@ -314,10 +342,11 @@ std::vector<std::string> issue_certificate(const std::filesystem::path& director
   }
   std::vector<std::string> roles = CertificateSubject(*certificate).get_roles();
   const bool is_peer = std::ranges::count(roles, get_name(CertificateRole::kPeer)) > 0;
+  const bool is_server = set_hosts(*certificate, files.certificate_path, request) || is_peer;
   X509& issuer = *authority.certificate;
   add_extension(*certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(*certificate, issuer, NID_key_usage, "critical,digitalSignature");
-  add_extension(*certificate, issuer, NID_ext_key_usage, is_peer ? "serverAuth,clientAuth" : "clientAuth");
+  add_extension(*certificate, issuer, NID_ext_key_usage, is_server ? "serverAuth,clientAuth" : "clientAuth");
   sign_certificate(*certificate, issuer, *authority.key);
   write_key(files.key_path, *key);
   write_certificates(files.certificate_path, std::span(&certificate, 1));

@@ -70,6 +70,8 @@ struct CertificateRequest {
   // For kClient. If it is empty, an existing client certificate keeps its subject, a new one with the name "client"
   // gets all, and any other gets kAuthorizer.
   std::set<CommandRole> command_roles;
+  // The names and addresses under which a subscriber may serve events. If it is empty, a kept subject keeps them.
+  std::vector<std::string> hosts;
 };
 
 // Returns whether `directory` has a certificate for node `id` with neither kObserverRoleName nor kLearnerRoleName.

@@ -13,3 +13,7 @@ target_link_libraries(ledger_benchmark PRIVATE flatlog_ledger CLI11::CLI11)
 add_executable(replication_probe replication_probe.cc)
 flatlog_set_compile_options(replication_probe)
 target_link_libraries(replication_probe PRIVATE flatlog_bench CLI11::CLI11)
+
+add_executable(history_benchmark history_benchmark.cc)
+flatlog_set_compile_options(history_benchmark)
+target_link_libraries(history_benchmark PRIVATE flatlog_history CLI11::CLI11)

@@ -1,5 +1,6 @@
 """Installs the build outside the checkout, and compiles programs against the installation."""
 
+import faulthandler
 import os
 import runpy
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "clients/python/tests"))
 
+from event_instance import EventInstance  # noqa: E402
 from installation import Installation  # noqa: E402
 from local_cluster import EXECUTABLE, REPOSITORY_ROOT  # noqa: E402
 
@@ -25,3 +27,19 @@ def installation(tmp_path_factory):
         subprocess.run(["cmake", "--install", Path(EXECUTABLE).parent, "--prefix", prefix, "--strip"], check=True,
                        stdout=subprocess.DEVNULL)
     return Installation(Path(prefix))
+
+
+@pytest.fixture
+def create_instance(start_cluster):
+    """Returns a function that makes an EventInstance of a cluster. The instances are killed before the clusters."""
+    instances = []
+    faulthandler.dump_traceback_later(300, exit=True, file=sys.__stderr__)  # Some calls of librdkafka have no timeout.
+
+    def create(cluster):
+        instances.append(EventInstance(cluster, f"events-{len(instances)}"))
+        return instances[-1]
+
+    yield create
+    for instance in instances:
+        instance.kill()
+    faulthandler.cancel_dump_traceback_later()

@@ -25,10 +25,8 @@ SETTINGS = {
     "heartbeat_interval_ms": 20,
     "election_timeout_ms": 300,
     "disk_stall_timeout_ms": 30000,
-    "max_accounts": 4096,
-    "max_holds": 4096,
-    "max_early_releases": 64,
 }
+LEDGER_SETTINGS = {"max_accounts": 4096, "max_holds": 4096, "max_early_releases": 64}
 
 
 def wait_until(get_value):
@@ -50,7 +48,8 @@ class LocalCluster:
     def __init__(self, directory, settings):
         self.config_path = directory / "cluster.toml"
         self.processes = {}
-        overrides = [f"--set={key}={value}" for key, value in (SETTINGS | settings).items()]
+        defaults = SETTINGS if "state_machine" in settings else SETTINGS | LEDGER_SETTINGS
+        overrides = [f"--set={key}={value}" for key, value in (defaults | settings).items()]
         run_flatlog("init", "--directory", directory, "--replicas=3", "--base-port=0",
                     f"--set=marker_directory={directory}", *overrides)
 

@@ -1,0 +1,50 @@
+# The event server
+
+## Problem
+
+A consumer that wanted results had to download and rerun the ledger: 348 MiB to resume 10 entries behind, and 36 s to the first result at
+100 million holds. Every instance of a service received every command, and a statement was a scan of the log.
+
+## Offsets
+
+Two instances must give an event the same offset, also if one starts years later from a snapshot.
+
+| Option | Verdict |
+|---|---|
+| Count the events of each partition | The counts are not in the replicas' snapshots. Putting them there adds hashing to the voters, and fixes the partition count in the log. |
+| Count, and let a new instance copy the counts from a peer | The only instance cannot be replaced, and an archive gives no counts. |
+| 1,000 × index + ordinal | Chosen. Kafka clients accept gaps because of compacted topics. Tools that subtract offsets show a meaningless lag, so the server publishes its own. |
+
+A quiet partition's committed offset soon lies below the retained range although nothing was lost. So each block carries each partition's previous end offset,
+and the start offset is the one after the last deleted event.
+
+Kafka reports a gap as `OFFSET_OUT_OF_RANGE`, and the default `auto.offset.reset=latest` then skips every retained event without an error. `POLICY_VIOLATION` reaches the
+application instead. An offset above the end is normal after a move to an instance that is behind, so it waits, and fails only once the instance has been current for 5 s without reaching it.
+
+## Storage
+
+Events are a function of the log, so they need not be durable before they are served. That takes the disk out of the lag, and allows blocks of 4 MiB in one
+sequence of files with one recovery rule. A file for each partition would need a common checkpoint. Values are stored in binary and formatted for each fetch:
+JSON with hexadecimal user data is over twice as large, and formatting it on the applying thread would not fit in the 830 ns of a command at 1,200,000 a second.
+
+The instance saves no snapshot of its state, and restarts from the cluster's or an archive's, like any audit. One of its own would pause the stream
+for as long as it takes to write, and helps only while the log after it is retained.
+
+The ledger needed no hook. The changes of `posted` and `held` are the difference of two `get_account` queries around the command, less the entry's expiries. Deriving them from
+results fails for a final capture, a forced adjustment and a reversal, whose previous `remaining` is in no result.
+
+## Groups
+
+The coordinator took 300 lines, so an exporter to a real broker was not needed. The difficulty is the move between instances: a survivor without the group's offsets would apply
+`auto.offset.reset`, and lose events. Storing offsets in the log would add commands to the voters and need a client certificate. So each instance polls its peers for changes, the later
+commit wins, and a commit waits for the reachable peers. Polling needs no further role, since a peer only reads. There is no quorum: after a partition both instances coordinate,
+and events are repeated, which a consumer that is at least once already handles.
+
+Half of the runs of the failover test stalled for 45 s. A commit with the old member id was refused just after the new join, and librdkafka then discarded its new id
+and joined again, so the group waited for a member that nobody owned. A first join now replaces the member that the same connection had created.
+
+## Libraries
+
+Each connection has a thread, because Kafka answers in order and a fetch or join simply blocks. Boost.Beast parses HTTP on the same connection class, so both ports
+have one implementation of TLS, roles, the local user check and limits. libmicrohttpd would have brought GnuTLS, and cpp-httplib its own sockets.
+RocksDB is an 11 MB library, and a replica touches and locks all of its code, so the server is a second executable.

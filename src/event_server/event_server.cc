@@ -1,0 +1,184 @@
+#include "event_server/event_server.h"
+
+#include "base/logging.h"
+#include "config/config_file.h"
+#include "disk/volatile_storage.h"
+#include "events/event_follower.h"
+#include "kafka/broker.h"
+#include "net/linux_network.h"
+#include "os/linux_clock.h"
+#include "os/private_directory.h"
+#include "os/stop_signals.h"
+#include "service/connection_server.h"
+#include "service/http.h"
+
+namespace flatlog {
+namespace events {
+namespace {
+
+constexpr std::size_t kMaxKafkaConnectionCount = 1024;
+constexpr std::size_t kMaxMetricsConnectionCount = 64;
+constexpr std::size_t kMinDescriptorCount = 1024;
+constexpr Nanoseconds kPollIntervalNs = 100 * kMillisecond;
+constexpr Nanoseconds kReloadIntervalNs = 500 * kMillisecond;
+
+EventStoreOptions make_store_options(const EventServerOptions& options, const Config& config) {
+  if (options.retention_s == 0 || options.retention_s > kNoDeadline / kSecond) {
+    throw_error("retention_s={} is not in the range from 1 to {}", options.retention_s, kNoDeadline / kSecond);
+  }
+  create_private_directory(options.directory);
+  if (!config.allow_volatile_storage && is_volatile_storage(options.directory)) {
+    throw_error("{} does not survive a reboot; use a disk, or set allow_volatile_storage = true for a test",
+                options.directory.native());
+  }
+  return {options.directory, config.cluster_id, options.partition_count,
+          static_cast<Nanoseconds>(options.retention_s) * kSecond, options.retention_bytes};
+}
+
+kafka::BrokerOptions make_broker_options(const EventServerOptions& options) {
+  kafka::BrokerOptions result{.directory = options.directory,
+                              .topic = options.topic,
+                              .address = service::parse_address(options.kafka_address, "--kafka-address"),
+                              .allows_offset_reset = options.allows_offset_reset};
+  for (const std::string& text : options.peer_addresses) {
+    result.peer_addresses.push_back(service::parse_address(text, "--peer"));
+  }
+  return result;
+}
+
+class EventServer {
+ public:
+  EventServer(const EventServerOptions& options, EventPublisher& publisher, const ExtensionFactory& create_extension)
+      : config_(load_config(options.config_path)),
+        broker_options_(make_broker_options(options)),
+        transport_(config_, options.certificate_name),
+        store_(make_store_options(options, config_)),
+        follower_(options.follows_log
+                      ? std::make_unique<EventFollower>(AuditSource{options.config_path, options.archive_directories},
+                                                        options.first_index, publisher, store_)
+                      : nullptr),
+        extension_(create_extension ? create_extension(store_, transport_) : nullptr),
+        broker_(broker_options_, transport_, store_, publisher),
+        kafka_server_("kafka", broker_options_.address, transport_, kMaxKafkaConnectionCount,
+                      std::bind_front(&kafka::Broker::serve_connection, &broker_)) {
+    if (options.metrics_port == 0) return;
+    metrics_server_.emplace("metrics", make_address(config_.metrics_host, options.metrics_port), metrics_transport_,
+                            kMaxMetricsConnectionCount, [this](service::ServiceConnection& connection) {
+                              serve_http(connection, std::bind_front(&EventServer::answer_probe, this));
+                            });
+  }
+
+  void run_until_signal(const StopSignals& signals) {
+    log_message(LogLevel::kInfo, "serving topic {} with {} partitions on {}:{}", broker_options_.topic,
+                store_.get_partition_count(), broker_options_.address.get_host(), broker_options_.address.port);
+    for (Nanoseconds reload_time_ns = 0; !signals.wait_for_signal(follower_ ? 0 : kPollIntervalNs);) {
+      store_.check_writer();
+      if (follower_) follower_->follow_log(kPollIntervalNs);
+      if (read_monotonic_ns() < reload_time_ns) continue;
+      reload_time_ns = read_monotonic_ns() + kReloadIntervalNs;
+      transport_.reload_certificates();
+    }
+  }
+
+  // The entries behind the unwritten events may not be retained until the next start.
+  void flush_events() { store_.flush_blocks(); }
+
+ private:
+  service::HttpResponse answer_probe(std::string_view target) {
+    const std::string_view path = target.substr(0, target.find('?'));
+    if (path == "/metrics") return {200, format_metrics(), "text/plain; version=0.0.4"};
+    if (path == "/livez") return {200, "live\n", "text/plain"};
+    if (path != "/readyz") return {404, "the paths are /metrics, /livez and /readyz\n", "text/plain"};
+    if (store_.is_current()) return {200, "ready\n", "text/plain"};
+    return {503, "not ready: the events are not current; see this instance's log\n", "text/plain"};
+  }
+
+  std::string format_metrics() {
+    const StoreStatus status = store_.get_status();
+    const kafka::BrokerCounters& counters = broker_.get_counters();
+    MetricsWriter writer;
+    writer.add_gauge(
+        "events_source_age_seconds",
+        convert_to_seconds(read_monotonic_ns() - std::max(store_.get_up_to_date_time_ns(), start_time_ns_)),
+        "Time since this instance had the events of all committed entries, or else since its start.");
+    writer.add_gauge("events_first_index", status.first.index + 1, "The first index whose events are retained.");
+    writer.add_gauge("events_last_index", status.last.index, "The last index whose events are published.");
+    writer.add_gauge("events_durable_index", status.durable_index, "The last index whose events are on disk.");
+    writer.add_gauge("events_retained_seconds",
+                     convert_to_seconds(status.last.timestamp_ns - status.first.timestamp_ns),
+                     "The log time that the retained events cover.");
+    writer.add_gauge("events_stored_bytes", status.size_bytes, "The size of the event files.");
+    writer.add_counter("events_published_total", status.appended_event_count, "Events computed by this process.");
+    writer.add_counter("events_sent_total", counters.sent_event_count, "Events sent to Kafka consumers.");
+    writer.add_counter("events_sent_bytes_total", counters.sent_bytes, "Their size as Kafka records.");
+    writer.add_counter("events_gaps_total", counters.gap_count,
+                       "Fetches of an offset that is not retained, or not in this log.");
+    writer.add_counter("events_read_failures_total", counters.read_failure_count,
+                       "Reads of damaged or unreadable files.");
+    writer.add_gauge("events_connections", kafka_server_.get_connection_count(), "Open Kafka connections.");
+    writer.add_counter("events_refused_connections_total", kafka_server_.get_refusal_count(),
+                       "Kafka connections that were closed for a certificate, a limit or a malformed request.");
+    writer.add_gauge("events_is_primary", broker_.get_instances().is_primary(), "1 if it coordinates the groups.");
+    writer.add_gauge("events_unreachable_peers", broker_.get_instances().count_unreachable_peers(),
+                     "Peers that do not answer, and so miss committed offsets.");
+    writer.add_gauge("events_offset_store_ratio",
+                     static_cast<double>(broker_.get_offsets().get_size_bytes()) / kafka::kMaxOffsetStoreBytes,
+                     "The used part of the space for committed offsets.");
+    if (status.has_started) write_group_lags(writer, status);
+    if (extension_) extension_->write_metrics(writer);
+    return writer.get_text();
+  }
+
+  void write_group_lags(MetricsWriter& writer, const StoreStatus& status) const {
+    std::map<std::string, Index> lags;
+    for (const kafka::CommittedOffset& committed : broker_.get_offsets().list_offsets()) {
+      const auto offset = static_cast<Offset>(committed.offset);
+      const bool is_behind = offset < store_.get_range(static_cast<PartitionIndex>(committed.partition)).end_offset;
+      // A label must be UTF-8, and a group id is any bytes.
+      std::string name = committed.group_id;
+      std::ranges::replace_if(name, [](char character) { return character < ' ' || character > '~'; }, '?');
+      Index& lag = lags[name];
+      if (is_behind) lag = std::max(lag, status.last.index - std::min(status.last.index, offset / kMaxEventsPerEntry));
+    }
+    writer.start_family("events_group_lag_entries", "gauge",
+                        "Log entries after the group's oldest committed offset that has unread events.");
+    for (const auto& [name, lag] : lags) writer.add_sample(format_label("group", name), lag);
+  }
+
+  Nanoseconds start_time_ns_ = read_monotonic_ns();
+  Config config_;
+  kafka::BrokerOptions broker_options_;
+  service::Transport transport_;
+  service::Transport metrics_transport_;
+  EventStore store_;
+  std::unique_ptr<EventFollower> follower_;
+  std::unique_ptr<ServerExtension> extension_;
+  kafka::Broker broker_;
+  service::ConnectionServer kafka_server_;
+  std::optional<service::ConnectionServer> metrics_server_;
+};
+
+}  // namespace
+
+void run_extended_server(const EventServerOptions& options, EventPublisher& publisher,
+                         const ExtensionFactory& create_extension) {
+  const StopSignals signals;
+  ignore_write_signals();
+  reserve_descriptors(kMinDescriptorCount);
+  EventServer server(options, publisher, create_extension);
+  try {
+    server.run_until_signal(signals);
+  } catch (const Error&) {
+    server.flush_events();
+    throw;
+  }
+  server.flush_events();
+}
+
+}  // namespace events
+
+void run_event_server(const EventServerOptions& options, EventPublisher& publisher) {
+  events::run_extended_server(options, publisher, {});
+}
+
+}  // namespace flatlog

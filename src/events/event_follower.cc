@@ -1,0 +1,96 @@
+#include "events/event_follower.h"
+
+#include <thread>
+
+#include "base/logging.h"
+
+namespace flatlog::events {
+namespace {
+
+constexpr std::size_t kMaxBuilderBytes = 512 * kKibibyte;
+constexpr auto kRetryDelay = std::chrono::seconds(1);
+
+class DiscardingOutput final : public EventOutput {
+ public:
+  void publish_event(Bytes /*key*/, Bytes /*value*/) override {}
+};
+
+}  // namespace
+
+EventFollower::EventFollower(AuditSource source, Index first_index, EventPublisher& publisher, EventStore& store)
+    : source_(std::move(source)),
+      publisher_(publisher),
+      store_(store),
+      may_skip_entries_(first_index == 0 && !store.get_status().has_started),
+      start_index_(store.get_status().has_started ? store.get_status().last.index
+                                                  : std::max<Index>(first_index, 1) - 1) {
+  start_replay();
+}
+
+void EventFollower::start_replay() {
+  replay_.emplace(source_, publisher_.get_type()).set_range(start_index_, kMaxIndex);
+}
+
+void EventFollower::follow_log(Nanoseconds timeout_ns) {
+  store_.check_writer();
+  const auto prepare_entry = [this](const Entry& entry) {
+    if (!builder_) join_store();
+    if (entry.header.type == EntryType::kCommand) {
+      publisher_.prepare_command(replay_->get_state().get_state_machine(), entry.payload);
+    }
+  };
+  try {
+    replay_->apply_entries(timeout_ns, [this](const Entry& entry) { publish_entry(entry); }, prepare_entry);
+  } catch (const ClusterUnavailable& error) {
+    log_message(LogLevel::kWarning, "serving only the stored events: {}", error.what());
+    std::this_thread::sleep_for(kRetryDelay);
+  } catch (const IndexNotRetained& error) {
+    if (!may_skip_entries_ || builder_) throw;
+    start_index_ = error.get_first_available_index() - 1;
+    start_replay();
+  }
+  if (replay_->has_pending_task()) return;
+  const Nanoseconds up_to_date_time_ns = replay_->get_up_to_date_time_ns();
+  if (!builder_ && up_to_date_time_ns != 0) join_store();
+  if (!builder_) return;
+  append_block();
+  store_.set_up_to_date_time_ns(up_to_date_time_ns);
+}
+
+void EventFollower::join_store() {
+  const ReplicatedState& state = replay_->get_state();
+  const EntryPosition position{state.get_applied_id().index, state.get_applied_id().checksum, state.get_timestamp_ns()};
+  if (position.index < start_index_) return;
+  if (!store_.get_status().has_started) store_.start_stream(position);
+  const BlockHeader header = store_.get_last_header();
+  if (header.last != position) throw LogConflict(header.last.index);
+  builder_.emplace(header);
+  log_message(LogLevel::kInfo, "publishing the events from index {}", position.index + 1);
+}
+
+void EventFollower::publish_entry(const Entry& entry) {
+  const ReplicatedState& state = replay_->get_state();
+  const EntryHeader& header = entry.header;
+  AppliedEntry applied{.context = {header.index, header.timestamp_ns}, .checksum = header.checksum};
+  if (header.type == EntryType::kCommand) {
+    applied.context.session_id = header.session_id;
+    applied.context.sequence = header.sequence;
+    applied.is_command = true;
+    applied.submitter = state.get_sessions().find_session(header.session_id)->replicated.identity;
+    applied.command = entry.payload;
+    applied.result = state.get_last_result().get_result();
+  }
+  if (!builder_) {
+    DiscardingOutput output;
+    return publisher_.publish_entry(state.get_state_machine(), applied, output);
+  }
+  builder_->start_entry({header.index, header.checksum, header.timestamp_ns});
+  publisher_.publish_entry(state.get_state_machine(), applied, *builder_);
+  if (builder_->get_size_bytes() >= kMaxBuilderBytes) append_block();
+}
+
+void EventFollower::append_block() {
+  if (builder_->has_entries()) store_.append_block(builder_->take_block());
+}
+
+}  // namespace flatlog::events

@@ -1,0 +1,242 @@
+#include <algorithm>
+#include <ranges>
+
+#include "base/logging.h"
+#include "kafka/broker.h"
+#include "kafka/record_batch.h"
+#include "os/linux_clock.h"
+
+namespace flatlog::kafka {
+namespace {
+
+using enum ErrorCode;
+using events::Offset;
+using events::PartitionIndex;
+
+constexpr std::int64_t kLatestTimestamp = -1;
+constexpr std::int64_t kEarliestTimestamp = -2;
+constexpr std::int32_t kMaxFetchBytes = 8 * kMebibyte;
+constexpr Nanoseconds kMaxFetchWaitNs = 60 * kSecond;
+// Covers the error of EventStore::get_up_to_date_time_ns, which is a few network delays.
+constexpr Nanoseconds kBeyondLogMarginNs = 5 * kSecond;
+
+}  // namespace
+
+struct TopicApi::PartitionFetch {
+  std::int32_t index = 0;
+  ErrorCode error = kNone;
+  Offset next_offset = 0;
+  std::size_t max_bytes = 0;
+  RecordWriter records;
+  bool is_full = false;
+};
+
+bool TopicApi::has_partition(std::string_view topic, std::int32_t index) const {
+  return topic == options_.topic && index >= 0 && std::cmp_less(index, store_.get_partition_count());
+}
+
+ErrorCode TopicApi::check_partition(std::string_view topic, std::int32_t index) const {
+  if (!has_partition(topic, index)) return kUnknownTopicOrPartition;
+  return store_.get_status().has_started ? kNone : kNotLeaderOrFollower;
+}
+
+void TopicApi::answer_metadata(Exchange& exchange) {
+  Writer& response = exchange.response;
+  std::vector<std::string_view> topics;
+  const bool has_list = exchange.request.visit_array([&] { topics.push_back(exchange.request.read_string()); });
+  if (!has_list || (exchange.version == 0 && topics.empty())) topics = {options_.topic};
+  std::ranges::sort(topics);
+  topics.erase(std::ranges::unique(topics).begin(), topics.end());
+  std::vector<Instance> instances = instances_.list_instances();
+  if (instances.empty()) instances.push_back({options_.address});
+  const Instance& primary = instances.front();
+  const auto write_node_id = [&](const Instance& instance) { response.write_int32(instance.get_node_id()); };
+
+  exchange.write_throttle_time(3);
+  response.write_array(instances, [&](const Instance& instance) {
+    write_node_id(instance);
+    response.write_string(instance.address.get_host());
+    response.write_int32(instance.address.port);
+    if (exchange.version >= 1) response.write_null_string();  // Rack.
+  });
+  if (exchange.version >= 2) response.write_string(get_stream_name(options_, store_));
+  if (exchange.version >= 1) write_node_id(primary);  // Controller.
+  response.write_array(topics, [&](std::string_view topic) {
+    const bool is_known = topic == options_.topic;
+    response.write_error(is_known ? kNone : kUnknownTopicOrPartition);
+    response.write_string(topic);
+    if (exchange.version >= 1) response.write_int8(0);  // Not internal.
+    response.write_array(std::views::iota(0U, is_known ? store_.get_partition_count() : 0U), [&](PartitionIndex index) {
+      response.write_error(primary.has_started ? kNone : kLeaderNotAvailable);
+      response.write_int32(index);
+      response.write_int32(primary.has_started ? primary.get_node_id() : -1);
+      response.write_array(instances, write_node_id);      // Replicas.
+      response.write_array(instances, write_node_id);      // Those in sync.
+      if (exchange.version >= 5) response.write_int32(0);  // Those that are offline.
+    });
+  });
+}
+
+void TopicApi::answer_list_offsets(Exchange& exchange) {
+  Reader& request = exchange.request;
+  request.read_int32();                            // Replica id.
+  if (exchange.version >= 2) request.read_int8();  // Isolation level. All events are committed.
+  struct Partition {
+    std::int32_t index = 0;
+    ErrorCode error = kNone;
+    std::int64_t timestamp_ms = -1;
+    std::int64_t offset = kNoOffset;
+  };
+  auto topics = read_topics(request, [&](std::string_view topic, std::int32_t index) {
+    const std::int64_t timestamp_ms = request.read_int64();
+    Partition result{index, check_partition(topic, index)};
+    if (result.error != kNone) return result;
+    const auto partition = static_cast<PartitionIndex>(index);
+    if (timestamp_ms == kLatestTimestamp || timestamp_ms == kEarliestTimestamp) {
+      const events::PartitionRange range = store_.get_range(partition);
+      result.offset =
+          static_cast<std::int64_t>(timestamp_ms == kLatestTimestamp ? range.end_offset : range.start_offset);
+      return result;
+    }
+    if (timestamp_ms < 0) return Partition{index, kInvalidRequest};
+    try {
+      if (const auto event =
+              store_.find_event_by_time(partition, std::min(timestamp_ms, kNoDeadline / kMillisecond) * kMillisecond)) {
+        result = {index, kNone, event->timestamp_ns / kMillisecond, static_cast<std::int64_t>(event->offset)};
+      }
+    } catch (const Error& error) {
+      report_read_failure(error);
+      result.error = kCorruptMessage;
+    }
+    return result;
+  });
+  exchange.write_throttle_time(2);
+  write_topics(exchange.response, topics, [&](Partition& partition) {
+    exchange.response.write_error(partition.error);
+    exchange.response.write_int64(partition.timestamp_ms);
+    exchange.response.write_int64(partition.offset);
+  });
+}
+
+void TopicApi::answer_fetch(Exchange& exchange) {
+  Reader& request = exchange.request;
+  const auto read_size = [&] { return static_cast<std::size_t>(std::clamp(request.read_int32(), 0, kMaxFetchBytes)); };
+  request.read_int32();  // Replica id.
+  const Nanoseconds deadline_ns = read_monotonic_ns() + std::min(request.read_int32() * kMillisecond, kMaxFetchWaitNs);
+  const std::size_t min_bytes = read_size();
+  const std::size_t max_bytes = read_size();
+  request.read_int8();                              // Isolation level.
+  if (exchange.version >= 7) request.read_int64();  // Session id and epoch. No session is ever created.
+  auto topics = read_topics(request, [&](std::string_view topic, std::int32_t index) {
+    if (exchange.version >= 9) request.read_int32();  // Leader epoch.
+    const std::int64_t offset = request.read_int64();
+    if (exchange.version >= 5) request.read_int64();  // A follower's start offset.
+    return PartitionFetch{index, offset < 0 ? kOffsetOutOfRange : check_partition(topic, index),
+                          static_cast<Offset>(offset), read_size()};
+  });
+  auto fetches = topics | std::views::values | std::views::join;
+  // Equal shares, since clients need not rotate the order of the partitions.
+  const auto fetch_count = static_cast<std::size_t>(std::ranges::distance(fetches));
+  for (PartitionFetch& fetch : fetches) {
+    fetch.max_bytes = std::min(fetch.max_bytes, max_bytes / fetch_count);
+  }
+
+  std::size_t response_bytes = 0;
+  for (;;) {
+    const Index last_index = store_.get_status().last.index;
+    bool is_final = false;
+    for (PartitionFetch& fetch : fetches) {
+      if (fetch.error == kNone) read_partition(fetch, max_bytes, response_bytes);
+      if (fetch.error == kNone && fetch.next_offset > events::get_offset_after(last_index) &&
+          is_beyond_log(fetch, exchange.client)) {
+        fetch.error = kOffsetOutOfRange;
+      }
+      is_final |= fetch.error != kNone || fetch.is_full;
+    }
+    const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();
+    if (is_final || response_bytes >= min_bytes || remaining_ns <= 0 || exchange.client.is_closed()) break;
+    store_.wait_for_entry_after(last_index, std::min(remaining_ns, kWaitSliceNs));
+  }
+
+  Writer& response = exchange.response;
+  exchange.write_throttle_time(1);
+  if (exchange.version >= 7) {
+    response.write_error(kNone);
+    response.write_int32(0);  // Session id.
+  }
+  write_topics(response, topics, [&](PartitionFetch& fetch) { write_partition(fetch, exchange); });
+  counters_.sent_bytes += response_bytes;
+}
+
+void TopicApi::write_partition(PartitionFetch& fetch, Exchange& exchange) {
+  Writer& response = exchange.response;
+  const std::string_view records = fetch.records.finish_records();
+  if (!records.empty()) fetch.error = kNone;  // The next fetch reports it.
+  if (fetch.error == kOffsetOutOfRange) {
+    ++counters_.gap_count;
+    // By default, clients answer kOffsetOutOfRange by skipping to the end.
+    if (!options_.allows_offset_reset) fetch.error = kPolicyViolation;
+  }
+  events::PartitionRange range{~Offset{0}, ~Offset{0}};
+  if (fetch.error == kNone) {
+    range = store_.get_range(static_cast<PartitionIndex>(fetch.index));
+    // Clients detect the end by an offset that equals the high watermark.
+    range.end_offset = std::max(range.end_offset,
+                                std::min(fetch.next_offset, events::get_offset_after(store_.get_status().last.index)));
+  }
+  response.write_error(fetch.error);
+  response.write_int64(static_cast<std::int64_t>(range.end_offset));  // High watermark.
+  response.write_int64(static_cast<std::int64_t>(range.end_offset));  // Last stable offset.
+  if (exchange.version >= 5) response.write_int64(static_cast<std::int64_t>(range.start_offset));
+  response.write_int32(0);                               // Aborted transactions.
+  if (exchange.version >= 11) response.write_int32(-1);  // Preferred replica.
+  response.write_bytes(records);
+}
+
+// A partition's first event may exceed its share, and a response's first event may exceed both limits.
+void TopicApi::read_partition(PartitionFetch& fetch, std::size_t max_response_bytes, std::size_t& response_bytes) {
+  std::string value;
+  std::uint64_t event_count = 0;
+  const auto append_event = [&](const Event& event, const events::EventLocation& /*location*/) {
+    value.clear();
+    publisher_.format_value(event, value);
+    const std::size_t previous_bytes = fetch.records.get_size_bytes();
+    const std::size_t record_bytes = RecordWriter::get_max_record_bytes(event, value);
+    fetch.is_full = (response_bytes != 0 && response_bytes + record_bytes > max_response_bytes) ||
+                    (previous_bytes != 0 && previous_bytes + record_bytes > fetch.max_bytes);
+    if (fetch.is_full) return false;
+    fetch.records.append_record(event, value);
+    fetch.next_offset = event.offset + 1;
+    response_bytes += fetch.records.get_size_bytes() - previous_bytes;
+    ++event_count;
+    return true;
+  };
+  try {
+    if (!store_.read_events(static_cast<PartitionIndex>(fetch.index), fetch.next_offset, append_event)) {
+      fetch.error = kOffsetOutOfRange;
+    }
+  } catch (const Error& error) {
+    report_read_failure(error);
+    fetch.error = kCorruptMessage;
+  }
+  if (event_count != 0) counters_.sent_event_count += event_count;
+}
+
+// Another instance, or this one before a restart, may have been ahead. So the offset is from another log only if this
+// instance has since been up to date without reaching it.
+bool TopicApi::is_beyond_log(const PartitionFetch& fetch, ClientState& client) const {
+  auto& [offset, first_time_ns] = client.future_offsets[fetch.index];
+  if (std::exchange(offset, fetch.next_offset) != fetch.next_offset) first_time_ns = read_monotonic_ns();
+  return store_.get_up_to_date_time_ns() > first_time_ns + kBeyondLogMarginNs &&
+         offset > events::get_offset_after(store_.get_status().last.index);
+}
+
+void TopicApi::report_read_failure(const Error& error) {
+  ++counters_.read_failure_count;
+  const Nanoseconds now_ns = read_monotonic_ns();
+  if (now_ns < next_log_time_ns_) return;
+  next_log_time_ns_ = now_ns + kSecond;
+  log_message(LogLevel::kError, "cannot serve a consumer: {}", error.what());
+}
+
+}  // namespace flatlog::kafka

@@ -1,0 +1,205 @@
+#include "service/service_connection.h"
+
+#include <openssl/x509v3.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <csignal>
+
+#include "net/linux_network.h"
+#include "os/linux_clock.h"
+#include "os/socket_owner.h"
+#include "tls/tls_handshake.h"
+
+namespace flatlog::service {
+namespace {
+
+constexpr Nanoseconds kHandshakeTimeoutNs = 5 * kSecond;
+
+// OpenSSL's writes would raise SIGPIPE. A pending one is discarded.
+class ScopedPipeSignalBlock {
+ public:
+  ScopedPipeSignalBlock() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &signals_, &previous_signals_);
+  }
+  ~ScopedPipeSignalBlock() {
+    const timespec no_wait{};
+    sigtimedwait(&signals_, nullptr, &no_wait);
+    pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr);
+  }
+  ScopedPipeSignalBlock(const ScopedPipeSignalBlock&) = delete;
+  ScopedPipeSignalBlock& operator=(const ScopedPipeSignalBlock&) = delete;
+
+ private:
+  sigset_t signals_{};
+  sigset_t previous_signals_{};
+};
+
+void check_remote_user(int socket) {
+  const std::optional<uid_t> user_id = find_remote_user_id(socket);
+  if (user_id && (*user_id == 0 || *user_id == geteuid())) return;
+  if (!user_id && has_input_ended(socket)) throw ConnectionFailure("the connection was closed");
+  throw_error("without TLS, only user {} and root may connect, not user {}; configure TLS, or set insecure = true",
+              geteuid(), user_id ? std::to_string(*user_id) : "unknown");
+}
+
+}  // namespace
+
+Address parse_address(std::string_view text, std::string_view option_name) {
+  const std::size_t separator = text.rfind(':');
+  std::string_view host = text.substr(0, separator);
+  const std::string digits(text.substr(std::min(text.size(), host.size() + 1)));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  std::uint16_t port = 0;
+  const char* end = digits.data() + digits.size();
+  if (std::from_chars(digits.data(), end, port).ptr != end || port == 0 || host.empty() || host == "0.0.0.0" ||
+      host == "::") {
+    throw_error("{} \"{}\" is not valid; use HOST:PORT, with the host that clients dial", option_name, text);
+  }
+  return make_address(host, port);
+}
+
+ServiceConnection::~ServiceConnection() {
+  if (tls_) tls_->send_close_notification();
+}
+
+void ServiceConnection::set_timeout(Nanoseconds timeout_ns) { deadline_ns_ = read_monotonic_ns() + timeout_ns; }
+
+std::size_t ServiceConnection::read_available(MutableBytes buffer) {
+  for (;;) {
+    const TransferResult result = tls_ ? tls_->read_bytes(buffer) : receive_from_socket(socket_.get(), buffer);
+    if (result.size_bytes != 0) return result.size_bytes;
+    if (result.is_closed) {
+      throw ConnectionFailure(tls_ && tls_->get_fatal_alert() ? describe_alert(*tls_->get_fatal_alert())
+                                                              : "the connection was closed");
+    }
+    if (!tls_ || !tls_->has_buffered_input()) wait_for_socket(POLLIN);
+  }
+}
+
+void ServiceConnection::read_bytes(MutableBytes buffer) {
+  while (!buffer.empty()) buffer = buffer.subspan(read_available(buffer));
+}
+
+void ServiceConnection::write_bytes(Bytes bytes) {
+  while (!bytes.empty()) {
+    const TransferResult result = tls_ ? tls_->write_bytes(bytes) : send_to_socket(socket_.get(), bytes);
+    if (result.is_closed) throw ConnectionFailure("the connection was closed");
+    bytes = bytes.subspan(result.size_bytes);
+    if (!bytes.empty()) wait_for_socket(POLLOUT);
+  }
+}
+
+void ServiceConnection::interrupt_connection() const { shutdown(socket_.get(), SHUT_RDWR); }
+
+std::string ServiceConnection::get_remote_host() const {
+  const std::optional<ConnectionAddresses> addresses = get_connection_addresses(socket_.get());
+  return addresses ? format_numeric_host(addresses->remote) : "unknown";
+}
+
+void ServiceConnection::wait_for_socket(short events) const {
+  const Nanoseconds timeout_ns = deadline_ns_ - read_monotonic_ns();
+  pollfd request{.fd = socket_.get(), .events = events};
+  if (timeout_ns <= 0 || poll(&request, 1, static_cast<int>(timeout_ns / kMillisecond) + 1) == 0) {
+    throw ConnectionFailure("the connection timed out");
+  }
+}
+
+Transport::Transport(const Config& config, std::string_view certificate_name)
+    : cluster_id_(config.cluster_id), is_insecure_(config.insecure), certificate_name_(certificate_name) {
+  if (!config.tls.is_enabled) return;
+  const TlsFiles files = get_tls_files(config.tls.directory, certificate_name);
+  if (!std::filesystem::exists(files.certificate_path)) {
+    throw_error(
+        "{} does not exist; run `flatlog admin issue-certificate --name {} --role subscriber`, for a server with "
+        "--host",
+        files.certificate_path.native(), certificate_name);
+  }
+  tls_ = std::make_unique<TlsContext>(files, cluster_id_, 0);
+}
+
+void Transport::check_host(const Address& address) const {
+  if (tls_ || is_insecure_ || is_loopback_host(address.get_host())) return;
+  throw_error(
+      "plaintext is allowed only on localhost or a loopback address, not on {}; configure TLS, or set insecure = true",
+      address.get_host());
+}
+
+void Transport::check_server_address(const Address& address) const {
+  check_host(address);
+  if (!tls_) return;
+  const SslPointer ssl = tls_->create_ssl();
+  X509* certificate = SSL_get_certificate(ssl.get());
+  const std::string host(address.get_host());
+  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+      X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1) {
+    return;
+  }
+  throw_error(
+      "{0}.pem does not name the host {1}; run `flatlog admin issue-certificate --name {0} --role subscriber --host "
+      "{1}`",
+      certificate_name_, host);
+}
+
+void Transport::authenticate_client(ServiceConnection& connection) const {
+  if (tls_) {
+    connection.set_timeout(kHandshakeTimeoutNs);
+    run_handshake(connection, tls_->create_ssl(), TlsSide::kAccepting);
+  } else if (!is_insecure_) {
+    check_remote_user(connection.socket_.get());
+  }
+}
+
+std::unique_ptr<ServiceConnection> Transport::dial_server(const Address& address, Nanoseconds timeout_ns) const {
+  check_host(address);
+  const std::string host(address.get_host());
+  std::string cause = "the name has no address";
+  for (const std::string& numeric_host :
+       parse_numeric_address(host, 0) ? std::vector{host} : lookup_system_host(host)) {
+    try {
+      const SocketAddress remote = parse_numeric_address(numeric_host, address.port).value();
+      auto connection = std::make_unique<ServiceConnection>(create_socket(remote.storage.ss_family));
+      const int socket = connection->socket_.get();
+      connection->set_timeout(timeout_ns);
+      if (connect(socket, remote.get_pointer(), remote.size_bytes) != 0 && errno != EINPROGRESS) {
+        throw Error(describe_errno(errno));
+      }
+      connection->wait_for_socket(POLLOUT);
+      if (const int error_number = get_connect_error(socket); error_number != 0)
+        throw Error(describe_errno(error_number));
+      if (!tls_) return connection;
+      SslPointer ssl = tls_->create_ssl();
+      SSL_set_hostflags(ssl.get(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+      check_openssl(SSL_set1_host(ssl.get(), host.c_str()) == 1, "set the expected host");
+      run_handshake(*connection, std::move(ssl), TlsSide::kDialing);
+      return connection;
+    } catch (const Error& error) {
+      cause = error.what();
+    }
+  }
+  throw_error("cannot connect to {}:{}: {}", host, address.port, cause);
+}
+
+void Transport::run_handshake(ServiceConnection& connection, SslPointer ssl, TlsSide side) const {
+  const ScopedPipeSignalBlock signal_block;
+  TlsHandshake handshake(std::move(ssl), connection.socket_, side, LinuxNetworkOptions().key_update_interval_bytes);
+  while (!(connection.tls_ = handshake.advance_handshake())) {
+    if (const std::optional<std::string>& failure = handshake.get_failure()) {
+      if (failure->empty()) throw ConnectionFailure("the connection was closed in the TLS handshake");
+      throw Error(*failure);
+    }
+    connection.wait_for_socket(SSL_want_write(&handshake.get_ssl()) ? POLLOUT : POLLIN);
+  }
+  const std::string cause = handshake.get_remote_subject().check_role(cluster_id_, CertificateRole::kSubscriber);
+  if (!cause.empty()) throw Error(cause);
+  connection.tls_->enlarge_buffers();
+}
+
+void Transport::reload_certificates() const {
+  if (tls_) tls_->reload_changed_files();
+}
+
+}  // namespace flatlog::service

@@ -1,0 +1,82 @@
+// Blocking connections for protocols of other projects, with the cluster's certificates and access rules.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+#include "os/socket.h"
+#include "tls/tls_context.h"
+#include "tls/tls_stream.h"
+
+namespace flatlog::service {
+
+// Parses HOST:PORT or [IPV6]:PORT. Throws Error that names `option_name`.
+Address parse_address(std::string_view text, std::string_view option_name);
+
+// The connection has ended, or its deadline has passed.
+class ConnectionFailure : public Error {
+ public:
+  using Error::Error;
+};
+
+// For one thread, except for interrupt_connection. Its transfers throw ConnectionFailure.
+class ServiceConnection {
+ public:
+  explicit ServiceConnection(FileDescriptor socket) : socket_(std::move(socket)) {}
+  ~ServiceConnection();
+  ServiceConnection(const ServiceConnection&) = delete;
+  ServiceConnection& operator=(const ServiceConnection&) = delete;
+
+  // All later transfers together must end within `timeout_ns`.
+  void set_timeout(Nanoseconds timeout_ns);
+  // Returns at least one byte.
+  std::size_t read_available(MutableBytes buffer);
+  void read_bytes(MutableBytes buffer);
+  void write_bytes(Bytes bytes);
+
+  // Makes the present and all later transfers fail.
+  void interrupt_connection() const;
+  // Whether either side has ended the connection.
+  [[nodiscard]] bool is_closed() const { return has_input_ended(socket_.get()); }
+  [[nodiscard]] std::string get_remote_host() const;
+
+ private:
+  friend class Transport;
+
+  void wait_for_socket(short events) const;
+
+  FileDescriptor socket_;
+  std::unique_ptr<TlsStream> tls_;
+  Nanoseconds deadline_ns_ = 0;
+};
+
+// Applies `tls` and `insecure` of cluster.toml. Both sides of a TLS connection need the role subscriber, and a server's
+// certificate must name its host. Thread-safe, except for reload_certificates.
+class Transport {
+ public:
+  // Plaintext for everyone.
+  Transport() = default;
+  // With TLS, it presents `certificate_name`.pem. Throws Error if the files are invalid.
+  Transport(const Config& config, std::string_view certificate_name);
+
+  // Throws Error if plaintext is not allowed on `address`, or if the certificate cannot serve its host.
+  void check_server_address(const Address& address) const;
+  // Completes the handshake of an accepted connection. Throws Error with the cause of a refusal.
+  void authenticate_client(ServiceConnection& connection) const;
+  // Throws Error.
+  [[nodiscard]] std::unique_ptr<ServiceConnection> dial_server(const Address& address, Nanoseconds timeout_ns) const;
+  void reload_certificates() const;
+  [[nodiscard]] bool has_access_control() const { return tls_ || !is_insecure_; }
+
+ private:
+  void check_host(const Address& address) const;
+  void run_handshake(ServiceConnection& connection, SslPointer ssl, TlsSide side) const;
+
+  ClusterId cluster_id_ = 0;
+  bool is_insecure_ = true;
+  std::string certificate_name_;
+  std::unique_ptr<TlsContext> tls_;
+};
+
+}  // namespace flatlog::service

@@ -1,0 +1,106 @@
+"""`flatlog history` and the HTTP resources, compared with the stream of events."""
+
+import json
+import shutil
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+from event_instance import execute_commands, make_deposits, make_mixed_commands, read_records
+from local_cluster import EXECUTABLE, TIMEOUT_S
+
+
+def start_history(instance, *options):
+    return instance.start("--http-address", instance.http_address, *options).wait_for_index(1)
+
+
+def run_history(instance, *arguments):
+    return subprocess.run([EXECUTABLE, "history", *map(str, arguments), "--config", instance.cluster.config_path,
+                           "--server", instance.http_address], capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+def read_history(instance, *arguments):
+    result = run_history(instance, *arguments)
+    assert result.returncode == 0, result.stderr
+    *events, summary = map(json.loads, result.stdout.splitlines())
+    return events, summary
+
+
+def fetch_page(instance, target, context=None):
+    url = f"{'https' if context else 'http'}://{instance.http_address}{target}"
+    try:
+        with urllib.request.urlopen(url, timeout=TIMEOUT_S, context=context) as response:
+            return response.status, json.load(response)
+    except urllib.error.HTTPError as error:
+        return error.code, json.load(error)
+
+
+def test_lookups_equal_the_stream_after_a_kill_and_a_rebuild(start_cluster, create_instance):
+    cluster = start_cluster()
+    instance = start_history(create_instance(cluster))
+    execute_commands(cluster, make_mixed_commands(1000, seed=1) + make_deposits(1) * 1100)
+    instance.kill()
+    last_index = execute_commands(cluster, make_mixed_commands(500, seed=2))
+    start_history(instance).wait_for_index(last_index, "history_complete_index")
+    records = [record for record in read_records(instance) if record.event["index"] <= last_index]
+    events = [record.event for record in records if "is_counterparty" not in record.event]
+    statement = [record.event for record in records if record.key == b"1"]
+    repeated_id = next(event["id"] for event in events if event.get("is_repeat") and "id" in event)
+    bounds = ("--to", last_index, "--min-index", last_index)
+    summary = {"first_index": 1, "complete_index": last_index, "next_cursor": None}
+
+    for _ in range(2):
+        assert read_history(instance, "account", 1, *bounds) == (statement, summary)
+        assert read_history(instance, "account", 1, "--newest-first", *bounds) == (statement[::-1], summary)
+        assert read_history(instance, "message", repeated_id, *bounds)[0] == [
+            event for event in events if event.get("id") == repeated_id]
+        assert read_history(instance, "hold", 2, "--account", 3, *bounds)[0] == [
+            event for event in events if event.get("hold_id") == "2" and event["account"] == 3]
+        assert read_history(instance, "message", 2**128 - 1, *bounds) == ([], summary)
+        instance.stop()
+        shutil.rmtree(instance.directory / "history")
+        start_history(instance).wait_for_index(last_index, "history_complete_index")
+
+    page, summary = read_history(instance, "account", 1, "--limit", 7)
+    assert page + read_history(instance, "account", 1, "--cursor", summary["next_cursor"], *bounds)[0] == statement
+    first_time_ns, last_time_ns = (int(statement[position]["timestamp_ns"]) for position in (20, 60))
+    assert read_history(instance, "account", 1, "--from-time-ns", first_time_ns, "--to-time-ns", last_time_ns)[0] == [
+        event for event in statement if first_time_ns <= int(event["timestamp_ns"]) <= last_time_ns]
+
+
+def test_range_that_is_not_covered_is_an_error(start_cluster, create_instance):
+    cluster = start_cluster()
+    last_index = execute_commands(cluster, make_deposits(100))
+    instance = start_history(create_instance(cluster), "--from", 50)
+    events, summary = read_history(instance, "account", 1, "--min-index", last_index)
+    assert summary["first_index"] == 50 and 0 < len(events) < 5
+    assert run_history(instance, "account", 1, "--from", 49).returncode == 3
+    assert fetch_page(instance, "/accounts/1?from_time_ns=1")[0] == 410
+    assert fetch_page(instance, "/accounts/1?cursor=7")[0] == 410
+    assert fetch_page(instance, f"/accounts/1?min_index={10**9}")[0] == 503
+    assert fetch_page(instance, "/accounts")[0] == 404
+    for target in ("/accounts/-1", f"/holds/{2**128}", "/holds/0", "/accounts/1?limit=1001", "/accounts/1?order=up",
+                   "/accounts/1?limit=1&limit=2", '/accounts/1?"\\=1', "/messages/1?from_time_ns=1"):
+        status, body = fetch_page(instance, target)
+        assert (status, body["error"]) == (400, "invalid_request")
+
+
+def test_tls_needs_the_subscriber_role(start_cluster, create_instance):
+    cluster = start_cluster(tls="true")
+    cluster.run("admin", "issue-certificate", "--name", "events", "--role", "subscriber", "--host", "127.0.0.1")
+    instance = start_history(create_instance(cluster))
+    last_index = execute_commands(cluster, make_deposits(1))
+    events, _ = read_history(instance, "account", 1, "--min-index", last_index)
+    assert len(events) == 1
+    assert run_history(instance, "account", 1, "--certificate", "client").returncode == 1
+
+    directory = cluster.config_path.parent / "tls"
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    with pytest.raises(OSError):
+        fetch_page(instance, "/accounts/1", context)
+    context.load_cert_chain(directory / "subscriber.pem", directory / "subscriber.key")
+    assert fetch_page(instance, "/accounts/1", context)[1]["events"] == events
+    instance.http_address = instance.http_address.replace("127.0.0.1", "localhost")
+    assert "hostname mismatch" in run_history(instance, "account", 1).stderr
