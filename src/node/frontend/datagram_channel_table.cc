@@ -42,6 +42,13 @@ void DatagramChannelTable::close_channel(std::size_t slot_index) {
   slots_[slot_index].info.store({});
 }
 
+void DatagramChannelTable::prefetch_channel(std::uint64_t channel_id) const {
+  const std::size_t slot_index = get_slot_index(channel_id);
+  if (slot_index >= slots_.size()) return;
+  const Bytes bytes = std::as_bytes(slots_.subspan(slot_index, 1));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) prefetch_for_read(&bytes[offset]);
+}
+
 std::optional<DatagramChannelInfo> DatagramChannelTable::find_channel(std::uint64_t channel_id) const {
   const std::size_t slot_index = get_slot_index(channel_id);
   if (channel_id == 0 || slot_index >= slots_.size()) return std::nullopt;

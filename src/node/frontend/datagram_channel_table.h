@@ -39,6 +39,8 @@ class DatagramChannelTable {
                              std::uint32_t client_token);
   void close_channel(std::size_t slot_index);
 
+  // Lets the cache misses of a batch overlap. `channel_id` may be invalid.
+  void prefetch_channel(std::uint64_t channel_id) const;
   [[nodiscard]] std::optional<DatagramChannelInfo> find_channel(std::uint64_t channel_id) const;
   // Records an authentic packet. Returns false if it may have been recorded before.
   bool accept_packet_number(std::uint64_t channel_id, std::uint64_t packet_number);

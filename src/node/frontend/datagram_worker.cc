@@ -5,9 +5,13 @@ namespace {
 
 // A socket whose datagrams have waited this long has a backlog.
 constexpr Nanoseconds kBacklogAgeNs = 30 * kMicrosecond;
-// Any worker reads a socket that has not been read for this long, which is about the time of one send. Polling the
+// It is then read in batches of one datagram for each such time, which is about what a saturated socket has queued.
+constexpr Nanoseconds kAgePerDatagramNs = 8 * kMicrosecond;
+// An idle worker reads a socket that has not been read for this long, which is about the time of one send. Polling the
 // other sockets all the time would contend for their locks and reference counts in the kernel.
 constexpr Nanoseconds kSocketTimeoutNs = 6 * kMicrosecond;
+// A busy worker reads a socket that is this far behind its own.
+constexpr Nanoseconds kMaxSocketLagNs = 150 * kMicrosecond;
 // Replies have a backlog when each worker has this many waiting.
 constexpr std::size_t kBacklogReplyCount = 2;
 constexpr std::size_t kMaxRepliesPerPoll = 128;
@@ -30,31 +34,33 @@ DatagramWorker::DatagramWorker(const ReplicaView& replica, const DatagramService
 std::size_t DatagramWorker::poll(Nanoseconds now_ns) {
   const std::size_t own_count = receive_requests(index_, now_ns);
   std::size_t reply_count = send_replies(own_count);
-  const std::size_t other_count = receive_from_neglected_socket(now_ns);
+  std::size_t other_count = receive_from_other_socket(own_count + reply_count == 0, now_ns);
+  // A second batch leaves less of a saturated thread's time to the fixed costs of its other agents.
+  if (other_count == 0 && own_count == kMaxDatagramBatch) other_count = receive_requests(index_, now_ns);
   if (other_count > 1) reply_count += send_replies(other_count);
   return own_count + other_count + reply_count;
 }
 
-std::size_t DatagramWorker::receive_from_neglected_socket(Nanoseconds now_ns) {
-  const std::size_t socket_count = service_.read_times.size();
-  // Clients are not spread evenly, so the socket with the oldest backlog is read more often than the others.
-  std::size_t oldest_index = socket_count;
-  Nanoseconds oldest_time_ns = kNoDeadline;
-  for (std::size_t index = 0; index < socket_count; ++index) {
-    const Nanoseconds time_ns = service_.read_times[index].backlog_time_ns.load(std::memory_order_relaxed);
-    if (time_ns == 0 || time_ns >= oldest_time_ns) continue;
-    oldest_index = index;
-    oldest_time_ns = time_ns;
+// Reading another worker's socket moves its state to this CPU, and contends for its locks. The shared replies balance
+// the load, so a busy worker does that only for a socket that is far behind its own.
+std::size_t DatagramWorker::receive_from_other_socket(bool is_idle, Nanoseconds now_ns) {
+  const std::span<SocketReadTime> read_times = service_.read_times;
+  if (!is_idle && now_ns < next_scan_ns_) return 0;
+  next_scan_ns_ = now_ns + kMaxSocketLagNs / 3;
+  const Nanoseconds own_time_ns = read_times[index_].backlog_time_ns.load(std::memory_order_relaxed);
+  const Nanoseconds limit_ns = is_idle ? now_ns - kSocketTimeoutNs : (own_time_ns == 0 ? now_ns : own_time_ns) - kMaxSocketLagNs;
+  for (std::size_t step = 1; step < read_times.size(); ++step) {
+    const std::size_t socket_index = (index_ + step) % read_times.size();
+    const Nanoseconds backlog_time_ns = read_times[socket_index].backlog_time_ns.load(std::memory_order_relaxed);
+    const Nanoseconds time_ns =
+        backlog_time_ns != 0 ? backlog_time_ns : read_times[socket_index].time_ns.load(std::memory_order_relaxed);
+    if (time_ns >= limit_ns) continue;
+    if (const std::size_t count = receive_requests(socket_index, now_ns); count > 0) {
+      next_scan_ns_ = 0;
+      return count;
+    }
   }
-  const std::size_t count = oldest_index < socket_count ? receive_requests(oldest_index, now_ns) : 0;
-  for (std::size_t step = 1; step < socket_count; ++step) {
-    const std::size_t socket_index = (index_ + step) % socket_count;
-    if (now_ns - service_.read_times[socket_index].time_ns.load(std::memory_order_relaxed) <= kSocketTimeoutNs)
-      continue;
-    if (const std::size_t read_count = receive_requests(socket_index, now_ns); read_count > 0)
-      return count + read_count;
-  }
-  return count;
+  return 0;
 }
 
 std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanoseconds now_ns) {
@@ -66,10 +72,13 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   // Without a backlog, a worker that stalls holds only one datagram.
   const Nanoseconds previous_time_ns = backlog_time_ns.load(std::memory_order_relaxed);
   const auto batch_size =
-      previous_time_ns == 0 ? 1 : std::max<Nanoseconds>(now_ns - previous_time_ns, 0) / kBacklogAgeNs + 1;
+      previous_time_ns == 0 ? 1 : std::max<Nanoseconds>(now_ns - previous_time_ns, 0) / kAgePerDatagramNs + 1;
   const std::span<Datagram> batch = std::span(input_).first(std::min<std::size_t>(batch_size, kMaxDatagramBatch));
   for (std::size_t index = 0; index < batch.size(); ++index) batch[index] = {input_buffers_[index]};
   const std::size_t count = service_.sockets.receive_datagrams(socket_index, batch);
+  for (const Datagram& datagram : batch.first(count)) {
+    if (const auto header = peek_packet_header(datagram.bytes)) service_.channels.prefetch_channel(header->channel_id);
+  }
   for (Datagram& datagram : batch.first(count)) {
     if (datagram.arrival_time_ns == 0) datagram.arrival_time_ns = now_ns;
     handle_packet(datagram);
@@ -132,6 +141,7 @@ std::size_t DatagramWorker::send_replies(std::size_t received_count) {
       service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size(), received_count);
   if (count == 0) return 0;
   std::span<DatagramReply> replies = replies_.first(count);
+  for (const DatagramReply& reply : replies) service_.channels.prefetch_channel(reply.channel_id);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   while (!replies.empty()) replies = replies.subspan(queue_replies(replies, now_ns));
   flush_packets();

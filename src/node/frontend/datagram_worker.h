@@ -46,7 +46,7 @@ class DatagramWorker final : public Agent {
 
  private:
   std::size_t receive_requests(std::size_t socket_index, Nanoseconds now_ns);
-  std::size_t receive_from_neglected_socket(Nanoseconds now_ns);
+  std::size_t receive_from_other_socket(bool is_idle, Nanoseconds now_ns);
   void handle_packet(const Datagram& datagram);
   void forward_request(const DatagramChannelInfo& channel, const PacketHeader& header, const Datagram& datagram,
                        Bytes frame);
@@ -70,6 +70,7 @@ class DatagramWorker final : public Agent {
   std::array<Datagram, kMaxDatagramBatch> output_;
   std::size_t output_count_ = 0;
   std::uint64_t packet_number_;  // Its top byte is index_, so that no two workers use one nonce.
+  Nanoseconds next_scan_ns_ = 0;  // When a busy worker next looks at the other sockets.
   ReplyCounters reply_counters_;
   Counter request_count_;  // Commands and queries.
 };
