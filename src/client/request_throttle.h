@@ -15,6 +15,7 @@ class RequestThrottle {
   struct SessionState {
     RequestPacer pacer;
     Nanoseconds submit_time_ns = INT64_MIN / 2;
+    Nanoseconds submit_gap_ns = 0;  // Between its last two submissions.
     std::uint64_t overload_number = 0;  // Of the overload in which it last submitted a request.
   };
 
@@ -31,15 +32,16 @@ class RequestThrottle {
   // A query passes only if the session's commands leave a part of its share unused.
   bool try_admit_request(SessionState& session, bool is_query, Nanoseconds now_ns) {
     const Nanoseconds previous_time_ns = std::exchange(session.submit_time_ns, now_ns);
+    const Nanoseconds previous_gap_ns = std::exchange(session.submit_gap_ns, now_ns - previous_time_ns);
     if (!is_active(now_ns)) return true;
     end_time_ns_ = now_ns + kLifetimeNs;  // A leader that answers nothing has not recovered.
     const Nanoseconds burst_ns = RequestPacer::get_burst_ns(interval_ns_);
     if (session.overload_number != overload_number_) {
       // All sessions learn of an overload at once. Equal phases would cause a burst in every
-      // interval, so a hash of the time selects the phase.
+      // interval, so a hash of the time selects the phase. A session that submits rarely keeps what it has saved.
       constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
       const auto phase = static_cast<Nanoseconds>(static_cast<std::uint64_t>(now_ns) * kGoldenRatio >> 32U);
-      session.pacer.set_next_time(previous_time_ns + phase % (interval_ns_ + 1));
+      session.pacer.set_next_time(previous_time_ns - std::min(previous_gap_ns, burst_ns) + phase % (interval_ns_ + 1));
       session.overload_number = overload_number_;
     }
     return session.pacer.try_pass_request(now_ns, interval_ns_, burst_ns, is_query ? interval_ns_ : 0);

@@ -20,6 +20,7 @@ class OverloadModel {
     double offered_rate = 30'000;
     double query_fraction = 0;
     double bulk_rate = 0;         // Offered by gateway 0 in addition.
+    double light_rate = 0;        // Offered by one more gateway, at random times.
     double input_capacity = 1e6;  // Of the workers, for which a refusal costs as much as a commit.
     double commit_capacity = 1e6;
     Nanoseconds write_duration_ns = 0;  // Of each group commit.
@@ -39,18 +40,19 @@ class OverloadModel {
 
   struct Result {
     [[nodiscard]] std::size_t count_refusals() const {
-      return commands.refused_count + queries.refused_count + bulk.refused_count;
+      return commands.refused_count + queries.refused_count + bulk.refused_count + light.refused_count;
     }
 
     Counts commands;
     Counts queries;
     Counts bulk;
+    Counts light;
     std::size_t leader_refusal_count = 0;
     double goodput = 0;
     Nanoseconds ok_p99_ns = 0;
   };
 
-  explicit OverloadModel(std::size_t gateway_count) : controller_(arena_, gateway_count), gateways_(gateway_count) {
+  explicit OverloadModel(std::size_t gateway_count) : controller_(arena_, gateway_count + 1), gateways_(gateway_count + 1) {
     controller_.restart(now_ns_, 0, 0);
   }
 
@@ -99,11 +101,14 @@ class OverloadModel {
     for (; due_count_ >= 1 && !conditions.are_gateways_paused; --due_count_) {
       const double fraction = draw_fraction();
       submit_request(
-          1 + static_cast<std::size_t>(fraction * fraction * static_cast<double>(gateways_.size() - 1) * 0.9999),
+          1 + static_cast<std::size_t>(fraction * fraction * static_cast<double>(gateways_.size() - 2) * 0.9999),
           draw_fraction() < conditions.query_fraction ? result_.queries : result_.commands);
     }
     for (due_bulk_count_ += conditions.bulk_rate * kStepSeconds; due_bulk_count_ >= 1; --due_bulk_count_) {
       submit_request(0, result_.bulk);
+    }
+    if (conditions.light_rate > 0 && draw_fraction() < conditions.light_rate * kStepSeconds) {
+      submit_request(gateways_.size() - 1, result_.light);
     }
   }
 
@@ -144,7 +149,7 @@ class OverloadModel {
   void admit_request(const Request& request) {
     const OverloadController::Request load{request.gateway_index, now_ns_ - request.submit_time_ns,
                                            request.counts == &result_.queries};
-    controller_.record_request(load);
+    controller_.record_request(load, now_ns_);
     if (!controller_.try_admit_request(load, count_in_flight(), now_ns_)) {
       ++request.counts->refused_count;
       ++result_.leader_refusal_count;

@@ -116,7 +116,7 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
     const RequestType type = record.requester.type;
     if (admits_commands_ && (type == RequestType::kCommand || type == RequestType::kQuery)) {
-      overload_.record_request(describe_load(record));
+      overload_.record_request(describe_load(record), now_ns_);
     }
     if (record.requester.is_datagram()) {
       admit_datagram_request(bytes);
@@ -305,8 +305,10 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
 
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
   const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes, 0);
-  if (reason != Reason::kNone) replies_.send_reply(requester, Status::kBusy, reason);
-  return reason == Reason::kNone;
+  if (reason == Reason::kNone) return true;
+  overload_.record_overflow();
+  replies_.send_reply(requester, Status::kBusy, reason);
+  return false;
 }
 
 void Admission::defer_appended(const Requester& requester, Index index) {

@@ -12,23 +12,20 @@ namespace flatlog {
 
 // What the requests of about one millisecond experienced. A commit delay runs from an append to the application.
 struct DelaySample {
-  [[nodiscard]] Nanoseconds get_longest_commit_delay_ns() const {
-    return std::max(commit_delay_ns.value_or(0), oldest_entry_age_ns);
-  }
-  // Returns the part of longest_stall_ns in which requests waited.
-  [[nodiscard]] Nanoseconds get_waited_stall_ns() const {
-    return std::min(longest_stall_ns, input_delay_ns + get_longest_commit_delay_ns());
-  }
+  [[nodiscard]] Nanoseconds get_total_delay_ns() const { return input_delay_ns + commit_delay_ns; }
 
   Nanoseconds duration_ns = 0;
   std::uint64_t request_count = 0;   // Commands and queries that reached the sequencer.
+  std::uint64_t overflow_count = 0;  // Of those: refused because the ring or log was full.
   std::uint64_t applied_count = 0;   // Entries.
-  Index in_flight_count = 0;         // Entries that are appended and not applied at the end.
-  Nanoseconds input_delay_ns = 0;    // The mean wait of the requests in sockets and queues.
+  std::uint64_t served_count = 0;    // Applied entries and accepted queries.
+  Index in_flight_count = 0;  // Entries that are appended and not applied at the end.
   Nanoseconds longest_stall_ns = 0;  // Without progress. It may have started in an earlier sample.
-  Nanoseconds oldest_entry_age_ns = 0;
-  std::optional<Nanoseconds> commit_delay_ns;    // The mean of the applied entries.
-  std::optional<Nanoseconds> unloaded_delay_ns;  // The same for those that were appended to a short queue.
+  // The mean wait of the recent requests in sockets and queues.
+  Nanoseconds input_delay_ns = 0;
+  // The mean of the entries that were applied last, or the age of the oldest entry in flight if that is more.
+  Nanoseconds commit_delay_ns = 0;
+  bool has_commit = false;  // An entry was measured in this sample.
 };
 
 // Measures a leader's delays before and after the append, without a clock read of its own.
@@ -40,13 +37,10 @@ class DelayMeter {
   void restart(Nanoseconds now_ns, Index last_index, Index applied_index);
 
   void record_request(Nanoseconds input_delay_ns) { input_delay_.add_value(input_delay_ns); }
-  // Call after each cycle's appends. A queue of up to `max_unloaded_count` entries in flight is short. Returns a
-  // sample once per millisecond.
-  std::optional<DelaySample> record_cycle(Nanoseconds now_ns, Index last_index, Index applied_index,
-                                          Index max_unloaded_count);
-
-  // Returns when a measured entry was last appended to a short queue.
-  [[nodiscard]] Nanoseconds get_unloaded_append_time_ns() const { return unloaded_append_time_ns_; }
+  void record_accepted_query() { ++query_count_; }
+  void record_overflow() { ++overflow_count_; }
+  // Call after each cycle's appends. Returns a sample once per millisecond.
+  std::optional<DelaySample> record_cycle(Nanoseconds now_ns, Index last_index, Index applied_index);
 
  private:
   static constexpr Nanoseconds kSampleIntervalNs = kMillisecond;
@@ -57,7 +51,6 @@ class DelayMeter {
   struct Probe {
     Index index = 0;
     Nanoseconds append_time_ns = 0;
-    bool is_unloaded = false;
   };
 
   struct Mean {
@@ -65,8 +58,9 @@ class DelayMeter {
       total_ns += value_ns;
       ++count;
     }
-    // Starts a new mean.
-    std::optional<Nanoseconds> take_value();
+    [[nodiscard]] std::optional<Nanoseconds> get_value() const {
+      return count == 0 ? std::nullopt : std::optional(total_ns / count);
+    }
 
     Nanoseconds total_ns = 0;
     std::int64_t count = 0;
@@ -78,7 +72,8 @@ class DelayMeter {
   Probe last_probe_;
   Index applied_index_ = 0;
   Nanoseconds progress_time_ns_ = 0;
-  Nanoseconds unloaded_append_time_ns_ = 0;
+  Nanoseconds last_commit_delay_ns_ = 0;
+  Mean recent_input_delay_;  // Each sample halves the weight of the earlier ones.
 
   // Of the current sample.
   Nanoseconds start_time_ns_ = 0;
@@ -86,7 +81,8 @@ class DelayMeter {
   Nanoseconds longest_stall_ns_ = 0;
   Mean input_delay_;
   Mean commit_delay_;
-  Mean unloaded_delay_;
+  std::uint64_t query_count_ = 0;
+  std::uint64_t overflow_count_ = 0;
 };
 
 }  // namespace flatlog

@@ -2,17 +2,18 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "node/sequencer/overload_detector.h"
 #include "node/sequencer/request_interval_controller.h"
 
 namespace flatlog {
 
-// Bounds the wait of commands and queries in an overload, by the delay that it measures above the unloaded one.
+// Bounds the wait of commands and queries in an overload, by the delay that it measures above the normal one.
 // - Each connection gets an equal request interval. Clients that keep to it relieve even a leader that has no time to
 //   refuse.
-// - The entries in flight are limited to what is applied within the allowed delay. Queries, and requests above their
-//   connection's share, are refused first.
+// - The entries in flight are limited to what is applied within the allowed delay. Requests above their connection's
+//   share are refused first, and those of a connection far below it never.
 // See docs/architecture.md and journal/overload.md.
 class OverloadController {
  public:
@@ -27,15 +28,20 @@ class OverloadController {
   // Call when a leader starts to serve, and when it stops.
   void restart(Nanoseconds now_ns, Index last_index, Index applied_index);
   // Call for each command and query that reaches the sequencer.
-  void record_request(const Request& request) {
+  void record_request(const Request& request, Nanoseconds now_ns) {
     meter_.record_request(request.input_delay_ns);
-    std::uint32_t& period_number = period_numbers_[request.connection_index];
-    active_count_ += period_number != period_number_ ? 1 : 0;
-    period_number = period_number_;
+    ConnectionState& connection = connections_[request.connection_index];
+    active_count_ += connection.request_time_ns <= period_start_ns_ ? 1 : 0;
+    const Nanoseconds gap_ns = std::min(now_ns - std::exchange(connection.request_time_ns, now_ns), kMaxGapNs);
+    connection.mean_gap_ns += (gap_ns - connection.mean_gap_ns) / kGapAveragingCount;
   }
+  // Call for each request that is refused because the ring or log is full.
+  void record_overflow() { meter_.record_overflow(); }
   // Call only for a request that would otherwise be accepted. `in_flight_count` entries are appended and not applied.
   bool try_admit_request(const Request& request, Index in_flight_count, Nanoseconds now_ns) {
-    return !overload_ || try_admit_in_overload(*overload_, request, in_flight_count, now_ns);
+    if (overload_ && !try_admit_in_overload(*overload_, request, in_flight_count, now_ns)) return false;
+    if (request.is_query) meter_.record_accepted_query();
+    return true;
   }
   // Call after each cycle's appends.
   void record_cycle(Nanoseconds now_ns, Index last_index, Index applied_index);
@@ -44,42 +50,59 @@ class OverloadController {
   [[nodiscard]] Nanoseconds get_request_interval_ns() const { return overload_ ? overload_->interval_ns : 0; }
 
  private:
+  static constexpr Nanoseconds kMaxGapNs = 4 * kMaxRequestIntervalNs;
+  static constexpr Nanoseconds kGapAveragingCount = 4;
+
+  struct ConnectionState {
+    Nanoseconds request_time_ns = 0;  // Of its latest request.
+    Nanoseconds mean_gap_ns = 0;      // A moving average of the time between two.
+    RequestPacer pacer;
+  };
+
+  // The commit delay has been above its target, and within a factor of two of `delay_ns`, for the duration.
+  struct SteadyExcess {
+    Nanoseconds delay_ns = 0;
+    double initial_apply_rate = 0;
+    Nanoseconds duration_ns = 0;
+  };
+
   struct Overload {
     RequestIntervalController interval_controller;
+    Nanoseconds start_ns = 0;
     Nanoseconds interval_ns = 0;
-    Nanoseconds unloaded_delay_ns = 0;
-    Nanoseconds drain_interval_ns = 0;  // Between two measurements of that.
-    Nanoseconds drain_start_ns = 0;     // The drain lasts until the meter has seen a short queue.
     Nanoseconds recent_stall_ns = 0;
+    SteadyExcess excess;
     // Limits of the entries in flight.
     Index max_count = 0;
     Index max_low_priority_count = 0;
-    Index max_unloaded_count = 0;
+    bool refuses_all = false;
     // Of the current sample.
     std::uint64_t refused_count = 0;
-    std::uint64_t refused_share_count = 0;  // Commands within their connection's share.
+    std::uint64_t refused_share_count = 0;  // Requests within their connection's share.
+    std::uint64_t limited_count = 0;        // Requests of connections that use all of their share.
   };
 
   [[nodiscard]] std::size_t get_active_count() const { return std::max(active_count_, previous_active_count_); }
+  [[nodiscard]] Nanoseconds get_base_delay_ns() const;
+  [[nodiscard]] Nanoseconds get_normal_delay_ns() const;
   bool try_admit_in_overload(Overload& overload, const Request& request, Index in_flight_count, Nanoseconds now_ns);
   void update_typical_delay(Nanoseconds commit_delay_ns);
   void update_rates(const DelaySample& sample);
-  static void update_unloaded_delay(Overload& overload, Nanoseconds measured_delay_ns);
+  void start_overload(const DelaySample& sample, Nanoseconds now_ns);
+  void revise_unloaded_delay(Overload& overload, const DelaySample& sample);
   // Returns false if the overload has ended.
-  bool update_overload(Overload& overload, const DelaySample& sample, Nanoseconds now_ns) const;
+  bool update_overload(Overload& overload, const DelaySample& sample);
 
   DelayMeter meter_;
-  OverloadDetector detector_;
+  OverloadDetector detector_{true};
   std::optional<Overload> overload_;
 
-  // Both by connection.
-  std::span<RequestPacer> pacers_;
-  std::span<std::uint32_t> period_numbers_;  // In which it last sent a request.
-  std::uint32_t period_number_ = 1;
-  Nanoseconds period_end_ns_ = 0;
+  std::span<ConnectionState> connections_;
+  Nanoseconds period_start_ns_ = 0;
   std::size_t active_count_ = 0;
   std::size_t previous_active_count_ = 0;
 
+  Nanoseconds unloaded_delay_ns_ = 0;  // The shortest commit delay, unless revise_unloaded_delay has changed it.
   Nanoseconds typical_delay_ns_ = 0;  // The median commit delay of the last seconds without an overload.
   // Moving averages, per nanosecond.
   double request_rate_ = 0;

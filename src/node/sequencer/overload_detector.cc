@@ -1,102 +1,124 @@
 #include "node/sequencer/overload_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flatlog {
 namespace {
 
-// An overload starts when the delay has been this far above what is normal or explained, for the duration.
+constexpr Nanoseconds kMinQueueDelayNs = kMillisecond;
+// A surge starts when the delay has been this far above what is normal or explained, for the duration.
 constexpr Nanoseconds kStartExcessNs = 4 * kMillisecond;
 constexpr Nanoseconds kStartDurationNs = 2 * kMillisecond;
-// A stall explains a multiple of its duration, because a request may meet several, and that allowance shrinks at half
-// of the speed of time. So a leader at up to 85% of its capacity works off a stall without a refusal.
-constexpr Nanoseconds kStallFactor = 4;
-constexpr Nanoseconds kAllowanceDecayDivisor = 2;
-// A saturated disk also works in long steps, so no stall explains more than this.
-constexpr Nanoseconds kMaxAllowanceNs = 200 * kMillisecond;
-// A slow disk's delay varies more, so this multiple of its typical delay is allowed at any load.
+// The usual rate is an estimate, so a deficit explains a multiple of itself.
+constexpr Nanoseconds kDeficitFactor = 2;
+// It is forgotten at this fraction of the speed of time. A leader at up to 85% of its capacity catches up faster.
+constexpr Nanoseconds kDeficitDecayDivisor = 10;
+// A deficit before a queue starts may be a stall of the clients, or a fall of the load. So it counts only within one
+// window, and only as far as a stall of 40 ms needs. The window before that also gives the usual rate.
+constexpr Nanoseconds kWindowNs = 64 * kMillisecond;
+constexpr Nanoseconds kMaxEarlierDeficitNs = 24 * kMillisecond;
+// A disk's delay rises with the load, so this multiple of its typical delay is allowed.
 constexpr Nanoseconds kTypicalDelayFactor = 16;
-// A disk or host also has dips: periods of low throughput without a stall. While the load is about what was recently
-// served without a queue, a queue is taken for one, until it exceeds either limit.
-constexpr double kMaxDipRateFactor = 1.25;
-constexpr Nanoseconds kMaxDipDelayNs = 60 * kMillisecond;
-constexpr Nanoseconds kMaxDipDurationNs = 200 * kMillisecond;
-// Saturated workers limit the request rate that this thread sees, so a surge then shows only in the input delay.
-constexpr Nanoseconds kMaxDipInputDelayNs = 8 * kMillisecond;
-constexpr double kServedRateAveragingNs = 250 * kMillisecond;
-constexpr double kDeficitDecayNs = 50 * kMillisecond;
-// A time without requests may be a stall of the clients, whose burst follows. This covers one of 40 ms.
-constexpr Nanoseconds kMaxIdleAllowanceNs = 60 * kMillisecond;
-// The requests of a whole failover arrive at once.
+// A commit delay that rises by a fraction of the elapsed time looks the same as an overload by that fraction. Less than
+// this one is taken for a slower network or disk.
+constexpr Nanoseconds kGrowthDivisor = 13;
+// Full socket buffers stop the growth of the input delay. It counts as falling from this fraction of the time on.
+constexpr Nanoseconds kDrainDivisor = 40;
+constexpr Nanoseconds kPeriodNs = 80 * kMillisecond;
+constexpr int kMinOverloadedPeriodCount = 2;
+// It shrinks at half of the speed of time.
 constexpr Nanoseconds kFailoverAllowanceNs = 400 * kMillisecond;
 
 }  // namespace
 
-void OverloadDetector::restart() {
-  *this = {};
-  stall_allowance_ns_ = kFailoverAllowanceNs;
-}
+OverloadDetector::OverloadDetector(bool is_new_leader)
+    : failover_allowance_ns_(is_new_leader ? kFailoverAllowanceNs : 0) {}
 
-void OverloadDetector::resume(Nanoseconds unloaded_delay_ns) {
-  const double served_rate = served_rate_;
-  *this = {};
-  served_rate_ = served_rate;
-  unloaded_delay_ns_ = unloaded_delay_ns;
-}
-
-bool OverloadDetector::record_sample(const DelaySample& sample, double request_rate, Nanoseconds typical_delay_ns) {
-  if (sample.commit_delay_ns) {
-    // A step of the commit delay either leaves it normal, or causes a stall of at least half of its new value.
-    const Nanoseconds limit_ns =
-        std::min(kNormalDelayFactor * sample.longest_stall_ns, kMaxAllowanceNs / kNormalDelayFactor);
-    unloaded_delay_ns_ = std::min(std::max(unloaded_delay_ns_, limit_ns), *sample.commit_delay_ns);
-  }
-  stall_allowance_ns_ = std::max(
-      {stall_allowance_ns_ - sample.duration_ns / kAllowanceDecayDivisor,
-       std::min(kStallFactor * sample.get_waited_stall_ns(), kMaxAllowanceNs),
-       std::min(kStallFactor * std::max(sample.longest_stall_ns, update_deficit_ns(sample)), kMaxIdleAllowanceNs),
-       kTypicalDelayFactor * typical_delay_ns});
-  const Nanoseconds delay_ns =
-      sample.input_delay_ns + std::max(sample.get_longest_commit_delay_ns(), predict_commit_delay_ns(sample));
-  const bool has_queue = delay_ns > kNormalDelayFactor * unloaded_delay_ns_ + kStartExcessNs;
-  queue_duration_ns_ = has_queue ? queue_duration_ns_ + sample.duration_ns : 0;
-  max_allowance_ns_ = has_queue ? std::max(max_allowance_ns_, stall_allowance_ns_) : 0;
-  if (!has_queue) {
-    const auto duration_ns = static_cast<double>(sample.duration_ns);
-    served_rate_ += (request_rate - served_rate_) * duration_ns / (kServedRateAveragingNs + duration_ns);
-  }
-  const bool is_dip = request_rate <= kMaxDipRateFactor * served_rate_ && queue_duration_ns_ <= kMaxDipDurationNs &&
-                      sample.input_delay_ns <= kMaxDipInputDelayNs &&
-                      sample.input_delay_ns + sample.get_longest_commit_delay_ns() <= kMaxDipDelayNs;
-  // Full socket buffers limit the delay, and frequent stalls would then renew the allowance for ever.
-  const bool is_excessive = has_queue && !is_dip &&
-                            (delay_ns > stall_allowance_ns_ + kStartExcessNs ||
-                             queue_duration_ns_ > kAllowanceDecayDivisor * (max_allowance_ns_ + kStartExcessNs));
+bool OverloadDetector::record_sample(const DelaySample& sample, const Baseline& baseline) {
+  const bool is_excessive = detect_surge(sample, baseline.typical_delay_ns) ||
+                            sample.get_total_delay_ns() > baseline.normal_delay_ns + kMaxExplainedDelayNs;
+  const bool has_standing_queue = detect_standing_queue(sample, baseline);
+  history_[sample_count_++ % kHistorySize] = {sample.duration_ns, sample.served_count};
   // A stall of this thread is one long sample.
   excess_duration_ns_ = is_excessive ? excess_duration_ns_ + std::min(sample.duration_ns, kStartDurationNs / 2) : 0;
-  return excess_duration_ns_ >= kStartDurationNs;
+  failover_allowance_ns_ = std::max<Nanoseconds>(failover_allowance_ns_ - sample.duration_ns / 2, 0);
+  return sample.get_total_delay_ns() > failover_allowance_ns_ &&
+         (has_standing_queue || (excess_duration_ns_ >= kStartDurationNs && baseline.active_count >= kMinActiveCount));
 }
 
-// Workers or clients that lose some of their CPUs still make progress, but fewer requests arrive, and the rest follow
-// in a burst. Saturated workers cause no deficit.
-Nanoseconds OverloadDetector::update_deficit_ns(const DelaySample& sample) {
-  if (served_rate_ == 0) return 0;
-  const auto duration_ns = static_cast<double>(sample.duration_ns);
-  const double missing_ns = duration_ns - static_cast<double>(sample.request_count) / served_rate_;
-  deficit_ns_ = std::max(deficit_ns_ / (1 + duration_ns / kDeficitDecayNs) + missing_ns, 0.0);
-  return static_cast<Nanoseconds>(deficit_ns_);
+bool OverloadDetector::detect_surge(const DelaySample& sample, Nanoseconds typical_delay_ns) {
+  const Nanoseconds earlier_delay_ns = std::min({period_.min_delay_ns, previous_periods_[0].min_delay_ns,
+                                                 previous_periods_[1].min_delay_ns, sample.get_total_delay_ns()});
+  const Nanoseconds excess_ns = sample.get_total_delay_ns() - 2 * earlier_delay_ns;
+  if (excess_ns < kMinQueueDelayNs) {
+    queue_.reset();
+    return false;
+  }
+  if (!queue_) queue_ = Queue{compute_recent_deficit(), {}};
+  queue_->deficit.add_throughput({sample.duration_ns, sample.served_count});
+  queue_->total.add_throughput({sample.duration_ns, sample.served_count});
+  const Nanoseconds explained_ns = kDeficitFactor * std::max(queue_->deficit.max_ns, sample.longest_stall_ns);
+  const Nanoseconds growth_ns = std::min(queue_->total.duration_ns / kGrowthDivisor, sample.commit_delay_ns);
+  // The measured delay is that of the oldest entries. At ten times the capacity, the newest will wait ten times as
+  // long. Half of that counts, because the rate of a few milliseconds is inexact.
+  const double rate = queue_->total.get_rate();
+  const auto predicted_ns =
+      rate > queue_->deficit.usual_rate ? static_cast<Nanoseconds>(static_cast<double>(sample.in_flight_count) / rate) : 0;
+  return std::max(excess_ns, predicted_ns / 2 - 2 * earlier_delay_ns) >
+         kStartExcessNs + growth_ns + std::max(explained_ns, kTypicalDelayFactor * typical_delay_ns);
 }
 
-// The measured delay is that of the oldest entries. At ten times the capacity, the newest will wait ten times as long.
-Nanoseconds OverloadDetector::predict_commit_delay_ns(const DelaySample& sample) {
-  const bool is_saturated = sample.longest_stall_ns < kStartExcessNs &&
-                            sample.oldest_entry_age_ns > kNormalDelayFactor * unloaded_delay_ns_ + kMillisecond;
-  saturated_duration_ns_ = is_saturated ? saturated_duration_ns_ + sample.duration_ns : 0;
-  saturated_count_ = is_saturated ? saturated_count_ + sample.applied_count : 0;
-  if (saturated_duration_ns_ < kStartDurationNs || saturated_count_ == 0) return 0;
-  // Half, because the rate of a few milliseconds is inexact.
-  return saturated_duration_ns_ * static_cast<Nanoseconds>(sample.in_flight_count) /
-         static_cast<Nanoseconds>(2 * saturated_count_);
+OverloadDetector::Deficit OverloadDetector::compute_recent_deficit() const {
+  const auto get_throughput = [this](std::size_t age) { return history_[(sample_count_ - 1 - age) % kHistorySize]; };
+  std::size_t age = 0;
+  const auto read_window_rate = [&] {
+    Throughput total;
+    for (; age < std::min(sample_count_, kHistorySize) && total.duration_ns < kWindowNs; ++age) {
+      total.add_throughput(get_throughput(age));
+    }
+    return total.get_rate();
+  };
+  const double recent_rate = read_window_rate();
+  const std::size_t recent_count = age;
+  Deficit deficit{read_window_rate()};
+  for (std::size_t count = recent_count; count > 0; --count) deficit.add_throughput(get_throughput(count - 1));
+  return {std::max(deficit.usual_rate, recent_rate), std::min(deficit.current_ns, kMaxEarlierDeficitNs),
+          std::min(deficit.max_ns, kMaxEarlierDeficitNs)};
+}
+
+void OverloadDetector::Deficit::add_throughput(const Throughput& throughput) {
+  // A thread that stalled serves its backlog in the same sample, so the maximum is taken in between.
+  current_ns += throughput.duration_ns;
+  max_ns = std::max(max_ns - throughput.duration_ns / kDeficitDecayDivisor, current_ns);
+  const auto served_count = static_cast<double>(throughput.served_count);
+  if (served_count == 0) return;
+  const bool has_caught_up = served_count >= usual_rate * static_cast<double>(current_ns);
+  current_ns = has_caught_up ? 0 : current_ns - static_cast<Nanoseconds>(served_count / usual_rate);
+}
+
+bool OverloadDetector::detect_standing_queue(const DelaySample& sample, const Baseline& baseline) {
+  period_.duration_ns += sample.duration_ns;
+  period_.longest_stall_ns = std::max(period_.longest_stall_ns, sample.longest_stall_ns);
+  period_.overflow_count += sample.overflow_count;
+  period_.min_delay_ns = std::min(period_.min_delay_ns, sample.get_total_delay_ns());
+  period_.min_input_delay_ns = std::min(period_.min_input_delay_ns, sample.input_delay_ns);
+  if (period_.duration_ns < kPeriodNs) return false;
+
+  const Period& previous = previous_periods_[0];
+  const Nanoseconds min_queue_ns = baseline.normal_delay_ns + kStartExcessNs;
+  const Nanoseconds min_growth_ns = period_.duration_ns / kGrowthDivisor;
+  const bool is_growing = period_.min_delay_ns - previous.min_delay_ns > min_growth_ns &&
+                          sample.get_total_delay_ns() - period_.min_delay_ns > min_growth_ns / 2;
+  const bool is_draining = previous.min_delay_ns - period_.min_delay_ns > period_.duration_ns / kDrainDivisor;
+  const bool is_limited_by_buffers =
+      baseline.active_count >= kMinActiveCount &&
+      (period_.min_input_delay_ns > min_queue_ns || (period_.overflow_count > 0 && period_.min_delay_ns > min_queue_ns));
+  const bool is_overloaded =
+      (is_growing || (is_limited_by_buffers && !is_draining)) && period_.longest_stall_ns < kPeriodNs / 2;
+  overloaded_period_count_ = is_overloaded ? overloaded_period_count_ + 1 : 0;
+  previous_periods_ = {std::exchange(period_, Period{}), previous};
+  return overloaded_period_count_ >= kMinOverloadedPeriodCount;
 }
 
 }  // namespace flatlog

@@ -64,6 +64,21 @@ TEST_P(BottleneckTest, WaitIsBoundedAtNearlyFullGoodputAndRefusalsEndSoon) {
   EXPECT_FALSE(is_overloaded());
 }
 
+TEST_P(BottleneckTest, GatewayFarBelowItsShareIsNotRefused) {
+  const Conditions& conditions = GetParam().conditions;
+  start_model(conditions);
+  run_at(GetParam().overload_factor * conditions.offered_rate, 300 * kMillisecond);
+  model_.conditions.light_rate = std::min(conditions.input_capacity, conditions.commit_capacity) / 200 / 5;
+  OverloadModel::Counts light;
+  for (int count = 0; count < 20; ++count) {
+    model_.conditions.is_disk_paused = count % 2 == 1;
+    const Result result = model_.run_for(count % 2 == 1 ? 5 * kMillisecond : 400 * kMillisecond);
+    light = {light.offered_count + result.light.offered_count, light.refused_count + result.light.refused_count};
+  }
+  EXPECT_GT(light.offered_count, 20);
+  EXPECT_LE(light.refused_count, light.offered_count / 100);
+}
+
 const Bottleneck kBottlenecks[] = {
     {"Worker", {.input_capacity = kCapacity}},
     {"WorkerJustBelowTheRate", {.input_capacity = kCapacity}, 2.6},
@@ -109,6 +124,51 @@ TEST_F(OverloadControllerTest, LongerCommitsWithSpareCapacityCauseNoRefusal) {
   }
   model_.conditions.write_duration_ns = 40 * kMillisecond;
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST_F(OverloadControllerTest, GraduallyRisingCommitDelayCausesNoRefusal) {
+  for (const double rate : {2'000.0, kPeakRate}) {
+    for (const int duration_ms : {3'000, 1'000, 500, 100}) {
+      start_model({.offered_rate = rate});
+      std::size_t refusal_count = 0;
+      for (int count = 0; count < duration_ms; ++count) {
+        model_.conditions.round_trip_ns += 30 * kMillisecond / duration_ms;
+        refusal_count += model_.run_for(kMillisecond).count_refusals();
+      }
+      EXPECT_EQ(refusal_count + model_.run_for(kSecond).count_refusals(), 0) << rate << " " << duration_ms;
+    }
+  }
+}
+
+TEST_F(OverloadControllerTest, ConstantCommitDelayOf400MsCausesNoRefusal) {
+  start_model({.round_trip_ns = 400 * kMillisecond});
+  EXPECT_EQ(model_.run_for(5 * kSecond).count_refusals(), 0);
+}
+
+TEST_F(OverloadControllerTest, RefusalsEndAfterCommitsBecomeLongerThan200Ms) {
+  start_model({});
+  model_.conditions.round_trip_ns = 250 * kMillisecond;
+  model_.run_for(5 * kSecond);
+  EXPECT_EQ(model_.run_for(3 * kSecond).count_refusals(), 0);
+}
+
+TEST_F(OverloadControllerTest, RandomStallsAndDipsOfANoisyHostCauseNoRefusal) {
+  const Conditions quiet{.input_capacity = kCapacity, .commit_capacity = kCapacity, .write_duration_ns = 300 * kMicrosecond};
+  start_model(quiet);
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int count = 0; count < 600; ++count) {
+    Conditions& conditions = model_.conditions;
+    const auto fault = random() % 5;
+    const double capacity = kPeakRate * static_cast<double>(random() % 100) / 100;
+    conditions.is_leader_paused = fault == 0;
+    conditions.is_disk_paused = fault == 1;
+    conditions.are_gateways_paused = fault == 2;
+    if (fault == 3) conditions.input_capacity = capacity;
+    if (fault == 4) conditions.commit_capacity = capacity;
+    ASSERT_EQ(model_.run_for(static_cast<Nanoseconds>(1 + random() % 25) * kMillisecond).count_refusals(), 0) << count;
+    conditions = quiet;
+    ASSERT_EQ(model_.run_for(static_cast<Nanoseconds>(1 + random() % 70) * kMillisecond).count_refusals(), 0) << count;
+  }
 }
 
 TEST_F(OverloadControllerTest, ShortPeriodOfLowThroughputOnASlowDiskCausesNoRefusal) {
@@ -168,6 +228,13 @@ TEST_F(OverloadControllerTest, SurgeIsDetectedAtOnceIfTheWorkersWereNearlySatura
   EXPECT_TRUE(is_overloaded());
 }
 
+TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetectedAtOnce) {
+  start_model({.input_capacity = kCapacity});
+  run_at(kPeakRate / 10, 130 * kMillisecond);
+  run_at(10 * kPeakRate, 20 * kMillisecond);
+  EXPECT_TRUE(is_overloaded());
+}
+
 TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
   start_model({});
   model_.conditions.is_disk_paused = true;
@@ -196,6 +263,31 @@ TEST_F(OverloadControllerTest, OverloadEndsOnAHostThatKeepsStalling) {
     model_.conditions.offered_rate = kPeakRate;
     for (int count = 0; count < 40; ++count) stall_for(flag, 5 * kMillisecond, 10 * kMillisecond);
     EXPECT_FALSE(is_overloaded());
+  }
+}
+
+TEST_F(OverloadControllerTest, FrequentShortStallsDoNotLowerTheGoodputBelowTheCapacity) {
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (const Conditions& conditions : {Conditions{.input_capacity = kCapacity}, Conditions{.commit_capacity = kCapacity}}) {
+    start_model(conditions);
+    run_at(4 * kPeakRate, 300 * kMillisecond);
+    // Only the stalls of the bottleneck lower the capacity.
+    const bool stalls_leader = conditions.input_capacity == kCapacity;
+    double ok_count = 0;
+    double capacity_count = 0;
+    for (int count = 0; count < 400; ++count) {
+      const bool is_stalled = count % 2 == 1;
+      const bool pauses_leader = is_stalled && random() % 4 == 0;
+      model_.conditions.is_leader_paused = pauses_leader;
+      model_.conditions.is_disk_paused = is_stalled && !pauses_leader;
+      const auto duration_ns = static_cast<Nanoseconds>(1 + random() % (is_stalled ? 30 : 120)) * 100 * kMicrosecond;
+      const double duration_s = static_cast<double>(duration_ns) / kSecond;
+      ok_count += model_.run_for(duration_ns).goodput * duration_s;
+      if (!is_stalled || (stalls_leader && !pauses_leader)) capacity_count += kCapacity * duration_s;
+    }
+    EXPECT_GE(ok_count, 0.95 * capacity_count) << stalls_leader;
+    model_.conditions = conditions;
+    model_.run_for(kSecond);
   }
 }
 
@@ -266,10 +358,31 @@ TEST_F(OverloadControllerTest, OverloadOfOnlyQueriesIsBounded) {
   EXPECT_GE(result.goodput, 0.9 * kCapacity);
 }
 
-TEST(OverloadControllerFewGatewaysTest, PipeliningOfAFewGatewaysIsNotRefused) {
+TEST(OverloadControllerFewGatewaysTest, BurstOrLongStallIsNotRefused) {
   OverloadModel model(8);
-  model.conditions = {.commit_capacity = kPeakRate / 2};
-  EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0);
+  model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate};
+  model.run_for(kSecond);
+  model.conditions.bulk_rate = 100 * kPeakRate;  // Work for 100 ms.
+  EXPECT_EQ(model.run_for(kMillisecond).count_refusals(), 0);
+  model.conditions.bulk_rate = 0;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+  model.conditions.is_disk_paused = true;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+  model.conditions.is_disk_paused = false;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST(OverloadControllerFewGatewaysTest, QueueThatKeepsGrowingIsAnOverload) {
+  for (const std::size_t gateway_count : {2, 4, 11}) {
+    OverloadModel model(gateway_count);
+    model.conditions = {.offered_rate = kPeakRate / 4, .commit_capacity = kPeakRate / 2};
+    model.run_for(kSecond);
+    model.conditions.offered_rate = kPeakRate;
+    model.run_for(kSecond);
+    const Result result = model.run_for(kSecond);
+    EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond) << gateway_count;
+    EXPECT_GE(result.goodput, 0.9 * kPeakRate / 2) << gateway_count;
+  }
 }
 
 }  // namespace

@@ -51,6 +51,15 @@ TEST_F(RequestThrottleTest, IdleSessionHasASmallBurstAndAnIdleLoopForgetsTheInte
   EXPECT_EQ(count_burst(), 100);
 }
 
+TEST_F(RequestThrottleTest, SessionThatSubmitsRarelyKeepsItsBurstWhenTheLoopLearnsTheIntervalAgain) {
+  for (int round = 0; round < 10; ++round) {
+    now_ns_ += 150 * kMillisecond + round;
+    EXPECT_TRUE(throttle_.try_admit_request(session_, false, now_ns_));
+    throttle_.record_reply(encode_request_interval(kIntervalNs), now_ns_ += 100 * kMicrosecond);
+    EXPECT_TRUE(throttle_.try_admit_request(session_, false, now_ns_)) << round;
+  }
+}
+
 // That would answer a growing queue with a request from every session.
 TEST_F(RequestThrottleTest, LongerIntervalGrantsNoBurst) {
   submit_for(kSecond);
