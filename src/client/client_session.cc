@@ -174,10 +174,30 @@ bool ClientSession::append_queued_requests() {
     }
     while (request.attempts.unsent_count > 0) {
       const Carrier carrier = select_carrier(request);
+      if (carrier == Carrier::kDatagrams && delay_partial_packet(request)) return true;
       if (!append_attempt(request, carrier)) return carrier != Carrier::kConnection;
     }
   }
   return append_control_request() && append_channel_request();
+}
+
+// Returns whether `first` and the requests after it wait for more to fill their packet, and then schedules their send.
+bool ClientSession::delay_partial_packet(Request& first) {
+  const Nanoseconds end_ns = datagrams_.get_batch_end_ns();
+  if (context_.now_ns >= end_ns || datagrams_.fits_in_open_packet(first) ||
+      submit_count_ - first.submit_number >= kBulkRequestCount / 2) {
+    return false;
+  }
+  // The packet is full if another of its smallest request would not fit.
+  std::size_t total_bytes = 0;
+  std::size_t min_bytes = kMaxPacketBodyBytes;
+  for (Request* request = &first; request != nullptr; request = requests_.get_next(*request)) {
+    total_bytes += DatagramChannel::get_frame_size(*request);
+    min_bytes = std::min(min_bytes, DatagramChannel::get_frame_size(*request));
+  }
+  if (total_bytes + min_bytes > kMaxPacketBodyBytes) return false;
+  schedule_timer(end_ns);
+  return true;
 }
 
 // The two carriers have no common order, so a session changes to the other one only when nothing is unanswered.

@@ -52,6 +52,7 @@ class ClientSession : public ListNode, public TimerNode {
   [[nodiscard]] bool prepare_connection();
   bool append_control_request();
   bool append_queued_requests();
+  bool delay_partial_packet(Request& first);
   bool append_channel_request();
   void probe_during_registration();
   std::optional<MutableBytes> append_session_request(RequestType type, std::size_t payload_size_bytes);

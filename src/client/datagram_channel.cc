@@ -17,6 +17,10 @@ constexpr Nanoseconds kMaxBackoffNs = 32 * kMillisecond;
 // An overloaded leader's delay varies quickly, and each needless copy takes the capacity of a request.
 constexpr Nanoseconds kMinOverloadTimeoutNs = 10 * kMillisecond;
 constexpr Nanoseconds kMaxPingIntervalNs = 30 * kSecond;
+// A queue delay above this minimum spaces a session's partly filled packets by a multiple of the excess.
+// See journal/client-packets.md.
+constexpr Nanoseconds kMinBatchQueueDelayNs = 200 * kMicrosecond;
+constexpr Nanoseconds kBatchIntervalFactor = 4;
 constexpr int kSilenceTimeoutCount = 8;
 
 }  // namespace
@@ -50,18 +54,31 @@ void DatagramChannel::close_channel() {
   silent_timeout_count_ = 0;
   has_loss_ = false;
   in_flight_bytes_ = 0;
+  min_path_delay_ns_ = kNoDeadline;
+  queue_delay_ns_ = 0;
   context_.datagram_timers.cancel_timer(*this);
 }
 
 // ---- Sending ----
 
+// Queues in the network or in the leader's sockets grow with the number of packets, and hardly with their size. A reply
+// ends the wait, so a past queue cannot delay a request by more than the present response time.
+Nanoseconds DatagramChannel::get_batch_end_ns() const {
+  if (queue_delay_ns_ <= kMinBatchQueueDelayNs || !is_awaiting_replies()) return 0;
+  return send_time_ns_ + kBatchIntervalFactor * (queue_delay_ns_ - kMinBatchQueueDelayNs);
+}
+
 void DatagramChannel::append_attempt(const Request& request) {
   const std::size_t size_bytes = get_frame_size(request);
-  if (!is_awaiting_replies()) restart_timer();
+  if (!is_awaiting_replies()) {
+    first_slot_number_ = next_number_;
+    restart_timer();
+  }
   if (body_size_bytes_ + size_bytes > kMaxPacketBodyBytes) queue_packet(Socket::kFirstTransmission);
   get_attempt(next_number_) = {request.completion.sequence, context_.now_ns, static_cast<std::uint16_t>(size_bytes),
                                request.completion.is_query};
   in_flight_bytes_ += size_bytes;
+  send_time_ns_ = context_.now_ns;
   append_frame(request, next_number_++);
 }
 
@@ -113,6 +130,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
     return false;
   }
   if (socket == Socket::kFirstTransmission) {
+    record_path_delay(arrival_time_ns - attempt.send_time_ns - reply.send_delay_ns + reply.append_delay_ns);
     // A refusal comes sooner than a commit.
     if (reply.status == Status::kOk &&
         (reply.request_number >= first_sampled_number_ || reply.request_number == timed_out_number_)) {
@@ -127,6 +145,14 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
   finish_attempt(attempt);
   has_loss_ = (has_loss_ || socket == Socket::kRetransmission) && first_number_ < first_sampled_number_;
   return true;
+}
+
+// `delay_ns` is a response time without the commit: the round trip, and the wait in front of the leader's log.
+// One late reply raises the queue delay only by half, and one early reply ends it.
+void DatagramChannel::record_path_delay(Nanoseconds delay_ns) {
+  min_path_delay_ns_ = std::min(min_path_delay_ns_, delay_ns);
+  const Nanoseconds excess_ns = delay_ns - min_path_delay_ns_;
+  queue_delay_ns_ = std::min(excess_ns, (queue_delay_ns_ + excess_ns) / 2);
 }
 
 void DatagramChannel::finish_attempt(Attempt& attempt) {

@@ -29,6 +29,9 @@ class DatagramChannel : public TimerNode {
   }
   // Whether it takes new attempts, once they fit in its window.
   [[nodiscard]] bool is_ready() const { return is_validated_ && !is_exhausted(); }
+  static std::size_t get_frame_size(const Request& request) {
+    return sizeof(RequestHeader) + request.payload_size_bytes;
+  }
   [[nodiscard]] static bool fits_in_packet(const Request& request) {
     return get_frame_size(request) <= kMaxPacketBodyBytes;
   }
@@ -42,6 +45,11 @@ class DatagramChannel : public TimerNode {
     return in_flight_bytes_ + get_frame_size(request) <= congestion_window_bytes_ &&
            next_number_ - first_number_ < attempts_.size();
   }
+  [[nodiscard]] bool fits_in_open_packet(const Request& request) const {
+    return body_size_bytes_ > 0 && body_size_bytes_ + get_frame_size(request) <= kMaxPacketBodyBytes;
+  }
+  // Until then, requests that do not fill a packet wait for further ones. It is in the past unless packets queue up.
+  [[nodiscard]] Nanoseconds get_batch_end_ns() const;
   // Call flush_attempts before anything else uses the endpoint.
   void append_attempt(const Request& request);
   void flush_attempts();
@@ -62,10 +70,9 @@ class DatagramChannel : public TimerNode {
     bool is_query = false;
   };
 
-  static std::size_t get_frame_size(const Request& request) {
-    return sizeof(RequestHeader) + request.payload_size_bytes;
+  [[nodiscard]] Attempt& get_attempt(std::uint32_t number) {
+    return attempts_[(number - first_slot_number_) & (attempts_.size() - 1)];
   }
-  [[nodiscard]] Attempt& get_attempt(std::uint32_t number) { return attempts_[number & (attempts_.size() - 1)]; }
   // Returns null if the request has timed out.
   [[nodiscard]] Request* find_request(const Attempt& attempt) const;
 
@@ -73,6 +80,7 @@ class DatagramChannel : public TimerNode {
 
   void append_frame(const Request& request, std::uint32_t number);
   void queue_packet(DatagramEndpoint::Socket socket);
+  void record_path_delay(Nanoseconds delay_ns);
   void finish_attempt(Attempt& attempt);
   void restart_timer();
   void send_ping();
@@ -93,8 +101,12 @@ class DatagramChannel : public TimerNode {
   std::vector<Attempt> attempts_;  // By request number, from first_number_, which is unanswered, to next_number_.
   std::uint32_t first_number_ = 1;
   std::uint32_t next_number_ = 1;
+  std::uint32_t first_slot_number_ = 1;  // As in RequestWindow.
   std::size_t in_flight_bytes_ = 0;
   std::size_t congestion_window_bytes_ = 0;
+  Nanoseconds send_time_ns_ = 0;  // Of the latest attempt.
+  Nanoseconds min_path_delay_ns_ = kNoDeadline;
+  Nanoseconds queue_delay_ns_ = 0;  // What recent replies took above that.
   Nanoseconds progress_time_ns_ = 0;  // When first_number_ last changed, or was sent.
   Nanoseconds timeout_ns_ = 0;
   int timeout_count_ = 0;  // Since then.

@@ -8,6 +8,10 @@ namespace {
 
 // Above the stalls that the leader's threads hide from each other, so that most retransmissions follow a real loss.
 constexpr Nanoseconds kMinTimeoutNs = 400 * kMicrosecond;
+// A late reply widens the timeout by a factor, and any other narrows it, so that under 1% of the replies are late.
+constexpr double kLateReplyFactor = 1.25;
+constexpr double kTimelyReplyFactor = 0.999;
+constexpr double kMaxTimeoutFactor = 4;
 
 }  // namespace
 
@@ -29,7 +33,7 @@ void DatagramEndpoint::queue_packet(Socket socket, const IpEndpoint& remote, con
 }
 
 void DatagramEndpoint::flush_packets() {
-  if (output_count_ == 0) return;
+  if (output_count_ == 0 || (is_batching_ && output_count_ < output_.size())) return;
   sockets_->send_datagrams(static_cast<std::size_t>(output_socket_),
                            std::span(output_).first(std::exchange(output_count_, 0)));
 }
@@ -40,8 +44,10 @@ std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket) {
 }
 
 // RFC 6298, section 2. One long stall of the leader must not delay the recovery of the next loss, so a sample counts
-// as at most two timeouts.
+// as at most two timeouts. With a sample for each request, the estimator forgets a varying delay within one round trip,
+// so the needless retransmissions scale its result.
 void DatagramEndpoint::record_response_time(Nanoseconds duration_ns) {
+  timeout_factor_ = std::clamp(timeout_factor_ * (duration_ns > timeout_ns_ ? kLateReplyFactor : kTimelyReplyFactor), 1.0, kMaxTimeoutFactor);
   if (smoothed_ns_ == 0) {
     smoothed_ns_ = std::max<Nanoseconds>(duration_ns, 1);
     deviation_ns_ = smoothed_ns_ / 2;
@@ -50,7 +56,8 @@ void DatagramEndpoint::record_response_time(Nanoseconds duration_ns) {
     deviation_ns_ += (std::abs(error_ns) - deviation_ns_) / 4;
     smoothed_ns_ += error_ns / 8;
   }
-  timeout_ns_ = std::max(kMinTimeoutNs, smoothed_ns_ + std::max(smoothed_ns_, 4 * deviation_ns_));
+  const Nanoseconds timeout_ns = std::max(kMinTimeoutNs, smoothed_ns_ + std::max(smoothed_ns_, 4 * deviation_ns_));
+  timeout_ns_ = static_cast<Nanoseconds>(timeout_factor_ * static_cast<double>(timeout_ns));
 }
 
 }  // namespace flatlog

@@ -28,6 +28,14 @@ class DatagramEndpoint {
   void queue_packet(Socket socket, const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header,
                     std::size_t body_size_bytes);
   void flush_packets();
+  // The packets that `send` flushes leave together afterwards. Precondition: they use one socket.
+  template <typename Function>
+  void batch_packets(Function send) {
+    is_batching_ = true;
+    send();
+    is_batching_ = false;
+    flush_packets();
+  }
 
   // The result is valid until the next call.
   std::span<const Datagram> receive_packets(Socket socket);
@@ -45,9 +53,11 @@ class DatagramEndpoint {
   std::array<Datagram, kBatchSize> input_;
   std::array<Datagram, kBatchSize> output_;
   std::size_t output_count_ = 0;
+  bool is_batching_ = false;
   Socket output_socket_ = Socket::kFirstTransmission;
   Nanoseconds smoothed_ns_ = 0;
   Nanoseconds deviation_ns_ = 0;
+  double timeout_factor_ = 1;
   Nanoseconds timeout_ns_ = kInitialTimeoutNs;
 };
 

@@ -72,7 +72,9 @@ class PollingEventLoop final : public EventLoop {
     check_process();
     // The retransmission timeout starts at the send, which may be long after the last submit.
     read_clock();
-    while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
+    context_.datagrams.batch_packets([this] {
+      while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
+    });
   }
 
   std::span<const Completion> poll(Nanoseconds timeout_ns) override {

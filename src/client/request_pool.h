@@ -88,6 +88,7 @@ class RequestWindow {
   [[nodiscard]] Sequence get_mark() const { return mark_; }
 
   Sequence insert_request(Request& request) {
+    if (mark_ == next_sequence_) first_slot_sequence_ = mark_;
     slots_[get_slot_index(next_sequence_)] = &request;
     return next_sequence_++;
   }
@@ -102,12 +103,15 @@ class RequestWindow {
   }
 
  private:
-  [[nodiscard]] std::size_t get_slot_index(Sequence sequence) const { return sequence & (slots_.size() - 1); }
+  [[nodiscard]] std::size_t get_slot_index(Sequence sequence) const {
+    return (sequence - first_slot_sequence_) & (slots_.size() - 1);
+  }
 
   std::size_t window_size_;
   std::vector<Request*> slots_;
   Sequence mark_ = 1;
   Sequence next_sequence_ = 1;
+  Sequence first_slot_sequence_ = 1;  // An empty window restarts at its first slot, which is still in the cache.
 };
 
 }  // namespace flatlog

@@ -61,6 +61,10 @@ class DatagramClientScenario : public Scenario {
     return packet_count;
   }
 
+  void set_network_delay(Nanoseconds delay_ns) {
+    get_network().get_conditions().min_delay_ns = get_network().get_conditions().max_delay_ns = delay_ns;
+  }
+
   SimulatedClient* client_ = nullptr;
   std::vector<SentPacket> sent_packets_;
   // The next packets to drop.
@@ -77,6 +81,44 @@ TEST_F(DatagramClientScenario, DeferredCommandsShareOnePacket) {
   ASSERT_FALSE(sent_packets_.empty());
   EXPECT_EQ(sent_packets_[0].size_bytes,
             sizeof(PacketHeader) + 10 * (sizeof(RequestHeader) + 64) + sizeof(PacketCipher::Tag));
+}
+
+TEST_F(DatagramClientScenario, CommandsSharePacketsOnlyWhileTheRoundTripIsLongerThanUsual) {
+  start_client();
+  const auto count_packets_of_100_commands = [this] {
+    sent_packets_.clear();
+    std::vector<CommandId> ids;
+    for (; ids.size() < 100; advance_time(200 * kMicrosecond)) ids.push_back(client_->submit_command());
+    expect_commits(ids);
+    return sent_packets_.size();
+  };
+  set_network_delay(20 * kMicrosecond);
+  commit_batch(1);
+  EXPECT_GE(count_packets_of_100_commands(), 100);
+  set_network_delay(kMillisecond);
+  count_packets_of_100_commands();
+  EXPECT_LE(count_packets_of_100_commands(), 25);
+
+  // No request is unanswered.
+  sent_packets_.clear();
+  const CommandId id = client_->submit_command();
+  advance_time(30 * kMicrosecond);
+  EXPECT_EQ(sent_packets_.size(), 1);
+  expect_commits({id});
+
+  set_network_delay(20 * kMicrosecond);
+  commit_batch(1);
+  EXPECT_GE(count_packets_of_100_commands(), 100);
+}
+
+TEST_F(DatagramClientScenario, VaryingRoundTripCausesFewRetransmissions) {
+  start_client();
+  constexpr std::size_t kCommandCount = 400;
+  for (std::size_t count = 0; count < kCommandCount; ++count) {
+    set_network_delay(count % 10 == 0 ? 4 * kMillisecond : kMillisecond);
+    commit_batch(1);
+  }
+  EXPECT_LE(sent_packets_.size(), kCommandCount + kCommandCount / 25);
 }
 
 TEST_F(DatagramClientScenario, LostRequestOrReplyCostsOneRetransmission) {
