@@ -29,6 +29,9 @@ constexpr Nanoseconds kMaxExpiryWaitNs = 10 * kSecond;
 // A thread's share of time in which it holds a group grows with the rate, and so does the number of groups. Smaller
 // groups would often have no open hold to close.
 constexpr double kRatePerGroup = 1200;
+// A thread with a higher rate has no time to take groups over, and a round over many would only add to its lag.
+constexpr double kBusyThreadRate = 60'000;
+constexpr std::size_t kGroupsPerBusyThread = 4;
 constexpr std::size_t kPollerDescriptorCount = 2;
 constexpr std::uint64_t kAccountsLeftFree = 1000;
 
@@ -95,10 +98,13 @@ GeneratorPlacement place_threads(const Workload& workload, const Config& config)
 GeneratorOptions plan_generator(const Workload& workload, const Config& config, const ReplicaStatus& leader,
                                 const GeneratorPlacement& placement, const DescriptorPlan& descriptors) {
   const bool is_spinning = !placement.cpus.empty();
+  const bool is_busy = workload.get_peak_rate() > kBusyThreadRate * static_cast<double>(placement.max_thread_count) &&
+                       workload.connection_count > kMaxGroupCount;
   // Each group takes one of every replica's connections.
   const std::size_t max_group_count =
       std::min({descriptors.max_group_count, (config.max_connections - workload.connection_count) / 2,
-                static_cast<std::size_t>(workload.get_peak_rate() / kRatePerGroup)});
+                is_busy ? kGroupsPerBusyThread * placement.max_thread_count
+                        : static_cast<std::size_t>(workload.get_peak_rate() / kRatePerGroup)});
   const std::size_t group_count = std::max(placement.max_thread_count, is_spinning ? max_group_count : 0);
   return {
       .group_plans = plan_groups(workload, group_count, leader.settings.max_window_slots - leader.window_slot_count),

@@ -106,7 +106,7 @@ class DatagramChannel : public TimerNode {
   std::size_t congestion_window_bytes_ = 0;
   Nanoseconds send_time_ns_ = 0;  // Of the latest attempt.
   Nanoseconds min_path_delay_ns_ = kNoDeadline;
-  Nanoseconds queue_delay_ns_ = 0;  // What recent replies took above that.
+  Nanoseconds queue_delay_ns_ = 0;    // What recent replies took above that.
   Nanoseconds progress_time_ns_ = 0;  // When first_number_ last changed, or was sent.
   Nanoseconds timeout_ns_ = 0;
   int timeout_count_ = 0;  // Since then.

@@ -47,7 +47,8 @@ std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket) {
 // as at most two timeouts. With a sample for each request, the estimator forgets a varying delay within one round trip,
 // so the needless retransmissions scale its result.
 void DatagramEndpoint::record_response_time(Nanoseconds duration_ns) {
-  timeout_factor_ = std::clamp(timeout_factor_ * (duration_ns > timeout_ns_ ? kLateReplyFactor : kTimelyReplyFactor), 1.0, kMaxTimeoutFactor);
+  timeout_factor_ = std::clamp(timeout_factor_ * (duration_ns > timeout_ns_ ? kLateReplyFactor : kTimelyReplyFactor),
+                               1.0, kMaxTimeoutFactor);
   if (smoothed_ns_ == 0) {
     smoothed_ns_ = std::max<Nanoseconds>(duration_ns, 1);
     deviation_ns_ = smoothed_ns_ / 2;

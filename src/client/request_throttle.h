@@ -15,7 +15,7 @@ class RequestThrottle {
   struct SessionState {
     RequestPacer pacer;
     Nanoseconds submit_time_ns = INT64_MIN / 2;
-    Nanoseconds submit_gap_ns = 0;  // Between its last two submissions.
+    Nanoseconds submit_gap_ns = 0;      // Between its last two submissions.
     std::uint64_t overload_number = 0;  // Of the overload in which it last submitted a request.
   };
 

@@ -52,7 +52,8 @@ class OverloadModel {
     Nanoseconds ok_p99_ns = 0;
   };
 
-  explicit OverloadModel(std::size_t gateway_count) : controller_(arena_, gateway_count + 1), gateways_(gateway_count + 1) {
+  explicit OverloadModel(std::size_t gateway_count)
+      : controller_(arena_, gateway_count + 1), gateways_(gateway_count + 1) {
     controller_.restart(now_ns_, 0, 0);
   }
 

@@ -48,7 +48,8 @@ std::size_t DatagramWorker::receive_from_other_socket(bool is_idle, Nanoseconds 
   if (!is_idle && now_ns < next_scan_ns_) return 0;
   next_scan_ns_ = now_ns + kMaxSocketLagNs / 3;
   const Nanoseconds own_time_ns = read_times[index_].backlog_time_ns.load(std::memory_order_relaxed);
-  const Nanoseconds limit_ns = is_idle ? now_ns - kSocketTimeoutNs : (own_time_ns == 0 ? now_ns : own_time_ns) - kMaxSocketLagNs;
+  const Nanoseconds limit_ns =
+      is_idle ? now_ns - kSocketTimeoutNs : (own_time_ns == 0 ? now_ns : own_time_ns) - kMaxSocketLagNs;
   for (std::size_t step = 1; step < read_times.size(); ++step) {
     const std::size_t socket_index = (index_ + step) % read_times.size();
     const Nanoseconds backlog_time_ns = read_times[socket_index].backlog_time_ns.load(std::memory_order_relaxed);

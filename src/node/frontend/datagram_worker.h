@@ -69,7 +69,7 @@ class DatagramWorker final : public Agent {
   std::array<Datagram, kMaxDatagramBatch> input_;
   std::array<Datagram, kMaxDatagramBatch> output_;
   std::size_t output_count_ = 0;
-  std::uint64_t packet_number_;  // Its top byte is index_, so that no two workers use one nonce.
+  std::uint64_t packet_number_;   // Its top byte is index_, so that no two workers use one nonce.
   Nanoseconds next_scan_ns_ = 0;  // When a busy worker next looks at the other sockets.
   ReplyCounters reply_counters_;
   Counter request_count_;  // Commands and queries.

@@ -19,7 +19,7 @@ struct DelaySample {
   std::uint64_t overflow_count = 0;  // Of those: refused because the ring or log was full.
   std::uint64_t applied_count = 0;   // Entries.
   std::uint64_t served_count = 0;    // Applied entries and accepted queries.
-  Index in_flight_count = 0;  // Entries that are appended and not applied at the end.
+  Index in_flight_count = 0;         // Entries that are appended and not applied at the end.
   Nanoseconds longest_stall_ns = 0;  // Without progress. It may have started in an earlier sample.
   // The mean wait of the recent requests in sockets and queues.
   Nanoseconds input_delay_ns = 0;

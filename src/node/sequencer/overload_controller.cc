@@ -27,7 +27,8 @@ constexpr Nanoseconds kLightIntervalCount = 2;
 constexpr Nanoseconds kStallDecayDivisor = 8;
 constexpr Nanoseconds kMaxStallNs = 40 * kMillisecond;
 
-// A commit delay is no queue if it stays for this time plus a multiple of itself, while the rate falls to this fraction.
+// A commit delay is no queue if it stays for this time plus a multiple of itself, while the rate falls to this
+// fraction.
 constexpr Nanoseconds kMinSteadyDurationNs = 40 * kMillisecond;
 constexpr Nanoseconds kSteadyDelayFactor = 4;
 constexpr double kUnsaturatedRateFraction = 0.75;
@@ -120,7 +121,8 @@ void OverloadController::update_typical_delay(Nanoseconds commit_delay_ns) {
 
 void OverloadController::update_rates(const DelaySample& sample) {
   // An average must span several commits, which are far apart on a slow disk.
-  const auto averaging_ns = static_cast<double>(kRateAveragingNs + 4 * std::min(get_base_delay_ns(), sample.commit_delay_ns));
+  const auto averaging_ns =
+      static_cast<double>(kRateAveragingNs + 4 * std::min(get_base_delay_ns(), sample.commit_delay_ns));
   const auto duration_ns = static_cast<double>(sample.duration_ns);
   const auto update_rate = [&](double& rate, std::uint64_t count) {
     rate = (rate * averaging_ns + static_cast<double>(count)) / (averaging_ns + duration_ns);
@@ -141,7 +143,8 @@ void OverloadController::revise_unloaded_delay(Overload& overload, const DelaySa
   excess.duration_ns += sample.duration_ns;
   if (!sample.has_commit) return;
   const Nanoseconds delay_ns = sample.commit_delay_ns;
-  if (delay_ns <= get_normal_delay_ns() + kTargetExcessNs / 2 || delay_ns > 2 * excess.delay_ns || 2 * delay_ns < excess.delay_ns) {
+  if (delay_ns <= get_normal_delay_ns() + kTargetExcessNs / 2 || delay_ns > 2 * excess.delay_ns ||
+      2 * delay_ns < excess.delay_ns) {
     excess = {delay_ns, apply_rate_};
   } else if (excess.duration_ns > kMinSteadyDurationNs + kSteadyDelayFactor * delay_ns &&
              (peak_apply_rate_ < kUnsaturatedRateFraction * excess.initial_apply_rate ||

@@ -103,7 +103,7 @@ class OverloadController {
   std::size_t previous_active_count_ = 0;
 
   Nanoseconds unloaded_delay_ns_ = 0;  // The shortest commit delay, unless revise_unloaded_delay has changed it.
-  Nanoseconds typical_delay_ns_ = 0;  // The median commit delay of the last seconds without an overload.
+  Nanoseconds typical_delay_ns_ = 0;   // The median commit delay of the last seconds without an overload.
   // Moving averages, per nanosecond.
   double request_rate_ = 0;
   double admission_rate_ = 0;

@@ -63,8 +63,9 @@ bool OverloadDetector::detect_surge(const DelaySample& sample, Nanoseconds typic
   // The measured delay is that of the oldest entries. At ten times the capacity, the newest will wait ten times as
   // long. Half of that counts, because the rate of a few milliseconds is inexact.
   const double rate = queue_->total.get_rate();
-  const auto predicted_ns =
-      rate > queue_->deficit.usual_rate ? static_cast<Nanoseconds>(static_cast<double>(sample.in_flight_count) / rate) : 0;
+  const auto predicted_ns = rate > queue_->deficit.usual_rate
+                                ? static_cast<Nanoseconds>(static_cast<double>(sample.in_flight_count) / rate)
+                                : 0;
   return std::max(excess_ns, predicted_ns / 2 - 2 * earlier_delay_ns) >
          kStartExcessNs + growth_ns + std::max(explained_ns, kTypicalDelayFactor * typical_delay_ns);
 }
@@ -112,8 +113,8 @@ bool OverloadDetector::detect_standing_queue(const DelaySample& sample, const Ba
                           sample.get_total_delay_ns() - period_.min_delay_ns > min_growth_ns / 2;
   const bool is_draining = previous.min_delay_ns - period_.min_delay_ns > period_.duration_ns / kDrainDivisor;
   const bool is_limited_by_buffers =
-      baseline.active_count >= kMinActiveCount &&
-      (period_.min_input_delay_ns > min_queue_ns || (period_.overflow_count > 0 && period_.min_delay_ns > min_queue_ns));
+      baseline.active_count >= kMinActiveCount && (period_.min_input_delay_ns > min_queue_ns ||
+                                                   (period_.overflow_count > 0 && period_.min_delay_ns > min_queue_ns));
   const bool is_overloaded =
       (is_growing || (is_limited_by_buffers && !is_draining)) && period_.longest_stall_ns < kPeriodNs / 2;
   overloaded_period_count_ = is_overloaded ? overloaded_period_count_ + 1 : 0;

@@ -56,8 +56,8 @@ Nanoseconds RequestIntervalController::update_interval(const Load& load) {
   const double standing_error = error_scale * count_lags(standing_excess_ns - kTargetExcessNs / 2);
   stall_allowance_ns_ = std::max(stall_allowance_ns_ - load.duration_ns, 2 * load.stall_ns);
   const bool has_queue = excess_ns >= kTargetExcessNs / 2;
-  const bool is_stalled = has_queue && excess_ns < stall_allowance_ns_ + kTargetExcessNs / 2 &&
-                          stall_allowance_ns_ > 2 * kTargetExcessNs;
+  const bool is_stalled =
+      has_queue && excess_ns < stall_allowance_ns_ + kTargetExcessNs / 2 && stall_allowance_ns_ > 2 * kTargetExcessNs;
   const double step = is_stalled || load.commit_excess_ns > kMaxCommitExcessNs ? 0 : std::min(lag_count, 0.5);
   if (!is_stalled) spare_duration_ns_ = has_queue ? spare_duration_ns_ * 3 / 4 : spare_duration_ns_ + load.duration_ns;
   if (has_queue) saturated_rate_ += (load.admission_rate - saturated_rate_) * step;

@@ -40,7 +40,7 @@ class RequestIntervalController {
 
   double steady_interval_ns_;           // The integral term.
   double saturated_rate_ = 0;           // Of the admissions, while there was a queue.
-  double limited_fraction_ = 1;  // A moving average.
+  double limited_fraction_ = 1;         // A moving average.
   Nanoseconds stall_allowance_ns_ = 0;  // The excess that recent stalls explain.
   Nanoseconds spare_duration_ns_ = 0;   // For which there has been no queue.
   double window_lag_count_ = 0;

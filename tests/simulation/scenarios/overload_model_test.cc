@@ -153,7 +153,8 @@ TEST_F(OverloadControllerTest, RefusalsEndAfterCommitsBecomeLongerThan200Ms) {
 }
 
 TEST_F(OverloadControllerTest, RandomStallsAndDipsOfANoisyHostCauseNoRefusal) {
-  const Conditions quiet{.input_capacity = kCapacity, .commit_capacity = kCapacity, .write_duration_ns = 300 * kMicrosecond};
+  const Conditions quiet{
+      .input_capacity = kCapacity, .commit_capacity = kCapacity, .write_duration_ns = 300 * kMicrosecond};
   start_model(quiet);
   std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int count = 0; count < 600; ++count) {
@@ -268,7 +269,8 @@ TEST_F(OverloadControllerTest, OverloadEndsOnAHostThatKeepsStalling) {
 
 TEST_F(OverloadControllerTest, FrequentShortStallsDoNotLowerTheGoodputBelowTheCapacity) {
   std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  for (const Conditions& conditions : {Conditions{.input_capacity = kCapacity}, Conditions{.commit_capacity = kCapacity}}) {
+  for (const Conditions& conditions :
+       {Conditions{.input_capacity = kCapacity}, Conditions{.commit_capacity = kCapacity}}) {
     start_model(conditions);
     run_at(4 * kPeakRate, 300 * kMillisecond);
     // Only the stalls of the bottleneck lower the capacity.
