@@ -62,8 +62,9 @@ class SnapshotInput {
   [[nodiscard]] virtual std::size_t get_thread_count() const { return 1; }
 };
 
-// Each replica runs two instances: one serves, and one applies the same log in the background and
-// saves snapshots. Calls to one instance never overlap, but may change threads. All methods except save_snapshot and
+// Each replica runs two instances: one serves, and one applies the same log in the background and saves snapshots. A
+// TableStateMachine (flatlog/table.h) needs only the first.
+// Calls to one instance never overlap, but may change threads. All methods except save_snapshot and
 // load_snapshot run on the hot path and must not allocate or block. Results and snapshot bytes must
 // depend only on the sequence of calls, not on the capacity that the instance reserved.
 class StateMachine {

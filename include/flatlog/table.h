@@ -7,6 +7,7 @@
 #include <cstring>
 #include <memory_resource>
 #include <span>
+#include <string>
 #include <type_traits>
 #include <vector>
 
@@ -118,6 +119,10 @@ class SnapshotView {
   // Fills `rows` with the rows from `first_index` on. None of them may have been released.
   template <typename Row>
   void read_rows(const Table<Row>& table, std::size_t first_index, std::span<Row> rows) {
+    if (first_index > table.get_capacity() || rows.size() > table.get_capacity() - first_index) {
+      throw Error("save_view reads " + std::to_string(rows.size()) + " rows from index " + std::to_string(first_index) +
+                  " of a table with capacity=" + std::to_string(table.get_capacity()));
+    }
     if (!rows.empty()) copy_rows(table.get_storage(), first_index, std::as_writable_bytes(rows));
   }
 
@@ -168,9 +173,9 @@ class RowScanner {
 
  private:
   void read_block() {
-    const std::size_t begin_index = next_index_ % table_.get_capacity();
+    const std::size_t begin_index = next_index_ == table_.get_capacity() ? 0 : next_index_;
     next_index_ = std::min(SnapshotView::count_blocks(begin_index + 1) * kTableBlockRowCount, table_.get_capacity());
-    rows_.resize(next_index_ - begin_index);
+    rows_.resize(std::max(next_index_, begin_index + 1) - begin_index);  // read_rows rejects a row beyond the table.
     view_.read_rows(table_, begin_index, std::span(rows_));
     view_.release_rows(table_, begin_index, next_index_);
     position_ = 0;

@@ -8,6 +8,7 @@
 #include "config/config_file.h"
 #include "config/config_keys.h"
 #include "provision/peak_sizing.h"
+#include "session/before_image_log.h"
 #include "stream/local_state.h"
 
 namespace flatlog {
@@ -36,12 +37,13 @@ void warn_of_shared_locations(const Config& config, std::string_view kind,
   }
 }
 
-// Returns the memory of the two state instances and the ring, without the queues.
+// Returns the memory of the state, its before-images and the ring, without the queues.
 std::uint64_t estimate_memory_bytes(const Config& config) {
   const std::vector<StateMachineType> types = get_built_in_types();
   const StateMachineType* type = find_state_machine_type(config, types);
   const std::uint64_t state_bytes = type != nullptr ? LocalState(config, *type).arena.get_used_bytes() : 0;
-  return (2 * state_bytes) + (config.ring_size_bytes * 5 / 4);
+  const BeforeImageLimits images = BeforeImageLimits::compute_limits(state_bytes);
+  return state_bytes + images.queue_bytes + images.heap_bytes + (config.ring_size_bytes * 5 / 4);
 }
 
 void print_sizes(const Config& config, std::uint64_t peak_rate) {

@@ -9,6 +9,8 @@
 #include "node/monitor/storage_monitor.h"
 #include "node/peer/peer_agent.h"
 #include "node/sequencer/sequencer.h"
+#include "node/snapshot/background_source.h"
+#include "node/snapshot/serving_source.h"
 #include "node/stream_server/stream_server.h"
 #include "node/write_priority.h"
 #include "protocol/type_names.h"
@@ -87,11 +89,11 @@ struct Replica::Parts final : StatusSource {
              ring,   *storage, environment.network,   environment.devices.clock},
         serving_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
                       select_category(environment.arena, "state and sessions")),
-        background_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
-                         environment.arena),
+        serving_source(create_serving_source(environment)),
+        background_source(serving_source ? nullptr : std::make_unique<BackgroundSource>(view, type, environment.arena)),
         peer_router(view, select_category(environment.arena, "connections and queues")),
         fetch_channel(environment.arena, config.queue_size_bytes),
-        snapshotter(view, background_state, code_tracker, environment.is_embedded),
+        snapshotter(view, serving_source ? static_cast<SnapshotSource&>(*serving_source) : *background_source, code_tracker),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
         fetcher(view, fetch_receiver, environment.load_changed_config, &code_tracker),
         stream_server(view, fetcher.get_offers()),
@@ -101,7 +103,7 @@ struct Replica::Parts final : StatusSource {
     create_peer_agents(environment);
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
-                       fetch_channel, snapshotter, environment.process, status, details, environment.devices.marker,
+                       fetch_channel, snapshotter, serving_source.get(), result_counter, environment.process, status, details, environment.devices.marker,
                        compute_build_id(config, type, environment.executable_id), environment.is_embedded,
                        environment.is_alone_on_host},
         random(), environment.arena);
@@ -112,7 +114,14 @@ struct Replica::Parts final : StatusSource {
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
     environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
     agents.tasks.push_back({"storage-monitor", &storage_monitor});
+    if (serving_source) agents.tasks.push_back({"image-collector", serving_source.get()});
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
+  }
+
+  std::unique_ptr<ServingSource> create_serving_source(const ReplicaEnvironment& environment) {
+    if (!serving_state.has_tables() || environment.forces_second_instance) return nullptr;
+    return std::make_unique<ServingSource>(view, serving_state, environment.arena, environment.before_image_limits,
+                                           environment.snapshot_oracle);
   }
 
   StorageOptions add_rollback_repair(StorageOptions options) {
@@ -148,11 +157,13 @@ struct Replica::Parts final : StatusSource {
     result.names = names;
     result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
                             config.election_timeout_ns};
-    result.result_counts = snapshotter.get_result_counter().get_counts(result.log_time_ns, now_ns);
+    result.result_counts = result_counter.get_counts(result.log_time_ns, now_ns);
     stream_server.fill_details(result, now_ns);
     result.host = process.host.load();
     result.log_written_bytes = storage->get_statistics().written_bytes.get();
     result.snapshot_written_bytes = snapshotter.get_written_bytes();
+    result.aborted_snapshot_count = snapshotter.get_aborted_count();
+    result.skipped_checkpoint_index = serving_source ? serving_source->get_skipped_checkpoint_index() : 0;
     result.has_deleted_file = view.tasks.files.has_deleted_file ? 1 : 0;
     result.is_read_only = storage->is_read_only() ? 1 : 0;
     result.has_state_of_later_code = snapshotter.has_state_of_later_code() ? 1 : 0;
@@ -178,7 +189,10 @@ struct Replica::Parts final : StatusSource {
   Seqlock<ReplicaStatus> status;
   Seqlock<StatusDetails> details;
   ReplicatedState serving_state;
-  ReplicatedState background_state;
+  // One of the two is null.
+  std::unique_ptr<ServingSource> serving_source;
+  std::unique_ptr<BackgroundSource> background_source;
+  ResultCounter result_counter;
   PeerRouter peer_router;
   FetchChannel fetch_channel;
   Snapshotter snapshotter;
@@ -206,6 +220,10 @@ void Replica::recover() {
 }
 
 const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
+
+std::size_t Replica::get_max_image_bytes() const {
+  return parts_->serving_source ? parts_->serving_source->get_max_heap_bytes() : 0;
+}
 
 bool Replica::is_leader() const { return parts_->sequencer->is_leader(); }
 

@@ -16,6 +16,7 @@
 #include "io/faults.h"
 #include "node/frontend/reply_counters.h"
 #include "node/replica_view.h"
+#include "node/snapshot/snapshot_oracle.h"
 #include "protocol/admin_messages.h"
 #include "protocol/status_details.h"
 #include "storage/storage.h"
@@ -48,6 +49,10 @@ struct ReplicaEnvironment {
   bool is_embedded = false;         // The state machine is not built in, so only a second execution confirms a result.
   CodeId code_id;                   // Of an embedded state machine. Unlike its executable_id, it repeats.
   ConfigLoader load_changed_config;
+  // For the simulator: the first is used instead of before-images, and the others with them.
+  bool forces_second_instance = false;
+  BeforeImageLimits before_image_limits;
+  SnapshotOracle* snapshot_oracle = nullptr;
 };
 
 // Totals over all agents since the process started.
@@ -90,6 +95,8 @@ class Replica {
   void recover();
 
   [[nodiscard]] const ReplicaAgents& get_agents() const;
+  // The heap memory that the before-images of a save can take.
+  [[nodiscard]] std::size_t get_max_image_bytes() const;
 
   // ---- Any thread ----
 

@@ -28,6 +28,7 @@ Nanoseconds LinuxClock::read_namespace_offset_ns() const {
 
 void LinuxClock::sleep_for(Nanoseconds duration_ns) {
   std::unique_lock lock(mutex_);
+  if (duration_ns <= 0 && !is_stop_requested_) return;  // The kernel would add its timer slack.
   if (stop_condition_.wait_for(lock, std::chrono::nanoseconds(duration_ns), [this] { return is_stop_requested_; })) {
     throw TaskStopped{};
   }

@@ -92,6 +92,8 @@ struct StatusDetails {
   // 1 if the state continues a snapshot that a later executable than the node's has computed.
   std::uint64_t has_state_of_later_code = 0;
   HandoverStatus handover;
+  Index skipped_checkpoint_index = 0;        // Of the last checkpoint for which the node computes no state checksum.
+  std::uint64_t aborted_snapshot_count = 0;  // Saves that began again because of too many before-images.
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

@@ -33,12 +33,13 @@ std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<st
   return available_bytes;
 }
 
-void commit_arena(Arena& arena, std::size_t stream_heap_bytes) {
-  const std::size_t needed_bytes = arena.get_used_bytes() + stream_heap_bytes;
+void commit_arena(Arena& arena, std::size_t stream_heap_bytes, std::size_t image_heap_bytes) {
+  const std::size_t needed_bytes = arena.get_used_bytes() + stream_heap_bytes + image_heap_bytes;
   std::string budget = fmt::format("{} MiB", needed_bytes / kMebibyte);
   for (const auto& [category, size_bytes] : arena.get_budget()) {
     budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
   }
+  if (image_heap_bytes != 0) budget += fmt::format(", before-images up to {}", image_heap_bytes / kMebibyte);
   budget += fmt::format(", consumers up to {}", stream_heap_bytes / kMebibyte);
   LinuxClock clock;
   const std::uint64_t available_bytes =

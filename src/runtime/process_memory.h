@@ -16,7 +16,7 @@ std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<st
 
 // Logs the arena's budget, and pre-touches it. `stream_heap_bytes` is allocated only on demand. Throws Error if their
 // sum exceeds the available memory.
-void commit_arena(Arena& arena, std::size_t stream_heap_bytes);
+void commit_arena(Arena& arena, std::size_t stream_heap_bytes, std::size_t image_heap_bytes);
 
 // Pre-touches static data, the heap and the other small writable mappings.
 void populate_writable_pages();

@@ -156,7 +156,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
        .load_changed_config = std::bind_front(&ConfigReloader::load_changed_config, &config_reloader)});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
-  commit_arena(arena, FrameSender::compute_max_heap_bytes(config));
+  commit_arena(arena, FrameSender::compute_max_heap_bytes(config), replica.get_max_image_bytes());
   replica.recover();
   membership_file.check_last_index(replica.get_status().last_index);
   startup_signal_thread = {};

@@ -66,13 +66,19 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
                                  const StateLimits& limits, Arena& arena)
     : type_(type),
       state_machine_(type.create(merge_options(type, options), arena)),
-      sessions_(arena, limits.max_sessions, limits.max_window_slots),
+      table_machine_(dynamic_cast<TableStateMachine*>(state_machine_.get())),
+      tables_(arena),
+      sessions_(tables_, arena, limits.max_sessions, limits.max_window_slots),
       local_settings_{compute_name_id(type.name), limits.max_sessions, limits.max_window_slots,
                       state_machine_->get_local_settings()} {
   if (type.min_version == 0 || type.min_version > type.max_version) {
     throw_error("state machine \"{}\" has min_version={} and max_version={}; expected 1 <= min_version <= max_version",
                 type.name, type.min_version, type.max_version);
   }
+  tables_.add_value(progress_);
+  tables_.add_value(membership_);
+  tables_.add_value(extension_);
+  tables_.add_value(term_starts_);
 }
 
 [[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
@@ -124,8 +130,8 @@ void ReplicatedState::apply_command(const Entry& entry) {
   CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
   CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
   CHECK(sessions_.find_result(*session, header.sequence) == nullptr);
-  WindowSlot& slot = sessions_.get_window_slot(*session, header.sequence);
-  session->replicated.mark = header.sequence - header.mark_distance;
+  WindowSlot& slot = sessions_.edit_window_slot(*session, header.sequence);
+  sessions_.set_mark(*session, header.sequence - header.mark_distance);
 
   std::size_t result_size_bytes = 0;
   try {
@@ -234,22 +240,31 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
 }
 
 void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
-  const bool has_extension = extension_ != SnapshotExtension();
-  output.write_bytes(view_bytes(has_extension ? kStateFormatVersion : kBaseStateFormatVersion));
-  output.write_bytes(view_bytes(membership_));
-  if (has_extension) {
-    // Version 0.2 reads only the incarnations.
-    const std::uint64_t size_bytes = has_session_counter() ? sizeof(extension_) : sizeof(IncarnationTable);
-    output.write_bytes(view_bytes(size_bytes));
-    output.write_bytes(view_bytes(extension_).first(size_bytes));
-  }
-  save_state(output);
+  SnapshotView view;
+  save_view(view, output);
 }
 
-void ReplicatedState::save_state(SnapshotOutput& output) const {
-  output.write_bytes(view_bytes(progress_));
-  sessions_.save_snapshot(output);
-  if (progress_.settings.state_machine_id != 0) state_machine_->save_snapshot(output);
+void ReplicatedState::save_view(SnapshotView& view, SnapshotOutput& output) const {
+  const SnapshotExtension extension = view.read_value(extension_);
+  const bool has_extension = extension != SnapshotExtension();
+  output.write_bytes(view_bytes(has_extension ? kStateFormatVersion : kBaseStateFormatVersion));
+  output.write_bytes(view_bytes(view.read_value(membership_)));
+  if (has_extension) {
+    // Version 0.2 reads only the incarnations.
+    const std::uint64_t size_bytes = extension.session_counter.has_started() ? sizeof(extension) : sizeof(IncarnationTable);
+    output.write_bytes(view_bytes(size_bytes));
+    output.write_bytes(view_bytes(extension).first(size_bytes));
+  }
+  save_state(view, output);
+}
+
+void ReplicatedState::save_state(SnapshotView& view, SnapshotOutput& output) const {
+  const Progress progress = view.read_value(progress_);
+  output.write_bytes(view_bytes(progress));
+  sessions_.save_snapshot(view, output);
+  if (progress.settings.state_machine_id == 0) return;
+  if (has_tables()) return table_machine_->save_view(view, output);
+  state_machine_->save_snapshot(output);
 }
 
 void ReplicatedState::load_snapshot(SnapshotInput& input, const TermStarts& term_starts) {
@@ -284,8 +299,13 @@ void ReplicatedState::load_extension(SnapshotInput& input) {
 }
 
 std::uint64_t ReplicatedState::compute_state_checksum() const {
+  SnapshotView view;
+  return compute_state_checksum(view);
+}
+
+std::uint64_t ReplicatedState::compute_state_checksum(SnapshotView& view) const {
   ChecksumOutput output;
-  save_state(output);
+  save_state(view, output);
   return output.get_checksum();
 }
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/arena.h"
-#include "flatlog/state_machine.h"
+#include "flatlog/table.h"
 #include "protocol/entry.h"
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
@@ -47,6 +47,16 @@ class ReplicatedState {
   std::size_t prefetch_entries(Bytes& entries) const;
 
   void save_snapshot(SnapshotOutput& output) const;
+  // If has_tables, the methods that take a view may run on any thread, at the same time as all but load_snapshot.
+  void save_view(SnapshotView& view, SnapshotOutput& output) const;
+  [[nodiscard]] std::uint64_t compute_state_checksum(SnapshotView& view) const;
+  [[nodiscard]] EntryId read_applied_id(SnapshotView& view) const { return view.read_value(progress_.applied_id); }
+  [[nodiscard]] std::uint64_t read_result_checksum(SnapshotView& view) const { return view.read_value(progress_.result_checksum); }
+  [[nodiscard]] TermStarts read_term_starts(SnapshotView& view) const { return view.read_value(term_starts_); }
+  [[nodiscard]] bool has_tables() const { return table_machine_ != nullptr; }
+  // Returns everything that those methods read. Precondition: has_tables.
+  [[nodiscard]] std::vector<TableSet*> list_table_sets() { return {&tables_, &table_machine_->get_tables()}; }
+
   // `term_starts` are not part of the content, because version 0.2 could not read that.
   void load_snapshot(SnapshotInput& input, const TermStarts& term_starts = {});
   // Returns the checksum of the bytes that save_snapshot writes, without the membership and the incarnations, so
@@ -111,10 +121,12 @@ class ReplicatedState {
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
   void load_extension(SnapshotInput& input);
-  void save_state(SnapshotOutput& output) const;
+  void save_state(SnapshotView& view, SnapshotOutput& output) const;
 
   const StateMachineType& type_;
   std::unique_ptr<StateMachine> state_machine_;
+  TableStateMachine* table_machine_;  // The same, or null.
+  TableSet tables_;
   SessionTable sessions_;
   ClusterSettings local_settings_;
   Progress progress_;

@@ -19,13 +19,14 @@ T read_struct(SnapshotInput& input) {
 
 }  // namespace
 
-SessionTable::SessionTable(Arena& arena, std::size_t max_sessions, std::size_t max_window_slots)
-    : sessions_(arena.allocate_array<Session>(max_sessions)),
-      page_tables_(arena.allocate_array<PageTable>(max_sessions)),
+SessionTable::SessionTable(TableSet& tables, Arena& arena, std::size_t max_sessions, std::size_t max_window_slots)
+    : sessions_(max_sessions, tables),
+      page_tables_(max_sessions, tables),
       used_bitmap_(arena.allocate_array<std::uint64_t>(max_sessions / kBitsPerWord + 1)),
-      window_slots_(arena.allocate_array<WindowSlot>(max_window_slots)),
+      window_slots_(max_window_slots, tables),
       free_pages_(arena.allocate_array<std::uint32_t>(max_window_slots / kPageSlotCount)) {
   CHECK(max_sessions <= std::size_t{1} << kSessionSlotBits);
+  tables.add_value(session_count_);
 }
 
 std::uint64_t SessionTable::round_window_size(std::uint64_t requested_size) {
@@ -41,25 +42,25 @@ SessionId SessionTable::register_session(Index index, std::uint64_t number, cons
   return id;
 }
 
-Session& SessionTable::insert_session(const Session::Replicated& replicated) {
+const Session& SessionTable::insert_session(const Session::Replicated& replicated) {
   const std::size_t slot_index = get_session_slot_index(replicated.id, replicated.registration_index);
   const std::uint64_t window_size = replicated.window_size;
-  if (replicated.id == 0 || slot_index >= sessions_.size() || sessions_[slot_index].replicated.id != 0 ||
+  if (replicated.id == 0 || slot_index >= sessions_.get_capacity() || sessions_[slot_index].replicated.id != 0 ||
       window_size > kMaxWindowSize || window_size != round_window_size(window_size) ||
-      window_slot_count_ + window_size > window_slots_.size()) {
+      window_slot_count_ + window_size > window_slots_.get_capacity()) {
     throw_error("session {} with window_size={} does not fit max_sessions={} and max_window_slots={}", replicated.id,
-                window_size, sessions_.size(), window_slots_.size());
+                window_size, sessions_.get_capacity(), window_slots_.get_capacity());
   }
-  for (std::uint32_t& page : std::span(page_tables_[slot_index]).first(window_size / kPageSlotCount)) {
+  for (std::uint32_t& page : std::span(page_tables_.edit_row(slot_index)).first(window_size / kPageSlotCount)) {
     page = free_page_count_ > 0 ? free_pages_[--free_page_count_] : next_unused_page_++;
   }
   used_bitmap_[slot_index / kBitsPerWord] |= std::uint64_t{1} << (slot_index % kBitsPerWord);
   ++session_count_;
   window_slot_count_ += window_size;
-  return sessions_[slot_index] = Session{replicated};
+  return sessions_.edit_row(slot_index) = Session{replicated};
 }
 
-void SessionTable::close_session(Session& session) {
+void SessionTable::close_session(const Session& session) {
   const std::size_t slot_index = get_slot_index(session);
   const std::uint64_t window_size = session.replicated.window_size;
   for (const std::uint32_t page : std::span(page_tables_[slot_index]).first(window_size / kPageSlotCount)) {
@@ -68,33 +69,50 @@ void SessionTable::close_session(Session& session) {
   used_bitmap_[slot_index / kBitsPerWord] &= ~(std::uint64_t{1} << (slot_index % kBitsPerWord));
   --session_count_;
   window_slot_count_ -= window_size;
-  session = Session{};
+  sessions_.edit_row(slot_index) = Session{};
 }
 
-void SessionTable::save_snapshot(SnapshotOutput& output) const {
-  output.write_bytes(view_bytes(std::uint64_t{session_count_}));
-  for (const Session& session : sessions_) {
-    if (session.replicated.id != 0) save_session(session, output);
+void SessionTable::save_snapshot(SnapshotView& view, SnapshotOutput& output) const {
+  std::uint64_t remaining_count = view.read_value(session_count_);
+  output.write_bytes(view_bytes(remaining_count));
+  RowScanner scanner(view, sessions_);
+  for (std::size_t slot_index = 0; remaining_count > 0; ++slot_index) {
+    CHECK_LT(slot_index, sessions_.get_capacity());
+    const Session::Replicated& session = scanner.read_row().replicated;
+    if (session.id == 0) continue;
+    save_session(view, session, slot_index, output);
+    --remaining_count;
   }
+  view.release_table(sessions_);
+  view.release_table(page_tables_);
+  view.release_table(window_slots_);
 }
 
 // Writes the session, each result at or above its mark, and an all-zero Outcome as the terminator.
-void SessionTable::save_session(const Session& session, SnapshotOutput& output) const {
-  output.write_bytes(view_bytes(session.replicated));
-  for (std::uint64_t distance = 0; distance < session.replicated.window_size; ++distance) {
-    const WindowSlot* slot = find_result(session, session.replicated.mark + distance);
-    if (slot == nullptr) continue;
-    output.write_bytes(view_bytes(slot->outcome));
-    output.write_bytes(slot->get_result());
+void SessionTable::save_session(SnapshotView& view, const Session::Replicated& session, std::size_t slot_index,
+                                SnapshotOutput& output) const {
+  output.write_bytes(view_bytes(session));
+  PageTable pages{};
+  view.read_rows(page_tables_, slot_index, std::span(&pages, 1));
+  std::array<WindowSlot, kPageSlotCount> page;
+  for (Sequence sequence = session.mark; sequence - session.mark < session.window_size; ++sequence) {
+    const std::size_t position = sequence & (session.window_size - 1);
+    if (sequence == session.mark || position % kPageSlotCount == 0) {
+      view.read_rows(window_slots_, pages[position / kPageSlotCount] * kPageSlotCount, std::span<WindowSlot>(page));
+    }
+    const WindowSlot& slot = page[position % kPageSlotCount];
+    if (!has_result(slot, session, sequence)) continue;
+    output.write_bytes(view_bytes(slot.outcome));
+    output.write_bytes(slot.get_result());
   }
   output.write_bytes(view_bytes(WindowSlot::Outcome{}));
 }
 
 void SessionTable::load_snapshot(SnapshotInput& input) {
-  for (Session& session : sessions_) {
+  for (const Session& session : sessions_.get_rows()) {
     if (session.replicated.id != 0) close_session(session);
   }
-  std::ranges::fill(window_slots_.first(next_unused_page_ * kPageSlotCount), WindowSlot{});
+  std::ranges::fill(window_slots_.edit_rows(0, next_unused_page_ * kPageSlotCount), WindowSlot{});
   free_page_count_ = 0;
   next_unused_page_ = 0;
   for (auto remaining = read_struct<std::uint64_t>(input); remaining > 0; --remaining) load_session(input);
@@ -109,7 +127,7 @@ void SessionTable::load_session(SnapshotInput& input) {
       throw_error("snapshot has result_size_bytes={}, above the limit of {}", outcome.result_size_bytes,
                   kMaxResultBytes);
     }
-    WindowSlot& slot = get_window_slot(session, outcome.sequence);
+    WindowSlot& slot = edit_window_slot(session, outcome.sequence);
     slot.outcome = outcome;
     input.read_bytes(std::span(slot.result).first(outcome.result_size_bytes));
   }

@@ -7,7 +7,7 @@
 #include "base/arena.h"
 #include "base/optimistic_read.h"
 #include "base/prefetch.h"
-#include "flatlog/state_machine.h"
+#include "flatlog/table.h"
 #include "protocol/entry.h"
 #include "session/session_id.h"
 
@@ -50,12 +50,13 @@ struct alignas(kCacheLineBytes) Session {
   static constexpr Sequence kClosingMark = ~Sequence{0};
 };
 
-// The registered sessions and their cached results. Windows consist of pages from one pool.
+// The registered sessions and their cached results. Windows consist of pages from one pool. The fields that are not
+// replicated may be written through any reference that it returns, and the others only through its methods.
 class SessionTable {
  public:
   static constexpr std::size_t kPageSlotCount = 64;
 
-  SessionTable(Arena& arena, std::size_t max_sessions, std::size_t max_window_slots);
+  SessionTable(TableSet& tables, Arena& arena, std::size_t max_sessions, std::size_t max_window_slots);
 
   // Returns the window size that a request for `requested_size` gets.
   static std::uint64_t round_window_size(std::uint64_t requested_size);
@@ -63,7 +64,7 @@ class SessionTable {
   // Precondition: the table and the pool have room, and the window size is rounded.
   // `number` is from the SessionCounter if registration.uses_counter is set, and otherwise `index`.
   SessionId register_session(Index index, std::uint64_t number, const SessionRegistration& registration);
-  void close_session(Session& session);
+  void close_session(const Session& session);
 
   [[nodiscard]] Session* find_session(SessionId id) const {
     if (id == 0) return nullptr;
@@ -73,18 +74,20 @@ class SessionTable {
   }
 
   [[nodiscard]] WindowSlot& get_window_slot(const Session& session, Sequence sequence) const {
-    const std::size_t position = sequence & (session.replicated.window_size - 1);
-    const std::size_t page = page_tables_[get_slot_index(session)][position / kPageSlotCount];
-    return window_slots_[page * kPageSlotCount + position % kPageSlotCount];
+    return get_unrecorded_row(window_slots_, get_window_index(session, sequence));
+  }
+  // For the result of `sequence`.
+  [[nodiscard]] WindowSlot& edit_window_slot(const Session& session, Sequence sequence) {
+    return window_slots_.edit_row(get_window_index(session, sequence));
+  }
+  void set_mark(const Session& session, Sequence mark) {
+    sessions_.edit_row(get_slot_index(session)).replicated.mark = mark;
   }
 
   // Returns the slot of `sequence` if it holds that command's result, and otherwise null.
   [[nodiscard]] const WindowSlot* find_result(const Session& session, Sequence sequence) const {
     const WindowSlot& slot = get_window_slot(session, sequence);
-    // The index excludes a result that an earlier owner of the page left.
-    const bool has_result =
-        slot.outcome.sequence == sequence && slot.outcome.index > session.replicated.registration_index;
-    return has_result ? &slot : nullptr;
+    return has_result(slot, session.replicated, sequence) ? &slot : nullptr;
   }
 
   void prefetch_window_slot(SessionId id, Sequence sequence) const {
@@ -97,21 +100,22 @@ class SessionTable {
   // Any thread. Loads the session and the window slot of `sequence` into the cache, whether or not `id` exists.
   void preload_window_slot(SessionId id, Sequence sequence) const {
     const std::size_t slot_index = get_likely_slot_index(id);
-    if (slot_index >= sessions_.size()) return;
+    if (slot_index >= sessions_.get_capacity()) return;
     prefetch_for_read(&page_tables_[slot_index]);
     const auto window_size = load_optimistically<std::uint64_t>(&sessions_[slot_index].replicated.window_size);
     const std::size_t position = sequence & (window_size - 1) & (kMaxWindowSize - 1);
     const std::size_t page = load_optimistically<std::uint32_t>(&page_tables_[slot_index][position / kPageSlotCount]);
     const std::size_t index = page * kPageSlotCount + position % kPageSlotCount;
-    if (index < window_slots_.size()) load_optimistically<Index>(&window_slots_[index]);
+    if (index < window_slots_.get_capacity()) load_optimistically<Index>(&window_slots_[index]);
   }
 
   // All table slots, free ones included.
-  [[nodiscard]] std::span<Session> get_table_slots() const { return sessions_; }
+  [[nodiscard]] std::span<Session> get_table_slots() const {
+ return {&get_unrecorded_row(sessions_, 0), sessions_.get_capacity()}; }
   [[nodiscard]] std::size_t get_session_count() const { return session_count_; }
   [[nodiscard]] std::size_t get_window_slot_count() const { return window_slot_count_; }
 
-  void save_snapshot(SnapshotOutput& output) const;
+  void save_snapshot(SnapshotView& view, SnapshotOutput& output) const;
   void load_snapshot(SnapshotInput& input);
 
  private:
@@ -119,19 +123,32 @@ class SessionTable {
 
   // The lower of the two slots that can hold `id`.
   static std::size_t get_likely_slot_index(SessionId id) { return id & (kSessionCounterBit - 1); }
-  [[nodiscard]] std::size_t get_slot_index(const Session& session) const { return &session - sessions_.data(); }
+  [[nodiscard]] std::size_t get_slot_index(const Session& session) const { return &session - sessions_.get_rows().data(); }
+  [[nodiscard]] std::size_t get_window_index(const Session& session, Sequence sequence) const {
+    const std::size_t position = sequence & (session.replicated.window_size - 1);
+    return page_tables_[get_slot_index(session)][position / kPageSlotCount] * kPageSlotCount + position % kPageSlotCount;
+  }
+  // For the fields that no snapshot has.
+  template <typename Row>
+  static Row& get_unrecorded_row(const Table<Row>& table, std::size_t index) {
+    return const_cast<Row&>(table[index]);  // NOLINT(cppcoreguidelines-pro-type-const-cast)
+  }
+  // The index excludes a result that an earlier owner of the page left.
+  static bool has_result(const WindowSlot& slot, const Session::Replicated& session, Sequence sequence) {
+    return slot.outcome.sequence == sequence && slot.outcome.index > session.registration_index;
+  }
   [[nodiscard]] Session* find_in_slot(SessionId id, std::size_t slot_index) const {
-    return slot_index < sessions_.size() && sessions_[slot_index].replicated.id == id ? &sessions_[slot_index]
+    return slot_index < sessions_.get_capacity() && sessions_[slot_index].replicated.id == id ? &get_unrecorded_row(sessions_, slot_index)
                                                                                       : nullptr;
   }
-  Session& insert_session(const Session::Replicated& replicated);
-  void save_session(const Session& session, SnapshotOutput& output) const;
+  const Session& insert_session(const Session::Replicated& replicated);
+  void save_session(SnapshotView& view, const Session::Replicated& session, std::size_t slot_index, SnapshotOutput& output) const;
   void load_session(SnapshotInput& input);
 
-  std::span<Session> sessions_;
-  std::span<PageTable> page_tables_;
+  Table<Session> sessions_;
+  Table<PageTable> page_tables_;
   std::span<std::uint64_t> used_bitmap_;  // One bit per table slot.
-  std::span<WindowSlot> window_slots_;
+  Table<WindowSlot> window_slots_;
   std::span<std::uint32_t> free_pages_;  // Pages that closed sessions returned.
   std::size_t free_page_count_ = 0;
   std::uint32_t next_unused_page_ = 0;

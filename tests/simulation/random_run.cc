@@ -378,6 +378,8 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   ClusterOptions options = draw_cluster_options(random);
   options.prints_log = prints_log;
   options.node.is_embedded = seed % 1'000'000 >= kEmbeddedSeedOffset;
+  options.node.forces_second_instance = seed % 5 == 0;
+  if (seed % 5 == 1) options.node.before_image_limits = {.queue_bytes = 8 * kKibibyte, .heap_bytes = 16 * kKibibyte};
   if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset)
     draw_placements(random, options);
   if (seed % 1'000'000 >= kHandoverSeedOffset && seed % 1'000'000 < kSiteSeedOffset) {

@@ -1,22 +1,29 @@
 #include "simulation/recording_state_machine.h"
 
 #include <algorithm>
+#include <numeric>
+
+#include "flatlog/table.h"
 
 namespace flatlog {
 namespace {
 
-class RecordingStateMachine final : public StateMachine {
+class RecordingStateMachine final : public TableStateMachine {
  public:
-  RecordingStateMachine(History& history, const StateMachineOptions& options)
-      : history_(history),
+  RecordingStateMachine(History& history, const StateMachineOptions& options, std::pmr::memory_resource& memory)
+      : TableStateMachine(memory),
+        history_(history),
         local_capacity_(options.at("capacity")),
-        padding_bytes_(options.at("snapshot_padding_bytes")),
-        timer_interval_ns_(static_cast<Nanoseconds>(options.at("timer_interval_ns"))) {}
+        padding_(options.at("snapshot_padding_bytes"), get_tables()),
+        timer_interval_ns_(static_cast<Nanoseconds>(options.at("timer_interval_ns"))) {
+    get_tables().add_value(state_);
+  }
 
   std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) override {
     require_property(capacity_ > 0 && version_ > 0, "command applied before the settings: index={}", context.index);
     const std::array<std::uint64_t, 4> inputs{state_.digest.checksum, state_.time_checksum, capacity_, version_};
     state_.digest = {state_.digest.command_count + 1, compute_checksum(command, compute_checksum(view_bytes(inputs)))};
+    if (padding_.get_capacity() != 0) ++padding_.edit_row(state_.digest.checksum % padding_.get_capacity());
     history_.record_apply(context, command, state_.digest);
     return execute_query({}, result);
   }
@@ -45,17 +52,23 @@ class RecordingStateMachine final : public StateMachine {
     return timer.deadline_ns == 0 ? state_.timestamp_ns + 1 : timer.deadline_ns;
   }
 
-  void save_snapshot(SnapshotOutput& output) const override {
-    output.write_bytes(view_bytes(state_));
-    output.write_bytes(create_padding());
+  void save_view(SnapshotView& view, SnapshotOutput& output) const override {
+    output.write_bytes(view_bytes(view.read_value(state_)));
+    for (std::size_t index = 0; index < padding_.get_capacity(); index += kTableBlockRowCount) {
+      std::vector<std::uint8_t> block(std::min(kTableBlockRowCount, padding_.get_capacity() - index));
+      view.read_rows(padding_, index, std::span(block));
+      view.release_rows(padding_, index, index + block.size());
+      output.write_bytes(std::as_bytes(std::span(block)));
+    }
   }
 
   void load_snapshot(SnapshotInput& input) override {
     input.read_bytes(view_mutable_bytes(state_));
-    std::vector<std::byte> padding(padding_bytes_);
-    input.read_bytes(padding);
-    require_property(padding == create_padding(), "loaded a corrupt snapshot: command_count={}",
-                     state_.digest.command_count);
+    const std::span<std::uint8_t> padding = padding_.edit_rows(0, padding_.get_capacity());
+    input.read_bytes(std::as_writable_bytes(padding));
+    const std::uint8_t sum = std::accumulate(padding.begin(), padding.end(), std::uint8_t{0});
+    require_property(padding.empty() || sum == static_cast<std::uint8_t>(state_.digest.command_count),
+                     "loaded a corrupt snapshot: command_count={}", state_.digest.command_count);
   }
 
   [[nodiscard]] StateMachineSettings get_local_settings() const override { return {.capacities = {local_capacity_}}; }
@@ -75,13 +88,9 @@ class RecordingStateMachine final : public StateMachine {
     std::uint64_t time_checksum = 0;  // Chained over the timestamps of all entries.
   };
 
-  [[nodiscard]] std::vector<std::byte> create_padding() const {
-    return {padding_bytes_, static_cast<std::byte>(state_.time_checksum)};
-  }
-
   History& history_;
   std::uint64_t local_capacity_;
-  std::size_t padding_bytes_;
+  Table<std::uint8_t> padding_;  // Each command increments one row.
   Nanoseconds timer_interval_ns_;
   std::uint64_t capacity_ = 0;
   StateMachineVersion version_ = 0;
@@ -94,8 +103,8 @@ StateMachineType create_recording_type(History& history) {
   return {.name = "recording",
           .default_options = {{"capacity", 1}, {"snapshot_padding_bytes", 0}, {"timer_interval_ns", 0}},
           .capacity_names = {"capacity"},
-          .create = [&history](const StateMachineOptions& options, std::pmr::memory_resource& /*memory*/) {
-            return std::make_unique<RecordingStateMachine>(history, options);
+          .create = [&history](const StateMachineOptions& options, std::pmr::memory_resource& memory) {
+            return std::make_unique<RecordingStateMachine>(history, options, memory);
           }};
 }
 

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "session/replicated_state.h"
 #include "simulation/preemptible_agent.h"
+#include "simulation/second_instance.h"
 #include "storage/identity/marker.h"
 #include "stream/restored_index.h"
 #include "support/fiber.h"
@@ -35,6 +36,7 @@ struct SimulatedNode::Process {
       : config(node.get_local_config()),
         endpoint(node.environment_.network,
                  {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
+        second_instance(config, *node.type_, arena),
         replica(
             config, node.id_, *node.type_,
             {.arena = arena,
@@ -53,7 +55,10 @@ struct SimulatedNode::Process {
                  node.environment_.options.is_embedded ? node.scheduler_.get_random()() : node.executable_id_,
              .is_embedded = node.environment_.options.is_embedded,
              .code_id = node.environment_.options.is_embedded ? CodeId{kFirstExecutableChecksum + node.executable_id_}
-                                                              : CodeId()}) {}
+                                                              : CodeId(),
+             .forces_second_instance = node.environment_.options.forces_second_instance,
+             .before_image_limits = node.environment_.options.before_image_limits,
+             .snapshot_oracle = &second_instance}) {}
 
   PublishedState published;
   TaskState tasks;
@@ -61,6 +66,7 @@ struct SimulatedNode::Process {
   Arena arena{kAddressSpaceBytes};
   SimulatedEndpoint endpoint;
   ProcessStatistics statistics;
+  SecondInstance second_instance;
   Replica replica;
   std::vector<AgentThread> agents;  // Empty until the replica has recovered.
   std::list<PreemptibleAgent> preemptible_agents;

@@ -23,6 +23,8 @@ struct NodeOptions {
   // Without them, the state directories are as old as the disks, and only the other recovery rules apply.
   bool keeps_membership_records = false;
   bool is_embedded = false;  // As ReplicaEnvironment::is_embedded. Each process then has a random executable id.
+  bool forces_second_instance = false;  // Saves a TableStateMachine like any other.
+  BeforeImageLimits before_image_limits;
   bool is_restored = false;  // A founding member starts from the snapshot of a cluster without commands.
   SimulatedDiskOptions disk{.min_latency_ns = 50 * kMicrosecond, .max_latency_ns = 300 * kMicrosecond};
 };

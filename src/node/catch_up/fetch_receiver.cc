@@ -73,7 +73,7 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
     publish_granted_snapshot(*writer);
     reader = store.open_newest();
   }
-  // The snapshotter loads its own instance meanwhile.
+  snapshotter_.wait_for_readers();
   serving_state_.load_snapshot(*reader, term_starts);
   CHECK(serving_state_.get_applied_id() == info.last_id);
   exchange_stage(Stage::kLoaded);

@@ -104,6 +104,8 @@ void Sequencer::recover() {
   raft_.restore_min_ring_size(recovered.min_ring_size_bytes);
   raft_.start(get_vote_state(hard_state_), recovered.restored_id);
   check_recovered_results();
+  recovered_index_ = log_.get_last_index();
+  if (parts_.snapshot_source != nullptr) parts_.snapshot_source->finish_recovery();
   // If this executable cannot reproduce the log, the later one needs its snapshots again.
   if (!parts_.replica.tasks.latches.has_diverged)
     parts_.replica.storage.get_snapshot_store().discard_replaced_snapshots();
@@ -134,6 +136,7 @@ void Sequencer::load_snapshot(SnapshotReader& reader) {
   state.load_snapshot(reader, reader.read_term_starts());
   applied_index_ = state.get_applied_id().index;
   log_.reset_to_snapshot(get_snapshot_base(state));
+  if (parts_.snapshot_source != nullptr) parts_.snapshot_source->record_load();
 }
 
 bool Sequencer::try_free_ring_space(const Entry& entry) {
@@ -196,6 +199,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
+  if (!is_installing_ && parts_.snapshot_source != nullptr) parts_.snapshot_source->serve_snapshotter();
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.
   if (applies_entries && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
@@ -289,6 +293,7 @@ std::size_t Sequencer::advance_install() {
     const InputStatus status = raft_.begin_install(fetch.install_term, fetch.install_id);
     if (status == InputStatus::kRetry) return 0;
     is_installing_ = status == InputStatus::kDone;
+    if (is_installing_ && parts_.snapshot_source != nullptr) parts_.snapshot_source->abort_views();
     publish_log();
     fetch.install_stage = is_installing_ ? Stage::kGranted : Stage::kIdle;
     return 1;
@@ -301,6 +306,7 @@ std::size_t Sequencer::advance_install() {
   raft_.finish_install(get_snapshot_base(state));
   freshness_.reset_term_starts(state.get_term_starts());
   applied_index_ = state.get_applied_id().index;
+  if (parts_.snapshot_source != nullptr) parts_.snapshot_source->record_load();
   is_installing_ = false;
   publish_log();
   fetch.install_stage = Stage::kIdle;
@@ -325,7 +331,9 @@ std::size_t Sequencer::apply_entries() {
   while (applied_index_ < last_index) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
     parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
-    const SessionId registered_id = state.apply_entry(parts_.ring.get_entry(++applied_index_));
+    const Entry entry = parts_.ring.get_entry(++applied_index_);
+    const SessionId registered_id = state.apply_entry(entry);
+    record_applied_entry(entry);
     if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
     // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
     if ((is_embedded || applied_index_ % kAppliesPerClockRead == 0) && start_ns != 0 &&
@@ -335,6 +343,13 @@ std::size_t Sequencer::apply_entries() {
   }
   if (leader_term_ != 0 && state.get_settings().state_machine_id == 0) admission_.update_settings();
   return applied_index_ - previous_index;
+}
+
+inline void Sequencer::record_applied_entry(const Entry& entry) {
+  if (parts_.snapshot_source != nullptr) parts_.snapshot_source->record_entry(entry);
+  if (entry.header.type != EntryType::kCommand || entry.header.index <= recovered_index_) return;
+  parts_.result_counter.count_result(parts_.state.get_last_result().get_result(), entry.header.timestamp_ns,
+                                     poll_time_ns_);
 }
 
 // Prefetches one group, unless kMaxPrefetchLead prefetched entries already wait.

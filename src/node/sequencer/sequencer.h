@@ -6,12 +6,14 @@
 #include "base/agent.h"
 #include "node/apply/reply_router.h"
 #include "node/apply/result_auditor.h"
+#include "node/apply/result_counter.h"
 #include "node/high_rate_detector.h"
 #include "node/peer/peer_router.h"
 #include "node/replica.h"
 #include "node/sequencer/admission.h"
 #include "node/sequencer/clock_keeper.h"
 #include "node/sequencer/freshness_publisher.h"
+#include "node/snapshot/serving_source.h"
 #include "node/snapshot/snapshotter.h"
 #include "raft/raft.h"
 
@@ -27,6 +29,8 @@ struct SequencerParts {
   PeerRouter& peers;
   FetchChannel& fetch;
   const Snapshotter& snapshotter;
+  ServingSource* snapshot_source;  // Null if snapshots are saved from a second instance.
+  ResultCounter& result_counter;
   const ProcessStatistics& process;
   Seqlock<ReplicaStatus>& status;
   Seqlock<StatusDetails>& details;  // The fields that only the sequencer knows.
@@ -76,6 +80,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   std::size_t apply_entries();
+  void record_applied_entry(const Entry& entry);
   void prefetch_entries();
   void publish_log();
   std::size_t publish_notice();
@@ -108,6 +113,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Nanoseconds poll_time_ns_ = 0;
   Index applied_index_ = 0;
   Index prefetched_index_ = 0;
+  Index recovered_index_ = ~Index{0};  // The results up to here are from before the start, and are not counted.
   Term leader_term_ = 0;  // 0 unless this replica leads.
   struct {
     Term term = 0;

@@ -26,9 +26,9 @@ std::uint64_t compute_log_budget_bytes(const StorageStatistics& statistics) {
 
 }  // namespace
 
-bool is_log_space_low(const StorageStatistics& statistics) {
+bool is_log_space_low(const StorageStatistics& statistics, std::uint64_t further_bytes) {
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
-  return statistics.free_bytes < get_log_reserve_bytes(capacity_bytes) + (capacity_bytes / kMinHeadroomDivisor / 3);
+  return statistics.free_bytes < further_bytes + get_log_reserve_bytes(capacity_bytes) + (capacity_bytes / kMinHeadroomDivisor / 3);
 }
 
 void SnapshotSchedule::record_log_progress(Nanoseconds now_ns, std::uint64_t written_bytes, bool is_catching_up) {
@@ -65,11 +65,12 @@ std::uint64_t SnapshotSchedule::get_threshold_bytes(std::uint64_t capacity_bytes
 }
 
 SnapshotPacer::SnapshotPacer(Clock& clock, const StorageStatistics& statistics, std::size_t bytes_per_s,
-                             std::uint64_t expected_bytes)
+                             std::uint64_t expected_bytes, std::function<bool()> is_urgent)
     : clock_(clock),
       statistics_(statistics),
       bytes_per_s_(bytes_per_s),
       expected_bytes_(expected_bytes),
+      is_urgent_(std::move(is_urgent)),
       start_written_bytes_(statistics.written_bytes.get()),
       log_budget_bytes_(compute_log_budget_bytes(statistics)),
       due_ns_(clock.get_monotonic_ns()) {}
@@ -79,7 +80,7 @@ void SnapshotPacer::wait_before_write(std::size_t size_bytes) {
   const Nanoseconds start_ns = clock_.get_monotonic_ns();
   Nanoseconds now_ns = start_ns;
   for (; now_ns < due_ns_ && is_ahead_of_log(); now_ns = clock_.get_monotonic_ns()) {
-    clock_.sleep_for(std::min(due_ns_ - now_ns, std::max(interval_ns / 8, 100 * kMicrosecond)));
+    clock_.sleep_for(std::min(due_ns_ - now_ns, std::clamp(interval_ns / 8, 100 * kMicrosecond, 10 * kMillisecond)));
   }
   paused_ns_ += now_ns - start_ns;
   due_ns_ = now_ns + interval_ns;
@@ -88,7 +89,7 @@ void SnapshotPacer::wait_before_write(std::size_t size_bytes) {
 
 // A log that is full, or nearly, grows no further, and must not make the save look early.
 bool SnapshotPacer::is_ahead_of_log() const {
-  if (is_log_space_low(statistics_)) return false;
+  if (is_log_space_low(statistics_) || (is_urgent_ && is_urgent_())) return false;
   const auto log_bytes = static_cast<double>(statistics_.written_bytes.get() - start_written_bytes_);
   const auto saved_bytes = static_cast<double>(saved_bytes_);
   const double expected_bytes = kSizeGrowthFactor * std::max(static_cast<double>(expected_bytes_), saved_bytes);

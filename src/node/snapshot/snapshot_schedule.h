@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "storage/storage.h"
 
@@ -10,8 +11,9 @@ namespace flatlog {
 // The log space that commands may not use, so that consensus can still append.
 constexpr std::uint64_t get_log_reserve_bytes(std::uint64_t capacity_bytes) { return capacity_bytes / 8; }
 
-// Returns whether the free space is so near the reserve that a snapshot on schedule would have been finished.
-bool is_log_space_low(const StorageStatistics& statistics);
+// Returns whether the free space, less `further_bytes`, is so near the reserve that a snapshot on schedule would have
+// been finished.
+bool is_log_space_low(const StorageStatistics& statistics, std::uint64_t further_bytes = 0);
 
 // Starts a snapshot as late as leaves enough log space to finish it at the highest log rate so far.
 class SnapshotSchedule {
@@ -37,11 +39,12 @@ class SnapshotSchedule {
   Nanoseconds save_busy_ns_ = 0;
 };
 
-// Spreads one snapshot's writes at `bytes_per_s`, or faster if the log would otherwise fill first.
+// Spreads one snapshot's writes at `bytes_per_s`, or faster if the log would otherwise fill first, or while
+// `is_urgent`, if set, returns true.
 class SnapshotPacer {
  public:
   SnapshotPacer(Clock& clock, const StorageStatistics& statistics, std::size_t bytes_per_s,
-                std::uint64_t expected_bytes);
+                std::uint64_t expected_bytes, std::function<bool()> is_urgent = {});
 
   void wait_before_write(std::size_t size_bytes);
   [[nodiscard]] Nanoseconds get_paused_ns() const { return paused_ns_; }
@@ -53,6 +56,7 @@ class SnapshotPacer {
   const StorageStatistics& statistics_;
   std::size_t bytes_per_s_;
   std::uint64_t expected_bytes_;
+  std::function<bool()> is_urgent_;
   std::uint64_t start_written_bytes_;
   std::uint64_t log_budget_bytes_;  // What the log may grow by during the save.
   Nanoseconds due_ns_;

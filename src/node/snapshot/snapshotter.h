@@ -7,17 +7,16 @@
 
 #include "base/agent.h"
 #include "base/counter.h"
-#include "node/apply/result_counter.h"
 #include "node/replica_view.h"
 #include "node/snapshot/code_tracker.h"
 #include "node/snapshot/snapshot_schedule.h"
-#include "node/stream_server/committed_entry_reader.h"
-#include "session/replicated_state.h"
+#include "node/snapshot/snapshot_source.h"
+#include "protocol/admin_messages.h"
 
 namespace flatlog {
 
-// Applies the committed, durable log to a second instance of the state, and stops only that instance
-// to save a snapshot. It waits while the storage is read-only.
+// Decides when to save a snapshot, writes it, and publishes it once a result record has confirmed it and the log is
+// durable up to it. It waits while the storage is read-only.
 class Snapshotter final : public Task {
  public:
   // Exclusive use of the snapshot store's writer by another Task. It aborts a save in progress.
@@ -32,8 +31,7 @@ class Snapshotter final : public Task {
     Snapshotter& snapshotter_;
   };
 
-  // If the state machine `is_embedded`, a snapshot is published only after a result record has confirmed it.
-  Snapshotter(const ReplicaView& replica, ReplicatedState& state, CodeTracker& code_tracker, bool is_embedded);
+  Snapshotter(const ReplicaView& replica, SnapshotSource& source, CodeTracker& code_tracker);
 
   void run_step() override;
 
@@ -51,14 +49,20 @@ class Snapshotter final : public Task {
   // Whether code that came after this process's has computed the snapshot from which the state continues.
   [[nodiscard]] bool has_state_of_later_code() const { return has_state_of_later_code_; }
   [[nodiscard]] const CodeTracker& get_code_tracker() const { return code_tracker_; }
-  [[nodiscard]] const ResultCounter& get_result_counter() const { return result_counter_; }
+  // Of the saves whose before-images exceeded their limits.
+  [[nodiscard]] std::uint64_t get_aborted_count() const { return aborted_count_.get(); }
+  // As SnapshotSource::wait_for_readers.
+  void wait_for_readers() { source_.wait_for_readers(); }
 
  private:
   enum class Owner : std::uint8_t { kNone, kSnapshotter, kWaitingSnapshotter, kOther };
 
-  struct StateChecksum {
-    Index index = 0;
-    std::uint64_t checksum = 0;
+  struct WrittenSnapshot {
+    std::unique_ptr<SnapshotWriter> writer;
+    SnapshotInfo info;
+    std::uint64_t result_checksum = 0;
+    std::uint64_t applied_bytes = 0;
+    Nanoseconds paused_ns = 0;
   };
 
   // Waits until `expected_owner` has the writer, and replaces it.
@@ -66,33 +70,36 @@ class Snapshotter final : public Task {
   // Runs `action` as the writer's owner, unless another Task owns or requests it.
   void run_as_owner(void (Snapshotter::*action)());
   void load_snapshot();
-  // Returns false if no entry up to `last_index` can be read now.
-  bool apply_entries(Index last_index);
-  [[nodiscard]] bool is_snapshot_due(bool is_caught_up) const;
+  [[nodiscard]] bool is_snapshot_requested() const {
+    return needs_retry_ || source_.get_progress().requested_index > attempted_index_;
+  }
+  [[nodiscard]] bool is_snapshot_due() const;
   void save_snapshot();
   void postpone_retry(Nanoseconds start_time_ns);
-  // Throws DiskFull, and SnapshotUnreadable if the written content cannot be read back.
-  void write_snapshot();
-  // Applies further entries until a result record confirms or contradicts the present results, or until the storage
-  // needs the snapshot at once.
-  void wait_for_result_record();
-  [[nodiscard]] Index get_last_applicable_index() const;
+  // Returns whether it published one. Throws DiskFull, ViewAborted, and SnapshotUnreadable if the written content
+  // cannot be read back.
+  bool write_snapshot();
+  WrittenSnapshot write_content();
+  // Waits until `results` are durable, and a result record confirms or contradicts them, or until the storage needs the
+  // snapshot without that. The other two are of the save's start.
+  void wait_for_confirmation(const ResultProbe& results, Nanoseconds start_time_ns, std::uint64_t start_log_bytes);
 
   ReplicaView replica_;
   bool is_observer_;
-  bool is_embedded_;
-  ReplicatedState& state_;
+  SnapshotSource& source_;
   CodeTracker& code_tracker_;
   CodeHistory loaded_history_;  // Of the last snapshot that was loaded.
-  CommittedEntryReader reader_;
   SnapshotSchedule schedule_;
-  std::uint64_t applied_bytes_ = 0;             // Since the last snapshot.
-  std::uint64_t snapshot_result_checksum_ = 0;  // Of the last snapshot.
-  bool is_snapshot_requested_ = false;
+  // These three are of the last snapshot that was loaded or published.
+  Index snapshot_index_ = 0;
+  std::uint64_t snapshot_result_checksum_ = 0;
+  std::uint64_t covered_bytes_ = 0;  // SourceProgress::applied_bytes at its index.
+  Index attempted_index_ = 0;        // Requests up to this index need no further save.
+  bool needs_retry_ = false;
+  bool has_aborted_view_ = false;          // Since the last snapshot.
   bool has_unreadable_save_ = false;       // The last snapshot that was written could not be read back.
   std::uint64_t repaired_read_count_ = 0;  // StorageStatistics::corrupt_read_count before the last snapshot.
   Nanoseconds retry_time_ns_ = 0;          // When a failed save is repeated, or 0.
-  std::optional<Index> recovered_index_;   // Entries up to here are from before the start, and are not counted.
 
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;
@@ -102,8 +109,7 @@ class Snapshotter final : public Task {
   std::atomic<Nanoseconds> snapshot_time_ns_;
   Counter snapshot_count_;
   Counter written_bytes_;
-  ResultCounter result_counter_;
-  Seqlock<StateChecksum> state_checksum_;
+  Counter aborted_count_;
 };
 
 }  // namespace flatlog

@@ -55,7 +55,7 @@ TEST_F(DiskErrorScenario, UnreadableFilesAreRebuiltAtStart) {
 }
 
 TEST_F(DiskErrorScenario, RunningReplicaTakesUnreadableEntriesFromOthers) {
-  ClusterOptions options{.replica_count = 3};
+  ClusterOptions options{.replica_count = 3, .node = {.forces_second_instance = true}};
   options.config.segment_count = 24;
   start_cluster(options);
   get_node(3).pause_task("snapshotter", kForever);

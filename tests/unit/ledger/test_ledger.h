@@ -7,6 +7,7 @@
 #include "base/arena.h"
 #include "base/bytes.h"
 #include "flatlog/ledger.h"
+#include "view_checker.h"
 
 namespace flatlog::ledger {
 
@@ -63,7 +64,10 @@ class TestLedger {
 
   // Sets the time of later entries.
   void set_time(Nanoseconds offset_ns) { time_ns_ = kStartTimeNs + offset_ns; }
-  void apply_no_op() { machine_->advance_time(time_ns_); }
+  void apply_no_op() {
+    view_checker_.record_entry();
+    machine_->advance_time(time_ns_);
+  }
 
   void prefetch_bytes(Bytes command) const { machine_->prefetch_commands({&command, 1}); }
 
@@ -93,17 +97,19 @@ class TestLedger {
   }
   void load_snapshot(std::vector<std::byte> bytes) {
     MemorySnapshot snapshot(std::move(bytes));
+    view_checker_.check_view();
     machine_->load_snapshot(snapshot);
   }
 
  private:
   Bytes apply_entry(Bytes command) {
-    machine_->advance_time(time_ns_);
+    apply_no_op();
     return Bytes(buffer_).first(machine_->apply_command({++last_index_, time_ns_}, command, buffer_));
   }
 
   Arena arena_{kGibibyte};
   std::unique_ptr<StateMachine> machine_;
+  ViewChecker view_checker_{*machine_};
   Index last_index_ = 0;
   Nanoseconds time_ns_ = kStartTimeNs;
   std::array<std::byte, kMaxResultBytes> buffer_{};

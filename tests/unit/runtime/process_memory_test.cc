@@ -32,7 +32,7 @@ TEST(ProcessMemoryTest, LowLockLimitWarnsWithTheActualAndTheRequiredLimit) {
     limit_locked_memory(64 * kKibibyte);
     Arena arena;
     static_cast<void>(arena.allocate_array<std::byte>(8 * kMebibyte));
-    commit_arena(arena, 0);
+    commit_arena(arena, 0, 0);
     _exit(0);
   };
   EXPECT_EXIT(commit_under_limit(), testing::ExitedWithCode(0), "RLIMIT_MEMLOCK.* from 64 KiB to 12 MiB");

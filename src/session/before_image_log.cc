@@ -1,0 +1,244 @@
+#include "session/before_image_log.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+#include "base/check.h"
+#include "base/optimistic_read.h"
+
+namespace flatlog {
+namespace {
+
+// The cache misses of this many images overlap.
+constexpr std::size_t kCollectedGroupSize = 32;
+
+BeforeImageLimits select_limits(std::span<TableSet* const> table_sets, const BeforeImageLimits& limits) {
+  if (limits.queue_bytes != 0) return limits;
+  std::size_t table_bytes = 0;
+  for (const TableSet* set : table_sets) {
+    for (const TableStorage* table : set->get_tables()) table_bytes += table->capacity * table->row_size_bytes;
+  }
+  return BeforeImageLimits::compute_limits(table_bytes);
+}
+
+// ThreadSanitizer does not support fences, and ignores the reads that they order.
+void order_row_accesses([[maybe_unused]] std::memory_order order) {
+#ifndef __SANITIZE_THREAD__
+  std::atomic_thread_fence(order);
+#endif
+}
+
+}  // namespace
+
+// The queue covers a stall of the collecting thread. The heap limit covers 10 million expiries in any table.
+BeforeImageLimits BeforeImageLimits::compute_limits(std::size_t table_bytes) {
+  return {.queue_bytes = std::bit_floor(std::clamp(table_bytes / 8, 8 * kMebibyte, 128 * kMebibyte)),
+          .heap_bytes = std::max(table_bytes / 16, std::clamp(table_bytes, 16 * kMebibyte, 1536 * kMebibyte))};
+}
+
+BeforeImageLog::BeforeImageLog(std::span<TableSet* const> table_sets, Arena& arena, const BeforeImageLimits& limits)
+    : limits_(select_limits(table_sets, limits)), queue_(arena, limits_.queue_bytes), pool_(limits_.heap_bytes) {
+  std::size_t value_bytes = 0;
+  for (const TableSet* set : table_sets) {
+    for (const Bytes value : set->get_values()) value_bytes += values_.emplace_back(value).size();
+    for (TableStorage* table : set->get_tables()) recorders_.emplace_back(*this, *table, recorders_.size(), arena);
+  }
+  CHECK_LE(recorders_.size(), std::numeric_limits<std::uint16_t>::max());
+  for (Slot& slot : slots_) slot.values = arena.allocate_array<std::byte>(value_bytes);
+}
+
+BeforeImageLog::~BeforeImageLog() { abort_views(); }
+
+BeforeImageLog::Recorder::Recorder(BeforeImageLog& log, TableStorage& storage, std::size_t number, Arena& arena)
+    : table(storage),
+      released_masks(arena.allocate_array<std::atomic<SlotMask>>(SnapshotView::count_blocks(storage.capacity))),
+      log_(log),
+      number_(number) {}
+
+void BeforeImageLog::Recorder::start_recording() {
+  table.recorder = this;
+  last_index_ = table.capacity;
+}
+
+[[gnu::flatten]] void BeforeImageLog::Recorder::record_rows(std::size_t first_index, std::size_t row_count) {
+  const SlotMask recording_mask = log_.recording_mask_.load(std::memory_order_acquire);
+  if (recording_mask == 0) {
+    table.recorder = nullptr;
+    return;
+  }
+  for (std::size_t index = first_index; index < first_index + row_count; ++index) {
+    const auto mask = static_cast<SlotMask>(
+        recording_mask & ~released_masks[index / kTableBlockRowCount].load(std::memory_order_acquire));
+    if (mask == 0 || std::exchange(last_index_, index) == index) continue;
+    log_.push_record(ImageHeader::create_header(number_, index, mask),
+                     {table.rows + index * table.row_size_bytes, table.row_size_bytes});
+  }
+}
+
+// A reader that sees the changed row must also see its image, or the abort.
+void BeforeImageLog::push_record(ImageHeader header, Bytes image) {
+  if (queue_.push_record(header, image)) [[likely]] {
+    queue_.publish_records();
+  } else {
+    recording_mask_ &= static_cast<SlotMask>(~header.get_mask());
+  }
+  order_row_accesses(std::memory_order_release);
+}
+
+std::size_t BeforeImageLog::exchange_state(ViewPurpose purpose, SlotState old_state, SlotState new_state) {
+  for (std::size_t slot = get_first_slot(purpose); slot < get_first_slot(purpose) + kSlotsPerPurpose; ++slot) {
+    SlotState state = slots_[slot].state;
+    if (state == old_state && slots_[slot].state.compare_exchange_strong(state, new_state)) return slot;
+  }
+  return kSlotCount;
+}
+
+void BeforeImageLog::open_view(ViewPurpose purpose) {
+  std::size_t slot = exchange_state(purpose, SlotState::kPending, SlotState::kOpening);
+  if (slot == kSlotCount) slot = exchange_state(purpose, SlotState::kFree, SlotState::kOpening);
+  CHECK_LT(slot, kSlotCount);
+  MutableBytes copies = slots_[slot].values;
+  for (const Bytes value : values_) {
+    copy_bytes(copies, value);
+    copies = copies.subspan(value.size());
+  }
+  for (Recorder& recorder : recorders_) recorder.start_recording();
+  recording_mask_ |= get_slot_mask(slot);
+  push_record(ImageHeader::create_header(0, 0, get_slot_mask(slot)), {});
+  slots_[slot].state = SlotState::kPending;
+}
+
+void BeforeImageLog::abort_views() {
+  recording_mask_ = 0;
+  for (Recorder& recorder : recorders_) recorder.table.recorder = nullptr;
+}
+
+std::unique_ptr<BeforeImageLog::View> BeforeImageLog::take_view(ViewPurpose purpose,
+                                                                std::function<void()> before_read) {
+  const std::size_t slot = exchange_state(purpose, SlotState::kPending, SlotState::kBeingRead);
+  return slot == kSlotCount ? nullptr : std::make_unique<View>(*this, slot, std::move(before_read));
+}
+
+bool BeforeImageLog::is_being_read(ViewPurpose purpose) const {
+  return std::ranges::any_of(std::span(slots_).subspan(get_first_slot(purpose), kSlotsPerPurpose),
+                             [](const Slot& slot) { return slot.state == SlotState::kBeingRead; });
+}
+
+void BeforeImageLog::collect_images() {
+  const std::scoped_lock lock(mutex_);
+  drain_queue();
+}
+
+// The records that were queued before the call take at most queue_bytes, so a busy producer cannot prolong it further.
+void BeforeImageLog::drain_queue() {
+  std::array<Bytes, kCollectedGroupSize> records;
+  for (std::size_t drained_bytes = 0; drained_bytes < 2 * limits_.queue_bytes;) {
+    std::size_t count = 0;
+    for (; count < records.size() && !(records[count] = queue_.peek_record()).empty(); ++count) {
+      queue_.pop_record();
+      drained_bytes += records[count].size();
+      const auto header = load_struct<ImageHeader>(records[count]);
+      const std::vector<ImageStore>& stores = slots_[std::countr_zero(header.get_mask())].stores;
+      if (records[count].size() == sizeof(header) || stores.empty()) continue;
+      stores[header.get_table_number()].prefetch_row(header.get_index());
+    }
+    for (const Bytes record : std::span(records).first(count)) store_record(record);
+    queue_.release_records();
+    if (count < records.size()) break;
+  }
+  stored_bytes_.store(pool_.get_used_bytes(), std::memory_order_relaxed);
+}
+
+void BeforeImageLog::store_record(Bytes record) {
+  const auto header = load_struct<ImageHeader>(record);
+  const Bytes image = record.subspan(sizeof(header));
+  for (unsigned mask = header.get_mask(); mask != 0; mask &= mask - 1) {
+    const std::size_t slot_number = std::countr_zero(mask);
+    Slot& slot = slots_[slot_number];
+    if (image.empty()) {
+      clear_stores(slot);
+      while (slot.stores.size() < recorders_.size()) slot.stores.emplace_back(recorders_[slot.stores.size()].table, pool_);
+      slot.is_collecting = true;
+    } else if (slot.is_collecting && !slot.stores[header.get_table_number()].add_image(header.get_index(), image)) {
+      recording_mask_ &= static_cast<SlotMask>(~get_slot_mask(slot_number));
+      clear_stores(slot);
+    }
+  }
+}
+
+void BeforeImageLog::clear_stores(Slot& slot) {
+  if (!std::exchange(slot.is_collecting, false)) return;
+  for (std::size_t number = 0; number < slot.stores.size(); ++number) {
+    slot.stores[number].clear_blocks(0, recorders_[number].released_masks.size());
+  }
+  stored_bytes_.store(pool_.get_used_bytes(), std::memory_order_relaxed);
+}
+
+BeforeImageLog::View::~View() {
+  const auto other_slots = static_cast<SlotMask>(~get_slot_mask(slot_));
+  log_.recording_mask_ &= other_slots;
+  for (const Recorder& recorder : log_.recorders_) {
+    for (std::atomic<SlotMask>& mask : recorder.released_masks) mask &= other_slots;
+  }
+  const std::scoped_lock lock(log_.mutex_);
+  log_.drain_queue();
+  log_.clear_stores(log_.slots_[slot_]);
+  log_.slots_[slot_].state = SlotState::kFree;
+}
+
+void BeforeImageLog::View::copy_value(Bytes value, std::byte* output) {
+  Bytes copies = log_.slots_[slot_].values;
+  for (const Bytes added : log_.values_) {
+    const std::size_t offset = std::bit_cast<std::uintptr_t>(value.data()) - std::bit_cast<std::uintptr_t>(added.data());
+    if (offset < added.size() && value.size() <= added.size() - offset) {
+      return copy_bytes({output, value.size()}, copies.subspan(offset, value.size()));
+    }
+    copies = copies.subspan(added.size());
+  }
+  throw_error("save_view reads a value of {} bytes that was not passed to TableSet::add_value in the constructor",
+              value.size());
+}
+
+std::size_t BeforeImageLog::View::find_table(const TableStorage& table) const {
+  const auto recorder =
+      std::ranges::find(log_.recorders_, &table, [](const Recorder& other) { return &other.table; });
+  if (recorder == log_.recorders_.end()) {
+    throw_error("save_view reads a table that the constructor did not create with the state machine's get_tables()");
+  }
+  return static_cast<std::size_t>(recorder - log_.recorders_.begin());
+}
+
+ImageStore& BeforeImageLog::View::collect_table(std::size_t table_number) {
+  log_.drain_queue();
+  if (!is_intact()) throw ViewAborted();
+  CHECK(log_.slots_[slot_].is_collecting);
+  return log_.slots_[slot_].stores[table_number];
+}
+
+void BeforeImageLog::View::copy_rows(const TableStorage& table, std::size_t first_index, MutableBytes output) {
+  if (before_read_) before_read_();
+  const std::size_t table_number = find_table(table);
+  const std::size_t end_index = first_index + output.size() / table.row_size_bytes;
+  for (std::size_t block = first_index / kTableBlockRowCount; block < count_blocks(end_index); ++block) {
+    if ((log_.recorders_[table_number].released_masks[block] & get_slot_mask(slot_)) == 0) continue;
+    throw_error("save_view reads rows {} to {} of table {}, but has released their block", first_index, end_index - 1,
+                table_number);
+  }
+  copy_optimistically(output.data(), table.rows + first_index * table.row_size_bytes, output.size());
+  order_row_accesses(std::memory_order_acquire);
+  const std::scoped_lock lock(log_.mutex_);
+  collect_table(table_number).restore_rows(first_index, output);
+}
+
+void BeforeImageLog::View::release_blocks(const TableStorage& table, std::size_t begin_block, std::size_t end_block) {
+  if (retains_rows_) return;
+  const std::size_t table_number = find_table(table);
+  for (std::size_t block = begin_block; block < end_block; ++block) {
+    log_.recorders_[table_number].released_masks[block] |= get_slot_mask(slot_);
+  }
+  const std::scoped_lock lock(log_.mutex_);
+  collect_table(table_number).clear_blocks(begin_block, end_block);
+}
+
+}  // namespace flatlog

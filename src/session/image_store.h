@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "flatlog/table.h"
+
+namespace flatlog {
+
+// Heap memory for before-images, up to a limit. It is reused but never freed, because an unmapping interrupts every
+// thread of the process.
+class ImageChunkPool {
+ public:
+  struct Chunk {
+    Chunk* next;
+    std::array<std::byte, 504> bytes;
+  };
+
+  explicit ImageChunkPool(std::size_t max_bytes) : max_count_(max_bytes / sizeof(Chunk)) {}
+
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_count_ * sizeof(Chunk); }
+  // Returns null at the limit.
+  Chunk* allocate_chunk();
+  // Frees `chunk` and those that follow it.
+  void free_chunks(Chunk* chunk);
+
+ private:
+  std::size_t max_count_;
+  std::size_t used_count_ = 0;
+  Chunk* free_list_ = nullptr;
+  std::vector<std::vector<Chunk>> slabs_;
+};
+
+// The first before-image of each changed row of one table, by block.
+class ImageStore {
+ public:
+  ImageStore(const TableStorage& table, ImageChunkPool& pool);
+
+  void prefetch_row(std::size_t index) const {
+    prefetch_for_write(&stored_bitmap_[index / kBitsPerWord]);
+    prefetch_for_write(&blocks_[index / kTableBlockRowCount]);
+  }
+  // Ignores a row that has an image. Returns false if the pool is exhausted, which leaves the block unreadable.
+  [[nodiscard]] bool add_image(std::size_t index, Bytes image);
+  // Overwrites each of `rows`, the first of which has `first_index`, that has an image.
+  void restore_rows(std::size_t first_index, MutableBytes rows);
+  void clear_blocks(std::size_t begin_block, std::size_t end_block);
+
+ private:
+  using Chunk = ImageChunkPool::Chunk;
+  using RowOffset = std::uint16_t;  // Within a block.
+  static constexpr std::size_t kBitsPerWord = 64;
+
+  // A sequence of pairs of a RowOffset and an image.
+  struct Block {
+    Chunk* first = nullptr;
+    Chunk* last = nullptr;
+    std::size_t size_bytes = 0;
+  };
+
+  bool append_bytes(Block& block, Bytes bytes);
+
+  std::size_t row_size_bytes_;
+  ImageChunkPool& pool_;
+  std::vector<Block> blocks_;
+  std::vector<std::uint64_t> stored_bitmap_;
+  std::vector<std::byte> buffer_;  // Scratch space of restore_rows.
+};
+
+}  // namespace flatlog
