@@ -157,7 +157,8 @@ void save_snapshots(AdminSession& session) {
                        fmt::format("Nodes {} have a snapshot at or above index {}.", fmt::join(ids, ", "), index));
 }
 
-// Returns whether a node has passed the latest checkpoint from `index` on without a checksum, as by installing a snapshot.
+// Returns whether a node has passed the latest checkpoint from `index` on without a checksum, as by installing a
+// snapshot.
 bool is_checkpoint_skipped(const NodeStatuses& nodes, Index index) {
   for (const NodeStatus& node : nodes) index = std::max(index, node.status.state_checksum_index);
   return std::ranges::any_of(nodes, [&](const NodeStatus& node) {

@@ -93,7 +93,8 @@ struct Replica::Parts final : StatusSource {
         background_source(serving_source ? nullptr : std::make_unique<BackgroundSource>(view, type, environment.arena)),
         peer_router(view, select_category(environment.arena, "connections and queues")),
         fetch_channel(environment.arena, config.queue_size_bytes),
-        snapshotter(view, serving_source ? static_cast<SnapshotSource&>(*serving_source) : *background_source, code_tracker),
+        snapshotter(view, serving_source ? static_cast<SnapshotSource&>(*serving_source) : *background_source,
+                    code_tracker),
         fetch_receiver(view, fetch_channel, snapshotter, serving_state),
         fetcher(view, fetch_receiver, environment.load_changed_config, &code_tracker),
         stream_server(view, fetcher.get_offers()),
@@ -103,9 +104,9 @@ struct Replica::Parts final : StatusSource {
     create_peer_agents(environment);
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
-                       fetch_channel, snapshotter, serving_source.get(), result_counter, environment.process, status, details, environment.devices.marker,
-                       compute_build_id(config, type, environment.executable_id), environment.is_embedded,
-                       environment.is_alone_on_host},
+                       fetch_channel, snapshotter, serving_source.get(), result_counter, environment.process, status,
+                       details, environment.devices.marker, compute_build_id(config, type, environment.executable_id),
+                       environment.is_embedded, environment.is_alone_on_host},
         random(), environment.arena);
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();

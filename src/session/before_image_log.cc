@@ -158,7 +158,8 @@ void BeforeImageLog::store_record(Bytes record) {
     Slot& slot = slots_[slot_number];
     if (image.empty()) {
       clear_stores(slot);
-      while (slot.stores.size() < recorders_.size()) slot.stores.emplace_back(recorders_[slot.stores.size()].table, pool_);
+      while (slot.stores.size() < recorders_.size())
+        slot.stores.emplace_back(recorders_[slot.stores.size()].table, pool_);
       slot.is_collecting = true;
     } else if (slot.is_collecting && !slot.stores[header.get_table_number()].add_image(header.get_index(), image)) {
       recording_mask_ &= static_cast<SlotMask>(~get_slot_mask(slot_number));
@@ -190,7 +191,8 @@ BeforeImageLog::View::~View() {
 void BeforeImageLog::View::copy_value(Bytes value, std::byte* output) {
   Bytes copies = log_.slots_[slot_].values;
   for (const Bytes added : log_.values_) {
-    const std::size_t offset = std::bit_cast<std::uintptr_t>(value.data()) - std::bit_cast<std::uintptr_t>(added.data());
+    const std::size_t offset =
+        std::bit_cast<std::uintptr_t>(value.data()) - std::bit_cast<std::uintptr_t>(added.data());
     if (offset < added.size() && value.size() <= added.size() - offset) {
       return copy_bytes({output, value.size()}, copies.subspan(offset, value.size()));
     }
@@ -201,8 +203,7 @@ void BeforeImageLog::View::copy_value(Bytes value, std::byte* output) {
 }
 
 std::size_t BeforeImageLog::View::find_table(const TableStorage& table) const {
-  const auto recorder =
-      std::ranges::find(log_.recorders_, &table, [](const Recorder& other) { return &other.table; });
+  const auto recorder = std::ranges::find(log_.recorders_, &table, [](const Recorder& other) { return &other.table; });
   if (recorder == log_.recorders_.end()) {
     throw_error("save_view reads a table that the constructor did not create with the state machine's get_tables()");
   }

@@ -32,8 +32,8 @@ struct ViewAborted {};
 enum class ViewPurpose : std::uint8_t { kSnapshot, kChecksum };
 
 // While a view is open, the thread that applies entries queues each row before it changes it. Other threads move the
-// first image of each row to the heap, and a reader overwrites its copy of the live rows with those images. The applying
-// thread never waits: if the queue or the heap is full, the views are aborted.
+// first image of each row to the heap, and a reader overwrites its copy of the live rows with those images. The
+// applying thread never waits: if the queue or the heap is full, the views are aborted.
 class BeforeImageLog {
  public:
   // The tables outlive the log. `limits` is for tests.
@@ -49,8 +49,8 @@ class BeforeImageLog {
 
   // ---- Any thread ----
 
-  // Returns the pending view of `purpose`, or null. `before_read`, if set, is called before rows are read, and may block
-  // or throw. Precondition: the previous view of `purpose` was destroyed.
+  // Returns the pending view of `purpose`, or null. `before_read`, if set, is called before rows are read, and may
+  // block or throw. Precondition: the previous view of `purpose` was destroyed.
   class View;
   std::unique_ptr<View> take_view(ViewPurpose purpose, std::function<void()> before_read = {});
   [[nodiscard]] bool is_being_read(ViewPurpose purpose) const;
@@ -104,7 +104,9 @@ class BeforeImageLog {
   };
 
   static SlotMask get_slot_mask(std::size_t slot) { return static_cast<SlotMask>(1U << slot); }
-  static std::size_t get_first_slot(ViewPurpose purpose) { return static_cast<std::size_t>(purpose) * kSlotsPerPurpose; }
+  static std::size_t get_first_slot(ViewPurpose purpose) {
+    return static_cast<std::size_t>(purpose) * kSlotsPerPurpose;
+  }
   // Changes the state of a slot of `purpose` from `old_state`. Returns that slot, or kSlotCount if there is none.
   std::size_t exchange_state(ViewPurpose purpose, SlotState old_state, SlotState new_state);
   void push_record(ImageHeader header, Bytes image);

@@ -79,7 +79,8 @@ void ImageStore::restore_rows(std::size_t first_index, MutableBytes rows) {
          pairs = pairs.subspan(sizeof(RowOffset) + row_size_bytes_)) {
       const std::size_t index = block * kTableBlockRowCount + load_struct<RowOffset>(pairs);
       if (index < first_index || index >= end_index) continue;
-      copy_bytes(rows.subspan((index - first_index) * row_size_bytes_), pairs.subspan(sizeof(RowOffset), row_size_bytes_));
+      copy_bytes(rows.subspan((index - first_index) * row_size_bytes_),
+                 pairs.subspan(sizeof(RowOffset), row_size_bytes_));
     }
   }
 }

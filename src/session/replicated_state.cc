@@ -251,7 +251,8 @@ void ReplicatedState::save_view(SnapshotView& view, SnapshotOutput& output) cons
   output.write_bytes(view_bytes(view.read_value(membership_)));
   if (has_extension) {
     // Version 0.2 reads only the incarnations.
-    const std::uint64_t size_bytes = extension.session_counter.has_started() ? sizeof(extension) : sizeof(IncarnationTable);
+    const std::uint64_t size_bytes =
+        extension.session_counter.has_started() ? sizeof(extension) : sizeof(IncarnationTable);
     output.write_bytes(view_bytes(size_bytes));
     output.write_bytes(view_bytes(extension).first(size_bytes));
   }

@@ -51,7 +51,9 @@ class ReplicatedState {
   void save_view(SnapshotView& view, SnapshotOutput& output) const;
   [[nodiscard]] std::uint64_t compute_state_checksum(SnapshotView& view) const;
   [[nodiscard]] EntryId read_applied_id(SnapshotView& view) const { return view.read_value(progress_.applied_id); }
-  [[nodiscard]] std::uint64_t read_result_checksum(SnapshotView& view) const { return view.read_value(progress_.result_checksum); }
+  [[nodiscard]] std::uint64_t read_result_checksum(SnapshotView& view) const {
+    return view.read_value(progress_.result_checksum);
+  }
   [[nodiscard]] TermStarts read_term_starts(SnapshotView& view) const { return view.read_value(term_starts_); }
   [[nodiscard]] bool has_tables() const { return table_machine_ != nullptr; }
   // Returns everything that those methods read. Precondition: has_tables.

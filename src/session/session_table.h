@@ -111,7 +111,8 @@ class SessionTable {
 
   // All table slots, free ones included.
   [[nodiscard]] std::span<Session> get_table_slots() const {
- return {&get_unrecorded_row(sessions_, 0), sessions_.get_capacity()}; }
+    return {&get_unrecorded_row(sessions_, 0), sessions_.get_capacity()};
+  }
   [[nodiscard]] std::size_t get_session_count() const { return session_count_; }
   [[nodiscard]] std::size_t get_window_slot_count() const { return window_slot_count_; }
 
@@ -123,10 +124,13 @@ class SessionTable {
 
   // The lower of the two slots that can hold `id`.
   static std::size_t get_likely_slot_index(SessionId id) { return id & (kSessionCounterBit - 1); }
-  [[nodiscard]] std::size_t get_slot_index(const Session& session) const { return &session - sessions_.get_rows().data(); }
+  [[nodiscard]] std::size_t get_slot_index(const Session& session) const {
+    return &session - sessions_.get_rows().data();
+  }
   [[nodiscard]] std::size_t get_window_index(const Session& session, Sequence sequence) const {
     const std::size_t position = sequence & (session.replicated.window_size - 1);
-    return page_tables_[get_slot_index(session)][position / kPageSlotCount] * kPageSlotCount + position % kPageSlotCount;
+    return page_tables_[get_slot_index(session)][position / kPageSlotCount] * kPageSlotCount +
+           position % kPageSlotCount;
   }
   // For the fields that no snapshot has.
   template <typename Row>
@@ -138,11 +142,13 @@ class SessionTable {
     return slot.outcome.sequence == sequence && slot.outcome.index > session.registration_index;
   }
   [[nodiscard]] Session* find_in_slot(SessionId id, std::size_t slot_index) const {
-    return slot_index < sessions_.get_capacity() && sessions_[slot_index].replicated.id == id ? &get_unrecorded_row(sessions_, slot_index)
-                                                                                      : nullptr;
+    return slot_index < sessions_.get_capacity() && sessions_[slot_index].replicated.id == id
+               ? &get_unrecorded_row(sessions_, slot_index)
+               : nullptr;
   }
   const Session& insert_session(const Session::Replicated& replicated);
-  void save_session(SnapshotView& view, const Session::Replicated& session, std::size_t slot_index, SnapshotOutput& output) const;
+  void save_session(SnapshotView& view, const Session::Replicated& session, std::size_t slot_index,
+                    SnapshotOutput& output) const;
   void load_session(SnapshotInput& input);
 
   Table<Session> sessions_;

@@ -114,7 +114,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Index applied_index_ = 0;
   Index prefetched_index_ = 0;
   Index recovered_index_ = ~Index{0};  // The results up to here are from before the start, and are not counted.
-  Term leader_term_ = 0;  // 0 unless this replica leads.
+  Term leader_term_ = 0;               // 0 unless this replica leads.
   struct {
     Term term = 0;
     Index commit_index = 0;

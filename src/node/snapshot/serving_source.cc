@@ -68,7 +68,8 @@ std::unique_ptr<BeforeImageLog::View> ServingSource::take_view(ViewPurpose purpo
 
 void ServingSource::run_step() {
   // As with a second instance, a checksum also shows that the node has stored the log up to its index.
-  if (computed_checksum_.index != 0 && replica_.storage.get_log_writer().get_durable_index() >= computed_checksum_.index) {
+  if (computed_checksum_.index != 0 &&
+      replica_.storage.get_log_writer().get_durable_index() >= computed_checksum_.index) {
     store_state_checksum(std::exchange(computed_checksum_, {}));
   }
   if (const auto view = take_view(ViewPurpose::kChecksum)) {

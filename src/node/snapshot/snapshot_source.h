@@ -55,8 +55,9 @@ class SnapshotSource {
   [[nodiscard]] virtual SourceProgress get_progress() const = 0;
   // Returns once the instance has the content of `reader`, which is a recovered or installed snapshot.
   virtual void load_snapshot(SnapshotReader& reader) = 0;
-  // Returns the state at the checkpoint `requested_index`, if that is not 0 and still possible, or else the present one.
-  // The result must be destroyed before the next call of any method. It and the view's methods can throw ViewAborted.
+  // Returns the state at the checkpoint `requested_index`, if that is not 0 and still possible, or else the present
+  // one. The result must be destroyed before the next call of any method. It and the view's methods can throw
+  // ViewAborted.
   virtual SavedState open_state(Index requested_index, bool needs_size) = 0;
   // Frees what the source keeps for a call of open_state that will not come.
   virtual void discard_pending_state() {}

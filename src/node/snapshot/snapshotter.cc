@@ -126,9 +126,10 @@ void Snapshotter::save_snapshot() {
   try {
     if (write_snapshot()) repaired_read_count_ = corrupt_read_count;
   } catch (const ViewAborted&) {
-    log_message(LogLevel::kWarning,
-                "replica {} begins its snapshot again, without pauses, because the state changed too fast during the save",
-                replica_.id);
+    log_message(
+        LogLevel::kWarning,
+        "replica {} begins its snapshot again, without pauses, because the state changed too fast during the save",
+        replica_.id);
     aborted_count_.add();
     has_aborted_view_ = needs_retry_ = true;
   } catch (const SnapshotUnreadable& error) {
@@ -197,15 +198,18 @@ Snapshotter::WrittenSnapshot Snapshotter::write_content() {
   return {std::move(writer), info, state.read_result_checksum(*view), applied_bytes, pacer.get_paused_ns()};
 }
 
-void Snapshotter::wait_for_confirmation(const ResultProbe& results, Nanoseconds start_time_ns, std::uint64_t start_log_bytes) {
+void Snapshotter::wait_for_confirmation(const ResultProbe& results, Nanoseconds start_time_ns,
+                                        std::uint64_t start_log_bytes) {
   const StorageStatistics& statistics = replica_.storage.get_statistics();
   writer_owner_ = Owner::kWaitingSnapshotter;
   while (!replica_.tasks.latches.has_diverged && !is_writer_requested_) {
-    const bool is_confirmed = results.checksum == snapshot_result_checksum_ || source_.get_progress().has_confirmed(results);
+    const bool is_confirmed =
+        results.checksum == snapshot_result_checksum_ || source_.get_progress().has_confirmed(results);
     if (is_confirmed && replica_.storage.get_log_writer().get_durable_index() >= results.index) break;
-    // A full log could store neither the record, which takes up to an election timeout, nor the entries that the serving
-    // instance has applied from the ring. A damaged one may have lost entries that only this snapshot covers.
-    const double expected_log_bytes = static_cast<double>(statistics.written_bytes.get() - start_log_bytes) *
+    // A full log could store neither the record, which takes up to an election timeout, nor the entries that the
+    // serving instance has applied from the ring. A damaged one may have lost entries that only this snapshot covers.
+    const double expected_log_bytes =
+        static_cast<double>(statistics.written_bytes.get() - start_log_bytes) *
         static_cast<double>(replica_.config.election_timeout_ns) /
         static_cast<double>(std::max(replica_.clock.get_monotonic_ns() - start_time_ns, kMillisecond));
     if (is_log_space_low(statistics, static_cast<std::uint64_t>(expected_log_bytes)) ||

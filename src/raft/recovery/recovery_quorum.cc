@@ -166,7 +166,11 @@ WaitReason RecoveryQuorum::get_wait_reason() const {
   const VoterSet set = select_voters([this](const Peer& peer) { return is_eligible(peer); });
   const auto count_members = [&](auto predicate) { return (set & select_voters(predicate)).count(); };
   if (count_members([](const Peer& peer) { return peer.is_verified(); }) >= peers.get_quorum_size()) {
-    return WaitReason::kElection;
+    // A later log can show that this replica is superseded, so that its owner lacks the majority that this one counts.
+    const auto stays_unelected = [this](const Peer& peer) {
+      return peer.knows_later_log && peer.header.has_flag(kIsolatedFlag) && has_waited_for(peer);
+    };
+    return count_members(stays_unelected) > 0 ? WaitReason::kLaterLog : WaitReason::kElection;
   }
   if (context_.lacks_recorded_membership(context_.log.get_last_id())) return WaitReason::kLaterLog;
   const auto prevents_election = [this](const Peer& peer) {

@@ -68,7 +68,8 @@ class StreamScenario : public Scenario {
     reboot_with_disk(2, images[0]);
     reboot_with_disk(3, images[1]);
     // Only replica 2 can campaign, because a split vote would skip the term that the lost history may have.
-    set_drop_rule([](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kPreVoteRequest; });
+    set_drop_rule(
+        [](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kPreVoteRequest; });
     advance_time(kSecond);
     allow_bare_majority({2, 3});
     wait_for_leader();

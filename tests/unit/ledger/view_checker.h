@@ -14,7 +14,8 @@ class ViewChecker {
  public:
   explicit ViewChecker(StateMachine& machine)
       : machine_(dynamic_cast<TableStateMachine&>(machine)),
-        images_(std::array{&machine_.get_tables()}, arena_, {.queue_bytes = 256 * kKibibyte, .heap_bytes = kGibibyte}) {}
+        images_(std::array{&machine_.get_tables()}, arena_, {.queue_bytes = 256 * kKibibyte, .heap_bytes = kGibibyte}) {
+  }
   ~ViewChecker() { check_view(); }
   ViewChecker(const ViewChecker&) = delete;
   ViewChecker& operator=(const ViewChecker&) = delete;

@@ -27,11 +27,14 @@ class BeforeImageLogTest : public testing::Test {
   void write_random_rows(std::size_t count) {
     while (count-- > 0) write_row(random() % kRowCount);
   }
-  [[nodiscard]] std::vector<TestRow> copy_live_rows() const { return {table.get_rows().begin(), table.get_rows().end()}; }
+  [[nodiscard]] std::vector<TestRow> copy_live_rows() const {
+    return {table.get_rows().begin(), table.get_rows().end()};
+  }
   std::vector<TestRow> scan_rows(SnapshotView& view, std::size_t first_index = 0) const {
     std::vector<TestRow> rows(kRowCount);
     RowScanner scanner(view, table, first_index);
-    for (std::size_t offset = 0; offset < kRowCount; ++offset) rows[(first_index + offset) % kRowCount] = scanner.read_row();
+    for (std::size_t offset = 0; offset < kRowCount; ++offset)
+      rows[(first_index + offset) % kRowCount] = scanner.read_row();
     return rows;
   }
 
