@@ -26,7 +26,8 @@ constexpr std::size_t kMaxBackgroundSubscriberCount = 64;
 constexpr std::size_t kMinPipelinedCpuCount = 7;
 // Above this rate, the generator and the leader's client agents each need one more CPU.
 constexpr double kHighPipelinedRate = 2'250'000;
-constexpr std::size_t kMinLeaderCpuCount = 8;
+// Two peer threads, and the seven workers that 1,200,000 datagrams per second need.
+constexpr std::size_t kMinLeaderCpuCount = 9;
 // Above this rate, the default number of I/O threads would be busy for most of the time.
 constexpr double kMaxDefaultLayoutRate = 450'000;
 constexpr std::size_t kMaxWorkerCount = 8;
