@@ -23,9 +23,26 @@ struct Datagram {
   IpEndpoint remote;
   IpAddress local_host{};           // When sending: the source address, or all zero for the route's.
   Nanoseconds arrival_time_ns = 0;  // When receiving: on the monotonic clock, or 0 if unknown.
+  // If not 0, `bytes` holds successive datagrams of this size, of which the last may be shorter. The kernel handles them
+  // as one (GSO and GRO). Only a peer connection's socket receives them so.
+  std::size_t segment_size_bytes = 0;
 };
 
 inline constexpr std::size_t kMaxDatagramBatch = 32;
+// The limits of one Datagram with segments.
+inline constexpr std::size_t kMaxSegmentCount = 64;
+inline constexpr std::size_t kMaxSegmentedBytes = 65'507;
+
+// Removes the first datagram from `segments`. A `segment_size_bytes` of 0 takes all.
+inline MutableBytes take_segment(MutableBytes& segments, std::size_t segment_size_bytes) {
+  const bool is_last = segment_size_bytes == 0 || segments.size() < segment_size_bytes;
+  const MutableBytes segment = is_last ? segments : segments.first(segment_size_bytes);
+  segments = segments.subspan(segment.size());
+  return segment;
+}
+
+// What a socket gets under Linux's default net.core.rmem_max.
+inline constexpr std::size_t kDefaultReceiveBufferBytes = 425'984;
 
 // Sockets with indexes from 0. Any number of threads may use them at once.
 class DatagramSockets {
@@ -39,6 +56,8 @@ class DatagramSockets {
   virtual void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) = 0;
   // Returns the MTU of the route of a connected socket, or 0.
   [[nodiscard]] virtual std::size_t get_route_mtu_bytes() const { return 0; }
+  // Returns the memory that the queued input of one socket may take, the kernel's overhead included.
+  [[nodiscard]] virtual std::size_t get_receive_buffer_bytes() const { return kDefaultReceiveBufferBytes; }
   // Readable when the socket has input, or -1.
   [[nodiscard]] virtual int get_wait_descriptor(std::size_t socket_index) const = 0;
 };

@@ -1,6 +1,7 @@
 #include "net/udp_sockets.h"
 
 #include <netinet/in.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 #include <cstring>
@@ -21,8 +22,14 @@ union InternetAddress {
   sockaddr_in6 ipv6;
 };
 
-struct alignas(cmsghdr) SourceControlBuffer {
-  std::array<std::byte, CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
+// For a source address and a segment size.
+struct alignas(cmsghdr) SendControlBuffer {
+  std::array<std::byte, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+};
+
+struct ReceiveControlBuffer {
+  TimestampControlBuffer timestamp;
+  std::array<std::byte, CMSG_SPACE(sizeof(int))> segment_size;
 };
 
 // Returns the size of `address`.
@@ -38,19 +45,19 @@ socklen_t convert_to_address(const IpEndpoint& endpoint, int family, InternetAdd
 }
 
 template <typename Information>
-void attach_control_message(msghdr& message, SourceControlBuffer& buffer, int level, int type,
+void attach_control_message(msghdr& message, SendControlBuffer& buffer, int level, int type,
                             const Information& information) {
-  buffer = {};
+  if (message.msg_controllen == 0) buffer = {};
+  auto* header = reinterpret_cast<cmsghdr*>(&buffer.bytes[message.msg_controllen]);
   message.msg_control = &buffer;
-  message.msg_controllen = CMSG_SPACE(sizeof(information));
-  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  message.msg_controllen += CMSG_SPACE(sizeof(information));
   header->cmsg_len = CMSG_LEN(sizeof(information));
   header->cmsg_level = level;
   header->cmsg_type = type;
   std::memcpy(CMSG_DATA(header), &information, sizeof(information));
 }
 
-void select_source(msghdr& message, SourceControlBuffer& buffer, int family, const IpAddress& host) {
+void select_source(msghdr& message, SendControlBuffer& buffer, int family, const IpAddress& host) {
   InternetAddress source{};
   convert_to_address({host}, family, source);
   if (family == AF_INET) {
@@ -58,6 +65,19 @@ void select_source(msghdr& message, SourceControlBuffer& buffer, int family, con
   } else {
     attach_control_message(message, buffer, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{source.ipv6.sin6_addr});
   }
+}
+
+std::size_t get_segment_size_bytes(msghdr& message) {
+  int size_bytes = 0;
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level == SOL_UDP && header->cmsg_type == UDP_GRO)
+      std::memcpy(&size_bytes, CMSG_DATA(header), sizeof(size_bytes));
+  }
+  return size_bytes;
+}
+
+bool has_segments(const Datagram& datagram) {
+  return datagram.segment_size_bytes != 0 && datagram.segment_size_bytes < datagram.bytes.size();
 }
 
 }  // namespace
@@ -101,6 +121,8 @@ std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket) try {
   const int socket = result->sockets_.front().get();
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 0);
+  const int is_enabled = 1;
+  setsockopt(socket, SOL_UDP, UDP_GRO, &is_enabled, sizeof(is_enabled));
   if (bind(socket, local.get_pointer(), local.size_bytes) != 0 ||
       connect(socket, remote.get_pointer(), remote.size_bytes) != 0) {
     return nullptr;
@@ -129,6 +151,10 @@ UdpSockets::UdpSockets(int family, std::size_t socket_count) : family_(family) {
     set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
     set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kBufferBytes);
     enable_receive_timestamps(descriptor);
+    int buffer_bytes = 0;
+    socklen_t size_bytes = sizeof(buffer_bytes);
+    CHECK(getsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size_bytes) == 0);
+    receive_buffer_bytes_ = buffer_bytes;
   }
 }
 
@@ -137,7 +163,7 @@ std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Da
   std::array<mmsghdr, kMaxDatagramBatch> messages;
   std::array<iovec, kMaxDatagramBatch> vectors;
   std::array<InternetAddress, kMaxDatagramBatch> addresses;
-  std::array<TimestampControlBuffer, kMaxDatagramBatch> controls;
+  std::array<ReceiveControlBuffer, kMaxDatagramBatch> controls;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     vectors[index] = {datagrams[index].bytes.data(), datagrams[index].bytes.size()};
     messages[index].msg_hdr = {.msg_name = &addresses[index],
@@ -145,12 +171,12 @@ std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Da
                                .msg_iov = &vectors[index],
                                .msg_iovlen = 1,
                                .msg_control = &controls[index],
-                               .msg_controllen = sizeof(TimestampControlBuffer)};
+                               .msg_controllen = sizeof(ReceiveControlBuffer)};
   }
   const std::size_t count =
       std::max(recvmmsg(sockets_[socket_index].get(), messages.data(), datagrams.size(), 0, nullptr), 0);
   for (std::size_t index = 0; index < count; ++index) {
-    const mmsghdr& message = messages[index];
+    mmsghdr& message = messages[index];
     Datagram& datagram = datagrams[index];
     datagram.remote = convert_to_endpoint(addresses[index].generic);
     // Between bind and connect, the kernel queues the datagrams of every sender to the port.
@@ -158,6 +184,7 @@ std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Da
     const bool is_truncated = (message.msg_hdr.msg_flags & MSG_TRUNC) != 0;
     datagram.bytes = datagram.bytes.first(is_foreign || is_truncated ? 0 : message.msg_len);
     datagram.arrival_time_ns = get_arrival_time_ns(message.msg_hdr);
+    datagram.segment_size_bytes = connected_remote_ ? get_segment_size_bytes(message.msg_hdr) : 0;
   }
   return count;
 }
@@ -167,19 +194,41 @@ void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagr
   std::array<mmsghdr, kMaxDatagramBatch> messages;
   std::array<iovec, kMaxDatagramBatch> vectors;
   std::array<InternetAddress, kMaxDatagramBatch> addresses;
-  std::array<SourceControlBuffer, kMaxDatagramBatch> controls;
+  std::array<SendControlBuffer, kMaxDatagramBatch> controls;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];
     vectors[index] = {datagram.bytes.data(), datagram.bytes.size()};
     messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
+    if (has_segments(datagram)) {
+      attach_control_message(messages[index].msg_hdr, controls[index], SOL_UDP, UDP_SEGMENT,
+                             static_cast<std::uint16_t>(datagram.segment_size_bytes));
+    }
     if (connected_remote_) continue;
     messages[index].msg_hdr.msg_name = &addresses[index];
     messages[index].msg_hdr.msg_namelen = convert_to_address(datagram.remote, family_, addresses[index]);
     if (selects_source_) select_source(messages[index].msg_hdr, controls[index], family_, datagram.local_host);
   }
-  // sendmmsg stops at the first datagram that fails, which is then skipped.
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    index += std::max(sendmmsg(sockets_[socket_index].get(), &messages[index], datagrams.size() - index, 0), 0);
+  // sendmmsg stops at the first datagram that fails, and reports the cause only if it is the first of the call.
+  for (std::size_t index = 0; index < datagrams.size();) {
+    const int count = sendmmsg(sockets_[socket_index].get(), &messages[index], datagrams.size() - index, 0);
+    // The device lacks checksum offload, or the route's MTU has fallen below the segment size.
+    const bool is_refused = count < 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
+    if (is_refused && has_segments(datagrams[index])) send_segments(socket_index, datagrams[index]);
+    index += std::max(count, 1);
+  }
+}
+
+void UdpSockets::send_segments(std::size_t socket_index, Datagram datagram) {
+  MutableBytes rest = datagram.bytes;
+  const std::size_t segment_size_bytes = std::exchange(datagram.segment_size_bytes, 0);
+  while (!rest.empty()) {
+    std::array<Datagram, kMaxDatagramBatch> segments;
+    std::size_t count = 0;
+    for (; count < segments.size() && !rest.empty(); ++count) {
+      segments[count] = datagram;
+      segments[count].bytes = take_segment(rest, segment_size_bytes);
+    }
+    send_datagrams(socket_index, std::span(segments).first(count));
   }
 }
 

@@ -35,6 +35,7 @@ class UdpSockets final : public DatagramSockets {
   std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
   void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
   [[nodiscard]] std::size_t get_route_mtu_bytes() const override { return route_mtu_bytes_; }
+  [[nodiscard]] std::size_t get_receive_buffer_bytes() const override { return receive_buffer_bytes_; }
   [[nodiscard]] int get_wait_descriptor(std::size_t socket_index) const override {
     return sockets_[socket_index].get();
   }
@@ -42,9 +43,13 @@ class UdpSockets final : public DatagramSockets {
   [[nodiscard]] std::span<const FileDescriptor> get_descriptors() const { return sockets_; }
 
  private:
+  // Sends each segment of `datagram` in a message of its own.
+  void send_segments(std::size_t socket_index, Datagram datagram);
+
   int family_;
   std::optional<IpEndpoint> connected_remote_;
   std::size_t route_mtu_bytes_ = 0;
+  std::size_t receive_buffer_bytes_ = 0;
   bool selects_source_ = false;  // Bound to all addresses of the host, of which a client accepts only one.
   std::vector<FileDescriptor> sockets_;
 };

@@ -49,6 +49,7 @@ inline constexpr std::uint8_t kMinPeerFeatureLevel = 2;
 inline constexpr std::uint8_t kTermClockFeatureLevel = 3;
 inline constexpr std::uint8_t kPlacementFeatureLevel = 3;
 inline constexpr std::uint8_t kHandoverFeatureLevel = 3;
+inline constexpr std::uint8_t kPackedFeatureLevel = 3;  // See packed_entries.h.
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
@@ -211,17 +212,8 @@ struct SettingsReport {
   MemberReport member;
 };
 
-// Starts a datagram that belongs to a peer connection. Frames follow, then any number of zeros, and with TLS a tag.
-struct PeerPacketHeader {
-  // Selects the key, which must not protect more than 2^23 packets (RFC 9001, section 6.6).
-  [[nodiscard]] std::uint64_t get_key_epoch() const { return packet_number >> 22U; }
-
-  std::uint64_t acknowledged_number = 0;  // The highest packet number that the sender has received.
-  std::uint64_t packet_number = 0;        // From 1.
-  std::uint32_t stream_bytes = 0;         // Of the frames that the sender wrote to the connection before, modulo 2^32.
-  std::uint32_t lost_count = 0;           // Packet numbers that the sender has missed, modulo 2^32.
-};
-
 inline constexpr std::size_t kMaxPeerFrameBytes = 64 * kKibibyte;
+// The entries of a frame that fits in one packet.
+inline constexpr std::size_t kMaxPacketEntryBytes = 60 * kKibibyte;
 
 }  // namespace flatlog

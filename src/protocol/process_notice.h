@@ -1,7 +1,6 @@
 // The first frame in each direction of a peer connection. It never reaches Raft.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "protocol/peer_messages.h"
@@ -13,7 +12,10 @@ struct ProcessNotice {
 
   FrameHeader frame = make_frame_header(kType, sizeof(PeerHeader));
   std::uint64_t process_id = 0;  // Random, and the same on all connections from one process to one peer.
-  std::array<std::uint64_t, 2> reserved{};
+  // Both are 0 below kPackedFeatureLevel.
+  std::uint32_t feature_level = 0;
+  std::uint32_t datagram_buffer_bytes = 0;  // Of the connection's datagram socket, or 0 if the sender does not read it.
+  std::uint64_t reserved = 0;
 };
 static_assert(sizeof(ProcessNotice) == sizeof(PeerHeader));
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/peer_messages.h"
+#include "protocol/packed_entries.h"
 
 namespace flatlog {
 
@@ -495,7 +495,7 @@ void FaultInjector::drop_message_type(SimulatedNode& node) {
   const std::size_t max_append_bytes = sizeof(AppendRequest) + draw_uniform<std::size_t>(get_random(), 0, 128);
   SimulatedNetwork& network = cluster_.get_network();
   network.set_frame_filter([=](HostId /*source*/, HostId destination, Bytes frame) {
-    return load_struct<FrameHeader>(frame).type != type || (host_mask >> destination & 1U) == 0 ||
+    return (load_struct<FrameHeader>(frame).type & ~kPackedTypeFlag) != type || (host_mask >> destination & 1U) == 0 ||
            (PeerMessageType{type} == PeerMessageType::kAppendRequest && frame.size() <= max_append_bytes);
   });
   schedule_undo([&network] { network.set_frame_filter(nullptr); });

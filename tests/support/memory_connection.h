@@ -18,16 +18,23 @@ class MemoryDatagramSocket final : public DatagramSockets {
     MutableBytes& bytes = datagrams.front().bytes;
     bytes = bytes.first(input.front().size() <= bytes.size() ? input.front().size() : 0);
     copy_bytes(bytes, Bytes(input.front()).first(bytes.size()));
+    datagrams.front().segment_size_bytes = input_segment_size_bytes;
     input.pop_front();
     return 1;
   }
   void send_datagrams(std::size_t /*socket_index*/, std::span<const Datagram> datagrams) override {
-    for (const Datagram& datagram : datagrams) output.emplace_back(datagram.bytes.begin(), datagram.bytes.end());
+    for (const Datagram& datagram : datagrams) {
+      for (MutableBytes rest = datagram.bytes; !rest.empty();) {
+        const Bytes segment = take_segment(rest, datagram.segment_size_bytes);
+        output.emplace_back(segment.begin(), segment.end());
+      }
+    }
   }
   [[nodiscard]] int get_wait_descriptor(std::size_t /*socket_index*/) const override { return -1; }
 
   std::deque<Packet> input;
-  std::deque<Packet> output;
+  std::deque<Packet> output;  // One element for each segment.
+  std::size_t input_segment_size_bytes = 0;
 };
 
 // Its keys contain the channel id or epoch, and the sender's side, which is 0 or 1.

@@ -34,28 +34,35 @@ std::size_t SimulatedDatagramSockets::receive_datagrams(std::size_t socket_index
 
 void SimulatedDatagramSockets::send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) {
   network_.run_preemption_hook(host_id_);
+  for (const Datagram& datagram : datagrams) {
+    for (MutableBytes rest = datagram.bytes; !rest.empty();)
+      send_segment(socket_index, {take_segment(rest, datagram.segment_size_bytes), datagram.remote});
+    if (datagram.bytes.empty()) send_segment(socket_index, datagram);
+  }
+}
+
+void SimulatedDatagramSockets::send_segment(std::size_t socket_index, const Datagram& datagram) {
   const NetworkConditions& conditions = network_.conditions_;
   Scheduler& scheduler = network_.scheduler_;
-  for (const Datagram& datagram : datagrams) {
     if (endpoint_.datagram_observer_) endpoint_.datagram_observer_(socket_index, datagram.bytes);
     const IpEndpoint remote = remote_.value_or(datagram.remote);
     const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(remote.host)));
-    if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) continue;
+    if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) return;
     if (network_.is_link_blocked(host_id_, destination_id) ||
         scheduler.draw_chance(conditions.datagram_loss_probability)) {
-      continue;
+      return;
     }
     const Packet packet{{get_ip_address(host_id_), sockets_.at(socket_index).port},
                         {datagram.bytes.begin(), datagram.bytes.end()}};
     schedule_delivery(packet, remote);
     if (scheduler.draw_chance(conditions.datagram_duplication_probability)) schedule_delivery(packet, remote);
-  }
 }
 
 // Each datagram draws its own delay, so they overtake each other.
 void SimulatedDatagramSockets::schedule_delivery(const Packet& packet, const IpEndpoint& destination) {
   Scheduler& scheduler = network_.scheduler_;
   Nanoseconds delay_ns = network_.draw_delay_ns();
+  if (remote_) delay_ns += network_.reserve_link(host_id_, packet.bytes.size(), 0) - scheduler.get_now_ns();
   if (scheduler.draw_chance(network_.conditions_.datagram_delay_probability)) {
     Random& random = scheduler.get_random();
     const Nanoseconds max_delay_ns = network_.conditions_.max_frame_delay_ns >> draw_uniform(random, 0, 8);

@@ -57,6 +57,7 @@ class SimulatedDatagramSockets final : public DatagramSockets {
     std::deque<Packet> packets;
   };
 
+  void send_segment(std::size_t socket_index, const Datagram& datagram);
   void schedule_delivery(const Packet& packet, const IpEndpoint& destination);
   void accept_packet(const Packet& packet, std::uint16_t port);
 

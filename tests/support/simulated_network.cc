@@ -233,6 +233,16 @@ bool SimulatedNetwork::apply_frame_faults(HostId source, HostId destination, Byt
   return !is_delayed;
 }
 
+Nanoseconds SimulatedNetwork::reserve_link(HostId host_id, std::size_t size_bytes, Nanoseconds earliest_ns) {
+  earliest_ns = std::max(earliest_ns, scheduler_.get_now_ns());
+  const auto item = host_links_.find(host_id);
+  if (item == host_links_.end()) return earliest_ns;
+  HostLink& link = item->second;
+  link.idle_time_ns =
+      std::max(link.idle_time_ns, earliest_ns) + static_cast<std::int64_t>(size_bytes) * kSecond / link.bytes_per_s;
+  return link.idle_time_ns;
+}
+
 void SimulatedNetwork::resume_deliveries() {
   for (SimulatedSocket* socket : sockets_) {
     if (socket->segments_.empty()) continue;

@@ -76,7 +76,7 @@ class SimulatedNetwork {
   // Delays everything that `host_id` sends by `delay_ns` more.
   void set_host_delay(HostId host_id, Nanoseconds delay_ns) { host_delays_ns_[host_id] = delay_ns; }
 
-  // All connections of `host_id` then share one link with an unlimited queue. Datagrams bypass it.
+  // All connections of `host_id` then share one link with an unlimited queue. Datagrams of clients bypass it.
   void set_host_rate(HostId host_id, std::int64_t bytes_per_s) { host_links_[host_id].bytes_per_s = bytes_per_s; }
 
   // Delays the bytes of all peer connections, as a retransmission timeout does. Datagrams still pass.
@@ -117,6 +117,8 @@ class SimulatedNetwork {
 
   // Returns whether the frame continues in its stream.
   bool apply_frame_faults(HostId source, HostId destination, Bytes frame);
+  // Returns when the link of `host_id` has sent `size_bytes` more, starting at `earliest_ns` or later.
+  Nanoseconds reserve_link(HostId host_id, std::size_t size_bytes, Nanoseconds earliest_ns);
   void resume_deliveries();
   [[nodiscard]] SimulatedEndpoint* find_endpoint(const Address& address) const;
   [[nodiscard]] std::optional<HostId> find_host(const Address& address) const;

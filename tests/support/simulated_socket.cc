@@ -116,12 +116,7 @@ void SimulatedSocket::enqueue_segment(Bytes bytes) {
   input_.insert(input_.end(), bytes.begin(), bytes.end());
   const Nanoseconds delay_ns = network_.draw_delay_ns() + network_.host_delays_ns_[remote_host_id_];
   const Nanoseconds stall_end_ns = info_.channel == Channel::kPeer ? network_.peer_stall_end_ns_ : 0;
-  Nanoseconds send_time_ns = std::max(network_.scheduler_.get_now_ns(), stall_end_ns);
-  if (const auto item = network_.host_links_.find(remote_host_id_); item != network_.host_links_.end()) {
-    SimulatedNetwork::HostLink& link = item->second;
-    link.idle_time_ns = std::max(link.idle_time_ns, send_time_ns) + std::ssize(bytes) * kSecond / link.bytes_per_s;
-    send_time_ns = link.idle_time_ns;
-  }
+  const Nanoseconds send_time_ns = network_.reserve_link(remote_host_id_, bytes.size(), stall_end_ns);
   segments_.push_back({send_time_ns + delay_ns, bytes.size()});
   if (segments_.size() == 1) delivery_timer_.schedule_at(segments_.front().arrival_ns);
 }

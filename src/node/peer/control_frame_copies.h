@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/bytes.h"
-#include "protocol/peer_messages.h"
+#include "protocol/packed_entries.h"
 
 namespace flatlog {
 
@@ -17,11 +17,12 @@ class ControlFrameCopies {
 
   // An append request becomes a heartbeat after index 0, which every log matches, so it causes no retransmission.
   void record_frame(Bytes frame) {
-    const std::uint16_t type = load_struct<FrameHeader>(frame).type;
+    const std::uint16_t type = load_struct<FrameHeader>(frame).type & ~kPackedTypeFlag;
     AppendRequest heartbeat;
     if (PeerMessageType{type} == PeerMessageType::kAppendRequest) {
       heartbeat = load_struct<AppendRequest>(frame);
       heartbeat.header.frame.size_bytes = sizeof(heartbeat);
+      heartbeat.header.frame.type = type;
       heartbeat.previous_id = {};
       frame = view_bytes(heartbeat);
     }

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/logging.h"
+#include "protocol/packed_entries.h"
 
 namespace flatlog {
 namespace {
@@ -27,6 +28,13 @@ constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
 constexpr Nanoseconds kWarningIntervalNs = 10 * kSecond;
 // A receiver waits for a whole frame, and for a whole batch with a checksum. On a slow link, that counts as silence.
 constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
+
+// Packing costs more time than it saves where bytes cross no link.
+bool is_loopback(Connection& connection) {
+  constexpr std::size_t kLoopbackMtuBytes = 65'535;
+  const DatagramSockets* socket = connection.get_datagram_socket();
+  return socket == nullptr || socket->get_route_mtu_bytes() >= kLoopbackMtuBytes;
+}
 
 bool can_extend_batch(std::size_t size_bytes, bool has_checksum) {
   return has_checksum ? size_bytes < kMaxMergedBytes : size_bytes + kMaxPeerFrameBytes <= kBufferBytes;
@@ -65,10 +73,12 @@ PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> c
       poller_(is_spinning ? nullptr : replica.network.create_poller()),
       cipher_(replica.network.create_packet_cipher()),
       sends_checksums_(replica.config.insecure && !replica.config.tls.is_enabled),
+      unpacked_output_(arena.allocate_array<std::byte>(kBufferBytes)),
       random_(random_seed) {
+  const MutableBytes packet_buffer = arena.allocate_array<std::byte>(kFragmentBufferBytes);
   const auto make_stream = [&](RecordQueue& queue) {
     return Stream{.queue = &queue,
-                  .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns, arena,
+                  .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns, packet_buffer, arena,
                                                              sends_checksums_),
                   .input = arena.allocate_array<std::byte>(kBufferBytes),
                   .output = arena.allocate_array<std::byte>(kBufferBytes)};
@@ -235,7 +245,8 @@ std::size_t PeerAgent::check_pending_connection(Link& link) {
 // An earlier version does not answer, so this starts no timeout.
 void PeerAgent::send_process_notice(Link& link, Stream& stream) {
   stream.is_notice_due = false;
-  store_struct(stream.output, ProcessNotice{.process_id = process_id_});
+  store_struct(stream.output, ProcessNotice{.process_id = process_id_, .feature_level = kFeatureLevel,
+      .datagram_buffer_bytes = static_cast<std::uint32_t>(stream.datagrams->get_receive_buffer_bytes())});
   const Bytes frame = stream.output.first(sizeof(ProcessNotice));
   if (stream.datagrams->try_send_frames(frame, now_ns_)) return;
   const TransferResult result = stream.connection->write_bytes(frame);
@@ -245,6 +256,8 @@ void PeerAgent::send_process_notice(Link& link, Stream& stream) {
 
 void PeerAgent::handle_process_notice(Link& link, Stream& stream, const ProcessNotice& notice) const {
   stream.remote_process_id = notice.process_id;
+  stream.packs_entries = notice.feature_level >= kPackedFeatureLevel && !is_loopback(*stream.connection);
+  stream.datagrams->enable_datagrams(notice.datagram_buffer_bytes);
   if (&stream == &link.accepted) {
     stream.is_notice_due = true;
   } else if (link.pending.input_size_bytes == sizeof(ProcessNotice) && now_ns_ >= link.next_warning_ns) {
@@ -303,8 +316,9 @@ std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream
   std::size_t work_count = 0;
   const std::size_t checksum_bytes = sends_checksums_ ? sizeof(ChecksumFrame) : 0;
   if (stream.unsent.empty()) {
+    const MutableBytes batch = stream.packs_entries ? unpacked_output_ : stream.output;
     size_bytes = checksum_bytes;
-    MutableBytes last_frame = stream.output.subspan(size_bytes, 0);
+    MutableBytes last_frame = batch.subspan(size_bytes, 0);
     Index last_index = 0;  // Of the last record.
     while (can_extend_batch(size_bytes, sends_checksums_)) {
       const Bytes record = queue.peek_record();
@@ -313,11 +327,11 @@ std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream
       const Nanoseconds delay_ns = faults_.network_delay_ns + link.site_delay_ns;
       if (delay_ns > 0 && now_ns_ < outbound.queued_ns + delay_ns) break;
       if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
-        const MutableBytes output = stream.output.subspan(size_bytes, kMaxPeerFrameBytes);
+        const MutableBytes output = batch.subspan(size_bytes, kMaxPeerFrameBytes);
         const MutableBytes frame = output.first(encode_record(record, output));
         if (!merge_append_requests(last_frame, last_index, frame)) last_frame = frame;
         last_index = outbound.last_index;
-        size_bytes = last_frame.data() + last_frame.size() - stream.output.data();
+        size_bytes = last_frame.data() + last_frame.size() - batch.data();
       }
       queue.pop_record();
       ++work_count;
@@ -325,7 +339,7 @@ std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream
     queue.release_records();
     if (size_bytes == checksum_bytes) return work_count;
     if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
-    if (start_batch(stream, size_bytes, checksum_bytes)) return work_count;
+    if (start_batch(stream, batch.first(size_bytes).subspan(checksum_bytes), checksum_bytes)) return work_count;
   }
   const TransferResult result = stream.connection->write_bytes(stream.unsent);
   stream.unsent = stream.unsent.subspan(result.size_bytes);
@@ -335,12 +349,13 @@ std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream
   return work_count + (result.size_bytes > 0 ? 1 : 0);
 }
 
-bool PeerAgent::start_batch(Stream& stream, std::size_t size_bytes, std::size_t checksum_bytes) const {
-  const Bytes frames = stream.output.first(size_bytes).subspan(checksum_bytes);
+bool PeerAgent::start_batch(Stream& stream, Bytes frames, std::size_t checksum_bytes) const {
+  const MutableBytes output = stream.output.subspan(checksum_bytes);
+  if (stream.packs_entries) frames = output.first(pack_frames(frames, output));
   if (stream.datagrams->try_send_frames(frames, now_ns_)) return true;
   if (checksum_bytes > 0) store_struct(stream.output, make_checksum_frame(frames));
   stream.datagrams->add_sent_stream_bytes(checksum_bytes);
-  stream.unsent = stream.output.first(size_bytes);
+  stream.unsent = stream.output.first(checksum_bytes + frames.size());
   return false;
 }
 
@@ -353,7 +368,7 @@ std::size_t PeerAgent::encode_record(Bytes record, MutableBytes output) {
   const Bytes frame = record.subspan(sizeof(OutboundRecord));
   copy_bytes(output, frame);
   if (outbound.last_index == 0) return frame.size();
-  const Index first_index = load_struct<AppendRequest>(frame).previous_id.index + 1;
+  const Index first_index = load_previous_id(frame).index + 1;
   const EntryRing::Copy copy =
       replica_.ring.copy_entries(first_index, outbound.last_index, output.subspan(frame.size()));
   // The entries were evicted, or replaced after this replica stopped leading.
@@ -435,7 +450,21 @@ bool PeerAgent::deliver_frame(Link& link, Stream& stream, Bytes frame) {
   }
   const auto event = stream.connection->get_info().has_learner_certificate ? InboundRecord::Event::kLearnerFrame
                                                                            : InboundRecord::Event::kFrame;
-  return faults_.is_partitioned != 0 || inbound_.push_record(InboundRecord{link.target.id, event}, frame);
+  if (faults_.is_partitioned != 0) return true;
+  const InboundRecord header{link.target.id, event};
+  const bool is_packed = (load_struct<FrameHeader>(frame).type & kPackedTypeFlag) != 0;
+  return is_packed ? deliver_packed_frame(header, frame) : inbound_.push_record(header, frame);
+}
+
+bool PeerAgent::deliver_packed_frame(InboundRecord header, Bytes frame) {
+  const std::size_t size_bytes = get_unpacked_size(frame);
+  if (size_bytes == 0) return true;
+  const MutableBytes record = inbound_.append_record(sizeof(header) + size_bytes);
+  if (record.empty()) return false;
+  // A record cannot be withdrawn, but Raft rejects a frame without a sender.
+  if (!unpack_frame(frame, record.subspan(sizeof(header)))) header.peer_id = 0;
+  store_struct(record, header);
+  return true;
 }
 
 }  // namespace flatlog

@@ -58,6 +58,7 @@ class PeerAgent final : public Agent {
     std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
     std::uint64_t remote_process_id = 0;    // 0 until a ProcessNotice arrives.
     bool is_notice_due = false;
+    bool packs_entries = false;
     PeerChecksumVerifier verifier;
   };
 
@@ -97,9 +98,9 @@ class PeerAgent final : public Agent {
   std::size_t send_frames(Link& link, RecordQueue& queue, Stream& stream);
   // Sets `size_bytes` if it starts a batch.
   std::size_t send_batch(Link& link, RecordQueue& queue, Stream& stream, std::size_t& size_bytes);
-  // The batch is the first `size_bytes` of stream.output, of which `checksum_bytes` are reserved. Returns true if it
-  // was sent in datagrams, and otherwise leaves it in stream.unsent.
-  bool start_batch(Stream& stream, std::size_t size_bytes, std::size_t checksum_bytes) const;
+  // `frames` are in stream.output after `checksum_bytes`, unless they are yet to be packed. Returns true if they were
+  // sent in datagrams, and otherwise leaves them in stream.unsent.
+  bool start_batch(Stream& stream, Bytes frames, std::size_t checksum_bytes) const;
   // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.
   std::size_t encode_record(Bytes record, MutableBytes output);
   std::size_t read_ready_streams();
@@ -110,12 +111,14 @@ class PeerAgent final : public Agent {
   // Returns false if the inbound queue is full.
   bool deliver_datagram_frames(Link& link, Stream& stream, std::size_t& frame_count);
   bool deliver_frame(Link& link, Stream& stream, Bytes frame);
+  bool deliver_packed_frame(InboundRecord header, Bytes frame);
 
   ReplicaView replica_;
   RecordQueue inbound_;
   std::unique_ptr<Poller> poller_;  // Null if the agent spins.
   std::unique_ptr<PacketCipher> cipher_;
   bool sends_checksums_;  // TLS has its own, and loopback corrupts nothing.
+  MutableBytes unpacked_output_;
   std::deque<PeerDatagramPath> datagram_paths_;
   std::vector<Link> links_;
   Random random_;

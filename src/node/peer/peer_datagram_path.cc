@@ -5,14 +5,21 @@
 namespace flatlog {
 namespace {
 
-// Fewer than a socket buffer of Linux's default size holds.
-constexpr std::uint64_t kMaxUnacknowledgedCount = 128;
+// The socket memory that one packet number may take. A buffer of Linux's default size holds 128.
+constexpr std::size_t kBufferBytesPerNumber = kDefaultReceiveBufferBytes / 128;
+// 1.4 MB. Datagrams have no congestion control, so the connection carries whatever needs more.
+constexpr std::uint64_t kMaxWindowSize = 1024;
+constexpr std::size_t kEthernetMtuBytes = 1500;
+constexpr std::size_t kMaxPingBytes = 8900;  // For an MTU of 9,000 bytes.
+constexpr std::size_t kMaxBodyBytes = kMaxPeerPacketBytes - kPacketOverheadBytes;
 constexpr int kUnansweredHeartbeatCount = 3;
-// Of packets that yield no frame, so that a stream of invalid ones cannot stop the agent's other work.
-constexpr std::size_t kMaxReceivesPerCall = 16;
+// Of datagrams that yield no frame, so that a stream of invalid ones cannot stop the agent's other work.
+constexpr std::size_t kMaxReceivesPerCall = kMaxSegmentCount;
 // The circuit breaker (RFC 8084): after this many losses within a period, the connection's congestion control applies.
 constexpr std::uint32_t kMaxLossesPerPeriod = 8;
-constexpr std::uint64_t kPeriodPacketCount = 256;
+constexpr std::uint64_t kPeriodNumberCount = 256;
+// One lost fragment loses its whole packet, so a gap of up to this many packet numbers counts as one loss.
+constexpr std::uint64_t kNumbersPerLoss = 8;
 // The suspension grows while the loss persists. Each return to datagrams overtakes the bytes that the slow connection
 // still holds, and the resulting mismatch queues them on it once more.
 constexpr Nanoseconds kMinSuspensionNs = 200 * kMillisecond;
@@ -20,48 +27,80 @@ constexpr Nanoseconds kMaxSuspensionNs = 16 * kMinSuspensionNs;
 constexpr int kSuspensionFactor = 4;
 // Covers two successive TCP retransmission timeouts, and bounds how long repeated heartbeats delay an election.
 constexpr Nanoseconds kCopyLifetimeNs = 700 * kMillisecond;
-static_assert(ControlFrameCopies::kTypeCount * ControlFrameCopies::kMaxFrameBytes <= kMaxPacketBodyBytes);
+static_assert(ControlFrameCopies::kTypeCount * ControlFrameCopies::kMaxFrameBytes <=
+              kMinFragmentBytes - kPacketOverheadBytes);
+static_assert(sizeof(AppendRequest) + kMaxPacketEntryBytes <= kMaxBodyBytes);
+
+std::uint64_t get_window_size(std::size_t buffer_bytes) {
+  return std::min<std::uint64_t>(buffer_bytes / kBufferBytesPerNumber, kMaxWindowSize);
+}
+
+// Removes as many whole frames from `frames` as one packet holds.
+Bytes take_packet_body(Bytes& frames) {
+  Bytes rest = frames.first(std::min(frames.size(), kMaxBodyBytes));
+  while (!take_packet_frame(rest, sizeof(PeerHeader), kMaxPeerFrameBytes).empty()) {
+  }
+  const Bytes body(frames.data(), rest.data());
+  frames = frames.subspan(body.size());
+  return body;
+}
 
 }  // namespace
 
-PeerDatagramPath::PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, Arena& arena,
-                                   bool sends_checksums)
+PeerDatagramPath::PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_interval_ns, MutableBytes send_buffer,
+                                   Arena& arena, bool sends_checksums)
     : cipher_(cipher),
       sends_checksums_(sends_checksums && cipher == nullptr),
       heartbeat_interval_ns_(heartbeat_interval_ns),
-      input_(arena.allocate_array<JumboBuffer>(1).front()),
-      output_(arena.allocate_array<JumboBuffer>(kMaxPacketsPerBatch)) {}
+      input_(arena.allocate_array<std::byte>(kFragmentBufferBytes)),
+      output_(send_buffer),
+      assembler_(arena) {}
 
 void PeerDatagramPath::attach_connection(Connection* connection) {
-  state_ = {.connection = connection, .socket = connection == nullptr ? nullptr : connection->get_datagram_socket()};
-  constexpr std::size_t kEthernetMtuBytes = 1500;
-  const std::size_t mtu_bytes =
-      std::max(kEthernetMtuBytes, state_.socket == nullptr ? 0 : state_.socket->get_route_mtu_bytes());
-  max_body_bytes_ =
-      std::min(kMaxDatagramBytes + mtu_bytes - kEthernetMtuBytes, sizeof(JumboBuffer)) - kPacketOverheadBytes;
+  state_ = {.connection = connection};
+  assembler_.discard_fragments();
+}
+
+std::size_t PeerDatagramPath::get_receive_buffer_bytes() const {
+  const DatagramSockets* socket = state_.connection == nullptr ? nullptr : state_.connection->get_datagram_socket();
+  return socket == nullptr ? 0 : socket->get_receive_buffer_bytes();
+}
+
+void PeerDatagramPath::enable_datagrams(std::size_t remote_buffer_bytes) {
+  if (remote_buffer_bytes == 0 || get_receive_buffer_bytes() == 0) return;
+  state_.socket = state_.connection->get_datagram_socket();
+  state_.window_size = get_window_size(remote_buffer_bytes);
+  state_.acknowledgement_step = get_window_size(get_receive_buffer_bytes()) / 4;
+  state_.max_datagram_bytes =
+      kMaxDatagramBytes + std::max(state_.socket->get_route_mtu_bytes(), kEthernetMtuBytes) - kEthernetMtuBytes;
 }
 
 // ---- Sending ----
 
-bool PeerDatagramPath::is_usable(Nanoseconds now_ns) const {
-  return now_ns < state_.usable_until_ns && now_ns >= state_.suspended_until_ns &&
-         state_.sent_number - state_.acknowledged_number < kMaxUnacknowledgedCount;
+bool PeerDatagramPath::can_send(Bytes frames, Nanoseconds now_ns) const {
+  if (now_ns >= state_.usable_until_ns || now_ns < state_.suspended_until_ns) return false;
+  std::uint64_t last_number = state_.sent_number;
+  while (!frames.empty()) {
+    const Bytes body = take_packet_body(frames);
+    if (body.empty()) return false;
+    last_number += get_packet_number_step(body.size() + kPacketOverheadBytes);
+  }
+  return last_number - state_.acknowledged_number <= state_.window_size;
 }
 
 bool PeerDatagramPath::try_send_frames(Bytes frames, Nanoseconds now_ns) {
-  packet_count_ = 0;
-  bool fits =
-      is_usable(now_ns) && frames.size() <= std::max(kMaxPacketsPerBatch * kMaxPacketBodyBytes, max_body_bytes_);
-  for (Bytes rest = frames; fits && !rest.empty();) {
-    fits = pack_frame(take_packet_frame(rest, sizeof(PeerHeader), kMaxPeerFrameBytes));
-  }
-  if (fits) {
-    send_packets(now_ns);
-  } else {
+  if (!can_send(frames, now_ns)) {
     state_.sent_stream_bytes += frames.size();
     if (state_.socket != nullptr) record_copies(frames, now_ns);
+    return false;
   }
-  return fits;
+  while (!frames.empty()) {
+    const Bytes body = take_packet_body(frames);
+    copy_bytes(get_body(), body);
+    send_packet(body.size());
+  }
+  postpone_ping(now_ns);
+  return true;
 }
 
 void PeerDatagramPath::record_copies(Bytes frames, Nanoseconds now_ns) {
@@ -70,72 +109,38 @@ void PeerDatagramPath::record_copies(Bytes frames, Nanoseconds now_ns) {
   state_.copy_expiry_ns = now_ns + kCopyLifetimeNs;
 }
 
-MutableBytes PeerDatagramPath::reserve_body(std::size_t size_bytes) {
-  if (packet_count_ == 0 || body_sizes_[packet_count_ - 1] + size_bytes > max_body_bytes_) {
-    if (packet_count_ == kMaxPacketsPerBatch || size_bytes > max_body_bytes_) return {};
-    body_sizes_[packet_count_++] = 0;
-  }
-  return get_packet_body(output_[packet_count_ - 1]).first(max_body_bytes_).subspan(body_sizes_[packet_count_ - 1]);
-}
-
-bool PeerDatagramPath::pack_frame(Bytes frame) {
-  if (PeerMessageType{load_struct<FrameHeader>(frame).type} == PeerMessageType::kAppendRequest &&
-      frame.size() > sizeof(AppendRequest)) {
-    return pack_append_request(frame);
-  }
-  const MutableBytes room = reserve_body(frame.size());
-  if (room.empty()) return false;
-  copy_bytes(room, frame);
-  body_sizes_[packet_count_ - 1] += frame.size();
-  return true;
-}
-
-// Splits the request between entries. Each part is a complete request that continues the one before.
-bool PeerDatagramPath::pack_append_request(Bytes frame) {
-  auto request = load_struct<AppendRequest>(frame);
-  for (Bytes entries = frame.subspan(sizeof(request)); !entries.empty();) {
-    const MutableBytes room = reserve_body(sizeof(request) + get_entry_size(load_payload_size(entries)));
-    if (room.empty()) return false;
-    Bytes fitting = entries.first(std::min(entries.size(), room.size() - sizeof(request)));
-    const std::byte* const start = fitting.data();
-    EntryId last_id;
-    while (const std::optional<Entry> entry = take_entry(fitting)) last_id = entry->get_id();
-    const std::size_t size_bytes = fitting.data() - start;
-    request.header.frame.size_bytes = sizeof(request) + size_bytes;
-    store_struct(room, request);
-    copy_bytes(room.subspan(sizeof(request)), entries.first(size_bytes));
-    body_sizes_[packet_count_ - 1] += request.header.frame.size_bytes;
-    request.previous_id = last_id;
-    entries = entries.subspan(size_bytes);
-  }
-  return true;
-}
-
-// A ping has the maximum size, so that a path that drops large datagrams is not used.
+// A ping fills a datagram, so that a path that drops large ones is not used.
 void PeerDatagramPath::send_due_ping(Nanoseconds now_ns) {
-  if (state_.socket == nullptr || now_ns < state_.next_ping_ns) return;
-  packet_count_ = 1;
-  body_sizes_[0] = max_body_bytes_;
-  const MutableBytes body = get_packet_body(output_[0]).first(max_body_bytes_);
+  if (state_.socket == nullptr) return;
+  if (now_ns < state_.next_ping_ns) {
+    if (state_.received_number - state_.reported_number > state_.acknowledgement_step) send_packet(0);
+    return;
+  }
+  const MutableBytes body = get_body().first(std::min(state_.max_datagram_bytes, kMaxPingBytes) -
+                                             sizeof(FragmentTrailer) - kPacketOverheadBytes);
   std::ranges::fill(state_.has_unsent_copies ? copies_.write_frames(body) : body, std::byte{0});
-  send_packets(now_ns);
+  send_packet(body.size());
+  postpone_ping(now_ns);
 }
 
-void PeerDatagramPath::send_packets(Nanoseconds now_ns) {
-  std::array<Datagram, kMaxPacketsPerBatch> datagrams;
-  for (std::size_t index = 0; index < packet_count_; ++index) {
-    const PeerPacketHeader header{state_.received_number, ++state_.sent_number, state_.sent_stream_bytes,
-                                  state_.lost_count};
-    if (const std::uint64_t epoch = header.get_key_epoch(); epoch != state_.sending_key.epoch) {
-      state_.sending_key = {epoch, state_.connection->derive_packet_keys(epoch).sending};
-    }
-    datagrams[index].bytes = seal_packet(cipher_, state_.sending_key.key, header, output_[index], body_sizes_[index]);
-    if (!sends_checksums_) continue;
-    const std::size_t size_bytes = datagrams[index].bytes.size();
-    store_struct(std::span(output_[index]).subspan(size_bytes), compute_checksum(datagrams[index].bytes));
-    datagrams[index].bytes = std::span(output_[index]).first(size_bytes + sizeof(std::uint64_t));
+void PeerDatagramPath::send_packet(std::size_t body_size_bytes) {
+  const std::size_t checksum_bytes = sends_checksums_ ? sizeof(std::uint64_t) : 0;
+  const std::size_t size_bytes =
+      sizeof(PeerPacketHeader) + body_size_bytes + (cipher_ != nullptr ? sizeof(PacketCipher::Tag) : checksum_bytes);
+  state_.sent_number += get_packet_number_step(size_bytes);
+  const PeerPacketHeader header{state_.received_number, state_.sent_number, state_.sent_stream_bytes,
+                                state_.lost_count};
+  if (const std::uint64_t epoch = header.get_key_epoch(); epoch != state_.sending_key.epoch) {
+    state_.sending_key = {epoch, state_.connection->derive_packet_keys(epoch).sending};
   }
-  state_.socket->send_datagrams(0, std::span(datagrams).first(packet_count_));
+  const Bytes sealed = seal_packet(cipher_, state_.sending_key.key, header, output_, body_size_bytes);
+  if (sends_checksums_) store_struct(output_.subspan(sealed.size()), compute_checksum(sealed));
+  const Datagram fragments = split_packet(output_, size_bytes, header.packet_number, state_.max_datagram_bytes);
+  state_.socket->send_datagrams(0, {&fragments, 1});
+  state_.reported_number = state_.received_number;
+}
+
+void PeerDatagramPath::postpone_ping(Nanoseconds now_ns) {
   state_.next_ping_ns = now_ns + heartbeat_interval_ns_;
   state_.has_unsent_copies = false;
 }
@@ -144,12 +149,17 @@ void PeerDatagramPath::send_packets(Nanoseconds now_ns) {
 
 Bytes PeerDatagramPath::peek_frame(bool reads_socket, Nanoseconds now_ns) {
   for (std::size_t receive_count = 0;;) {
-    if (!has_packet() && !(reads_socket && ++receive_count <= kMaxReceivesPerCall && receive_packet(now_ns))) return {};
+    if (state_.unread_frames.empty()) {
+      const bool may_receive = has_packet() || (reads_socket && ++receive_count <= kMaxReceivesPerCall);
+      if (!may_receive || !receive_fragment(now_ns)) return {};
+    }
     const Bytes frame = flatlog::peek_frame(state_.unread_frames, sizeof(PeerHeader), kMaxPeerFrameBytes).frame;
     const bool is_due = static_cast<std::int32_t>(state_.received_stream_bytes - state_.required_stream_bytes) >= 0;
     if (!frame.empty() && is_due) return frame;
-    // The connection's bytes are usually close behind. If they are lost, Raft sends them again sooner than TCP does.
-    if (!frame.empty() && now_ns - state_.receive_time_ns < heartbeat_interval_ns_ / 4) return {};
+    if (std::exchange(state_.waiting_stream_bytes, state_.received_stream_bytes) != state_.received_stream_bytes)
+      state_.wait_start_ns = now_ns;
+    // If the connection's bytes stop arriving, Raft sends them again sooner than TCP does.
+    if (!frame.empty() && now_ns - state_.wait_start_ns < heartbeat_interval_ns_ / 4) return {};
     if (!frame.empty()) {
       state_.required_stream_bytes = state_.received_stream_bytes;
       continue;
@@ -158,29 +168,41 @@ Bytes PeerDatagramPath::peek_frame(bool reads_socket, Nanoseconds now_ns) {
   }
 }
 
-bool PeerDatagramPath::receive_packet(Nanoseconds now_ns) {
-  Datagram datagram{input_};
-  if (state_.socket == nullptr || state_.socket->receive_datagrams(0, {&datagram, 1}) == 0) return false;
-  if (!verify_checksum(datagram.bytes) || datagram.bytes.size() < sizeof(PeerPacketHeader)) return true;
-  const auto header = load_struct<PeerPacketHeader>(datagram.bytes);
+bool PeerDatagramPath::receive_fragment(Nanoseconds now_ns) {
+  Datagram& unread = state_.unread_datagrams;
+  if (unread.bytes.empty()) {
+    Datagram received{input_};
+    if (state_.socket == nullptr || state_.socket->receive_datagrams(0, {&received, 1}) == 0) return false;
+    unread = received;
+  }
+  const MutableBytes datagram = take_segment(unread.bytes, unread.segment_size_bytes);
+  const MutableBytes packet = assembler_.add_fragment(datagram, state_.received_number);
+  if (!packet.empty()) handle_packet(packet, now_ns);
+  return true;
+}
+
+void PeerDatagramPath::handle_packet(MutableBytes packet, Nanoseconds now_ns) {
+  const std::uint64_t step = get_packet_number_step(packet.size());
+  if (!verify_checksum(packet) || packet.size() < sizeof(PeerPacketHeader)) return;
+  const auto header = load_struct<PeerPacketHeader>(packet);
   // An acknowledgement of an unsent packet comes from an earlier connection between the same ports.
-  if (header.packet_number <= state_.received_number || header.acknowledged_number > state_.sent_number) return true;
+  if (header.packet_number < state_.received_number + step || header.acknowledged_number > state_.sent_number) return;
   const std::uint64_t epoch = header.get_key_epoch();
   const EpochKey key = epoch == state_.receiving_key.epoch
                            ? state_.receiving_key
                            : EpochKey{epoch, state_.connection->derive_packet_keys(epoch).receiving};
-  const std::optional<Bytes> body = open_packet(cipher_, key.key, datagram.bytes);
-  if (!body) return true;
+  const std::optional<Bytes> body = open_packet(cipher_, key.key, packet);
+  if (!body) return;
   state_.receiving_key = key;
-  state_.lost_count += header.packet_number - std::exchange(state_.received_number, header.packet_number) - 1;
+  const std::uint64_t gap = header.packet_number - std::exchange(state_.received_number, header.packet_number) - step;
+  state_.lost_count += (gap + kNumbersPerLoss - 1) / kNumbersPerLoss;
   handle_acknowledgement(header, now_ns);
   state_.unread_frames = *body;
   // Packets that wait for the same bytes share one timeout.
   if (header.stream_bytes != std::exchange(state_.announced_stream_bytes, header.stream_bytes)) {
     state_.required_stream_bytes = header.stream_bytes;
-    state_.receive_time_ns = now_ns;
+    state_.wait_start_ns = now_ns;
   }
-  return true;
 }
 
 bool PeerDatagramPath::verify_checksum(MutableBytes& packet) {
@@ -207,7 +229,7 @@ void PeerDatagramPath::handle_acknowledgement(const PeerPacketHeader& header, Na
         std::clamp(is_persistent ? kSuspensionFactor * state_.suspension_ns : 0, kMinSuspensionNs, kMaxSuspensionNs);
     state_.suspended_until_ns = now_ns + state_.suspension_ns;
   }
-  if (is_congested || !was_usable || header.acknowledged_number - state_.period_start_number >= kPeriodPacketCount) {
+  if (is_congested || !was_usable || header.acknowledged_number - state_.period_start_number >= kPeriodNumberCount) {
     state_.period_start_number = header.acknowledged_number;
     state_.period_start_lost_count = header.lost_count;
   }

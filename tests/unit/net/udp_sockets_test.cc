@@ -92,6 +92,18 @@ TEST_P(UdpSocketsTest, FailedDatagramDoesNotStopItsBatch) {
             (std::set<std::size_t>{1, 3}));
 }
 
+TEST_P(UdpSocketsTest, SegmentsArriveAsDatagramsAlsoIfTheKernelRefusesOffload) {
+  for (const int has_no_checksum : {0, 1}) {
+    // The kernel refuses segments with EINVAL on a socket that sends no checksums.
+    set_option(client_->get_descriptors()[0].get(), SOL_SOCKET, SO_NO_CHECK, has_no_checksum);
+    send_pattern(*client_, 0, {.remote = node_endpoint_, .segment_size_bytes = 100}, 4050);
+    std::multiset<std::size_t> sizes;
+    while (sizes.size() < 41) sizes.insert(receive_datagram(*node_).bytes.size());
+    EXPECT_EQ(sizes.count(100), 40);
+    EXPECT_EQ(sizes.count(50), 1);
+  }
+}
+
 // Until it is connected, a new socket receives the datagrams of every sender to its port.
 TEST_P(UdpSocketsTest, ConnectedSocketDeliversNoDatagramOfAnotherSender) {
   ASSERT_EQ(listen(tcp_socket_.get(), 1), 0);
@@ -116,6 +128,10 @@ TEST_P(UdpSocketsTest, ConnectedSocketDeliversNoDatagramOfAnotherSender) {
     std::size_t size_bytes = 0;
     while (size_bytes == 0) size_bytes = receive_datagram(*connected).bytes.size();
     ASSERT_EQ(size_bytes, 2);
+    send_pattern(*peer, 0, {.segment_size_bytes = 100}, 250);
+    Datagram coalesced;
+    while (coalesced.bytes.empty()) coalesced = receive_datagram(*connected);
+    ASSERT_EQ(std::pair(coalesced.bytes.size(), coalesced.segment_size_bytes), std::pair(250UL, 100UL));
   }
 }
 

@@ -35,6 +35,14 @@ Frame create_frame(Term term) {
   return frame;
 }
 
+// Too large for a packet.
+Frame create_largest_frame() {
+  Frame frame = create_frame(1);
+  frame.resize(kMaxPeerFrameBytes);
+  store_struct(frame, make_frame_header(PeerMessageType::kCommitNotice, frame.size()));
+  return frame;
+}
+
 Frame create_append_request(std::size_t entry_count, std::size_t payload_size_bytes) {
   Frame frame(sizeof(AppendRequest));
   const EntryId first_previous_id{100, 3, 77};
@@ -53,10 +61,16 @@ class PeerDatagramPathTest : public testing::Test {
  protected:
   struct Side {
     Side(std::uint64_t index, PacketCipher& cipher, Arena& arena)
-        : connection(index), path(&cipher, kHeartbeatIntervalNs, arena) {
-      path.attach_connection(&connection);
+        : connection(index), path(&cipher, kHeartbeatIntervalNs, send_buffer, arena) {
+      start_path();
     }
 
+    void start_path(std::size_t remote_buffer_bytes = kDefaultReceiveBufferBytes) {
+      path.attach_connection(&connection);
+      path.enable_datagrams(remote_buffer_bytes);
+    }
+
+    Frame send_buffer = Frame(kFragmentBufferBytes);
     MemoryConnection connection;
     PeerDatagramPath path;
   };
@@ -111,8 +125,8 @@ class PlaintextPacketTest : public PeerDatagramPathTest {
  protected:
   void use_plaintext(Side& side, bool sends_checksums) {
     std::destroy_at(&side.path);
-    std::construct_at(&side.path, nullptr, kHeartbeatIntervalNs, arena_, sends_checksums);
-    side.path.attach_connection(&side.connection);
+    std::construct_at(&side.path, nullptr, kHeartbeatIntervalNs, side.send_buffer, arena_, sends_checksums);
+    side.start_path();
   }
 };
 
@@ -140,36 +154,92 @@ TEST_F(PlaintextPacketTest, OneSideMayLackChecksums) {
   }
 }
 
-TEST_F(PeerDatagramPathTest, AppendRequestIsSplitIntoRequestsThatContinueEachOther) {
-  exchange_pings();
-  const Frame whole = create_append_request(20, 130);
-  ASSERT_TRUE(try_send(whole));
-  EXPECT_THAT(get_sent_packets(), testing::AllOf(SizeIs(4), testing::Each(SizeIs(testing::Le(kMaxDatagramBytes)))));
-  EntryId previous_id = load_struct<AppendRequest>(whole).previous_id;
-  for (const Frame& frame : deliver_to_follower()) {
-    const auto request = load_struct<AppendRequest>(frame);
-    EXPECT_EQ(request.previous_id, previous_id);
-    EXPECT_EQ(request.commit_index, 99);
-    Bytes entries = Bytes(frame).subspan(sizeof(request));
-    while (const std::optional<Entry> entry = take_entry(entries)) {
-      EXPECT_TRUE(verify_entry(*entry, previous_id));
-      previous_id = entry->get_id();
-    }
-    EXPECT_TRUE(entries.empty());
-  }
-  EXPECT_EQ(previous_id.index, 120);
+TEST_F(PeerDatagramPathTest, PeerThatAnnouncesNoBufferIsSentNothing) {
+  leader_.start_path(0);
+  leader_.path.send_due_ping(now_ns_);
+  EXPECT_FALSE(try_send());
+  EXPECT_THAT(get_sent_packets(), IsEmpty());
 }
 
-TEST_F(PeerDatagramPathTest, BatchAboveFourPacketsOrWithALargeEntrySendsNothing) {
+TEST_F(PeerDatagramPathTest, WindowFollowsTheRemoteBuffer) {
+  leader_.start_path(2 * kDefaultReceiveBufferBytes);
   exchange_pings();
-  EXPECT_FALSE(try_send(create_append_request(5, 700)));
-  EXPECT_FALSE(try_send(create_append_request(1, kMaxPacketBodyBytes)));
+  int sent_count = 0;
+  while (sent_count < 1000 && try_send(create_append_request(1, 2000))) ++sent_count;
+  EXPECT_EQ(sent_count, 128);  // Of two fragments each.
+}
+
+TEST_F(PeerDatagramPathTest, ReceiverWithoutFramesKeepsTheWindowOpen) {
+  exchange_pings();
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(try_send());
+    deliver_to_follower();
+    follower_.path.send_due_ping(now_ns_);
+    deliver_packets(follower_, leader_);
+  }
+}
+
+TEST_F(PeerDatagramPathTest, FragmentsAreJoinedInAnyOrderAndDespiteDuplicates) {
+  for (const std::size_t entry_count : {1, 7, 20, 300}) {
+    exchange_pings();
+    const Frame request = create_append_request(entry_count, 130);
+    ASSERT_TRUE(try_send(request));
+    auto& packets = get_sent_packets();
+    EXPECT_THAT(packets, testing::AllOf(SizeIs(get_packet_number_step(request.size() + kPacketOverheadBytes)),
+                                        testing::Each(SizeIs(testing::Le(kMaxDatagramBytes)))));
+    std::ranges::reverse(packets);
+    packets.push_front(Frame(packets.front()));
+    packets.push_back(Frame(packets.back()));
+    EXPECT_THAT(deliver_to_follower(), ElementsAre(request));
+  }
+}
+
+TEST_F(PeerDatagramPathTest, CoalescedDatagramsMayHoldSeveralPackets) {
+  exchange_pings();
+  const Frame request = create_append_request(1, 2 * kMinFragmentBytes - kPacketOverheadBytes - 168);
+  ASSERT_TRUE(try_send(request) && try_send(request) && try_send(create_frame(1)));
+  ASSERT_THAT(get_sent_packets(), SizeIs(5));
+  Frame& coalesced = follower_.connection.socket.input.emplace_back();
+  for (const Frame& datagram : get_sent_packets()) std::ranges::copy(datagram, std::back_inserter(coalesced));
+  follower_.connection.socket.input_segment_size_bytes = kMaxDatagramBytes;
+  EXPECT_THAT(take_frames(follower_), ElementsAre(request, request, create_frame(1)));
+}
+
+TEST_F(PeerDatagramPathTest, LostFragmentLosesOnlyItsPacket) {
+  exchange_pings();
+  const Frame request = create_append_request(20, 130);
+  ASSERT_TRUE(try_send(create_append_request(20, 131)) && try_send(request));
+  get_sent_packets().pop_front();
+  EXPECT_THAT(deliver_to_follower(), ElementsAre(request));
+}
+
+TEST_F(PeerDatagramPathTest, BatchIsSplitBetweenFramesUnlessOneExceedsAPacket) {
+  exchange_pings();
+  const Frame request = create_append_request(10, 4000);
+  Frame batch = request;
+  std::ranges::copy(request, std::back_inserter(batch));
+  ASSERT_TRUE(try_send(batch));
+  EXPECT_THAT(deliver_to_follower(), ElementsAre(request, request));
+  EXPECT_FALSE(try_send(create_largest_frame()));
   EXPECT_THAT(get_sent_packets(), IsEmpty());
+}
+
+TEST_F(PeerDatagramPathTest, PacketWaitsWhileTheConnectionDeliversItsBacklog) {
+  exchange_pings();
+  const Frame large = create_largest_frame();
+  for (int count = 0; count < 10; ++count) ASSERT_FALSE(try_send(large));
+  ASSERT_TRUE(try_send());
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(deliver_to_follower(), IsEmpty());
+    now_ns_ += kHeartbeatIntervalNs / 5;
+    follower_.path.record_connection_frame(large);
+  }
+  EXPECT_THAT(take_frames(follower_), ElementsAre(create_frame(1)));
 }
 
 TEST_F(PeerDatagramPathTest, PacketWaitsForEarlierBytesOfTheConnectionUntilATimeout) {
   exchange_pings();
-  const Frame large = create_append_request(1, kMaxPacketBodyBytes);
+  const Frame large = create_largest_frame();
   ASSERT_TRUE(!try_send(large) && try_send(create_frame(1)));
   EXPECT_THAT(deliver_to_follower(), IsEmpty());
   follower_.path.record_connection_frame(large);
@@ -207,7 +277,7 @@ TEST_F(PeerDatagramPathTest, RepeatedOvertakenForgedAndReflectedPacketsAreIgnore
   ASSERT_TRUE(try_send(create_frame(1)) && try_send(create_frame(2)) && try_send(create_frame(3)));
   const auto packets = std::exchange(get_sent_packets(), {});
   Frame forged = packets[2];
-  forged.back() ^= std::byte{1};
+  forged[forged.size() - sizeof(FragmentTrailer) - 1] ^= std::byte{1};
   follower_.connection.socket.input = {forged, Frame(5), packets[1], packets[1], packets[0], packets[2]};
   EXPECT_THAT(take_frames(follower_), ElementsAre(create_frame(2), create_frame(3)));
   leader_.connection.socket.input = packets;
@@ -235,8 +305,9 @@ TEST_F(PeerDatagramPathTest, MoreThanEightLossesInAPeriodSuspendIt) {
 }
 
 TEST_F(PeerDatagramPathTest, SuspensionGrowsWhileTheLossPersists) {
+  const Frame eight_fragments = create_append_request(10, 1000);
   const auto measure_suspension_ms = [&] {
-    for (int loss_count = 0; loss_count < 9; ++loss_count) EXPECT_TRUE(try_send());
+    for (int loss_count = 0; loss_count < 9; ++loss_count) EXPECT_TRUE(try_send(eight_fragments));
     get_sent_packets().clear();
     exchange_pings();
     const Nanoseconds start_ns = now_ns_;
@@ -256,7 +327,7 @@ TEST_F(PeerDatagramPathTest, KeyChangesWithTheEpoch) {
   constexpr std::uint64_t kEpochPacketCount = 1U << 22U;
   exchange_pings();
   const Frame frame = create_frame(1);
-  const auto get_last_epoch = [&] { return load_struct<std::uint64_t>(Bytes(get_sent_packets().back()).last(16)); };
+  const auto get_last_epoch = [&] { return load_struct<std::uint64_t>(Bytes(get_sent_packets().back()).last(16 + sizeof(FragmentTrailer))); };
   for (std::uint64_t number = 2; number < kEpochPacketCount; ++number) {
     ASSERT_TRUE(try_send(frame));
     if (number % 128 != 0) continue;
