@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "config/config_file.h"
 
 namespace flatlog {
 
@@ -28,6 +29,12 @@ Placement Config::get_placement(ReplicaId id) const {
     node->site.copy(placement.site.data(), placement.site.size());
   }
   return placement;
+}
+
+ReplicationMode Config::get_replication_mode() const {
+  const bool has_one_host = std::ranges::all_of(
+      nodes, [&](const NodeConfig& node) { return get_canonical_host(node) == get_canonical_host(nodes.front()); });
+  return replication_mode == ReplicationMode::kAuto && has_one_host ? ReplicationMode::kDirect : replication_mode;
 }
 
 Membership Config::get_founding_membership() const {

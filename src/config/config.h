@@ -12,6 +12,7 @@
 #include "io/disk.h"
 #include "protocol/membership.h"
 #include "protocol/placement.h"
+#include "protocol/replication_mode.h"
 
 namespace flatlog {
 
@@ -73,6 +74,7 @@ struct Config {
   std::size_t max_window_slots = 1 << 20;  // Sum of all sessions' window sizes.
   Nanoseconds session_timeout_ns = 60 * kSecond;
 
+  ReplicationMode replication_mode = ReplicationMode::kAuto;
   Nanoseconds heartbeat_interval_ns = 5 * kMillisecond;
   Nanoseconds election_timeout_ns = 100 * kMillisecond;  // The minimum; the maximum is 1.5 times this.
   Nanoseconds recovery_timeout_ns = 2 * kSecond;
@@ -105,6 +107,8 @@ struct Config {
   [[nodiscard]] Address get_address(const Member& member) const;
   // Has no site and the default priority if the file lacks `id`. Does not allocate.
   [[nodiscard]] Placement get_placement(ReplicaId id) const;
+  // Resolves kAuto to kDirect if all nodes share one host, because no link lies between them.
+  [[nodiscard]] ReplicationMode get_replication_mode() const;
   [[nodiscard]] Membership get_founding_membership() const;
   // Of the [[replica]] tables. The founding members may all have been replaced.
   [[nodiscard]] std::size_t count_replicas() const;

@@ -198,6 +198,9 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"subscriber_timeout_ms", make_integer_codec(FIELD(subscriber_timeout_ns), 100, kHourMs, kMillisecond),
      "A consumer that accepts nothing for this long is disconnected."},
 
+    {"replication_mode", make_enum_codec(FIELD(replication_mode), {"auto", "direct", "relayed"}),
+     R"("relayed": the fastest followers forward entries to the others. "auto": only while the leader's link is full.)",
+     true},
     {"heartbeat_interval_ms", make_integer_codec(FIELD(heartbeat_interval_ns), 1, kHourMs, kMillisecond),
      "Between the leader's heartbeats."},
     {"election_timeout_ms", make_integer_codec(FIELD(election_timeout_ns), 3, kHourMs, kMillisecond),

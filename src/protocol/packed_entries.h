@@ -19,7 +19,10 @@ struct PackedTrailer {
 
 // Returns where the entries start in a frame of `type`, packed or not, or 0 if that type has none.
 constexpr std::size_t get_entries_offset(std::uint16_t type) {
-  return PeerMessageType(type & ~kPackedTypeFlag) == PeerMessageType::kAppendRequest ? sizeof(AppendRequest) : 0;
+  const auto unpacked_type = static_cast<PeerMessageType>(type & ~kPackedTypeFlag);
+  const bool has_entries =
+      unpacked_type == PeerMessageType::kAppendRequest || unpacked_type == PeerMessageType::kRelayedEntries;
+  return has_entries ? sizeof(AppendRequest) : 0;
 }
 
 // Each frame with entries has this field at the same offset.

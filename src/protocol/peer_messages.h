@@ -25,6 +25,8 @@ enum class PeerMessageType : std::uint16_t {
   kSettingsReport = 8,
   kClockNotice = 9,
   kCommitNotice = 13,
+  kRelayRequest = 17,    // Both only to a peer of kRelayFeatureLevel.
+  kRelayedEntries = 19,  // An AppendRequest whose fields after read_round are 0, from a follower.
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
   kPlacementNotice = 15,       // Only to a peer of kPlacementFeatureLevel.
   // The fast handover, from kHandoverFeatureLevel.
@@ -50,6 +52,7 @@ inline constexpr std::uint8_t kTermClockFeatureLevel = 3;
 inline constexpr std::uint8_t kPlacementFeatureLevel = 3;
 inline constexpr std::uint8_t kHandoverFeatureLevel = 3;
 inline constexpr std::uint8_t kPackedFeatureLevel = 3;  // See packed_entries.h.
+inline constexpr std::uint8_t kRelayFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
@@ -127,6 +130,18 @@ struct AppendRequest {
   std::uint32_t is_fetch_needed = 0;           // The recipient is too far behind to be sent entries.
   // The recipient has reported another build_id, and responds whenever it has applied entries.
   std::uint32_t needs_results = 0;
+};
+
+// Asks a follower to send the leader's entries after previous_index, up to last_id, to another member.
+struct RelayRequest {
+  PeerHeader header;
+  std::uint64_t recipient_id = 0;
+  Index previous_index = 0;
+  EntryId last_id;
+  // For the recipient, as in an AppendRequest.
+  Index commit_index = 0;
+  std::uint64_t stream_id = 0;
+  std::uint64_t read_round = 0;
 };
 
 enum class AppendStatus : std::uint64_t {

@@ -18,6 +18,9 @@ std::size_t get_min_frame_size(PeerMessageType type) {
     case PeerMessageType::kPreVoteResponse:
     case PeerMessageType::kVoteResponse:
       return 104;
+    case PeerMessageType::kRelayRequest:
+      return sizeof(RelayRequest);
+    case PeerMessageType::kRelayedEntries:
     case PeerMessageType::kAppendRequest:
     case PeerMessageType::kMissingEntries:
       return sizeof(AppendRequest);
@@ -328,6 +331,14 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
       return handle_append_request(peer, load_struct<AppendRequest>(frame), frame.subspan(sizeof(AppendRequest)));
     case PeerMessageType::kAppendResponse:
       if (leader != nullptr) leader->handle_append_response(peer, load_extended_struct<AppendResponse>(frame));
+      break;
+    case PeerMessageType::kRelayRequest:
+      if (follower != nullptr && follower->get_leader_id() == peer.id)
+        follower->relay_entries(load_struct<RelayRequest>(frame));
+      break;
+    case PeerMessageType::kRelayedEntries:
+      if (follower != nullptr && follower->get_leader_id() != 0)
+        follower->handle_relayed_entries(load_struct<AppendRequest>(frame), frame.subspan(sizeof(AppendRequest)));
       break;
     case PeerMessageType::kSettingsReport:
       if (leader != nullptr) leader->handle_report(peer, load_extended_struct<SettingsReport>(frame));

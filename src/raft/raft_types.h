@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "protocol/peer_messages.h"
+#include "protocol/replication_mode.h"
 #include "raft/peer_table.h"
 
 namespace flatlog {
@@ -26,6 +27,7 @@ struct RaftOptions {
   Nanoseconds recovery_timeout_ns = 0;
   Nanoseconds disk_stall_timeout_ns = 0;
   std::size_t max_append_bytes = 0;  // Entries per frame; at least kMaxEntryBytes.
+  ReplicationMode replication_mode = ReplicationMode::kDirect;
   ClusterSettings local_settings;
   std::uint64_t random_seed = 0;
   StateMachineVersion min_state_machine_version = 1;

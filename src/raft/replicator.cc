@@ -12,6 +12,8 @@ constexpr std::size_t kResumeLagDivisor = 32;  // A fetching follower this close
 constexpr int kMaxAppendsPerCycle = 8;
 // An idle leader announces a new commit index after this fraction of the heartbeat interval.
 constexpr int kCommitNoticeDivisor = 10;
+// While followers relay, the link has little room for the 300 bytes of headers that each batch takes.
+constexpr Nanoseconds kMinRelayingIntervalNs = 20 * kMicrosecond;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ void Replicator::reset_progress(const Peer& peer) {
                                 .stream_id = ++last_stream_id_,
                                 .apply_delay = {context_.log.get_commit_index(), context_.apply_clock_ns},
                                 .relative_apply_delay = {context_.applied_results.index, context_.now_ns}};
+  relay_planner_.forget_peer(peer);
 }
 
 // The leader writes in parallel with its followers, so it counts only its durable index (dissertation, section 10.2.1).
@@ -64,12 +67,15 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   CHECK_LE(std::max(progress.verified_match_index, progress.intact_match_index), progress.match_index);
   CHECK_LE(progress.match_index, progress.received_index);
   record_results(progress, response);
+  progress.pacer.record_response(response.received_index, now_ns);
+  relay_planner_.record_response(peer);
   if (response.stream_id != progress.stream_id) return;
   const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, kResumeLagDivisor)
                                                  : response.status != AppendStatus::kAccepted;
   if (!needs_rewind) return;
   progress.is_fetching = false;
   progress.next_index = response.received_index + 1;
+  progress.pacer.forget_batches();
   progress.stream_id = ++last_stream_id_;
   if (response.status == AppendStatus::kBusy) progress.resume_ns = now_ns + context_.options.heartbeat_interval_ns;
 }
@@ -95,7 +101,13 @@ bool Replicator::needs_results(const Progress& progress) const {
 }
 
 void Replicator::send_appends(const Announcement& announcement) {
-  for (Peer* peer : context_.peers.get_others()) replicate_to(*peer, announcement);
+  relay_planner_.update_due_routes();
+  // A relay request follows the entries that it names.
+  for (const bool is_relayed : {false, true}) {
+    for (Peer* peer : context_.peers.get_others()) {
+      if ((relay_planner_.get_relay(*peer) != nullptr) == is_relayed) replicate_to(*peer, announcement);
+    }
+  }
 }
 
 void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
@@ -108,22 +120,61 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
     progress.last_send_ns = 0;
   }
   if (progress.is_fetching) progress.next_index = log.get_last_index() + 1;
-  if (context_.now_ns >= progress.resume_ns) {
-    for (int count = 0; count < kMaxAppendsPerCycle && progress.next_index <= log.get_last_index(); ++count) {
-      const Index last_index = log.get_ring().find_last_fitting(progress.next_index, log.get_last_index(),
-                                                                context_.options.max_append_bytes);
-      if (!send_append(peer, last_index, announcement)) return;
-    }
-  }
+  const bool is_relayed = relay_planner_.get_relay(peer) != nullptr;
+  const Index previous_next_index = progress.next_index;
+  // Within a batch interval, only a full frame or a heartbeat is sent.
+  const bool is_batch_due = is_relayed || progress.pacer.is_batch_due(context_.now_ns);
+  if (context_.now_ns >= progress.resume_ns && (is_batch_due || has_full_frame(progress))) send_entries(peer, announcement);
   const bool has_new_commit = progress.sent_commit_index < log.get_commit_index() && !progress.is_fetching;
   const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
   // A member applies only what it knows to be committed.
   const Nanoseconds notice_delay_ns = needs_results(progress) ? 0 : heartbeat_ns / kCommitNoticeDivisor;
-  const Nanoseconds interval_ns =
-      std::min(has_new_commit ? notice_delay_ns : heartbeat_ns, context_.timing.liveness_interval_ns);
-  if (progress.sent_read_round < announcement.read_round || context_.now_ns - progress.last_send_ns >= interval_ns) {
-    send_append(peer, progress.next_index - 1, announcement);
+  const Nanoseconds interval_ns = has_new_commit ? notice_delay_ns : heartbeat_ns;
+  // The fastest quorum confirms reads, so a relayed follower's round waits for its next entries or heartbeat.
+  const bool has_new_round = progress.sent_read_round < announcement.read_round && !is_relayed;
+  const bool is_notice_due = context_.now_ns - std::max(progress.last_send_ns, progress.last_relay_ns) >= interval_ns;
+  bool has_sent = progress.next_index != previous_next_index;
+  if ((is_batch_due && (has_new_round || is_notice_due)) || context_.now_ns - progress.last_send_ns >= heartbeat_ns)
+    has_sent |= send_append(peer, progress.next_index - 1, announcement);
+  if (!has_sent || progress.is_fetching) return;
+  progress.pacer.record_batch(progress.next_index - 1, context_.now_ns,
+                              relay_planner_.is_relaying() ? kMinRelayingIntervalNs : 0);
+  if (progress.next_index != previous_next_index) relay_planner_.record_send(peer);
+}
+
+bool Replicator::has_full_frame(const Progress& progress) const {
+  return context_.log.get_ring().get_bytes_after(progress.next_index - 1) >= max_append_bytes_;
+}
+
+void Replicator::send_entries(Peer& peer, const Announcement& announcement) {
+  const Progress& progress = get_progress(peer);
+  const Peer* relay = relay_planner_.get_relay(peer);
+  const Index end_index = relay == nullptr ? context_.log.get_last_index() : get_progress(*relay).next_index - 1;
+  for (int count = 0; count < kMaxAppendsPerCycle && progress.next_index <= end_index; ++count) {
+    const Index last_index = context_.log.get_ring().find_last_fitting(progress.next_index, end_index, max_append_bytes_);
+    if (relay != nullptr) {
+      send_relay_request(peer, *relay, last_index, announcement);
+    } else if (!send_append(peer, last_index, announcement)) {
+      return;
+    }
   }
+}
+
+void Replicator::send_relay_request(const Peer& peer, const Peer& relay, Index last_index,
+                                    const Announcement& announcement) {
+  Progress& progress = get_mutable_progress(peer);
+  const RelayRequest request{.header = context_.make_header(PeerMessageType::kRelayRequest, sizeof(RelayRequest)),
+                             .recipient_id = peer.id,
+                             .previous_index = progress.next_index - 1,
+                             .last_id = context_.log.get_ring().get_entry_id(last_index),
+                             .commit_index = context_.log.get_commit_index(),
+                             .stream_id = progress.stream_id,
+                             .read_round = announcement.read_round};
+  context_.host.send_frame(relay, view_bytes(request));
+  progress.next_index = last_index + 1;
+  progress.last_relay_ns = context_.now_ns;
+  progress.sent_commit_index = request.commit_index;
+  progress.sent_read_round = request.read_round;
 }
 
 bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& announcement) {
@@ -136,8 +187,11 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
     header.frame.reserved |= kNoResponseFlag;
   }
   if (is_new_member(context_, peer)) header.frame.reserved |= kNewMemberFlag;
+  // A heartbeat overtakes relayed entries, so it follows index 0, which every log matches.
+  const bool is_relayed = relay_planner_.get_relay(peer) != nullptr && !progress.is_fetching;
+  const EntryId previous_id = is_relayed ? EntryId() : context_.log.get_ring().get_entry_id(progress.next_index - 1);
   const AppendRequest request{.header = header,
-                              .previous_id = context_.log.get_ring().get_entry_id(progress.next_index - 1),
+                              .previous_id = previous_id,
                               .commit_index = context_.log.get_commit_index(),
                               .stream_id = progress.stream_id,
                               .read_round = announcement.read_round,
@@ -146,7 +200,7 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
                               .is_fetch_needed = progress.is_fetching ? 1U : 0U,
                               .needs_results = needs_results(progress) ? 1U : 0U};
   context_.record_request(peer);
-  if (!context_.host.send_append(peer, request, last_index)) return false;
+  if (!context_.host.send_append(peer, request, is_relayed ? 0 : last_index)) return false;
   progress.next_index = last_index + 1;
   progress.last_send_ns = context_.now_ns;
   progress.sent_commit_index = request.commit_index;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "raft/append_pacer.h"
 #include "raft/raft_context.h"
 #include "raft/recovery/recovery_quorum.h"
+#include "raft/relay_planner.h"
 
 namespace flatlog {
 
@@ -24,7 +26,9 @@ struct Progress {
   std::uint64_t stream_id = 0;  // Changes on each rewind. Rejections of other streams are obsolete.
   bool is_fetching = false;     // It gets only heartbeats, and takes committed entries in the background.
   Nanoseconds resume_ns = 0;    // No entries are sent before this time.
-  Nanoseconds last_send_ns = 0;
+  Nanoseconds last_send_ns = 0;  // Of an append request.
+  Nanoseconds last_relay_ns = 0;
+  AppendPacer pacer;
   Index sent_commit_index = 0;
   std::uint64_t sent_read_round = 0;
 
@@ -85,13 +89,18 @@ class Replicator {
   [[nodiscard]] bool needs_results(const Progress& progress) const;
   void record_results(Progress& progress, const AppendResponse& response);
   void replicate_to(Peer& peer, const Announcement& announcement);
+  [[nodiscard]] bool has_full_frame(const Progress& progress) const;
+  void send_entries(Peer& peer, const Announcement& announcement);
   bool send_append(Peer& peer, Index last_index, const Announcement& announcement);
+  void send_relay_request(const Peer& peer, const Peer& relay, Index last_index, const Announcement& announcement);
 
   RaftContext& context_;
   const RecoveryQuorum& recovery_;
   const Index term_start_index_ = context_.log.get_last_index() + 1;
   const Nanoseconds term_start_ns_ = context_.now_ns;
+  const std::size_t max_append_bytes_ = std::min(context_.options.max_append_bytes, kMaxPacketEntryBytes);
   PerPeer<Progress> progress_{};
+  RelayPlanner relay_planner_{context_, progress_};
   std::uint64_t last_stream_id_ = 0;
   bool has_seen_other_build_ = false;
 };

@@ -44,14 +44,14 @@ bool can_extend_batch(std::size_t size_bytes, bool has_checksum) {
 // If `next`, which follows `previous` in memory, continues it, makes `previous` carry both and returns true.
 bool merge_append_requests(MutableBytes& previous, Index previous_last_index, Bytes next) {
   const auto is_append = [](Bytes frame) {
-    return !frame.empty() && PeerMessageType{load_struct<FrameHeader>(frame).type} == PeerMessageType::kAppendRequest;
+    return !frame.empty() && get_entries_offset(load_struct<FrameHeader>(frame).type) != 0;
   };
   if (!is_append(previous) || !is_append(next) || previous.size() + next.size() > kMaxMergedBytes) return false;
   const auto first = load_struct<AppendRequest>(previous);
   auto merged = load_struct<AppendRequest>(next);
   const Index last_index = std::max(first.previous_id.index, previous_last_index);
   // A leader never replaces an entry, so within one term the index identifies it.
-  if (merged.header.term != first.header.term || merged.stream_id != first.stream_id ||
+  if (merged.header.frame.type != first.header.frame.type || merged.header.term != first.header.term || merged.stream_id != first.stream_id ||
       merged.previous_id.index != last_index) {
     return false;
   }

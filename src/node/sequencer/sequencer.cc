@@ -38,6 +38,7 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
           .disk_stall_timeout_ns = config.disk_stall_timeout_ns,
           .max_append_bytes =
               std::clamp(config.queue_size_bytes / 8, kMaxEntryBytes, kMaxPeerFrameBytes - sizeof(AppendRequest)),
+          .replication_mode = config.get_replication_mode(),
           .local_settings = parts.state.get_local_settings(),
           .random_seed = random_seed,
           .min_state_machine_version = parts.state.get_type().min_version,

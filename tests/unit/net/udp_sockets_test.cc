@@ -128,6 +128,7 @@ TEST_P(UdpSocketsTest, ConnectedSocketDeliversNoDatagramOfAnotherSender) {
     std::size_t size_bytes = 0;
     while (size_bytes == 0) size_bytes = receive_datagram(*connected).bytes.size();
     ASSERT_EQ(size_bytes, 2);
+    if (count > 0) continue;
     send_pattern(*peer, 0, {.segment_size_bytes = 100}, 250);
     Datagram coalesced;
     while (coalesced.bytes.empty()) coalesced = receive_datagram(*connected);

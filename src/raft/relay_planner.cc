@@ -1,0 +1,188 @@
+#include "raft/relay_planner.h"
+
+#include "base/logging.h"
+#include "raft/replicator.h"
+
+namespace flatlog {
+namespace {
+
+// A route has a queue above this delay plus a quarter of its round trip, if it also holds this many bytes.
+constexpr Nanoseconds kMinQueueDelayNs = 400 * kMicrosecond;
+constexpr std::size_t kMinQueueBytes = 32 * kKibibyte;
+// Well below the 4 ms of queue at which admission starts to refuse.
+constexpr Nanoseconds kMinCongestionDurationNs = kMillisecond;
+// Only direct replication shows whether the link is still too slow, and each attempt builds a queue if it is.
+constexpr Nanoseconds kMinRelayDurationNs = 2 * kSecond;
+constexpr Nanoseconds kMaxRelayDurationNs = 32 * kSecond;
+constexpr int kRelayDurationFactor = 4;
+constexpr Nanoseconds kRelayRetryIntervalNs = 2 * kSecond;
+constexpr int kResponseHeartbeatCount = 2;
+constexpr int kWriteDelayGainDivisor = 16;
+
+}  // namespace
+
+const Progress& RelayPlanner::get_progress(const Peer& peer) const {
+  return progress_[context_.peers.get_slot_index(peer)];
+}
+
+void RelayPlanner::forget_peer(const Peer& peer) {
+  get_route(peer) = {};
+  next_update_ns_ = 0;
+}
+
+void RelayPlanner::record_send(const Peer& peer) {
+  Route& route = get_route(peer);
+  if (route.sample_index) return;
+  route.sample_index = get_progress(peer).next_index - 1;
+  route.sample_start_ns = context_.now_ns;
+}
+
+void RelayPlanner::record_response(const Peer& peer) {
+  if (context_.options.replication_mode == ReplicationMode::kDirect) return;
+  Route& route = get_route(peer);
+  if (route.sample_index && get_progress(peer).match_index >= *route.sample_index) {
+    const Nanoseconds sample_ns = context_.now_ns - route.sample_start_ns;
+    route.write_delay_ns += (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
+    route.sample_index.reset();
+  }
+  detect_relay_failure(peer);
+  if (route.relay != nullptr || !has_queue(peer)) {
+    route.congestion_start_ns = 0;
+  } else if (route.congestion_start_ns == 0) {
+    route.congestion_start_ns = context_.now_ns;
+  } else if (!is_relaying_ && is_link_saturated()) {
+    next_update_ns_ = 0;
+  }
+}
+
+// Only responses count, so a recipient that has paused does not blame its relay.
+void RelayPlanner::detect_relay_failure(const Peer& peer) {
+  Route& route = get_route(peer);
+  const Progress& progress = get_progress(peer);
+  const bool has_progress = std::exchange(route.received_index, progress.received_index) != progress.received_index;
+  if (route.relay == nullptr || has_progress || progress.received_index >= context_.log.get_last_index()) {
+    route.stall_start_ns = 0;
+    return;
+  }
+  if (route.stall_start_ns == 0) route.stall_start_ns = context_.now_ns;
+  const Nanoseconds round_trips_ns =
+      progress.pacer.get_min_round_trip_ns() + get_progress(*route.relay).pacer.get_min_round_trip_ns();
+  if (context_.now_ns - route.stall_start_ns < context_.options.heartbeat_interval_ns + 2 * round_trips_ns) return;
+  route.relay_retry_ns[context_.peers.get_slot_index(*route.relay)] = context_.now_ns + kRelayRetryIntervalNs;
+  next_update_ns_ = 0;
+}
+
+bool RelayPlanner::is_responding(const Peer& peer) const {
+  const Progress& progress = get_progress(peer);
+  const Nanoseconds timeout_ns =
+      kResponseHeartbeatCount * context_.options.heartbeat_interval_ns + progress.pacer.get_min_round_trip_ns();
+  return progress.last_response_ns != 0 && context_.now_ns - progress.last_response_ns <= timeout_ns &&
+         !progress.is_fetching;
+}
+
+bool RelayPlanner::has_queue(const Peer& peer) const {
+  const Progress& progress = get_progress(peer);
+  const EntryRing& ring = context_.log.get_ring();
+  return progress.pacer.get_queue_delay_ns() > kMinQueueDelayNs + progress.pacer.get_min_round_trip_ns() / 4 &&
+         (progress.received_index < context_.log.get_base_index() ||
+          ring.get_bytes_after(progress.received_index) >= std::min(kMinQueueBytes, ring.get_capacity_bytes() / 16));
+}
+
+// A queue that all followers have is the leader's.
+bool RelayPlanner::is_link_saturated() const {
+  bool has_direct_follower = false;
+  for (const Peer* peer : context_.peers.get_others()) {
+    const Route& route = get_route(*peer);
+    if (route.relay != nullptr || !is_responding(*peer)) continue;
+    if (route.congestion_start_ns == 0 || context_.now_ns - route.congestion_start_ns < kMinCongestionDurationNs)
+      return false;
+    has_direct_follower = true;
+  }
+  return has_direct_follower;
+}
+
+void RelayPlanner::update_mode() {
+  if (context_.options.replication_mode != ReplicationMode::kAuto) return;
+  const Nanoseconds now_ns = context_.now_ns;
+  if (!is_link_saturated()) {
+    if (!is_relaying_ || now_ns < relay_end_ns_) return;
+    is_relaying_ = false;
+    log_message(LogLevel::kInfo, "replica {} sends to every follower itself again", context_.options.id);
+  } else if (is_relaying_) {
+    relay_end_ns_ = std::max(relay_end_ns_, now_ns + kMinRelayDurationNs);
+  } else {
+    const bool is_persistent = relay_end_ns_ != 0 && now_ns < relay_end_ns_ + kMinRelayDurationNs;
+    relay_duration_ns_ = std::clamp(is_persistent ? kRelayDurationFactor * relay_duration_ns_ : 0, kMinRelayDurationNs,
+                                    kMaxRelayDurationNs);
+    relay_end_ns_ = now_ns + relay_duration_ns_;
+    is_relaying_ = true;
+    log_message(LogLevel::kInfo, "replica {} asks followers to relay for at least {} s, because its link is saturated",
+                context_.options.id, relay_duration_ns_ / kSecond);
+  }
+}
+
+// A change of route needs no rewind. If it reorders entries, a mismatch response causes one.
+void RelayPlanner::update_routes() {
+  next_update_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
+  update_mode();
+  const PerPeer<bool> is_in_quorum = is_relaying_ ? select_fastest_quorum() : PerPeer<bool>{};
+  PerPeer<int> recipient_counts{};
+  for (const Peer* peer : context_.peers.get_others()) {
+    const Peer* relay = select_relay(*peer, is_in_quorum, recipient_counts);
+    if (relay != nullptr) ++recipient_counts[context_.peers.get_slot_index(*relay)];
+    Route& route = get_route(*peer);
+    if (std::exchange(route.relay, relay) != relay) route.stall_start_ns = route.congestion_start_ns = 0;
+  }
+}
+
+// A relayed follower replaces a direct one only if it is twice as fast, so that noise changes no route.
+Nanoseconds RelayPlanner::get_rank_delay_ns(const Peer& peer) const {
+  const Route& route = get_route(peer);
+  const Nanoseconds delay_ns =
+      std::max(route.write_delay_ns, route.sample_index ? context_.now_ns - route.sample_start_ns : 0);
+  return route.relay == nullptr ? delay_ns : 2 * delay_ns;
+}
+
+PerPeer<bool> RelayPlanner::select_fastest_quorum() const {
+  const PeerTable& peers = context_.peers;
+  PerPeer<bool> is_in_quorum{};
+  for (std::size_t count = context_.log.get_membership().has_voter(context_.options.id) ? 1 : 0;
+       count < peers.get_quorum_size(); ++count) {
+    const Peer* fastest = nullptr;
+    for (const Peer* peer : peers.get_voters()) {
+      if (context_.is_local(*peer) || is_in_quorum[peers.get_slot_index(*peer)] || !is_responding(*peer) ||
+          !peer->is_verified()) {
+        continue;
+      }
+      if (fastest == nullptr || get_rank_delay_ns(*peer) < get_rank_delay_ns(*fastest)) fastest = peer;
+    }
+    // Without a working majority, nothing is gained by depending on one of its members.
+    if (fastest == nullptr) return {};
+    is_in_quorum[peers.get_slot_index(*fastest)] = true;
+  }
+  return is_in_quorum;
+}
+
+const Peer* RelayPlanner::select_relay(const Peer& peer, const PerPeer<bool>& is_in_quorum,
+                                       const PerPeer<int>& recipient_counts) const {
+  const PeerTable& peers = context_.peers;
+  if (is_in_quorum[peers.get_slot_index(peer)] || peer.header.feature_level < kRelayFeatureLevel ||
+      get_progress(peer).last_response_ns == 0 || get_progress(peer).is_fetching) {
+    return nullptr;
+  }
+  const auto get_cost = [&](const Peer& relay) {
+    return std::pair(relay.placement.site != peer.placement.site, recipient_counts[peers.get_slot_index(relay)]);
+  };
+  const Peer* best = nullptr;
+  for (const Peer* relay : peers.get_voters()) {
+    const std::size_t slot_index = peers.get_slot_index(*relay);
+    if (!is_in_quorum[slot_index] || relay->header.feature_level < kRelayFeatureLevel ||
+        context_.now_ns < get_route(peer).relay_retry_ns[slot_index]) {
+      continue;
+    }
+    if (best == nullptr || get_cost(*relay) < get_cost(*best)) best = relay;
+  }
+  return best;
+}
+
+}  // namespace flatlog
