@@ -7,17 +7,23 @@ namespace flatlog {
 namespace {
 
 // A route has a queue above this delay plus a quarter of its round trip, if it also holds this many bytes.
-constexpr Nanoseconds kMinQueueDelayNs = 400 * kMicrosecond;
-constexpr std::size_t kMinQueueBytes = 32 * kKibibyte;
+constexpr Nanoseconds kMinQueueDelayNs = 150 * kMicrosecond;
+constexpr std::size_t kMinQueueBytes = 16 * kKibibyte;
 // Well below the 4 ms of queue at which admission starts to refuse.
-constexpr Nanoseconds kMinCongestionDurationNs = kMillisecond;
+constexpr Nanoseconds kMinCongestionDurationNs = 500 * kMicrosecond;
 // Only direct replication shows whether the link is still too slow, and each attempt builds a queue if it is.
-constexpr Nanoseconds kMinRelayDurationNs = 2 * kSecond;
-constexpr Nanoseconds kMaxRelayDurationNs = 32 * kSecond;
-constexpr int kRelayDurationFactor = 4;
-constexpr Nanoseconds kRelayRetryIntervalNs = 2 * kSecond;
+constexpr Nanoseconds kMinRelayDurationNs = 10 * kSecond;
+constexpr Nanoseconds kMaxRelayDurationNs = 160 * kSecond;
+// A relay that fails a recipient is avoided for it, at first briefly, because a direct copy may saturate the link.
+constexpr Nanoseconds kMinRetryIntervalNs = 10 * kMillisecond;
+constexpr Nanoseconds kMaxRetryIntervalNs = 10 * kSecond;
 constexpr int kResponseHeartbeatCount = 2;
 constexpr int kWriteDelayGainDivisor = 16;
+
+// Returns the next period of a backoff. It grows if the cause has recurred soon after the last one's end.
+Nanoseconds get_backoff_ns(Nanoseconds last_ns, bool is_persistent, Nanoseconds min_ns, Nanoseconds max_ns) {
+  return std::clamp(is_persistent ? 4 * last_ns : 0, min_ns, max_ns);
+}
 
 }  // namespace
 
@@ -37,7 +43,7 @@ void RelayPlanner::record_send(const Peer& peer) {
   route.sample_start_ns = context_.now_ns;
 }
 
-void RelayPlanner::record_response(const Peer& peer) {
+void RelayPlanner::record_response(const Peer& peer, AppendStatus status) {
   if (context_.options.replication_mode == ReplicationMode::kDirect) return;
   Route& route = get_route(peer);
   if (route.sample_index && get_progress(peer).match_index >= *route.sample_index) {
@@ -45,7 +51,7 @@ void RelayPlanner::record_response(const Peer& peer) {
     route.write_delay_ns += (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
     route.sample_index.reset();
   }
-  detect_relay_failure(peer);
+  detect_relay_failure(peer, status);
   if (route.relay != nullptr || !has_queue(peer)) {
     route.congestion_start_ns = 0;
   } else if (route.congestion_start_ns == 0) {
@@ -55,21 +61,31 @@ void RelayPlanner::record_response(const Peer& peer) {
   }
 }
 
-// Only responses count, so a recipient that has paused does not blame its relay.
-void RelayPlanner::detect_relay_failure(const Peer& peer) {
+// Only responses count, so a recipient that has paused does not blame its relay. A refusal shows that frames arrive.
+void RelayPlanner::detect_relay_failure(const Peer& peer, AppendStatus status) {
   Route& route = get_route(peer);
   const Progress& progress = get_progress(peer);
+  const Nanoseconds now_ns = context_.now_ns;
   const bool has_progress = std::exchange(route.received_index, progress.received_index) != progress.received_index;
-  if (route.relay == nullptr || has_progress || progress.received_index >= context_.log.get_last_index()) {
+  if (route.relay == nullptr || has_progress || status != AppendStatus::kAccepted ||
+      progress.received_index >= context_.log.get_last_index()) {
     route.stall_start_ns = 0;
     return;
   }
-  if (route.stall_start_ns == 0) route.stall_start_ns = context_.now_ns;
+  if (route.stall_start_ns == 0) route.stall_start_ns = now_ns;
+  const AppendPacer& relay_pacer = get_progress(*route.relay).pacer;
   const Nanoseconds round_trips_ns =
-      progress.pacer.get_min_round_trip_ns() + get_progress(*route.relay).pacer.get_min_round_trip_ns();
-  if (context_.now_ns - route.stall_start_ns < context_.options.heartbeat_interval_ns + 2 * round_trips_ns) return;
-  route.relay_retry_ns[context_.peers.get_slot_index(*route.relay)] = context_.now_ns + kRelayRetryIntervalNs;
-  next_update_ns_ = 0;
+      progress.pacer.get_min_round_trip_ns() + relay_pacer.get_min_round_trip_ns() + relay_pacer.get_queue_delay_ns();
+  const Nanoseconds timeout_ns = context_.options.heartbeat_interval_ns + 2 * round_trips_ns;
+  if (now_ns - route.stall_start_ns < timeout_ns) return;
+  const bool is_persistent = now_ns - route.failure_ns < 2 * route.retry_interval_ns + 8 * timeout_ns;
+  route.retry_interval_ns = get_backoff_ns(route.retry_interval_ns, is_persistent, kMinRetryIntervalNs, kMaxRetryIntervalNs);
+  route.failure_ns = now_ns;
+  route.relay_retry_ns[context_.peers.get_slot_index(*route.relay)] = now_ns + route.retry_interval_ns;
+  route.stall_start_ns = next_update_ns_ = 0;
+  if (route.retry_interval_ns < kMaxRetryIntervalNs) return;
+  log_message(LogLevel::kWarning, "replica {} does not receive the entries that replica {} relays; check their link",
+              peer.id, route.relay->id);
 }
 
 bool RelayPlanner::is_responding(const Peer& peer) const {
@@ -112,8 +128,7 @@ void RelayPlanner::update_mode() {
     relay_end_ns_ = std::max(relay_end_ns_, now_ns + kMinRelayDurationNs);
   } else {
     const bool is_persistent = relay_end_ns_ != 0 && now_ns < relay_end_ns_ + kMinRelayDurationNs;
-    relay_duration_ns_ = std::clamp(is_persistent ? kRelayDurationFactor * relay_duration_ns_ : 0, kMinRelayDurationNs,
-                                    kMaxRelayDurationNs);
+    relay_duration_ns_ = get_backoff_ns(relay_duration_ns_, is_persistent, kMinRelayDurationNs, kMaxRelayDurationNs);
     relay_end_ns_ = now_ns + relay_duration_ns_;
     is_relaying_ = true;
     log_message(LogLevel::kInfo, "replica {} asks followers to relay for at least {} s, because its link is saturated",

@@ -25,7 +25,7 @@ class RelayPlanner {
   // Call after each send of entries.
   void record_send(const Peer& peer);
   // Call after `peer`'s Progress has taken a response.
-  void record_response(const Peer& peer);
+  void record_response(const Peer& peer, AppendStatus status);
   void forget_peer(const Peer& peer);
 
  private:
@@ -40,6 +40,8 @@ class RelayPlanner {
     Nanoseconds congestion_start_ns = 0;  // 0 unless its latest responses show a queue.
     Index received_index = 0;
     Nanoseconds stall_start_ns = 0;  // Of its successive responses that lack relayed entries and show no progress, or 0.
+    Nanoseconds failure_ns = 0;
+    Nanoseconds retry_interval_ns = 0;
     PerPeer<Nanoseconds> relay_retry_ns{};  // Until when each relay is avoided.
   };
 
@@ -50,7 +52,7 @@ class RelayPlanner {
   [[nodiscard]] bool has_queue(const Peer& peer) const;
   [[nodiscard]] bool is_link_saturated() const;
   [[nodiscard]] Nanoseconds get_rank_delay_ns(const Peer& peer) const;
-  void detect_relay_failure(const Peer& peer);
+  void detect_relay_failure(const Peer& peer, AppendStatus status);
   void update_mode();
   void update_routes();
   // Returns the followers that complete the leader's majority soonest, by their slots.

@@ -68,7 +68,7 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   CHECK_LE(progress.match_index, progress.received_index);
   record_results(progress, response);
   progress.pacer.record_response(response.received_index, now_ns);
-  relay_planner_.record_response(peer);
+  relay_planner_.record_response(peer, response.status);
   if (response.stream_id != progress.stream_id) return;
   const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, kResumeLagDivisor)
                                                  : response.status != AppendStatus::kAccepted;

@@ -26,6 +26,7 @@ class OverloadScenario : public Scenario {
     options.config.queue_size_bytes = kMebibyte;
     options.config.segment_size_bytes = 4 * kMebibyte;
     options.config.write_depth = 1;
+    options.config.replication_mode = ReplicationMode::kDirect;  // A relay would double the link's capacity.
     options.network.has_datagram_timestamps = true;
     options.network.max_queued_datagram_count = 4096;
     return options;

@@ -17,6 +17,51 @@ class FollowerTest : public RaftTest {
   }
 };
 
+class RelayTest : public FollowerTest {
+ protected:
+  bool request_relay(ReplicaId sender_id, Term term, const EntryId& last_id) {
+    forget_sent_frames();
+    const RelayRequest request{make_header(sender_id, PeerMessageType::kRelayRequest, term), 3, 1, last_id};
+    deliver_frame(sender_id, view_bytes(request));
+    return has_sent(3, PeerMessageType::kRelayedEntries);
+  }
+  void relay_entry(Term term) {
+    const EntryId last_id = get_log().get_last_id();
+    const std::pair frame{AppendRequest{make_header(3, PeerMessageType::kRelayedEntries, term), last_id, 0, 1},
+                          create_entry(last_id, term)};
+    deliver_frame(3, std::as_bytes(std::span(&frame, 1)));
+  }
+};
+
+TEST_F(RelayTest, RelaysOnlyItsLeadersEntries) {
+  send_entries(2, 2, {});
+  EXPECT_TRUE(request_relay(2, 2, get_entry_id(3)));
+  EXPECT_FALSE(request_relay(2, 2, get_id(create_entry(get_entry_id(2), 2))));
+  EXPECT_FALSE(request_relay(2, 2, get_id(create_entry(get_entry_id(3), 2))));
+  EXPECT_FALSE(request_relay(2, 1, get_entry_id(3)));
+  EXPECT_FALSE(request_relay(3, 2, get_entry_id(3)));
+}
+
+TEST_F(RelayTest, AcceptsRelayedEntriesOnlyOfItsLeadersTerm) {
+  send_entries(2, 2, {});
+  relay_entry(1);
+  EXPECT_EQ(get_log().get_last_index(), 3);
+  relay_entry(2);
+  sync_log();
+  EXPECT_EQ(get_append_response(2).match_index, 4);
+  EXPECT_FALSE(has_sent(3, PeerMessageType::kAppendResponse));
+  relay_entry(3);
+  relay_entry(3);
+  EXPECT_EQ(get_log().get_last_index(), 4);
+  EXPECT_EQ(get_raft().get_leader_id(), 0);
+}
+
+TEST_F(RelayTest, RelayedEntriesAreNoContactWithTheLeader) {
+  send_entries(2, 2, {});
+  advance_time(2 * kElectionTimeoutNs, [&] { relay_entry(2); });
+  EXPECT_TRUE(has_sent(3, PeerMessageType::kPreVoteRequest));
+}
+
 TEST_F(FollowerTest, AcknowledgesOnlyDurableEntries) {
   append_after(3);
   EXPECT_EQ(get_append_response(2).received_index, 4);
