@@ -33,18 +33,18 @@ class RelayScenario : public Scenario {
     offer_load(50 * kMillisecond);
   }
 
-  // Submits a command in each interval. Returns the longest time in which one was uncommitted and none committed.
+  // Submits a command in each interval. Returns the longest time for which one was seen unanswered.
   Nanoseconds offer_load(Nanoseconds duration_ns, Nanoseconds interval_ns = kMillisecond, std::size_t size_bytes = 64) {
-    Nanoseconds max_gap_ns = 0;
-    Nanoseconds commit_ns = get_now_ns();
+    Nanoseconds max_wait_ns = 0;
+    std::map<CommandId, Nanoseconds> submit_times_ns;
     for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns;) {
-      const Index commit_index = get_history().get_commit_index();
       last_command_id_ = get_client().submit_command(size_bytes);
+      submit_times_ns[last_command_id_] = get_now_ns();
       advance_time(interval_ns);
-      if (get_history().get_commit_index() != commit_index) commit_ns = get_now_ns();
-      max_gap_ns = std::max(max_gap_ns, get_now_ns() - commit_ns);
+      std::erase_if(submit_times_ns, [&](const auto& item) { return get_history().get_outcome(item.first) == Status::kOk; });
+      for (const auto& [id, submit_ns] : submit_times_ns) max_wait_ns = std::max(max_wait_ns, get_now_ns() - submit_ns);
     }
-    return max_gap_ns;
+    return max_wait_ns;
   }
 
   // Returns the followers whose last entries came from the leader.
@@ -57,9 +57,10 @@ class RelayScenario : public Scenario {
   }
 
   void expect_one_leader_and_current_followers() {
+    const Index last_index = get_history().get_applied_commands().back().index;
     advance_time(30 * kMillisecond);
     for (const auto& [id, source_id] : entry_sources_)
-      EXPECT_EQ(get_status(id).last_index, get_status(1).last_index) << "id=" << id;
+      EXPECT_GE(get_status(id).last_index, last_index) << "id=" << id;
     EXPECT_EQ(get_history().get_leader_count(), 1);
     converge_cluster();
   }

@@ -34,7 +34,7 @@ TEST(AppendPacerTest, IntervalIsAFractionOfTheRoundTripUpToALimit) {
 TEST(AppendPacerTest, QueueLengthensTheIntervalUntilItEnds) {
   AppendPacer pacer;
   count_batches(pacer, kSecond, 10 * kMicrosecond, 50 * kMicrosecond);
-  EXPECT_LT(count_batches(pacer, 2 * kSecond, 10 * kMicrosecond, 4 * kMillisecond), 2200);
+  EXPECT_LT(count_batches(pacer, 2 * kSecond, 10 * kMicrosecond, 4 * kMillisecond), 2500);  // 400 precede the first sample.
   EXPECT_GT(count_batches(pacer, 3 * kSecond, 10 * kMicrosecond, 50 * kMicrosecond), 99'000);
 }
 

@@ -39,5 +39,19 @@ TEST_F(FeatureLevelTest, EarlierVersionsAreRefusedAndEachIsNamedOnce) {
   EXPECT_TRUE(get_raft().can_serve());
 }
 
+using RelayLevelTest = RaftTest;
+
+TEST_F(RelayLevelTest, PeerOfAnEarlierLevelNeitherRelaysNorIsRelayed) {
+  for (const ReplicaId earlier_id : {0, 2, 3}) {
+    start_serving_leader({.replication_mode = ReplicationMode::kRelayed});
+    get_peer(earlier_id).feature_level = kMinPeerFeatureLevel;
+    advance_time(2 * kHeartbeatIntervalNs, [&] { acknowledge_log({2, 3}); });
+    forget_sent_frames();
+    get_raft().append_entry(EntryType::kNoOp);
+    run_cycle();
+    EXPECT_EQ(has_sent(2, PeerMessageType::kRelayRequest) || has_sent(3, PeerMessageType::kRelayRequest), earlier_id == 0);
+  }
+}
+
 }  // namespace
 }  // namespace flatlog

@@ -36,6 +36,7 @@ void RaftTest::start_replica(const TestReplicaOptions& options) {
                                              .recovery_timeout_ns = kRecoveryTimeoutNs,
                                              .disk_stall_timeout_ns = 5 * kElectionTimeoutNs,
                                              .max_append_bytes = kMaxEntryBytes,
+                                             .replication_mode = options.replication_mode,
                                              .build_id = kBuildId},
                                  *log_, static_cast<RaftHost&>(*this));
   raft_->start(

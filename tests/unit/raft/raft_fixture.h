@@ -37,6 +37,7 @@ struct TestReplicaOptions {
   Index entry_count = 1;  // Durable, uncommitted entries of term 1, which is the current term.
   ReplicaId id = 1;
   bool is_restored = false;  // The entries are the restored state.
+  ReplicationMode replication_mode = ReplicationMode::kDirect;
 };
 
 class RaftTest : public testing::Test, private RaftHost {
