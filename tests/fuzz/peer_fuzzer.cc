@@ -68,7 +68,7 @@ class FuzzedReplica final : public RaftHost {
   // Returns a frame that a correct peer could send now.
   std::vector<std::byte> create_frame(Bytes& input) const {
     const auto choice = take_value<std::uint8_t>(input);
-    constexpr std::array kTypeNumbers{1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 33, 35, 36, 37};
+    constexpr std::array kTypeNumbers{1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 17, 19, 33, 35, 36, 37};
     const auto type = static_cast<PeerMessageType>(kTypeNumbers.at(choice % kTypeNumbers.size()));
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
     const PeerHeader header{.frame = make_frame_header(type, 0),
@@ -85,6 +85,9 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(VoteResponse{header, term + 1, kIncarnationId, now_ns_, VoteResult::kGranted});
       case PeerMessageType::kVoteResponse:
         return encode_struct(VoteResponse{header, term, kIncarnationId, now_ns_, VoteResult::kGranted});
+      case PeerMessageType::kRelayRequest:
+        return encode_struct(RelayRequest{header, 3, log_.get_commit_index(), log_.get_last_id()});
+      case PeerMessageType::kRelayedEntries:
       case PeerMessageType::kAppendRequest:
       case PeerMessageType::kMissingEntries:
         return create_append_request(header, input);
