@@ -23,8 +23,8 @@ struct Datagram {
   IpEndpoint remote;
   IpAddress local_host{};           // When sending: the source address, or all zero for the route's.
   Nanoseconds arrival_time_ns = 0;  // When receiving: on the monotonic clock, or 0 if unknown.
-  // If not 0, `bytes` holds successive datagrams of this size, of which the last may be shorter. The kernel handles them
-  // as one (GSO and GRO). Only a peer connection's socket receives them so.
+  // If not 0, `bytes` holds successive datagrams of this size, of which the last may be shorter. The kernel handles
+  // them as one (GSO and GRO). Only a peer connection's socket receives them so.
   std::size_t segment_size_bytes = 0;
 };
 

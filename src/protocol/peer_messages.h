@@ -25,8 +25,8 @@ enum class PeerMessageType : std::uint16_t {
   kSettingsReport = 8,
   kClockNotice = 9,
   kCommitNotice = 13,
-  kRelayRequest = 17,    // Both only to a peer of kRelayFeatureLevel.
-  kRelayedEntries = 19,  // An AppendRequest whose fields after read_round are 0, from a follower.
+  kRelayRequest = 17,          // Both only to a peer of kRelayFeatureLevel.
+  kRelayedEntries = 19,        // An AppendRequest whose fields after read_round are 0, from a follower.
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
   kPlacementNotice = 15,       // Only to a peer of kPlacementFeatureLevel.
   // The fast handover, from kHandoverFeatureLevel.

@@ -48,7 +48,8 @@ void RelayPlanner::record_response(const Peer& peer, AppendStatus status) {
   Route& route = get_route(peer);
   if (route.sample_index && get_progress(peer).match_index >= *route.sample_index) {
     const Nanoseconds sample_ns = context_.now_ns - route.sample_start_ns;
-    route.write_delay_ns += (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
+    route.write_delay_ns +=
+        (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
     route.sample_index.reset();
   }
   detect_relay_failure(peer, status);
@@ -79,7 +80,8 @@ void RelayPlanner::detect_relay_failure(const Peer& peer, AppendStatus status) {
   const Nanoseconds timeout_ns = context_.options.heartbeat_interval_ns + 2 * round_trips_ns;
   if (now_ns - route.stall_start_ns < timeout_ns) return;
   const bool is_persistent = now_ns - route.failure_ns < 2 * route.retry_interval_ns + 8 * timeout_ns;
-  route.retry_interval_ns = get_backoff_ns(route.retry_interval_ns, is_persistent, kMinRetryIntervalNs, kMaxRetryIntervalNs);
+  route.retry_interval_ns =
+      get_backoff_ns(route.retry_interval_ns, is_persistent, kMinRetryIntervalNs, kMaxRetryIntervalNs);
   route.failure_ns = now_ns;
   route.relay_retry_ns[context_.peers.get_slot_index(*route.relay)] = now_ns + route.retry_interval_ns;
   route.stall_start_ns = next_update_ns_ = 0;

@@ -12,7 +12,8 @@ struct Progress;
 // the route of entries: heartbeats and responses are always direct. See docs/replication.md.
 class RelayPlanner {
  public:
-  RelayPlanner(const RaftContext& context, const PerPeer<Progress>& progress) : context_(context), progress_(progress) {}
+  RelayPlanner(const RaftContext& context, const PerPeer<Progress>& progress)
+      : context_(context), progress_(progress) {}
 
   [[nodiscard]] bool is_relaying() const { return is_relaying_; }
   // Returns null if the leader sends to `peer` itself. A relay has no relay.
@@ -39,7 +40,8 @@ class RelayPlanner {
 
     Nanoseconds congestion_start_ns = 0;  // 0 unless its latest responses show a queue.
     Index received_index = 0;
-    Nanoseconds stall_start_ns = 0;  // Of its successive responses that lack relayed entries and show no progress, or 0.
+    Nanoseconds stall_start_ns =
+        0;  // Of its successive responses that lack relayed entries and show no progress, or 0.
     Nanoseconds failure_ns = 0;
     Nanoseconds retry_interval_ns = 0;
     PerPeer<Nanoseconds> relay_retry_ns{};  // Until when each relay is avoided.

@@ -124,7 +124,8 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
   const Index previous_next_index = progress.next_index;
   // Within a batch interval, only a full frame or a heartbeat is sent.
   const bool is_batch_due = is_relayed || progress.pacer.is_batch_due(context_.now_ns);
-  if (context_.now_ns >= progress.resume_ns && (is_batch_due || has_full_frame(progress))) send_entries(peer, announcement);
+  if (context_.now_ns >= progress.resume_ns && (is_batch_due || has_full_frame(progress)))
+    send_entries(peer, announcement);
   const bool has_new_commit = progress.sent_commit_index < log.get_commit_index() && !progress.is_fetching;
   const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
   // A member applies only what it knows to be committed.
@@ -151,7 +152,8 @@ void Replicator::send_entries(Peer& peer, const Announcement& announcement) {
   const Peer* relay = relay_planner_.get_relay(peer);
   const Index end_index = relay == nullptr ? context_.log.get_last_index() : get_progress(*relay).next_index - 1;
   for (int count = 0; count < kMaxAppendsPerCycle && progress.next_index <= end_index; ++count) {
-    const Index last_index = context_.log.get_ring().find_last_fitting(progress.next_index, end_index, max_append_bytes_);
+    const Index last_index =
+        context_.log.get_ring().find_last_fitting(progress.next_index, end_index, max_append_bytes_);
     if (relay != nullptr) {
       send_relay_request(peer, *relay, last_index, announcement);
     } else if (!send_append(peer, last_index, announcement)) {

@@ -20,7 +20,8 @@ void fuzz_packed_frame(Bytes input) {
   std::vector<std::byte> frame(sizeof(AppendRequest));
   append_bytes(frame, input.first(std::min<std::size_t>(input.size(), 200)));
   append_bytes(frame, view_bytes(PackedTrailer{.unpacked_size_bytes = 1024}));
-  store_struct(frame, make_frame_header(kPackedTypeFlag | std::uint16_t(PeerMessageType::kAppendRequest), frame.size()));
+  store_struct(frame,
+               make_frame_header(kPackedTypeFlag | std::uint16_t(PeerMessageType::kAppendRequest), frame.size()));
   std::vector<std::byte> output(get_unpacked_size(frame));
   CHECK(!unpack_frame(frame, output));
 }

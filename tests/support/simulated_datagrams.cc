@@ -44,18 +44,18 @@ void SimulatedDatagramSockets::send_datagrams(std::size_t socket_index, std::spa
 void SimulatedDatagramSockets::send_segment(std::size_t socket_index, const Datagram& datagram) {
   const NetworkConditions& conditions = network_.conditions_;
   Scheduler& scheduler = network_.scheduler_;
-    if (endpoint_.datagram_observer_) endpoint_.datagram_observer_(socket_index, datagram.bytes);
-    const IpEndpoint remote = remote_.value_or(datagram.remote);
-    const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(remote.host)));
-    if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) return;
-    if (network_.is_link_blocked(host_id_, destination_id) ||
-        scheduler.draw_chance(conditions.datagram_loss_probability)) {
-      return;
-    }
-    const Packet packet{{get_ip_address(host_id_), sockets_.at(socket_index).port},
-                        {datagram.bytes.begin(), datagram.bytes.end()}};
-    schedule_delivery(packet, remote);
-    if (scheduler.draw_chance(conditions.datagram_duplication_probability)) schedule_delivery(packet, remote);
+  if (endpoint_.datagram_observer_) endpoint_.datagram_observer_(socket_index, datagram.bytes);
+  const IpEndpoint remote = remote_.value_or(datagram.remote);
+  const auto destination_id = load_struct<HostId>(std::as_bytes(std::span(remote.host)));
+  if (network_.datagram_filter_ && !network_.datagram_filter_(host_id_, destination_id, datagram.bytes)) return;
+  if (network_.is_link_blocked(host_id_, destination_id) ||
+      scheduler.draw_chance(conditions.datagram_loss_probability)) {
+    return;
+  }
+  const Packet packet{{get_ip_address(host_id_), sockets_.at(socket_index).port},
+                      {datagram.bytes.begin(), datagram.bytes.end()}};
+  schedule_delivery(packet, remote);
+  if (scheduler.draw_chance(conditions.datagram_duplication_probability)) schedule_delivery(packet, remote);
 }
 
 // Each datagram draws its own delay, so they overtake each other.

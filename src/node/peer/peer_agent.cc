@@ -51,8 +51,8 @@ bool merge_append_requests(MutableBytes& previous, Index previous_last_index, By
   auto merged = load_struct<AppendRequest>(next);
   const Index last_index = std::max(first.previous_id.index, previous_last_index);
   // A leader never replaces an entry, so within one term the index identifies it.
-  if (merged.header.frame.type != first.header.frame.type || merged.header.term != first.header.term || merged.stream_id != first.stream_id ||
-      merged.previous_id.index != last_index) {
+  if (merged.header.frame.type != first.header.frame.type || merged.header.term != first.header.term ||
+      merged.stream_id != first.stream_id || merged.previous_id.index != last_index) {
     return false;
   }
   const Bytes added = next.subspan(sizeof(merged));
@@ -78,8 +78,8 @@ PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> c
   const MutableBytes packet_buffer = arena.allocate_array<std::byte>(kFragmentBufferBytes);
   const auto make_stream = [&](RecordQueue& queue) {
     return Stream{.queue = &queue,
-                  .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns, packet_buffer, arena,
-                                                             sends_checksums_),
+                  .datagrams = &datagram_paths_.emplace_back(cipher_.get(), replica.config.heartbeat_interval_ns,
+                                                             packet_buffer, arena, sends_checksums_),
                   .input = arena.allocate_array<std::byte>(kBufferBytes),
                   .output = arena.allocate_array<std::byte>(kBufferBytes)};
   };
@@ -245,8 +245,11 @@ std::size_t PeerAgent::check_pending_connection(Link& link) {
 // An earlier version does not answer, so this starts no timeout.
 void PeerAgent::send_process_notice(Link& link, Stream& stream) {
   stream.is_notice_due = false;
-  store_struct(stream.output, ProcessNotice{.process_id = process_id_, .feature_level = kFeatureLevel,
-      .datagram_buffer_bytes = static_cast<std::uint32_t>(stream.datagrams->get_receive_buffer_bytes())});
+  store_struct(
+      stream.output,
+      ProcessNotice{.process_id = process_id_,
+                    .feature_level = kFeatureLevel,
+                    .datagram_buffer_bytes = static_cast<std::uint32_t>(stream.datagrams->get_receive_buffer_bytes())});
   const Bytes frame = stream.output.first(sizeof(ProcessNotice));
   if (stream.datagrams->try_send_frames(frame, now_ns_)) return;
   const TransferResult result = stream.connection->write_bytes(frame);
@@ -312,31 +315,38 @@ std::size_t PeerAgent::send_frames(Link& link, RecordQueue& queue, Stream& strea
   return work_count;
 }
 
+std::size_t PeerAgent::take_records(const Link& link, RecordQueue& queue, const Stream& stream, MutableBytes batch,
+                                    std::size_t& size_bytes) {
+  std::size_t work_count = 0;
+  MutableBytes last_frame = batch.subspan(size_bytes, 0);
+  Index last_index = 0;  // Of the last record.
+  while (can_extend_batch(size_bytes, sends_checksums_)) {
+    const Bytes record = queue.peek_record();
+    if (record.empty()) break;
+    const auto outbound = load_struct<OutboundRecord>(record);
+    const Nanoseconds delay_ns = faults_.network_delay_ns + link.site_delay_ns;
+    if (delay_ns > 0 && now_ns_ < outbound.queued_ns + delay_ns) break;
+    if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
+      const MutableBytes output = batch.subspan(size_bytes, kMaxPeerFrameBytes);
+      const MutableBytes frame = output.first(encode_record(record, output));
+      if (!merge_append_requests(last_frame, last_index, frame)) last_frame = frame;
+      last_index = outbound.last_index;
+      size_bytes = last_frame.data() + last_frame.size() - batch.data();
+    }
+    queue.pop_record();
+    ++work_count;
+  }
+  queue.release_records();
+  return work_count;
+}
+
 std::size_t PeerAgent::send_batch(Link& link, RecordQueue& queue, Stream& stream, std::size_t& size_bytes) {
   std::size_t work_count = 0;
   const std::size_t checksum_bytes = sends_checksums_ ? sizeof(ChecksumFrame) : 0;
   if (stream.unsent.empty()) {
     const MutableBytes batch = stream.packs_entries ? unpacked_output_ : stream.output;
     size_bytes = checksum_bytes;
-    MutableBytes last_frame = batch.subspan(size_bytes, 0);
-    Index last_index = 0;  // Of the last record.
-    while (can_extend_batch(size_bytes, sends_checksums_)) {
-      const Bytes record = queue.peek_record();
-      if (record.empty()) break;
-      const auto outbound = load_struct<OutboundRecord>(record);
-      const Nanoseconds delay_ns = faults_.network_delay_ns + link.site_delay_ns;
-      if (delay_ns > 0 && now_ns_ < outbound.queued_ns + delay_ns) break;
-      if (stream.connection != nullptr && outbound.peer_id == link.target.id) {
-        const MutableBytes output = batch.subspan(size_bytes, kMaxPeerFrameBytes);
-        const MutableBytes frame = output.first(encode_record(record, output));
-        if (!merge_append_requests(last_frame, last_index, frame)) last_frame = frame;
-        last_index = outbound.last_index;
-        size_bytes = last_frame.data() + last_frame.size() - batch.data();
-      }
-      queue.pop_record();
-      ++work_count;
-    }
-    queue.release_records();
+    work_count = take_records(link, queue, stream, batch, size_bytes);
     if (size_bytes == checksum_bytes) return work_count;
     if (stream.first_unanswered_ns == 0) stream.first_unanswered_ns = now_ns_;
     if (start_batch(stream, batch.first(size_bytes).subspan(checksum_bytes), checksum_bytes)) return work_count;

@@ -96,6 +96,9 @@ class PeerAgent final : public Agent {
   void handle_remote_close(Link& link, Stream& stream);
   static Stream& select_connected_stream(Link& link, Stream& stream);
   std::size_t send_frames(Link& link, RecordQueue& queue, Stream& stream);
+  // Encodes the due records into `batch` from `size_bytes`, which it advances. Returns their count.
+  std::size_t take_records(const Link& link, RecordQueue& queue, const Stream& stream, MutableBytes batch,
+                           std::size_t& size_bytes);
   // Sets `size_bytes` if it starts a batch.
   std::size_t send_batch(Link& link, RecordQueue& queue, Stream& stream, std::size_t& size_bytes);
   // `frames` are in stream.output after `checksum_bytes`, unless they are yet to be packed. Returns true if they were

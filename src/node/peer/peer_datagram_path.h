@@ -84,7 +84,7 @@ class PeerDatagramPath {
     std::uint64_t received_number = 0;
     std::uint64_t acknowledgement_step = 0;
     std::uint64_t reported_number = 0;  // received_number in the last sent packet.
-    std::uint32_t lost_count = 0;  // Wraps.
+    std::uint32_t lost_count = 0;       // Wraps.
     std::uint32_t received_stream_bytes = 0;
     bool requires_checksums = false;
     Datagram unread_datagrams;

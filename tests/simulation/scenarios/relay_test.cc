@@ -25,8 +25,9 @@ class RelayScenario : public Scenario {
   void start_observed_cluster(const ClusterOptions& options = get_options()) {
     start_cluster(options);
     set_drop_rule([this](const PeerFrame& frame) {
-      const bool has_entries = frame.type == PeerMessageType::kRelayedEntries ||
-                               (frame.type == PeerMessageType::kAppendRequest && frame.bytes.size() > sizeof(AppendRequest));
+      const bool has_entries =
+          frame.type == PeerMessageType::kRelayedEntries ||
+          (frame.type == PeerMessageType::kAppendRequest && frame.bytes.size() > sizeof(AppendRequest));
       if (has_entries) entry_sources_[frame.destination] = frame.source;
       return broken_links_.contains({frame.source, frame.destination});
     });
@@ -41,7 +42,8 @@ class RelayScenario : public Scenario {
       last_command_id_ = get_client().submit_command(size_bytes);
       submit_times_ns[last_command_id_] = get_now_ns();
       advance_time(interval_ns);
-      std::erase_if(submit_times_ns, [&](const auto& item) { return get_history().get_outcome(item.first) == Status::kOk; });
+      std::erase_if(submit_times_ns,
+                    [&](const auto& item) { return get_history().get_outcome(item.first) == Status::kOk; });
       for (const auto& [id, submit_ns] : submit_times_ns) max_wait_ns = std::max(max_wait_ns, get_now_ns() - submit_ns);
     }
     return max_wait_ns;
@@ -59,8 +61,7 @@ class RelayScenario : public Scenario {
   void expect_one_leader_and_current_followers() {
     const Index last_index = get_history().get_applied_commands().back().index;
     advance_time(30 * kMillisecond);
-    for (const auto& [id, source_id] : entry_sources_)
-      EXPECT_GE(get_status(id).last_index, last_index) << "id=" << id;
+    for (const auto& [id, source_id] : entry_sources_) EXPECT_GE(get_status(id).last_index, last_index) << "id=" << id;
     EXPECT_EQ(get_history().get_leader_count(), 1);
     converge_cluster();
   }

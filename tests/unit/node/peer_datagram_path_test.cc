@@ -327,7 +327,9 @@ TEST_F(PeerDatagramPathTest, KeyChangesWithTheEpoch) {
   constexpr std::uint64_t kEpochPacketCount = 1U << 22U;
   exchange_pings();
   const Frame frame = create_frame(1);
-  const auto get_last_epoch = [&] { return load_struct<std::uint64_t>(Bytes(get_sent_packets().back()).last(16 + sizeof(FragmentTrailer))); };
+  const auto get_last_epoch = [&] {
+    return load_struct<std::uint64_t>(Bytes(get_sent_packets().back()).last(16 + sizeof(FragmentTrailer)));
+  };
   for (std::uint64_t number = 2; number < kEpochPacketCount; ++number) {
     ASSERT_TRUE(try_send(frame));
     if (number % 128 != 0) continue;

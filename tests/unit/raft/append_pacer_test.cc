@@ -27,14 +27,15 @@ TEST(AppendPacerTest, IntervalIsAFractionOfTheRoundTripUpToALimit) {
     AppendPacer pacer;
     count_batches(pacer, kSecond, 10 * kMicrosecond, round_trip_us * kMicrosecond);
     EXPECT_NEAR(count_batches(pacer, 2 * kSecond, 10 * kMicrosecond, round_trip_us * kMicrosecond), expected_count,
-                expected_count / 10);
+                0.1 * expected_count);
   }
 }
 
 TEST(AppendPacerTest, QueueLengthensTheIntervalUntilItEnds) {
   AppendPacer pacer;
   count_batches(pacer, kSecond, 10 * kMicrosecond, 50 * kMicrosecond);
-  EXPECT_LT(count_batches(pacer, 2 * kSecond, 10 * kMicrosecond, 4 * kMillisecond), 2500);  // 400 precede the first sample.
+  EXPECT_LT(count_batches(pacer, 2 * kSecond, 10 * kMicrosecond, 4 * kMillisecond),
+            2500);  // 400 precede the first sample.
   EXPECT_GT(count_batches(pacer, 3 * kSecond, 10 * kMicrosecond, 50 * kMicrosecond), 99'000);
 }
 

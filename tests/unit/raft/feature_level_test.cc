@@ -49,7 +49,8 @@ TEST_F(RelayLevelTest, PeerOfAnEarlierLevelNeitherRelaysNorIsRelayed) {
     forget_sent_frames();
     get_raft().append_entry(EntryType::kNoOp);
     run_cycle();
-    EXPECT_EQ(has_sent(2, PeerMessageType::kRelayRequest) || has_sent(3, PeerMessageType::kRelayRequest), earlier_id == 0);
+    EXPECT_EQ(has_sent(2, PeerMessageType::kRelayRequest) || has_sent(3, PeerMessageType::kRelayRequest),
+              earlier_id == 0);
   }
 }
 
