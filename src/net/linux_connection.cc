@@ -21,7 +21,9 @@ TransferResult LinuxConnection::read_bytes(MutableBytes buffer) {
 }
 
 TransferResult LinuxConnection::write_bytes(Bytes bytes) {
-  return tls_ == nullptr ? send_to_socket(socket_.get(), bytes) : tls_->write_bytes(bytes);
+  const TransferResult result = tls_ == nullptr ? send_to_socket(socket_.get(), bytes) : tls_->write_bytes(bytes);
+  if (loss_adapter_ && result.size_bytes > 0) loss_adapter_->record_write(socket_.get(), result.size_bytes);
+  return result;
 }
 
 void LinuxConnection::release_connection() {
@@ -43,6 +45,7 @@ void LinuxConnection::set_info(const ConnectionInfo& info) {
     shorten_retransmission_timeout(socket_.get());
     datagram_socket_ = UdpSockets::connect_beside(socket_.get());
   }
+  if ((info.channel == Channel::kPeer || info.channel == Channel::kStream) && is_bbr_available()) loss_adapter_.emplace();
   if (info.channel != Channel::kClient) return;
   enable_receive_timestamps(socket_.get());
   // If the connection has been reset meanwhile, no datagram channel is opened on it.

@@ -9,6 +9,7 @@
 
 #include "io/network.h"
 #include "net/intrusive_queue.h"
+#include "net/loss_adapter.h"
 #include "os/file_descriptor.h"
 #include "os/request_signal.h"
 #include "tls/tls_stream.h"
@@ -75,6 +76,7 @@ class LinuxConnection final : public Connection {
   FileDescriptor socket_;
   std::unique_ptr<TlsStream> tls_;
   std::unique_ptr<DatagramSockets> datagram_socket_;
+  std::optional<LossAdapter> loss_adapter_;
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
   bool is_unwatched_ = false;  // Its poller could not add the socket to its epoll set.

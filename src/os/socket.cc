@@ -23,9 +23,6 @@ constexpr int kKeepaliveIdleValueCount = 8;  // Above 16 s, the timer granularit
 constexpr int kKeepaliveIntervalS = 5;
 constexpr int kUserTimeoutMs = 30'000;
 
-// Every user may select reno. BBR paces small writes, which adds latency.
-constexpr std::string_view kCongestionControl = "reno";
-
 // Linux tries every even source port before any odd one, which takes milliseconds for each connect
 // beyond 14,000 to one destination. IP_LOCAL_PORT_RANGE ends that preference from Linux 6.8, and
 // the system's range still applies. Older kernels ignore or refuse the option.
@@ -43,6 +40,11 @@ bool is_connected_to_itself(int socket) {
   const std::optional<ConnectionAddresses> addresses = get_connection_addresses(socket);
   return addresses &&
          std::memcmp(addresses->local.get_pointer(), addresses->remote.get_pointer(), addresses->local.size_bytes) == 0;
+}
+
+bool try_set_congestion_control(int socket, CongestionControl control) {
+  const std::string_view name = control == CongestionControl::kBbr ? "bbr" : "reno";
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
 }
 
 TransferResult convert_failure() { return {.is_closed = errno != EAGAIN && errno != EINTR}; }
@@ -96,7 +98,7 @@ FileDescriptor create_socket(int family) {
   stagger_keepalive(result.get());
   set_option(result.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
   set_option(result.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
-  setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  set_congestion_control(result.get(), CongestionControl::kReno);
   setsockopt(result.get(), IPPROTO_IP, kLocalPortRangeOption, &kAllPorts, sizeof(kAllPorts));
   return result;
 }
@@ -112,6 +114,13 @@ void shorten_retransmission_timeout(int socket) {
   constexpr int kMinTimeoutUs = 12'000;  // Rounds up to the required two timer ticks at every CONFIG_HZ.
   setsockopt(socket, IPPROTO_TCP, kMinTimeoutOption, &kMinTimeoutUs, sizeof(kMinTimeoutUs));
 }
+
+bool is_bbr_available() {
+  static const bool is_available = try_set_congestion_control(create_socket(AF_INET).get(), CongestionControl::kBbr);
+  return is_available;
+}
+
+void set_congestion_control(int socket, CongestionControl control) { try_set_congestion_control(socket, control); }
 
 FileDescriptor bind_socket(const Address& address) {
   FileDescriptor socket;

@@ -57,6 +57,16 @@ void stagger_keepalive(int socket);
 // otherwise has no effect. Only for a connection whose remote side does not delay acknowledgements to await a reply.
 void shorten_retransmission_timeout(int socket);
 
+enum class CongestionControl : std::uint8_t {
+  kReno,  // Every user may select it. It halves its rate at each loss.
+  kBbr,   // It ignores random loss, but paces small writes, which adds latency.
+};
+
+// Returns whether this process may select kBbr. The first call can block, because the kernel may load a module.
+bool is_bbr_available();
+// Precondition for kBbr: is_bbr_available().
+void set_congestion_control(int socket, CongestionControl control);
+
 // Returns 0 if the socket is connected, else the errno of its failed connect.
 int get_connect_error(int socket);
 

@@ -8,6 +8,10 @@ namespace {
 // Distances from the commit index, as fractions of the ring.
 constexpr std::size_t kFetchLagDivisor = 16;   // A follower further behind fetches.
 constexpr std::size_t kResumeLagDivisor = 32;  // A fetching follower this close gets entries again.
+// So does one whose entries arrive this late, because a fetch has other sources and several connections. It continues
+// until the leader has only a little to send.
+constexpr Nanoseconds kMaxLagDurationNs = 2 * kSecond;
+constexpr std::size_t kSlowRouteResumeLagDivisor = 512;
 
 constexpr int kMaxAppendsPerCycle = 8;
 // An idle leader announces a new commit index after this fraction of the heartbeat interval.
@@ -48,6 +52,7 @@ void Replicator::record_local_progress(std::uint64_t read_round) {
 void Replicator::handle_response(const Peer& peer, const AppendResponse& response) {
   Progress& progress = get_mutable_progress(peer);
   const Nanoseconds now_ns = context_.now_ns;
+  record_lag(progress, response);
   progress.last_response_ns = now_ns;
   progress.received_index = std::max(progress.received_index, response.received_index);
   progress.match_index = std::max(progress.match_index, response.match_index);
@@ -70,14 +75,26 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   progress.pacer.record_response(response.received_index, now_ns);
   relay_planner_.record_response(peer, response.status);
   if (response.stream_id != progress.stream_id) return;
-  const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, kResumeLagDivisor)
+  const std::size_t resume_lag_divisor = progress.has_slow_route ? kSlowRouteResumeLagDivisor : kResumeLagDivisor;
+  const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, resume_lag_divisor)
                                                  : response.status != AppendStatus::kAccepted;
   if (!needs_rewind) return;
-  progress.is_fetching = false;
+  progress.is_fetching = progress.has_slow_route = false;
   progress.next_index = response.received_index + 1;
   progress.pacer.forget_batches();
   progress.stream_id = ++last_stream_id_;
   if (response.status == AppendStatus::kBusy) progress.resume_ns = now_ns + context_.options.heartbeat_interval_ns;
+}
+
+void Replicator::record_lag(Progress& progress, const AppendResponse& response) const {
+  const Nanoseconds now_ns = context_.now_ns;
+  if (response.received_index >= progress.lacking_index || response.status == AppendStatus::kBusy ||
+      progress.is_fetching || now_ns - progress.last_response_ns > kMaxLagDurationNs / 2) {
+    progress.lacking_index = context_.log.get_commit_index();
+    progress.lacking_start_ns = now_ns;
+  } else if (now_ns - progress.lacking_start_ns > std::max(kMaxLagDurationNs, 4 * context_.options.election_timeout_ns)) {
+    progress.has_slow_route = !is_lag_below(response.received_index, kSlowRouteResumeLagDivisor);
+  }
 }
 
 void Replicator::record_results(Progress& progress, const AppendResponse& response) {
@@ -114,7 +131,7 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
   Progress& progress = get_mutable_progress(peer);
   const ReplicatedLog& log = context_.log;
   // A slow follower holds no ring space, so it can never make the leader refuse commands.
-  if (!progress.is_fetching && !is_lag_below(progress.next_index - 1, kFetchLagDivisor)) {
+  if (!progress.is_fetching && (progress.has_slow_route || !is_lag_below(progress.next_index - 1, kFetchLagDivisor))) {
     progress.is_fetching = true;
     progress.stream_id = ++last_stream_id_;
     progress.last_send_ns = 0;

@@ -25,6 +25,7 @@ struct Progress {
   Index next_index = 1;          // At most the last index + 1. Advances on sending, before any acknowledgement.
   std::uint64_t stream_id = 0;   // Changes on each rewind. Rejections of other streams are obsolete.
   bool is_fetching = false;      // It gets only heartbeats, and takes committed entries in the background.
+  bool has_slow_route = false;  // It fetches because of the duration of its lag, not its size.
   Nanoseconds resume_ns = 0;     // No entries are sent before this time.
   Nanoseconds last_send_ns = 0;  // Of an append request.
   Nanoseconds last_relay_ns = 0;
@@ -37,6 +38,9 @@ struct Progress {
   Index match_index = 0;         // Durable there, and equal to the leader's log.
   Index intact_match_index = 0;  // The part of that which it reported without a deleted file.
   Nanoseconds last_response_ns = 0;
+  // The member has lacked this committed entry since this time, while it responded and was sent entries.
+  Index lacking_index = 0;
+  Nanoseconds lacking_start_ns = 0;
   // The member keeps up if it soon stores what was committed at some time (dissertation, section 4.2.1).
   Index target_index = 0;
   Nanoseconds target_ns = 0;          // When target_index was the commit index.
@@ -88,6 +92,7 @@ class Replicator {
   Progress& get_mutable_progress(const Peer& peer) { return progress_[context_.peers.get_slot_index(peer)]; }
   [[nodiscard]] bool needs_results(const Progress& progress) const;
   void record_results(Progress& progress, const AppendResponse& response);
+  void record_lag(Progress& progress, const AppendResponse& response) const;
   void replicate_to(Peer& peer, const Announcement& announcement);
   [[nodiscard]] bool has_full_frame(const Progress& progress) const;
   void send_entries(Peer& peer, const Announcement& announcement);

@@ -89,7 +89,7 @@ TEST_F(ReplicationTest, FollowerFarBehindIsToldToFetch) {
 }
 
 // Packet loss can limit the leader's connection to the log's rate, and only a fetch uses several connections.
-TEST_F(ReplicationTest, KnownIssueLastingLagBelowTheFetchThresholdStartsNoFetch) {
+TEST_F(ReplicationTest, LastingLagBelowTheFetchThresholdStartsAFetch) {
   start_serving_leader({.entry_count = 100});
   AppendResponse rejection = make_acknowledgement(2, 0);
   rejection.status = AppendStatus::kMismatch;
@@ -99,7 +99,9 @@ TEST_F(ReplicationTest, KnownIssueLastingLagBelowTheFetchThresholdStartsNoFetch)
     deliver_frame(2, view_bytes(make_acknowledgement(2, 1)));
   });
   ASSERT_TRUE(get_raft().is_leader());
-  check_known_issue(get_append_request(2).is_fetch_needed == 1, "a follower that is 30 s behind does not fetch");
+  EXPECT_EQ(get_append_request(2).is_fetch_needed, 1);
+  advance_time(2 * kHeartbeatIntervalNs, [&] { acknowledge_log({2, 3}); });
+  EXPECT_EQ(get_append_request(2).is_fetch_needed, 0);
 }
 
 TEST_F(ReplicationTest, UncommittedEntriesFitInTheSmallestRing) {
