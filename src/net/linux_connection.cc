@@ -45,7 +45,8 @@ void LinuxConnection::set_info(const ConnectionInfo& info) {
     shorten_retransmission_timeout(socket_.get());
     datagram_socket_ = UdpSockets::connect_beside(socket_.get());
   }
-  if ((info.channel == Channel::kPeer || info.channel == Channel::kStream) && is_bbr_available()) loss_adapter_.emplace();
+  if ((info.channel == Channel::kPeer || info.channel == Channel::kStream) && is_bbr_available())
+    loss_adapter_.emplace();
   if (info.channel != Channel::kClient) return;
   enable_receive_timestamps(socket_.get());
   // If the connection has been reset meanwhile, no datagram channel is opened on it.

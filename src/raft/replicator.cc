@@ -92,7 +92,8 @@ void Replicator::record_lag(Progress& progress, const AppendResponse& response) 
       progress.is_fetching || now_ns - progress.last_response_ns > kMaxLagDurationNs / 2) {
     progress.lacking_index = context_.log.get_commit_index();
     progress.lacking_start_ns = now_ns;
-  } else if (now_ns - progress.lacking_start_ns > std::max(kMaxLagDurationNs, 4 * context_.options.election_timeout_ns)) {
+  } else if (now_ns - progress.lacking_start_ns >
+             std::max(kMaxLagDurationNs, 4 * context_.options.election_timeout_ns)) {
     progress.has_slow_route = !is_lag_below(response.received_index, kSlowRouteResumeLagDivisor);
   }
 }
@@ -139,20 +140,21 @@ void Replicator::replicate_to(Peer& peer, const Announcement& announcement) {
   if (progress.is_fetching) progress.next_index = log.get_last_index() + 1;
   const bool is_relayed = relay_planner_.get_relay(peer) != nullptr;
   const Index previous_next_index = progress.next_index;
-  // Within a batch interval, only a full frame or a heartbeat is sent.
-  const bool is_batch_due = is_relayed || progress.pacer.is_batch_due(context_.now_ns);
+  const bool is_heartbeat_due = context_.now_ns - progress.last_send_ns >= context_.timing.liveness_interval_ns;
+  const bool is_batch_due = is_relayed || is_heartbeat_due || progress.pacer.is_batch_due(context_.now_ns);
   if (context_.now_ns >= progress.resume_ns && (is_batch_due || has_full_frame(progress)))
     send_entries(peer, announcement);
   const bool has_new_commit = progress.sent_commit_index < log.get_commit_index() && !progress.is_fetching;
-  const Nanoseconds heartbeat_ns = context_.options.heartbeat_interval_ns;
   // A member applies only what it knows to be committed.
-  const Nanoseconds notice_delay_ns = needs_results(progress) ? 0 : heartbeat_ns / kCommitNoticeDivisor;
-  const Nanoseconds interval_ns = has_new_commit ? notice_delay_ns : heartbeat_ns;
+  const Nanoseconds notice_delay_ns =
+      needs_results(progress) ? 0 : context_.options.heartbeat_interval_ns / kCommitNoticeDivisor;
+  const bool is_notice_due =
+      has_new_commit && context_.now_ns - std::max(progress.last_send_ns, progress.last_relay_ns) >= notice_delay_ns;
   // The fastest quorum confirms reads, so a relayed follower's round waits for its next entries or heartbeat.
   const bool has_new_round = progress.sent_read_round < announcement.read_round && !is_relayed;
-  const bool is_notice_due = context_.now_ns - std::max(progress.last_send_ns, progress.last_relay_ns) >= interval_ns;
+  const bool needs_heartbeat = is_heartbeat_due && progress.last_send_ns != context_.now_ns;
   bool has_sent = progress.next_index != previous_next_index;
-  if ((is_batch_due && (has_new_round || is_notice_due)) || context_.now_ns - progress.last_send_ns >= heartbeat_ns)
+  if (is_batch_due && (has_new_round || is_notice_due || needs_heartbeat))
     has_sent |= send_append(peer, progress.next_index - 1, announcement);
   if (!has_sent || progress.is_fetching) return;
   progress.pacer.record_batch(progress.next_index - 1, context_.now_ns,

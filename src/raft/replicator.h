@@ -25,7 +25,7 @@ struct Progress {
   Index next_index = 1;          // At most the last index + 1. Advances on sending, before any acknowledgement.
   std::uint64_t stream_id = 0;   // Changes on each rewind. Rejections of other streams are obsolete.
   bool is_fetching = false;      // It gets only heartbeats, and takes committed entries in the background.
-  bool has_slow_route = false;  // It fetches because of the duration of its lag, not its size.
+  bool has_slow_route = false;   // It fetches because of the duration of its lag, not its size.
   Nanoseconds resume_ns = 0;     // No entries are sent before this time.
   Nanoseconds last_send_ns = 0;  // Of an append request.
   Nanoseconds last_relay_ns = 0;
