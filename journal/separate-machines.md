@@ -34,3 +34,29 @@ in and 89,000 out, whether the leader sent 52 or 173 MB/s. The guess that bytes 
   TCP, which joins a session's commands into one packet.
 - At 60,000/s, flatlog's clients retransmitted 13% of their commands, on a path that lost none of the probe's.
 - Dedicated threads spun on six of the eight cores, and left less than half a core idle.
+
+## With batching, relays and the new thread layout
+
+A second cluster ran the same load, with gateways of 4 cores and a build that has the clients' batching, the packed peer batches
+and the derived thread layout. Its processors were others, so compare within this table only. Steal is that of the leader's
+machine in a sample of 4 s, in cores.
+
+| Program | Offered per second | Answered `ok` | p50 | p99 | Steal |
+|---|---|---|---|---|---|
+| Probe | 60,000 | 60,000 | 7 to 15 | 48 to 62 | 2.2 |
+| Probe | 90,000 | 80,000 | 47 to 67 | 482 to 1,292 | 2.5 |
+| Probe, one thread | 300,000 | 130,000 | 41 to 612 | Seconds | 0.2 |
+| flatlog | 60,000 | 60,000 | 7 | 20 to 125 | 1.3 |
+| flatlog | 150,000 | 44,000 | 35 to 48 | 251 to 331 | 3.7 |
+| flatlog | 300,000 | 209,000 | 42 to 82 | 1,493 to 3,003 | 0.1 |
+| flatlog | 300,000 | 151,000 | 566 to 1,091 | 2,198 to 4,362 | 0.2 |
+| 0.3.0 | 300,000 | 131,000 | 365 to 4,832 | Seconds | 0.7 |
+
+All of flatlog's runs verified, with no election. Neither program carries the peak. At that load the tunnel's thread is again at 98%,
+while flatlog's busiest thread is at 40 to 47% and three and a half cores are idle. flatlog commits 1.2 to 1.6 times the probe's
+rate, because its clients join commands into one datagram, which the probe's do not. At 60,000/s they retransmit 3% of their commands.
+
+Still wrong:
+
+- The queue of an overload stands in the network before the leader, where the leader cannot refuse it, so `ok` takes seconds.
+- With almost half of the leader's CPU time stolen, it refused most of 150,000/s, and committed less than it did at 60,000/s.
