@@ -63,6 +63,8 @@ enum class Reason : std::uint8_t {
   kMemberCountOutOfRange = 27,
   kQueryFailed = 28,
   kLearnerCertificate = 29,
+  kUpgradeIncomplete = 30,
+  kRevocationsFull = 31,
 };
 
 // What a client's certificate must grant for a command. See StateMachineType::get_required_role.

@@ -10,6 +10,7 @@
 #include "cli/certificate_commands.h"
 #include "cli/commands.h"
 #include "cli/member_commands.h"
+#include "cli/operation_commands.h"
 #include "cli/seal_commands.h"
 #include "os/linux_clock.h"
 
@@ -232,6 +233,7 @@ void add_fault_subcommand(CLI::App& admin) {
 void add_admin_command(CLI::App& app) {
   constexpr std::uint32_t kCheckpointTimeoutMs = 600'000;
   CLI::App* admin = app.add_subcommand("admin", "Operate a running cluster")->require_subcommand(1);
+  add_operation_subcommands(*admin);
   add_member_subcommands(*admin);
   add_bare_majority_subcommand(*admin);
   add_seal_subcommands(*admin);

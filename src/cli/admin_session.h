@@ -3,13 +3,11 @@
 
 #include <fmt/format.h>
 
-#include <chrono>
-#include <thread>
-
 #include "base/check.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
 #include "cli/common_options.h"
+#include "operations/cluster_operator.h"
 
 namespace flatlog {
 
@@ -23,27 +21,14 @@ class AdminSession {
 
   [[nodiscard]] const Config& get_config() const { return config_; }
   [[nodiscard]] const std::string& get_certificate_name() const { return arguments_.certificate_name; }
+  [[nodiscard]] const std::filesystem::path& get_config_path() const { return arguments_.config_path; }
+  ClusterOperator& get_operator() { return operator_; }
   AdminClient& get_client() { return connection_.get_client(); }
   [[nodiscard]] Nanoseconds get_timeout_ns() const { return arguments_.get_timeout_ns(); }
 
   // Throws Error unless the reply is kOk.
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
-    // After an election or a member's restart, the leader must first measure that member's apply delay.
-    // Half of the timeout remains for the last attempt.
-    Nanoseconds max_elapsed_ns = std::min(config_.disk_stall_timeout_ns, get_timeout_ns() / 2);
-    const Nanoseconds start_ns = read_monotonic_ns();
-    for (Nanoseconds elapsed_ns = 0;;) {
-      const LeaderReply reply =
-          connection_.get_client().send_to_leader(type, view_bytes(payload), get_timeout_ns() - elapsed_ns);
-      if (reply.status == Status::kOk) return reply;
-      const bool is_learner_refused = reply.reason == Reason::kLearnerCertificate;
-      if (reply.reason != Reason::kReplicaNotCaughtUp && !is_learner_refused) fail_request(reply.status, reply.reason);
-      // A node that has just been given a new certificate has to load it and reconnect.
-      if (is_learner_refused) max_elapsed_ns = std::min(kCertificateReloadTimeoutNs, get_timeout_ns() / 2);
-      std::this_thread::sleep_for(std::chrono::nanoseconds(config_.heartbeat_interval_ns));
-      elapsed_ns = read_monotonic_ns() - start_ns;
-      if (elapsed_ns > max_elapsed_ns) fail_request(reply.status, reply.reason);
-    }
+    return operator_.send_to_leader(type, payload);
   }
 
   // Returns the nodes that accepted the request. Throws Error if none answers, or if one refuses it.
@@ -54,7 +39,7 @@ class AdminSession {
     std::vector<ReplicaId> accepted_ids;
     for (const NodeReply& reply : replies) {
       if (reply.reachability != Reachability::kAnswered) continue;
-      if (!reply.is_ok()) fail_request(reply.header.status, reply.header.reason);
+      if (!reply.is_ok()) throw RefusalError(reply.header.status, reply.header.reason);
       accepted_ids.push_back(reply.id);
     }
     if (accepted_ids.empty()) throw_error("no replica answers ({}); see `flatlog status`", replies.front().error);
@@ -64,13 +49,8 @@ class AdminSession {
   // Throws Error, naming `event`, after the timeout.
   NodeStatuses wait_until(std::string_view event, const std::function<bool(const NodeStatuses&)>& is_done) {
     NodeStatuses nodes = connection_.wait_for_statuses(arguments_.get_timeout_ns(), is_done);
-    if (!is_done(nodes)) throw_timeout(event);
+    if (!is_done(nodes)) operator_.throw_timeout(event);
     return nodes;
-  }
-
-  [[noreturn]] void throw_timeout(std::string_view event) const {
-    throw_error("timeout after {} ms while waiting for {}; see `flatlog status`, or raise --timeout-ms",
-                arguments_.timeout_ms, event);
   }
 
   // Returns the last statuses, whether or not `is_done` has accepted them within `timeout_ns`.
@@ -101,16 +81,10 @@ class AdminSession {
   }
 
  private:
-  static constexpr Nanoseconds kCertificateReloadTimeoutNs = 2 * kSecond;
-
-  [[noreturn]] void fail_request(Status status, Reason reason) const {
-    if (arguments_.is_json) print_json({{"status", get_name(status)}, {"reason", get_name(reason)}});
-    throw Error(explain_refusal(status, reason));
-  }
-
   RequestArguments arguments_;
   Config config_;
   ClusterConnection connection_;
+  ClusterOperator operator_{config_, connection_.get_client(), connection_.get_clock(), get_timeout_ns()};
 };
 
 inline CLI::App* add_admin_subcommand(CLI::App& admin, const std::string& name, const std::string& description,
@@ -122,7 +96,13 @@ inline CLI::App* add_admin_subcommand(CLI::App& admin, const std::string& name, 
   add_request_options(*command, *arguments);
   return command->callback([arguments, run_subcommand = std::move(run_subcommand)] {
     AdminSession session(*arguments);
-    run_subcommand(session);
+    try {
+      run_subcommand(session);
+    } catch (const RefusalError& error) {
+      if (arguments->is_json)
+        print_json({{"status", get_name(error.get_status())}, {"reason", get_name(error.get_reason())}});
+      throw;
+    }
   });
 }
 

@@ -8,6 +8,7 @@
 
 #include "client/admin_client.h"
 #include "operations/node_statuses.h"
+#include "operations/refusal.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
@@ -17,6 +18,7 @@ class ClusterConnection {
   ClusterConnection(const Config& config, std::string_view certificate_name, Channel channel);
 
   AdminClient& get_client() { return client_; }
+  Clock& get_clock() { return clock_; }
 
   // Polls all nodes until `is_done` accepts their statuses or `timeout_ns` passes, and returns the last ones.
   NodeStatuses wait_for_statuses(Nanoseconds timeout_ns, const std::function<bool(const NodeStatuses&)>& is_done);
@@ -29,8 +31,5 @@ class ClusterConnection {
 
 // Returns why no leader serves, and what to run.
 std::string explain_missing_leader(const NodeStatuses& nodes);
-
-// Returns the status or the reason, its cause and the remedy.
-std::string explain_refusal(Status status, Reason reason);
 
 }  // namespace flatlog

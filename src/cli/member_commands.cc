@@ -5,41 +5,9 @@
 namespace flatlog {
 namespace {
 
-// Each attempt that fails stops admission for at least one election timeout.
-constexpr int kMaxTransferAttemptCount = 5;
-
 void transfer_leadership(AdminSession& session, ReplicaId target_id) {
-  const Nanoseconds deadline_ns = read_monotonic_ns() + session.get_timeout_ns();
-  const ReplicaId previous_id =
-      session.send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id}).leader_id;
-  const auto has_new_leader = [&](const NodeStatuses& nodes) {
-    const ReplicaId id = find_serving_leader(nodes);
-    return target_id != 0 ? id == target_id : id != 0 && id != previous_id;
-  };
-  const Nanoseconds attempt_ns = 3 * session.get_config().election_timeout_ns;
-  ReplicaId last_leader_id = previous_id;
-  for (int attempt_count = 1;;) {
-    const Nanoseconds start_ns = read_monotonic_ns();
-    // While no answering node serves, the new leader may be one whose answer takes longer.
-    const auto is_finished = [&](const NodeStatuses& nodes) {
-      return has_new_leader(nodes) || (find_serving_leader(nodes) != 0 && read_monotonic_ns() - start_ns >= attempt_ns);
-    };
-    const NodeStatuses nodes =
-        session.get_client().wait_for_statuses(deadline_ns - start_ns, attempt_ns / 4, is_finished);
-    const ReplicaId leader_id = find_serving_leader(nodes);
-    if (has_new_leader(nodes))
-      return session.print_result({{"leader_id", leader_id}}, fmt::format("Replica {} is the leader.", leader_id));
-    if (read_monotonic_ns() >= deadline_ns) session.throw_timeout("the new leader");
-    // The transfer was abandoned, or another replica won. A new leader gets one interval to hear the target.
-    if (std::exchange(last_leader_id, leader_id) != leader_id) continue;
-    if (attempt_count++ == kMaxTransferAttemptCount) {
-      throw_error(
-          "replica {} leads after {} attempts to transfer leadership; check the target's disk and links in `flatlog "
-          "status`",
-          leader_id, kMaxTransferAttemptCount);
-    }
-    session.send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id});
-  }
+  const ReplicaId leader_id = session.get_operator().transfer_leadership(target_id);
+  session.print_result({{"leader_id", leader_id}}, fmt::format("Replica {} is the leader.", leader_id));
 }
 
 void change_membership(AdminSession& session, RequestType type, const MemberRequest& request,

@@ -108,6 +108,15 @@ ReplicaId find_blocked_leader(const NodeStatuses& nodes) {
 }
 
 // `status` is the leader's.
+void add_operator_records_json(Json& report, const ReplicaStatus& status, const StatusDetails& details) {
+  report["drained_members"] = Json::array();
+  for (const Member& member : status.membership.get_members()) {
+    if (is_drained(details.drain_leases, member.id, details.log_time_ns))
+      report["drained_members"].push_back(member.id);
+  }
+  report["revoked_name_count"] = details.revocation_count;
+}
+
 void add_members_json(Json& report, const ReplicaStatus& status) {
   report["voters"] = report["learners"] = Json::array();
   for (const Member& member : status.membership.get_members()) {
@@ -138,7 +147,10 @@ Json make_report(const Config& config, const NodeStatuses& nodes) {
     report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node, type));
     if (node.id != leader_id && node.id != blocked_leader_id) continue;
     add_members_json(report, node.status);
-    if (node.details) add_sites_json(report, node.status, node.details->placements);
+    if (node.details) {
+      add_sites_json(report, node.status, node.details->placements);
+      add_operator_records_json(report, node.status, *node.details);
+    }
     report["tables"] = make_tables_json(type, node.status);
   }
   if (blocked_leader_id != 0) {
@@ -183,6 +195,8 @@ std::string format_leader(const Json& report) {
                                  report["voters"].dump(), report["learners"].dump());
   if (report["has_fixed_membership"].get<bool>()) text += "The membership is fixed.\n";
   text += format_sites(report);
+  if (const Json ids = report.value("drained_members", Json::array()); !ids.empty())
+    text += fmt::format("Drained: {}.\n", ids.dump());
   if (!report["members_without_records"].empty()) {
     text += fmt::format("Not known to hold all incarnation records: {}.\n", report["members_without_records"].dump());
   }

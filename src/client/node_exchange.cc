@@ -31,6 +31,7 @@ void NodeExchange::finish_dial() {
                     result.error);
     return;
   }
+  reply_.certificate = result.connection->get_info().certificate;
   poller_.add_connection(*result.connection, token_);
   connection_.replace_connection(std::move(result.connection));
   const RequestHeader header{make_frame_header(request_.type, sizeof(RequestHeader) + request_.payload.size())};

@@ -7,9 +7,11 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "flatlog/types.h"
 #include "io/datagram.h"
+#include "protocol/certificate_stamp.h"
 #include "protocol/frame.h"
 #include "protocol/membership.h"
 
@@ -24,6 +26,7 @@ struct ConnectionInfo {
   bool has_observer_certificate = false;  // Both describe the remote side.
   bool has_learner_certificate = false;
   std::uint8_t withheld_roles = 0;  // The CommandRole bits that the remote certificate lacks.
+  CertificateStamp certificate;     // The remote one.
 };
 
 struct TransferResult {
@@ -135,6 +138,8 @@ class Network {
   virtual std::unique_ptr<DatagramSockets> create_client_sockets(std::size_t socket_count) = 0;
   // Returns null without TLS.
   virtual std::unique_ptr<PacketCipher> create_packet_cipher() = 0;
+  // Closes the connections whose remote certificates `revocations` cover, and rejects their handshakes.
+  virtual void set_revocations(std::vector<CertificateStamp> revocations) = 0;
   // Until this call, connections to the node's address are refused.
   virtual void start_listening() = 0;
 };

@@ -108,7 +108,7 @@ void Acceptor::finish_handshake(Incoming& incoming, const HandshakeResult& resul
                     "of open descriptors (ulimit -n)",
                     state_.connection_count.load()));
   } else if (result.status == DialStatus::kConnected) {
-    incoming.connection->prioritize_if_peer();
+    incoming.connection->finish_setup(state_.revocations);
     state_.listeners.deliver_connection(std::move(incoming.connection));
   } else if (result.status == DialStatus::kRejected) {
     state_.log.log_warning(

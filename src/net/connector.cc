@@ -224,7 +224,7 @@ void Connector::finish_attempt(Outgoing& outgoing, const HandshakeResult& result
       end_times_ns[outgoing.attempt.recipient_id % end_times_ns.size()].store(read_monotonic_ns() + kBacklogDurationNs,
                                                                               std::memory_order_relaxed);
     }
-    connection->prioritize_if_peer();
+    connection->finish_setup(state_.revocations);
     outgoing.attempt.finish_attempt(result.status, std::move(connection), {});
   } else {
     outgoing.attempt.finish_attempt(result.status, nullptr, result.error);

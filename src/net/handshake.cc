@@ -72,7 +72,8 @@ void complete_connection(LinuxConnection& connection, const NetworkState& state,
                        .identity = subject ? subject->compute_identity() : 0,
                        .has_observer_certificate = subject && subject->is_observer(),
                        .has_learner_certificate = subject && subject->is_learner(),
-                       .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0}});
+                       .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0},
+                       .certificate = subject ? subject->get_stamp() : CertificateStamp()});
   // The other replicas see a learner's new certificate only in a new handshake.
   if (tls && channel == Channel::kPeer) connection.set_closing_flag(state.tls->find_promotion_flag(tls->get_ssl()));
 }
@@ -80,6 +81,11 @@ void complete_connection(LinuxConnection& connection, const NetworkState& state,
 // Both sides of a peer connection send consensus frames.
 std::string check_peer_channel(Channel channel, const CertificateSubject& subject) {
   return channel == Channel::kPeer && subject.is_observer() ? "an observer cannot use the peer channel" : "";
+}
+
+std::string check_revocation(const NetworkState& state, const CertificateSubject& subject) {
+  if (!state.revocations.is_revoked(subject.get_stamp())) return {};
+  return fmt::format("the certificate \"{}\" is revoked; issue a new one", subject.get_text());
 }
 
 // A node uses only the peer and stream channels, and only under the id in its certificate.
@@ -180,6 +186,7 @@ HandshakeResult DialingHandshake::read_answer(LinuxConnection& connection) {
     cause = fmt::format("node {} answered instead of node {}", answer.sender_id, request_.recipient_id);
   }
   if (cause.empty() && subject) cause = subject->check_node(request_.cluster_id, answer.sender_id);
+  if (cause.empty() && subject) cause = check_revocation(state_, *subject);
   if (cause.empty() && subject) cause = check_peer_channel(request_.channel, *subject);
   if (cause.empty()) cause = check_remote_user(state_, connection);
   if (!cause.empty()) return reject_handshake(std::move(cause));
@@ -222,6 +229,7 @@ HandshakeResult AcceptingHandshake::answer_request(LinuxConnection& connection) 
     return reject_handshake(cause);
   }
   std::string cause = check_request(request, subject);
+  if (cause.empty() && subject) cause = check_revocation(state_, *subject);
   if (cause.empty()) cause = check_remote_user(state_, connection);
   // A refusal would tell the other side not to retry.
   if (state_.listeners.is_closing()) return {DialStatus::kFailed, "the node is shutting down"};

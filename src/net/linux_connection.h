@@ -10,6 +10,7 @@
 #include "io/network.h"
 #include "net/intrusive_queue.h"
 #include "net/loss_adapter.h"
+#include "net/revocation_filter.h"
 #include "os/file_descriptor.h"
 #include "os/request_signal.h"
 #include "tls/tls_stream.h"
@@ -53,7 +54,7 @@ class LinuxConnection final : public Connection {
   DatagramSockets* get_datagram_socket() override { return datagram_socket_.get(); }
   void release_connection() override;
 
-  // Do not store the number: prioritize_if_peer changes it.
+  // Do not store the number: finish_setup changes it.
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return socket_; }
   // Null in plaintext.
@@ -63,8 +64,9 @@ class LinuxConnection final : public Connection {
   // Reads report the connection as closed while `flag` is true. It may be null.
   void set_closing_flag(const std::atomic<bool>* flag) { closing_flag_ = flag; }
   // Call after the handshake, while the socket is in no epoll set.
-  void prioritize_if_peer() {
+  void finish_setup(RevocationFilter& revocations) {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);
+    registration_ = revocations.register_socket(socket_.get(), info_.certificate);
   }
 
   LinuxConnection* next_in_queue = nullptr;
@@ -74,6 +76,7 @@ class LinuxConnection final : public Connection {
   using List = std::list<LinuxConnection*>;
 
   FileDescriptor socket_;
+  RevocationFilter::Registration registration_;  // It ends before socket_ is closed.
   std::unique_ptr<TlsStream> tls_;
   std::unique_ptr<DatagramSockets> datagram_socket_;
   std::optional<LossAdapter> loss_adapter_;

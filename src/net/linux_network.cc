@@ -147,6 +147,10 @@ class LinuxNetwork final : public Network {
     return state_.tls == nullptr ? nullptr : std::make_unique<AesGcmPacketCipher>();
   }
 
+  void set_revocations(std::vector<CertificateStamp> revocations) override {
+    state_.revocations.set_revocations(std::move(revocations));
+  }
+
   void start_listening() override {
     if (!state_.options.listen_address) throw_error("start_listening needs a listen_address");
     listen_on_socket(state_.listen_socket.get(), *state_.options.listen_address);

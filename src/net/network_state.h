@@ -10,6 +10,7 @@
 #include "net/linux_listener.h"
 #include "net/linux_network.h"
 #include "net/resolver.h"
+#include "net/revocation_filter.h"
 #include "tls/tls_context.h"
 
 namespace flatlog {
@@ -50,6 +51,7 @@ struct NetworkState {
   mutable std::atomic<std::size_t> connection_count = 0;  // All that have a socket.
   // For Network::has_dial_backlog, by recipient id modulo the size.
   std::array<std::atomic<Nanoseconds>, 64> dial_backlog_end_times_ns{};
+  RevocationFilter revocations;  // It outlives the connections in `listeners`.
   ListenerRegistry listeners;
   Resolver resolver;
   RateLimitedLog log;

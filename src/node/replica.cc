@@ -156,6 +156,8 @@ struct Replica::Parts final : StatusSource {
     const Nanoseconds now_ns = view.clock.get_monotonic_ns();
     result.version = {FLATLOG_VERSION};
     result.names = names;
+    result.max_revocation_count = kMaxRevocations;
+    result.enforced_revocation_index = view.tasks.revocations.get_enforced_index();
     result.node_settings = {config.max_connections, config.session_timeout_ns, config.heartbeat_interval_ns,
                             config.election_timeout_ns};
     result.result_counts = result_counter.get_counts(result.log_time_ns, now_ns);
@@ -217,8 +219,11 @@ Replica::~Replica() = default;
 void Replica::recover() {
   parts_->sequencer->recover();
   parts_->code_tracker.load_start_history(parts_->storage->get_snapshot_store());
+  enforce_revocations();
   parts_->view.network.start_listening();
 }
+
+void Replica::enforce_revocations() { parts_->view.tasks.revocations.enforce_revocations(parts_->view.network); }
 
 const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
 

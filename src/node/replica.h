@@ -94,6 +94,9 @@ class Replica {
   // Blocks while it reads the disk, and then starts listening. Call once, before any agent or task runs.
   void recover();
 
+  // Passes new revocations to the Network. The thread that called recover repeats it every few milliseconds.
+  void enforce_revocations();
+
   [[nodiscard]] const ReplicaAgents& get_agents() const;
   // The heap memory that the before-images of a save can take.
   [[nodiscard]] std::size_t get_max_image_bytes() const;

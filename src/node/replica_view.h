@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/faults.h"
 #include "io/network.h"
+#include "node/control/revocation_publisher.h"
 #include "node/control/seal_state.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
@@ -105,6 +106,7 @@ struct TaskState {
   ObserverPollState observer_poll;
   NodeLatches latches;
   SealState seal;
+  RevocationPublisher revocations;
   // The thread that owns the Replica stores this before the recovery, and after each save.
   Seqlock<MembershipRecord> saved_membership_record;
   // Notified when an observer's commit_index rises. Its entries arrive in batches, so it forwards each at once.

@@ -58,6 +58,11 @@ struct MemberRequest {
   Address address;  // kAddLearner only.
 };
 
+struct DrainRequest {
+  std::uint64_t replica_id = 0;
+  Nanoseconds duration_ns = 0;  // 0 ends the lease.
+};
+
 struct BareMajorityRequest {
   Nanoseconds duration_ns = 0;
 };
@@ -133,9 +138,13 @@ struct ReplicaStatus {
 static_assert(sizeof(ReplyHeader) + sizeof(ReplicaStatus) <= kMaxReplyBytes);
 
 // Returns whether commits could depend on `peer`, according to the status of the leader.
+inline bool is_working_member(const PeerStatus& peer) {
+  return peer.is_answering != 0 && peer.recovery_state == RecoveryState::kVerified &&
+         (peer.flags & PeerStatus::kImpairedFlag) == 0;
+}
+
 inline bool is_working_voter(const ReplicaStatus& status, const PeerStatus& peer) {
-  return status.membership.has_voter(peer.id) && peer.is_answering != 0 &&
-         peer.recovery_state == RecoveryState::kVerified && (peer.flags & PeerStatus::kImpairedFlag) == 0;
+  return status.membership.has_voter(peer.id) && is_working_member(peer);
 }
 
 inline bool has_stalled_disk(const ReplicaStatus& status) {

@@ -32,6 +32,8 @@ enum class RequestType : std::uint16_t {
   kAdoptWallClocks = 39,     // Payload: WallClockRequest. kOk: an entry with the new log time is committed.
   kFixMembership = 40,       // Payload: MemberRequest, which is ignored. kOk: committed.
   kAllowMovedReplicas = 41,  // As kAllowBareMajority, and asserts that the replica's previous hosts are erased.
+  kDrainReplica = 46,        // Payload: DrainRequest. kOk: committed.
+  kRevokeCertificates = 47,  // Payload: CertificateStamp. kOk: committed.
   kSetSeal = 48,             // Payload: SealRequest. Any node answers with its SealStatus; version 0.3 refuses it.
 };
 

@@ -29,7 +29,8 @@ const char* get_name(Reason reason) noexcept {
                    std::array{"malformed_frame", "command_too_large", "sequence_reused", "mark_above_sequence",
                               "window_size_out_of_range", "session_of_other_identity", "permission_denied",
                               "fault_injection_disabled", "unknown_replica", "replica_id_used", "replica_not_caught_up",
-                              "member_count_out_of_range", "query_failed", "learner_certificate"},
+                              "member_count_out_of_range", "query_failed", "learner_certificate", "upgrade_incomplete",
+                              "revocations_full"},
                    static_cast<std::size_t>(Reason::kMalformedFrame));
 }
 

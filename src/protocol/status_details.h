@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "protocol/client_messages.h"
+#include "protocol/drain_lease.h"
 #include "protocol/entry.h"
 #include "protocol/host_status.h"
 #include "protocol/placement.h"
@@ -94,6 +95,10 @@ struct StatusDetails {
   HandoverStatus handover;
   Index skipped_checkpoint_index = 0;        // Of the last checkpoint for which the node computes no state checksum.
   std::uint64_t aborted_snapshot_count = 0;  // Saves that began again because of too many before-images.
+  DrainLeases drain_leases{};
+  std::uint32_t revocation_count = 0;
+  std::uint32_t max_revocation_count = 0;
+  Index enforced_revocation_index = 0;  // Of the last revocation's entry that the node's network enforces.
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

@@ -55,6 +55,11 @@ class Raft {
   [[nodiscard]] const PeerTable& get_peers() const { return context_.peers; }
   // Returns whether all other members, learners included, were running with at least `feature_level` at one recent
   // time. Only a leader hears all members.
+  // A drained replica reports the lowest leader priority.
+  void set_drained(bool is_drained) {
+    context_.peers.get_local().placement.leader_priority =
+        is_drained ? 0 : context_.host.get_configured_placement(context_.options.id).leader_priority;
+  }
   [[nodiscard]] bool has_cluster_feature_level(std::uint8_t feature_level) const {
     return context_.has_cluster_feature_level(feature_level);
   }

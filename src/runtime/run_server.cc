@@ -171,6 +171,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
+    replica.enforce_revocations();
     seal_record.save_generation(clock.get_monotonic_ns());
     if (tasks.latches.is_removed) removal_record.save_record(clock.get_monotonic_ns());
     if (membership_file.save_record(published->membership_record.load(), clock.get_monotonic_ns())) {

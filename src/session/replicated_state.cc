@@ -14,7 +14,9 @@ namespace {
 
 // A snapshot has the base format, which 0.1.x reads, while its extension is all zeros.
 constexpr std::uint64_t kBaseStateFormatVersion = 1;
-constexpr std::uint64_t kStateFormatVersion = 2;
+constexpr std::uint64_t kExtendedStateFormatVersion = 2;
+// Adds the OperatorRecords, and is used only while there are any.
+constexpr std::uint64_t kStateFormatVersion = 3;
 
 StateMachineOptions merge_options(const StateMachineType& type, const StateMachineOptions& options) {
   StateMachineOptions merged = type.default_options;
@@ -69,6 +71,7 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
       table_machine_(dynamic_cast<TableStateMachine*>(state_machine_.get())),
       tables_(arena),
       sessions_(tables_, arena, limits.max_sessions, limits.max_window_slots),
+      operator_records_(tables_),
       local_settings_{compute_name_id(type.name), limits.max_sessions, limits.max_window_slots,
                       state_machine_->get_local_settings()} {
   if (type.min_version == 0 || type.min_version > type.max_version) {
@@ -115,6 +118,7 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
     case EntryType::kNoOp:
       if (const auto record = decode_incarnation_record(header))
         extension_.incarnations.store_record(*record, membership_);
+      operator_records_.apply_no_op(header, membership_);
       check_results(header);
       break;
     case EntryType::kCheckpoint:
@@ -246,16 +250,18 @@ void ReplicatedState::save_snapshot(SnapshotOutput& output) const {
 
 void ReplicatedState::save_view(SnapshotView& view, SnapshotOutput& output) const {
   const SnapshotExtension extension = view.read_value(extension_);
-  const bool has_extension = extension != SnapshotExtension();
-  output.write_bytes(view_bytes(has_extension ? kStateFormatVersion : kBaseStateFormatVersion));
+  std::uint64_t version = extension != SnapshotExtension() ? kExtendedStateFormatVersion : kBaseStateFormatVersion;
+  if (!operator_records_.is_empty(view)) version = kStateFormatVersion;
+  output.write_bytes(view_bytes(version));
   output.write_bytes(view_bytes(view.read_value(membership_)));
-  if (has_extension) {
+  if (version >= kExtendedStateFormatVersion) {
     // Version 0.2 reads only the incarnations.
     const std::uint64_t size_bytes =
         extension.session_counter.has_started() ? sizeof(extension) : sizeof(IncarnationTable);
     output.write_bytes(view_bytes(size_bytes));
     output.write_bytes(view_bytes(extension).first(size_bytes));
   }
+  if (version == kStateFormatVersion) operator_records_.save_view(view, output);
   save_state(view, output);
 }
 
@@ -271,13 +277,15 @@ void ReplicatedState::save_state(SnapshotView& view, SnapshotOutput& output) con
 void ReplicatedState::load_snapshot(SnapshotInput& input, const TermStarts& term_starts) {
   std::uint64_t version = 0;
   input.read_bytes(view_mutable_bytes(version));
-  if (version != kBaseStateFormatVersion && version != kStateFormatVersion) {
+  if (version < kBaseStateFormatVersion || version > kStateFormatVersion) {
     throw_error("the snapshot has state format version {}, and this build reads up to version {}; upgrade flatlog",
                 version, kStateFormatVersion);
   }
   input.read_bytes(view_mutable_bytes(membership_));
   extension_ = {};
-  if (version == kStateFormatVersion) load_extension(input);
+  if (version >= kExtendedStateFormatVersion) load_extension(input);
+  operator_records_.clear_records();
+  if (version == kStateFormatVersion) operator_records_.load_snapshot(input);
   input.read_bytes(view_mutable_bytes(progress_));
   term_starts_ = term_starts;
   term_starts_.end_at_entry(progress_.applied_id);

@@ -7,6 +7,7 @@
 #include "protocol/entry.h"
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
+#include "protocol/operator_records.h"
 #include "protocol/term_starts.h"
 #include "session/result_checker.h"
 #include "session/session_table.h"
@@ -61,7 +62,7 @@ class ReplicatedState {
 
   // `term_starts` are not part of the content, because version 0.2 could not read that.
   void load_snapshot(SnapshotInput& input, const TermStarts& term_starts = {});
-  // Returns the checksum of the bytes that save_snapshot writes, without the membership and the incarnations, so
+  // Returns the checksum of the bytes that save_snapshot writes, without the membership and the records, so
   // that a restored cluster has the checksum of its origin.
   [[nodiscard]] std::uint64_t compute_state_checksum() const;
 
@@ -72,6 +73,7 @@ class ReplicatedState {
   void replace_membership(const Membership& membership) {
     membership_ = membership;
     extension_.incarnations = {};
+    operator_records_.clear_records();
   }
 
   // For a restored cluster, whose first entry is `index`, and continues the checksum chain.
@@ -95,6 +97,7 @@ class ReplicatedState {
   [[nodiscard]] const Membership& get_membership() const { return membership_; }
   [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   [[nodiscard]] const IncarnationTable& get_incarnations() const { return extension_.incarnations; }
+  [[nodiscard]] const OperatorRecords& get_operator_records() const { return operator_records_; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
   [[nodiscard]] bool has_session_counter() const { return extension_.session_counter.has_started(); }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
@@ -130,6 +133,7 @@ class ReplicatedState {
   TableStateMachine* table_machine_;  // The same, or null.
   TableSet tables_;
   SessionTable sessions_;
+  OperatorRecords operator_records_;
   ClusterSettings local_settings_;
   Progress progress_;
   const WindowSlot* last_result_slot_ = nullptr;

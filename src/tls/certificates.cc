@@ -10,6 +10,7 @@
 #include <array>
 #include <span>
 
+#include "base/checksum.h"
 #include "os/private_directory.h"
 #include "os/small_file.h"
 #include "os/socket.h"
@@ -152,18 +153,19 @@ bool is_older(const X509& first, const X509& second) {
   return ASN1_TIME_compare(X509_get0_notBefore(&first), X509_get0_notBefore(&second)) < 0;
 }
 
+// Has no effect if `previous` is not valid yet.
+void start_validity_after(X509& certificate, const X509& previous) {
+  if (is_older(previous, certificate) || X509_cmp_current_time(X509_get0_notBefore(&previous)) > 0) return;
+  const std::int64_t start_time_s = CertificateSubject(previous).get_stamp().start_time_s + 1;
+  check_openssl(ASN1_TIME_set(X509_getm_notBefore(&certificate), start_time_s) != nullptr,
+                "set the start of a certificate's validity");
+}
+
 // The result is newer than each of `previous` that is already valid.
 Authority create_authority(ClusterId cluster_id, std::span<const CertificatePointer> previous = {}) {
   KeyPointer key = generate_key();
   CertificatePointer certificate = create_certificate(*key, cluster_id, kAuthorityValidityDays);
-  for (const CertificatePointer& other : previous) {
-    const ASN1_TIME* start = X509_get0_notBefore(other.get());
-    if (is_older(*other, *certificate) || X509_cmp_current_time(start) > 0) continue;
-    std::tm time{};
-    check_openssl(ASN1_TIME_to_tm(start, &time) == 1 &&
-                      ASN1_TIME_set(X509_getm_notBefore(certificate.get()), timegm(&time) + 1) != nullptr,
-                  "set the start of the CA's validity");
-  }
+  for (const CertificatePointer& other : previous) start_validity_after(*certificate, *other);
   // Two CAs in one file need different subjects, since some verifiers try only the first with a matching one.
   std::uint64_t serial_number = 0;
   ASN1_INTEGER_get_uint64(&serial_number, X509_get0_serialNumber(certificate.get()));
@@ -263,6 +265,23 @@ bool is_node_certificate_name(std::string_view name) {
          name.find_first_not_of("0123456789", kPrefix.size()) == std::string_view::npos;
 }
 
+std::uint64_t hash_certificate_name(std::string_view name) {
+  return std::max<std::uint64_t>(compute_checksum(std::as_bytes(std::span(name))), 1);
+}
+
+CertificateStamp read_certificate_stamp(const std::filesystem::path& path, ClusterId cluster_id) {
+  const auto certificate = read_pem_file<CertificatePointer>(path, PEM_read_bio_X509);
+  const CertificateSubject subject(*certificate);
+  if (!subject.has_cluster_id(cluster_id))
+    throw_error("{} is not a certificate of cluster {}", path.native(), cluster_id);
+  if (subject.get_roles().empty()) {
+    throw_error("{} has no role. To revoke a CA, see \"Replace the CA\" in docs/security.md", path.native());
+  }
+  if (X509_cmp_current_time(X509_get0_notBefore(certificate.get())) > 0)
+    throw_error("{} is not yet valid", path.native());
+  return subject.get_stamp();
+}
+
 void create_certificate_authority(const std::filesystem::path& directory, ClusterId cluster_id) {
   create_private_directory(directory);
   const TlsFiles files = get_tls_files(directory, kAuthorityName);
@@ -334,6 +353,12 @@ std::vector<std::string> issue_certificate(const std::filesystem::path& director
   const KeyPointer key = generate_key();
   const CertificatePointer certificate = create_certificate(*key, request.cluster_id, request.validity_days);
   set_subject(*certificate, files.certificate_path, request);
+  // A revocation tells the certificates of one name apart by this time. The previous file may be unreadable.
+  if (const BioPointer file(BIO_new_file(files.certificate_path.c_str(), "r")); file != nullptr) {
+    const CertificatePointer previous(PEM_read_bio_X509(file.get(), nullptr, refuse_passphrase, nullptr));
+    if (previous != nullptr) start_validity_after(*certificate, *previous);
+  }
+  ERR_clear_error();
   if (request.is_observer && !CertificateSubject(*certificate).is_observer()) {
     add_subject_field(*certificate, NID_organizationalUnitName, kObserverRoleName);
   }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "flatlog/types.h"
+#include "protocol/certificate_stamp.h"
 
 namespace flatlog {
 
@@ -43,6 +44,12 @@ std::string get_node_certificate_name(ReplicaId id);
 
 // Returns whether `name` is "node-" and a decimal number.
 bool is_node_certificate_name(std::string_view name);
+
+// Returns CertificateStamp::name_hash, which is never 0.
+std::uint64_t hash_certificate_name(std::string_view name);
+
+// Throws Error unless the file starts with a certificate of this cluster whose validity has begun, and that is no CA's.
+CertificateStamp read_certificate_stamp(const std::filesystem::path& path, ClusterId cluster_id);
 
 // Creates `directory` with mode 0700 if it is missing, and ca.pem and ca.key in it. Throws Error if
 // either file exists.

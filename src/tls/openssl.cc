@@ -53,6 +53,8 @@ CertificateSubject::CertificateSubject(const X509& certificate) {
   organizations_ = get_field_values(name, NID_organizationName);
   roles_ = get_field_values(name, NID_organizationalUnitName);
   names_ = get_field_values(name, NID_commonName);
+  std::tm time{};
+  if (ASN1_TIME_to_tm(X509_get0_notBefore(&certificate), &time) == 1) start_time_s_ = timegm(&time);
 }
 
 bool CertificateSubject::has_cluster_id(ClusterId cluster_id) const {

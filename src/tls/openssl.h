@@ -54,6 +54,10 @@ class CertificateSubject {
   [[nodiscard]] const std::vector<std::string>& get_roles() const { return roles_; }
   // Returns the first CN, or the whole subject if it has none.
   [[nodiscard]] const std::string& get_display_name() const { return names_.empty() ? text_ : names_.front(); }
+  [[nodiscard]] const std::string& get_text() const { return text_; }
+  [[nodiscard]] CertificateStamp get_stamp() const {
+    return {hash_certificate_name(get_display_name()), start_time_s_};
+  }
   [[nodiscard]] bool is_observer() const;
   [[nodiscard]] bool is_learner() const;
   // Returns the bits of the command roles that it does not name. A client that names none has all, as in version 0.3.
@@ -67,6 +71,7 @@ class CertificateSubject {
   std::vector<std::string> organizations_;
   std::vector<std::string> roles_;
   std::vector<std::string> names_;
+  std::int64_t start_time_s_ = 0;
 };
 
 }  // namespace flatlog

@@ -35,6 +35,9 @@ SETTINGS: dict[str, object] = {
     "max_holds": 400_000,
 }
 SPARE_SETTINGS: dict[str, object] = {f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)}
+SITE_SETTINGS: dict[str, object] = {
+    f"replica.{replica_id}.site": "east" if replica_id < 6 else "west" for replica_id in (1, 2, 3, 6, 7, 8)
+}
 # Spare replicas would take the CPUs of the leader's client threads.
 OVERLOAD_SETTINGS: dict[str, object] = {"thread_mode": "dedicated", "max_connections": 1024}
 # 2 + 2 + 1 voters that are 1 ms apart.
@@ -77,6 +80,7 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     settings = SETTINGS | (OVERLOAD_SETTINGS if options.is_overloaded else SPARE_SETTINGS) | options.settings
     if options.has_sites:
         init_options.append("--sites=a,b,c")
+    if "switch_site" in options.fault_names:
         settings = SITE_SETTINGS | settings
     settings.setdefault("max_remembered_ids", 256)
     if not options.previous_executable:  # 0.3.0 refuses these keys.

@@ -8,6 +8,7 @@ import argparse
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -22,6 +23,7 @@ class Nemesis:
         self.cluster = cluster
         self.random = random.Random(seed)
         self.spare_ids = [each for each in cluster.file.replica_ids if each not in cluster.voter_ids]
+        self.revoked_names: list[str] = []
         self.faults: dict[str, Callable[[], None]] = {
             "kill_minority": self.kill_minority,
             "kill_all": self.kill_all,
@@ -46,6 +48,10 @@ class Nemesis:
             "replace_member": self.replace_member,
             "fail_new_leader": self.fail_new_leader,
             "kill_during_catch_up": self.kill_during_catch_up,
+            "drain": self.restart_drained_voters,
+            "replace": self.run_replace_command,
+            "switch_site": self.switch_site,
+            "revoke": self.revoke_certificate,
         }
         if "site" in cluster.file.nodes[1]:
             self.faults["lose_site"] = self.lose_site
@@ -62,6 +68,8 @@ class Nemesis:
             self.cluster.start_stopped_nodes()
         self.cluster.wait_until_recovered()
         self.cluster.wait_for_commits(100)
+        for name in self.revoked_names:
+            self.cluster.wait_until(partial(self.is_rejected_everywhere, name), f"every node rejects {name}")
 
     def upgrade_nodes(self, executable: Path) -> None:
         """Restarts one node at a time with `executable`. At each step, a node of each version leads."""
@@ -309,6 +317,66 @@ class Nemesis:
         self.sleep_through_election()
         self.cluster.stop_nodes([old_id])
 
+    def resume_admin_command(self, *arguments: str) -> None:
+        """Kills the command at a random time, and sometimes a voter too. Then repeats it until it succeeds."""
+        command = [str(self.cluster.executable), "admin", *arguments, f"--config={self.cluster.file.path}"]
+        node_ids = self.choose_voters(self.random.randint(0, 1))
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+            time.sleep(self.random.uniform(0, 0.5))
+            process.kill()
+        self.cluster.stop_nodes(node_ids)
+        self.cluster.start_nodes(node_ids)
+        self.cluster.retry_admin_command(*arguments, "--timeout-ms=20000")
+
+    def restart_drained_voters(self) -> None:
+        """Two drains must pass and a third must not. The other voters then serve alone."""
+        *node_ids, third_id = self.choose_voters(3)
+        for node_id in node_ids:
+            self.resume_admin_command("drain", f"--replica={node_id}")
+        if self.cluster.run_command("admin", "drain", f"--replica={third_id}").returncode == 0:
+            raise RuntimeError(f"node_id={third_id} was drained beside {node_ids}")
+        self.cluster.stop_nodes(node_ids, signal.SIGTERM)
+        self.cluster.wait_for_commits(100)
+        self.cluster.start_nodes(node_ids)
+        self.cluster.retry_admin_command("wait-healthy", "--timeout-ms=20000")
+        for node_id in node_ids:
+            self.cluster.retry_admin_command("undrain", f"--replica={node_id}")
+
+    def exchange_voters(self, old_ids: list[int], new_ids: list[int], *arguments: str) -> None:
+        self.spare_ids = [each for each in self.spare_ids if each not in new_ids]
+        self.cluster.start_nodes(new_ids)
+        self.resume_admin_command(*arguments)
+        self.cluster.voter_ids = sorted({*self.cluster.voter_ids, *new_ids} - {*old_ids})
+        self.cluster.stop_nodes(old_ids)
+
+    def run_replace_command(self) -> None:
+        if self.spare_ids:
+            old_ids, new_ids = self.choose_voters(1), self.spare_ids[:1]
+            self.exchange_voters(old_ids, new_ids, "replace", f"--replica={old_ids[0]}", f"--with={new_ids[0]}")
+
+    def switch_site(self) -> None:
+        """Needs as many spare replicas in the site west as voters in the site east."""
+        old_ids, new_ids = ([each for each in node_ids if self.cluster.file.nodes[each].get("site") == site]
+                            for node_ids, site in ((self.cluster.voter_ids, "east"), (self.spare_ids, "west")))
+        if new_ids and len(new_ids) == len(old_ids):
+            self.exchange_voters(old_ids, new_ids, "switch-site", "--from=east", "--to=west")
+
+    def is_rejected_everywhere(self, certificate_name: str) -> bool:
+        output = self.cluster.run_command("status", "--json", f"--certificate={certificate_name}").stdout
+        return '"reachable":true' not in output and "is revoked" in output
+
+    def revoke_certificate(self) -> None:
+        """Needs TLS. A voter that is stopped meanwhile must enforce the revocation once it has recovered."""
+        if not self.cluster.file.values["tls"]:
+            return
+        name = f"gateway-{len(self.revoked_names)}"
+        self.cluster.retry_admin_command("issue-certificate", f"--name={name}")
+        if self.is_rejected_everywhere(name):
+            raise RuntimeError(f"certificate {name} is rejected before its revocation")
+        self.cluster.stop_nodes(self.choose_voters(1))
+        self.cluster.retry_admin_command("revoke", f"--name={name}")
+        self.revoked_names.append(name)
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -316,7 +384,7 @@ def main() -> None:
     parser.add_argument("--previous-executable", type=Path, help="starts with this one, and upgrades before the faults")
     parser.add_argument("--config", type=Path, required=True, help="a cluster.toml with fault_injection = true")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--fault-count", type=int, default=23, help="every 23 faults include each kind once")
+    parser.add_argument("--fault-count", type=int, default=27, help="every 27 faults include each kind once")
     parser.add_argument("--fault", action="append", help="inject only this kind; may be repeated")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))

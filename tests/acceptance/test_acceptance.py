@@ -32,8 +32,9 @@ def find_rules(history: History) -> set[str]:
 
 @pytest.mark.parametrize(
     ("seed", "fault_names", "fault_count"),
-    [(1, SAMPLED_FAULT_NAMES, 10), (2, SAMPLED_FAULT_NAMES, 10), (3, ["fail_new_leader", "kill_during_catch_up"], 4)],
-    ids=["plaintext", "tls", "new_leader_and_catch_up"],
+    [(1, SAMPLED_FAULT_NAMES, 10), (2, SAMPLED_FAULT_NAMES, 10), (3, ["fail_new_leader", "kill_during_catch_up"], 4),
+     (4, ["drain", "revoke", "switch_site"], 3), (6, ["drain", "replace", "revoke"], 3)],
+    ids=["plaintext", "tls", "new_leader_and_catch_up", "switch_site", "replace"],
 )
 def test_promises_hold_under_faults(tmp_path: Path, seed: int, fault_names: list[str], fault_count: int) -> None:
     options = RunOptions(EXECUTABLE, fault_count=fault_count, rate_per_s=RATE_PER_S, fault_names=fault_names)

@@ -1,4 +1,4 @@
-// Runs the revocation procedure of docs/security.md, with its commands taken from that file.
+// Runs `admin revoke`, and the replacement of the CA with its commands taken from docs/security.md.
 #include <fmt/format.h>
 
 #include <fstream>
@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 
 std::vector<std::string> read_documented_steps() {
   const std::string text = read_file(fs::path(FLATLOG_SOURCE_DIRECTORY) / "docs/security.md");
-  const std::size_t section_start = text.find("\n## Revoke\n");
+  const std::size_t section_start = text.find("\n## Replace the CA\n");
   const std::size_t section_end = text.find("\n## ", section_start + 1);
   const std::string_view fence = "```sh\n";
   std::vector<std::string> steps;
@@ -104,6 +104,58 @@ TEST_F(RevocationTest, DocumentedProcedureRevokesOldKeysAndKeepsRolesAndSessions
   cluster.run_request({"admin", "snapshot", "--certificate", "alice"});
   const std::string index = cluster.deposit_amount(1, 5).at("index").dump();
   EXPECT_THAT(cluster.run_command({"tail", "--from", index, "--to", index}), Succeeds());
+}
+
+TEST_F(RevocationTest, CommandEndsOpenConnectionsAndOutlastsARestart) {
+  const Index index = cluster.deposit_amount(1, 5).at("index");
+  BlockingClient gateway(cluster.get_config_path(), {"gateway-7"});
+  const auto send_command = [&] { return gateway.execute_command(view_bytes(std::uint64_t{0}), 2 * kSecond).status; };
+  for (int count = 0; count < 20; ++count) wait_until("a reply", [&] { return send_command() == Status::kOk; });
+  FlatlogProcess subscriber({"tail", "--config", cluster.get_config_path(), "--from", std::to_string(index)});
+  subscriber.wait_for_output("deposit");
+  DepositLoad load(cluster);
+
+  for (const char* name : {"gateway-7", "subscriber"}) cluster.run_request({"admin", "revoke", "--name", name});
+  try {
+    EXPECT_NE(send_command(), Status::kOk);
+  } catch (const Error& error) {
+    EXPECT_THAT(error.what(), testing::HasSubstr("is revoked"));
+  }
+  EXPECT_THAT(subscriber.wait_for_result(), FailsWith("is revoked"));
+  load.wait_for_acknowledgements(100);
+  expect_consistent_state(cluster, load.finish_load(), 3);
+
+  cluster.run_request({"admin", "snapshot"});
+  for (const ReplicaId id : {1, 2, 3}) cluster.restart_node(id);
+  EXPECT_THAT(read_balance_as("gateway-7"), FailsWith("is revoked"));
+  EXPECT_EQ(cluster.get_status().at("revoked_name_count"), 2);
+  ASSERT_THAT(cluster.run_command({"admin", "issue-certificate", "--name", "gateway-7"}), Succeeds());
+  EXPECT_THAT(read_balance_as("gateway-7"), Succeeds());
+}
+
+TEST_F(RevocationTest, CommandRevokesEarlierCertificatesAndSparesThoseInUse) {
+  for (const auto& [name, text] : {std::pair("admin", "of this command"),
+                                   {"node-1", "voter 1 may be using"},
+                                   {"ca", "has no role"},
+                                   {"nobody", "cannot read"}}) {
+    EXPECT_THAT(cluster.run_command({"admin", "revoke", "--name", name}), FailsWith(text));
+  }
+  for (const char* suffix : {".pem", ".key"})
+    install_file(std::string("gateway-7") + suffix, std::string("old") + suffix);
+  const Arguments arguments = {"admin", "issue-certificate", "--all", "--config",
+                               operator_directory.get_path() / "cluster.toml"};
+  ASSERT_THAT(run_flatlog(arguments), Succeeds());
+  const Arguments revoke_node = {"admin", "revoke", "--file", issued_path / "node-1.pem", "--keep-current"};
+  EXPECT_THAT(cluster.run_command(revoke_node), FailsWith("voter 1 may be using"));
+  install_files({"gateway-7.key", "gateway-7.pem", "node-1.key", "node-1.pem", "node-2.key", "node-2.pem", "node-3.key",
+                 "node-3.pem"});
+  cluster.run_request(revoke_node);
+  cluster.run_request({"admin", "wait-healthy"});
+  cluster.deposit_amount(1, 5);
+  EXPECT_THAT(read_balance_as("old"), Succeeds());
+  cluster.run_request({"admin", "revoke", "--name", "gateway-7", "--keep-current"});
+  EXPECT_THAT(read_balance_as("old"), FailsWith("is revoked"));
+  EXPECT_THAT(read_balance_as("gateway-7"), Succeeds());
 }
 
 TEST_F(RevocationTest, IssuesWithCaThatWasAppendedByHand) {

@@ -10,6 +10,7 @@
 #include "storage/identity/marker.h"
 #include "stream/restored_index.h"
 #include "support/fiber.h"
+#include "tls/certificates.h"
 
 namespace flatlog {
 namespace {
@@ -35,7 +36,10 @@ struct SimulatedNode::Process {
   explicit Process(SimulatedNode& node)
       : config(node.get_local_config()),
         endpoint(node.environment_.network,
-                 {.host_id = node.id_, .replica_id = node.id_, .address = config.get_node(node.id_).address}),
+                 {.host_id = node.id_,
+                  .replica_id = node.id_,
+                  .address = config.get_node(node.id_).address,
+                  .certificate = {hash_certificate_name(get_node_certificate_name(node.id_))}}),
         second_instance(config, *node.type_, arena),
         replica(
             config, node.id_, *node.type_,
@@ -376,6 +380,7 @@ void SimulatedNode::record_status() {
   if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
   save_membership_record();
+  process_->replica.enforce_revocations();
   const ReplicaStatus status = get_status();
   history.record_status(status);
   history.record_details(id_, get_details());

@@ -118,6 +118,10 @@ class SimulatedDialer final : public Dialer {
     if (recipient_id_ != 0 && recipient_id_ != remote->options_.replica_id) {
       return {.status = DialStatus::kRejected, .error = "recipient_id differs"};
     }
+    if (is_revoked(remote->revocations_, endpoint_.options_.certificate) ||
+        is_revoked(endpoint_.revocations_, remote->options_.certificate)) {
+      return {.status = DialStatus::kRejected, .error = "the certificate is revoked"};
+    }
     SimulatedListener* const listener = remote->select_listener(channel_);
     if (listener == nullptr) return {.status = DialStatus::kRejected, .error = "the channel has no listener"};
     auto [local_end, remote_end] = SimulatedSocket::create_pair(endpoint_, *remote, channel_);
@@ -166,6 +170,13 @@ std::unique_ptr<DatagramSockets> SimulatedEndpoint::create_client_sockets(std::s
 
 std::unique_ptr<PacketCipher> SimulatedEndpoint::create_packet_cipher() {
   return std::make_unique<SimulatedCipher>(network_, options_.host_id);
+}
+
+void SimulatedEndpoint::set_revocations(std::vector<CertificateStamp> revocations) {
+  revocations_ = std::move(revocations);
+  for (SimulatedSocket* socket : network_.sockets_) {
+    if (&socket->endpoint_ == this && is_revoked(revocations_, socket->info_.certificate)) socket->reset_connection();
+  }
 }
 
 SimulatedListener* SimulatedEndpoint::select_listener(Channel channel) {

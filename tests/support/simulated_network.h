@@ -146,6 +146,7 @@ struct EndpointOptions {
   std::optional<Address> address;  // Needed for listening.
   std::uint64_t identity = 0;      // ConnectionInfo::identity at the other side.
   ClusterId cluster_id = 0;        // A dial to another cluster, or to the wrong recipient, is rejected.
+  CertificateStamp certificate;    // ConnectionInfo::certificate at the other side.
 };
 
 // The Network of one process. It outlives its pollers, dialers, listeners and connections; destroying
@@ -164,6 +165,7 @@ class SimulatedEndpoint final : public Network {
   std::unique_ptr<DatagramSockets> create_client_sockets(std::size_t socket_count) override;
   // Authenticates, but does not encrypt.
   std::unique_ptr<PacketCipher> create_packet_cipher() override;
+  void set_revocations(std::vector<CertificateStamp> revocations) override;
   void start_listening() override { is_listening_ = true; }
 
   // `callback` runs when input, buffer space, a connection or a dial result arrives. It must not block.
@@ -188,6 +190,7 @@ class SimulatedEndpoint final : public Network {
   SimulatedNetwork& network_;
   EndpointOptions options_;
   bool is_listening_ = false;
+  std::vector<CertificateStamp> revocations_;
   std::uint16_t last_ephemeral_port_ = kFirstEphemeralPort - 1;
   std::vector<SimulatedListener*> listeners_;
   std::map<Channel, std::size_t> accepted_counts_;

@@ -33,6 +33,7 @@ SimulatedSocket::SimulatedSocket(SimulatedEndpoint& endpoint, const EndpointOpti
       info_{channel, remote.replica_id, remote.identity, get_ip_endpoint(endpoint.options_), get_ip_endpoint(remote)},
       delivery_timer_(network_.scheduler_, [this] { deliver_segments(); }),
       reset_timer_(network_.scheduler_, [this] { reset_connection(); }) {
+  info_.certificate = remote.certificate;
   network_.sockets_.push_back(this);
 }
 

@@ -29,6 +29,7 @@ class SimulatedSocket final : public Connection {
   void release_connection() override;
 
  private:
+  friend class SimulatedEndpoint;
   friend class SimulatedNetwork;
   friend class SimulatedPoller;
 

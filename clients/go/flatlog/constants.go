@@ -44,6 +44,8 @@ const (
 	ReasonMemberCountOutOfRange  Reason = 27
 	ReasonQueryFailed            Reason = 28
 	ReasonLearnerCertificate     Reason = 29
+	ReasonUpgradeIncomplete      Reason = 30
+	ReasonRevocationsFull        Reason = 31
 )
 
 func (r Reason) String() string { return C.GoString(C.flatlog_get_reason_name(C.uint8_t(r))) }

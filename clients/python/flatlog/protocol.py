@@ -75,6 +75,8 @@ class Reason(IntEnum):
     PERMISSION_DENIED = 22
     QUERY_FAILED = 28
     LEARNER_CERTIFICATE = 29
+    UPGRADE_INCOMPLETE = 30
+    REVOCATIONS_FULL = 31
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:

@@ -57,6 +57,10 @@ RequestRule get_request_rule(RequestType type) {
       return {.needs_admin = true, .payload_size_bytes = sizeof(MemberRequest)};
     case RequestType::kCheckpoint:
       return {.needs_admin = true, .payload_size_bytes = sizeof(CheckpointRequest)};
+    case RequestType::kDrainReplica:
+      return {.needs_admin = true, .payload_size_bytes = sizeof(DrainRequest)};
+    case RequestType::kRevokeCertificates:
+      return {.needs_admin = true, .payload_size_bytes = sizeof(CertificateStamp)};
     case RequestType::kAdoptWallClocks:
       return {.needs_admin = true, .payload_size_bytes = sizeof(WallClockRequest)};
     case RequestType::kAllowBareMajority:

@@ -168,6 +168,10 @@ void Admission::admit_request(const RequestRecord& record, Bytes payload) {
     case RequestType::kCheckpoint:
       if (!reserve_space(requester, payload.size())) return;
       return defer_appended(requester, raft_.append_entry(EntryType::kCheckpoint, payload));
+    case RequestType::kDrainReplica:
+      return admit_drain_request(requester, load_struct<DrainRequest>(payload));
+    case RequestType::kRevokeCertificates:
+      return admit_revocation(requester, load_struct<CertificateStamp>(payload));
     case RequestType::kAdoptWallClocks:
       return admit_wall_clock_request(requester, load_struct<WallClockRequest>(payload));
     default:

@@ -49,6 +49,15 @@ class Admission {
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
   void admit_wall_clock_request(const Requester& requester, const WallClockRequest& request);
+  void admit_drain_request(const Requester& requester, const DrainRequest& request);
+  void admit_revocation(const Requester& requester, const CertificateStamp& revocation);
+  // Appends `record` unless `reason` refuses it, or a check that all operator records share.
+  void append_operator_record(const Requester& requester, const EntryHeader& record, Reason reason);
+  void refuse_request(const Requester& requester, Reason reason);
+  [[nodiscard]] bool has_unapplied_operator_record() const;
+  // Returns whether `quorum_size` voters other than `id` work and are not drained.
+  [[nodiscard]] bool has_available_voters(ReplicaId id, std::size_t quorum_size) const;
+  [[nodiscard]] Reason check_removal_beside_drains(ReplicaId id) const;
   void admit_local_request(const Requester& requester, Bytes payload);
   [[nodiscard]] OverloadController::Request describe_load(const RequestRecord& record) const;
   // Returns false, after answering busy, if the request would wait too long.
@@ -107,7 +116,8 @@ class Admission {
     std::size_t session_count = 0;
     std::size_t window_slot_count = 0;
   } registrations_;
-  EntryId settings_id_;  // Of the last settings entry appended, without its checksum.
+  EntryId settings_id_;         // Of the last settings entry appended, without its checksum.
+  EntryId operator_record_id_;  // The same for the last drain or revocation record.
   Index timer_last_index_ = 0;
   TimerPacer timer_pacer_;
   std::size_t expiry_cursor_ = 0;

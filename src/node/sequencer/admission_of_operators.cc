@@ -5,8 +5,14 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
+constexpr Nanoseconds kMaxDrainDurationNs = kSecond * 3600 * 24 * 365;
+constexpr std::uint8_t kOperatorRecordFeatureLevel = 3;
 
 }  // namespace
+
+void Admission::refuse_request(const Requester& requester, Reason reason) {
+  replies_.send_reply(requester, reason < Reason::kMalformedFrame ? Status::kBusy : Status::kInvalidRequest, reason);
+}
 
 void Admission::admit_member_request(const Requester& requester, const MemberRequest& request) {
   const Index previous_last_index = log_.get_last_index();
@@ -21,10 +27,11 @@ void Admission::admit_member_request(const Requester& requester, const MemberReq
   } else if (requester.type == RequestType::kFixMembership) {
     reason = raft_.freeze_membership();
   } else {
-    reason = raft_.remove_member(request.id);
+    reason = check_removal_beside_drains(request.id);
+    if (reason == Reason::kNone) reason = raft_.remove_member(request.id);
   }
   if (reason != Reason::kNone) {
-    replies_.send_reply(requester, reason < Reason::kMalformedFrame ? Status::kBusy : Status::kInvalidRequest, reason);
+    refuse_request(requester, reason);
   } else if (requester.type == RequestType::kTransferLeadership) {
     replies_.send_reply(requester, Status::kOk, Reason::kNone, log_.get_commit_index());
   } else if (log_.get_last_index() > previous_last_index) {
@@ -38,9 +45,69 @@ void Admission::admit_member_request(const Requester& requester, const MemberReq
 void Admission::admit_wall_clock_request(const Requester& requester, const WallClockRequest& request) {
   if (!reserve_space(requester, 0)) return;
   const Reason reason = raft_.adopt_wall_clocks(request.is_cancellation != 0);
-  if (reason == Reason::kChangeInProgress) return replies_.send_reply(requester, Status::kBusy, reason);
-  if (reason != Reason::kNone) return replies_.send_reply(requester, Status::kInvalidRequest, reason);
+  if (reason != Reason::kNone) return refuse_request(requester, reason);
   defer_appended(requester, raft_.append_entry(EntryType::kNoOp));
+}
+
+// A leader serves only after it has applied the records of earlier terms.
+bool Admission::has_unapplied_operator_record() const {
+  return operator_record_id_.term == raft_.get_vote_state().term &&
+         operator_record_id_.index > state_.get_applied_id().index;
+}
+
+bool Admission::has_available_voters(ReplicaId id, std::size_t quorum_size) const {
+  ReplicaStatus status;
+  raft_.fill_status(status);
+  return count_available_voters(status, state_.get_operator_records().get_drain_leases(), raft_.get_log_time_ns(),
+                                id) >= quorum_size;
+}
+
+// Raft would count a drained voter that has not been stopped yet.
+Reason Admission::check_removal_beside_drains(ReplicaId id) const {
+  const Membership& membership = log_.get_membership();
+  if (!membership.has_voter(id)) return Reason::kNone;
+  if (has_unapplied_operator_record()) return Reason::kChangeInProgress;
+  const bool has_other_drain = std::ranges::any_of(membership.get_members(), [&](const Member& member) {
+    return member.id != id && member.is_voter != 0 &&
+           is_drained(state_.get_operator_records().get_drain_leases(), member.id, raft_.get_log_time_ns());
+  });
+  return !has_other_drain || has_available_voters(id, (membership.count_voters() - 1) / 2 + 1)
+             ? Reason::kNone
+             : Reason::kReplicaNotCaughtUp;
+}
+
+void Admission::admit_drain_request(const Requester& requester, const DrainRequest& request) {
+  const Membership& membership = log_.get_membership();
+  const auto id = static_cast<ReplicaId>(request.replica_id);
+  DrainLease lease{.replica_id = id};
+  Reason reason = Reason::kNone;
+  if (request.duration_ns > 0) {
+    lease.deadline_ns = raft_.get_log_time_ns() + std::min(request.duration_ns, kMaxDrainDurationNs);
+    if (membership.has_voter(id) && !has_available_voters(id, membership.get_quorum_size()))
+      reason = Reason::kReplicaNotCaughtUp;
+  }
+  if (id != request.replica_id || membership.find_member(id) == nullptr) reason = Reason::kUnknownReplica;
+  if (log_.has_uncommitted_membership()) reason = Reason::kChangeInProgress;
+  append_operator_record(requester, encode_operator_record(lease), reason);
+}
+
+void Admission::admit_revocation(const Requester& requester, const CertificateStamp& revocation) {
+  Reason reason = revocation.name_hash == 0 ? Reason::kMalformedFrame : Reason::kNone;
+  if (!state_.get_operator_records().has_room_for(revocation)) reason = Reason::kRevocationsFull;
+  append_operator_record(requester, encode_operator_record(revocation), reason);
+}
+
+// A member that has not been heard does not prevent a record, because a revocation cannot wait for a failed host.
+void Admission::append_operator_record(const Requester& requester, const EntryHeader& record, Reason reason) {
+  if (has_unapplied_operator_record()) reason = Reason::kChangeInProgress;
+  for (const Peer* peer : raft_.get_peers().get_others()) {
+    if (peer->header.incarnation_id != 0 && peer->header.feature_level < kOperatorRecordFeatureLevel)
+      reason = Reason::kUpgradeIncomplete;
+  }
+  if (reason != Reason::kNone) return refuse_request(requester, reason);
+  if (!reserve_space(requester, 0)) return;
+  operator_record_id_ = {raft_.append_entry(record, {}), raft_.get_vote_state().term};
+  defer_appended(requester, operator_record_id_.index);
 }
 
 void Admission::admit_local_request(const Requester& requester, Bytes payload) {

@@ -87,6 +87,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void run_timers(Nanoseconds now_ns);
   void synchronize_removals();
   void synchronize_membership_record();
+  void publish_operator_records();
   void publish_status(Nanoseconds now_ns);
   void log_wait_reason(Nanoseconds now_ns);
 

@@ -41,6 +41,14 @@ void Sequencer::synchronize_membership_record() {
   if (record.rank > parts_.published.membership_record.load().rank) parts_.published.membership_record.store(record);
 }
 
+void Sequencer::publish_operator_records() {
+  const OperatorRecords& records = parts_.state.get_operator_records();
+  parts_.replica.tasks.revocations.store_revocations(records);
+  details_.revocation_count = records.get_revocations().size();
+  details_.drain_leases = records.get_drain_leases();
+  raft_.set_drained(is_drained(details_.drain_leases, parts_.replica.id, details_.log_time_ns));
+}
+
 void Sequencer::publish_status(Nanoseconds now_ns) {
   synchronize_removals();
   synchronize_membership_record();
@@ -69,6 +77,7 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
     // Tools of version 0.1 know the id only without a version in it.
     if (state.get_version() != 0) status_.settings.state_machine_id = state.get_local_settings().state_machine_id;
     auditor_.fill_details(details_);
+    publish_operator_records();
   }
   clock_keeper_.fill_details(raft_, details_);
   parts_.snapshotter.fill_status(status_, now_ns);

@@ -23,6 +23,8 @@ public enum Reason {
   MEMBER_COUNT_OUT_OF_RANGE(27),
   QUERY_FAILED(28),
   LEARNER_CERTIFICATE(29),
+  UPGRADE_INCOMPLETE(30),
+  REVOCATIONS_FULL(31),
   /** A value that a later version of flatlog added. */
   UNRECOGNIZED(255);
 

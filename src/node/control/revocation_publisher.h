@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "io/network.h"
+#include "protocol/operator_records.h"
+
+namespace flatlog {
+
+// Carries the applied revocations from the sequencer, which must not block, to the Network. A position keeps its name
+// and its time only rises, so a copy that overlaps a store is still valid for the index that was read before it.
+class RevocationPublisher {
+ public:
+  // For the sequencer.
+  void store_revocations(const OperatorRecords& records) {
+    if (records.get_revocation_index() == stored_index_.load(std::memory_order_relaxed)) return;
+    std::size_t count = 0;
+    for (const CertificateStamp& revocation : records.get_revocations()) {
+      slots_[count].name_hash.store(revocation.name_hash, std::memory_order_relaxed);
+      slots_[count++].start_time_s.store(revocation.start_time_s, std::memory_order_relaxed);
+    }
+    count_ = count;
+    stored_index_ = records.get_revocation_index();
+  }
+
+  // For one other thread.
+  void enforce_revocations(Network& network) {
+    const Index index = stored_index_;
+    if (index == enforced_index_) return;
+    std::vector<CertificateStamp> revocations;
+    for (const Slot& slot : std::span(slots_).first(count_)) revocations.push_back({slot.name_hash, slot.start_time_s});
+    network.set_revocations(std::move(revocations));
+    enforced_index_ = index;
+  }
+
+  // Any thread.
+  [[nodiscard]] Index get_enforced_index() const { return enforced_index_; }
+
+ private:
+  struct Slot {
+    std::atomic<std::uint64_t> name_hash = 0;
+    std::atomic<std::int64_t> start_time_s = 0;
+  };
+
+  std::array<Slot, kMaxRevocations> slots_;
+  std::atomic<std::size_t> count_ = 0;
+  std::atomic<Index> stored_index_ = 0;
+  std::atomic<Index> enforced_index_ = 0;
+};
+
+}  // namespace flatlog

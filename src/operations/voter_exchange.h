@@ -1,0 +1,28 @@
+// Replacing voters through single membership changes. Each step follows from the membership alone, so an interrupted
+// call continues when it is repeated. The functions throw Error.
+#pragma once
+
+#include "operations/cluster_operator.h"
+
+namespace flatlog {
+
+// Returns the replica at `address` that is a member or can still become one, or else a new one with an unused id.
+Member select_replacement(const ClusterView& view, const Config& config, const Address& address);
+
+// Throws Error unless `replacement` can take, or has taken, the position of the voter `old_id`.
+void check_replacement(const ClusterView& view, ReplicaId old_id, const Member& replacement);
+
+// Adds `replacement`, waits until it has been started and works, promotes it and removes `old_id`.
+void replace_voter(ClusterOperator& cluster, ReplicaId old_id, const Member& replacement);
+
+struct SiteSwitch {
+  std::string target_site;
+  std::string source_site;  // If it is empty, every other site.
+  bool allows_lower_fault_tolerance = false;
+};
+
+// Makes each replica of the target site that was never removed a voter, and removes the voters of the source site.
+// Leadership moves once the target site has half of the voters. Returns the final view.
+ClusterView switch_site(ClusterOperator& cluster, const SiteSwitch& options);
+
+}  // namespace flatlog
