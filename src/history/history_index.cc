@@ -223,11 +223,11 @@ class HistoryIndex::Implementation {
     filter_.first_offset = events::get_offset_after(status.first.index);
     const Index previous_index = std::max(complete_indexes_[shard].load(), status.first.index);
     const Index last_index = std::min(status.last.index, previous_index + kMaxEntriesPerWrite);
-    rocksdb::WriteBatch batch;
+    std::vector<std::pair<IndexKey, EventLocation>> rows;
     const auto add_event = [&](const Event& event, const EventLocation& location) {
       if (event.get_index() > last_index) return false;
       const auto add_key = [&](KeyKind kind, ledger::HoldId key) {
-        check_status(batch.Put(view_slice(make_key(kind, key, event.offset)), view_slice(location)));
+        rows.emplace_back(make_key(kind, key, event.offset), location);
       };
       const events::LookupKeys keys = events::get_lookup_keys(event);
       if (keys.account_id) add_key(KeyKind::kAccount, {*keys.account_id});
@@ -243,10 +243,18 @@ class HistoryIndex::Implementation {
       if (store_.get_status().first.index > previous_index) return;  // The next call starts later.
       throw_error("a file with the events after index {} was deleted; restart the instance", previous_index);
     }
+    // In key order, each insertion starts at the previous one. That helps most with the large writes of a backlog.
+    std::ranges::sort(rows, {}, [](const auto& row) {
+      const IndexKey& key = row.first;
+      return std::tuple(KeyKind{key.kind}, __builtin_bswap64(key.hash), __builtin_bswap64(key.big_endian_offset));
+    });
+    rocksdb::WriteBatch batch;
+    for (const auto& [key, location] : rows) check_status(batch.Put(view_slice(key), view_slice(location)));
     const ShardRecord record{.store_id = store_.get_identity().store_id, .complete_index = last_index};
     check_status(batch.Put(view_slice(IndexKey{.hash = shard}), view_slice(record)));
     rocksdb::WriteOptions options;
     options.disableWAL = true;
+    options.memtable_insert_hint_per_batch = true;
     check_status(database_->Write(options, &batch));
     complete_indexes_[shard] = last_index;
   }
