@@ -48,3 +48,14 @@ and joined again, so the group waited for a member that nobody owned. A first jo
 Each connection has a thread, because Kafka answers in order and a fetch or join simply blocks. Boost.Beast parses HTTP on the same connection class, so both ports
 have one implementation of TLS, roles, the local user check and limits. libmicrohttpd would have brought GnuTLS, and cpp-httplib its own sockets.
 RocksDB is an 11 MB library, and a replica touches and locks all of its code, so the server is a second executable.
+
+## Speed
+
+| Change | Effect by itself, on a loaded host |
+|---|---|
+| Sort each write of the index, and insert with a hint | 5,000,000 events: 91 to 41 CPU seconds, and 120,000 to 259,000 commands/s. The skip list's search had been over half of all time. |
+| Huge pages for the state | Replay of card commands: 0.84 to 0.90 µs of user time per command, to 0.73 to 0.85. The stalls in the prefetcher suggested more. The figures in the docs precede it. |
+
+Two aims are missed: 1,200,000 commands/s, and a median lag of 2 ms at the peak. The guess that one thread would do was wrong. Its profile is flat: about a third is the ledger, a sixth the publisher's
+queries, a quarter copying, hashing and checksums of events, and the rest reading and verifying the stream. Not tried: threads of their own for the stream and for building blocks, which would leave about half.
+The lag was measured only beside the index and four consumers, so its parts are unknown.

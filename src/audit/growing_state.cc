@@ -55,19 +55,20 @@ bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& setti
 
 }  // namespace
 
-GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSettings& capacities)
+GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSettings& capacities, PageSize page_size)
     : state(type, make_options(type, capacities.state_machine), {capacities.max_sessions, capacities.max_window_slots},
             arena) {
   state.throw_on_divergence();
   arena.shrink_address_space();
+  if (page_size == PageSize::kHuge) arena.request_huge_pages();
 }
 
-GrowingState::GrowingState(const StateMachineType& type)
-    : type_(type), instance_(std::make_unique<Instance>(type, kInitialCapacities)) {}
+GrowingState::GrowingState(const StateMachineType& type, PageSize page_size)
+    : type_(type), page_size_(page_size), instance_(create_instance(kInitialCapacities)) {}
 
 void GrowingState::load_snapshot(SnapshotInput& input) {
-  instance_ = std::make_unique<Instance>(type_, kInitialCapacities);
-  auto loaded = std::make_unique<Instance>(type_, kInitialCapacities);
+  instance_ = create_instance(kInitialCapacities);
+  auto loaded = create_instance(kInitialCapacities);
   RewindableInput rewindable(input);
   try {
     loaded->state.load_snapshot(rewindable);
@@ -75,7 +76,7 @@ void GrowingState::load_snapshot(SnapshotInput& input) {
     // A load that fails for a capacity has already read the snapshot's settings.
     const ClusterSettings settings = loaded->state.get_settings();
     if (has_capacity_for(loaded->state, settings)) throw;
-    loaded = std::make_unique<Instance>(type_, settings);
+    loaded = create_instance(settings);
     rewindable.rewind_input();
     loaded->state.load_snapshot(rewindable);
   }
@@ -88,7 +89,7 @@ void GrowingState::apply_entry(const Entry& entry) {
     if (!has_capacity_for(instance_->state, settings)) {
       SnapshotBuffer snapshot;
       instance_->state.save_snapshot(snapshot);
-      instance_ = std::make_unique<Instance>(type_, settings);
+      instance_ = create_instance(settings);
       instance_->state.load_snapshot(snapshot);
     }
   }

@@ -34,7 +34,8 @@ std::optional<Index> find_snapshot(EntryStream stream) {
 
 }  // namespace
 
-LogReplay::LogReplay(AuditSource source, const StateMachineType& type) : source_(std::move(source)), state_(type) {
+LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size)
+    : source_(std::move(source)), state_(type, page_size) {
   if (!source_.config_path.empty()) {
     check_state_machine(log_.emplace(load_config(source_.config_path)).get_config().state_machine, type);
   }

@@ -18,7 +18,7 @@ namespace flatlog {
 class LogReplay {
  public:
   // `type` outlives it. Throws Error if the source is empty, or is not of one cluster of that type.
-  LogReplay(AuditSource source, const StateMachineType& type);
+  LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size = PageSize::kNormal);
   ~LogReplay() { stop_source_.request_stop(); }
   LogReplay(const LogReplay&) = delete;
   LogReplay& operator=(const LogReplay&) = delete;
