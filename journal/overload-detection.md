@@ -41,7 +41,8 @@ lasting loss of capacity is detected after 160 to 240 ms instead of 60.
 trip of 100 ms it holds 60,000 requests at the peak, which overflows the queues.
 
 Growth is also what separates a few open-loop clients from a few that fill their windows, so it is the one rule that applies to fewer
-than 12. Up to eight connections of one client agent are paused by flow control, so their queue is in their own buffers, and the leader
+than 12. It first applied as it does to many, which refused a window of 500 ms that was sent at once, and windows that fill slowly. So
+the entries in flight must grow too, and the delay must exceed 200 ms. Up to eight connections of one client agent are paused by flow control, so their queue is in their own buffers, and the leader
 sees no growth. There, an open-loop client differs from a bulk load only in its window, which stays its bound.
 
 ## Light connections

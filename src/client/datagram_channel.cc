@@ -150,6 +150,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
 // `delay_ns` is a response time without the commit: the round trip, and the wait in front of the leader's log.
 // One late reply raises the queue delay only by half, and one early reply ends it.
 void DatagramChannel::record_path_delay(Nanoseconds delay_ns) {
+  if (delay_ns <= 0) return;  // A step of a wall clock has falsified a kernel timestamp.
   min_path_delay_ns_ = std::min(min_path_delay_ns_, delay_ns);
   const Nanoseconds excess_ns = delay_ns - min_path_delay_ns_;
   queue_delay_ns_ = std::min(excess_ns, (queue_delay_ns_ + excess_ns) / 2);

@@ -36,15 +36,16 @@ OverloadDetector::OverloadDetector(bool is_new_leader)
     : failover_allowance_ns_(is_new_leader ? kFailoverAllowanceNs : 0) {}
 
 bool OverloadDetector::record_sample(const DelaySample& sample, const Baseline& baseline) {
-  const bool is_excessive = detect_surge(sample, baseline.typical_delay_ns) ||
-                            sample.get_total_delay_ns() > baseline.normal_delay_ns + kMaxExplainedDelayNs;
+  const bool exceeds_limit = sample.get_total_delay_ns() > baseline.normal_delay_ns + kMaxExplainedDelayNs;
+  const bool is_excessive = detect_surge(sample, baseline.typical_delay_ns) || exceeds_limit;
   const bool has_standing_queue = detect_standing_queue(sample, baseline);
   history_[sample_count_++ % kHistorySize] = {sample.duration_ns, sample.served_count};
   // A stall of this thread is one long sample.
   excess_duration_ns_ = is_excessive ? excess_duration_ns_ + std::min(sample.duration_ns, kStartDurationNs / 2) : 0;
   failover_allowance_ns_ = std::max<Nanoseconds>(failover_allowance_ns_ - sample.duration_ns / 2, 0);
-  return sample.get_total_delay_ns() > failover_allowance_ns_ &&
-         (has_standing_queue || (excess_duration_ns_ >= kStartDurationNs && baseline.active_count >= kMinActiveCount));
+  if (sample.get_total_delay_ns() <= failover_allowance_ns_) return false;
+  if (baseline.active_count < kMinActiveCount) return has_standing_queue && exceeds_limit;
+  return has_standing_queue || excess_duration_ns_ >= kStartDurationNs;
 }
 
 bool OverloadDetector::detect_surge(const DelaySample& sample, Nanoseconds typical_delay_ns) {
@@ -104,6 +105,9 @@ bool OverloadDetector::detect_standing_queue(const DelaySample& sample, const Ba
   period_.overflow_count += sample.overflow_count;
   period_.min_delay_ns = std::min(period_.min_delay_ns, sample.get_total_delay_ns());
   period_.min_input_delay_ns = std::min(period_.min_input_delay_ns, sample.input_delay_ns);
+  period_.min_in_flight_count =
+      std::min(period_.min_in_flight_count, static_cast<std::int64_t>(sample.in_flight_count));
+  period_.applied_count += static_cast<std::int64_t>(sample.applied_count);
   if (period_.duration_ns < kPeriodNs) return false;
 
   const Period& previous = previous_periods_[0];
@@ -113,10 +117,14 @@ bool OverloadDetector::detect_standing_queue(const DelaySample& sample, const Ba
                           sample.get_total_delay_ns() - period_.min_delay_ns > min_growth_ns / 2;
   const bool is_draining = previous.min_delay_ns - period_.min_delay_ns > period_.duration_ns / kDrainDivisor;
   const bool is_limited_by_buffers =
-      baseline.active_count >= kMinActiveCount && (period_.min_input_delay_ns > min_queue_ns ||
-                                                   (period_.overflow_count > 0 && period_.min_delay_ns > min_queue_ns));
-  const bool is_overloaded =
-      (is_growing || (is_limited_by_buffers && !is_draining)) && period_.longest_stall_ns < kPeriodNs / 2;
+      period_.min_input_delay_ns > min_queue_ns || (period_.overflow_count > 0 && period_.min_delay_ns > min_queue_ns);
+  // The delay of a window that was sent at once also grows, but not its backlog.
+  const bool is_backlog_growing =
+      period_.min_in_flight_count - previous.min_in_flight_count > period_.applied_count / kGrowthDivisor;
+  const bool has_queue = baseline.active_count >= kMinActiveCount
+                             ? is_growing || (is_limited_by_buffers && !is_draining)
+                             : is_growing && is_backlog_growing;
+  const bool is_overloaded = has_queue && period_.longest_stall_ns < kPeriodNs / 2;
   overloaded_period_count_ = is_overloaded ? overloaded_period_count_ + 1 : 0;
   previous_periods_ = {std::exchange(period_, Period{}), previous};
   return overloaded_period_count_ >= kMinOverloadedPeriodCount;

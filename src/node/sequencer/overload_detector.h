@@ -11,7 +11,8 @@ namespace flatlog {
 // - A surge is detected within milliseconds: the delay rises although no fewer requests than usual are served.
 // - Any other overload is detected by a queue that grows, or that stays in front of the log, for two periods.
 // - No cause justifies more than kMaxExplainedDelayNs.
-// Fewer than kMinActiveCount connections may just be filling their windows, so only growth counts for them.
+// Fewer than kMinActiveCount connections may just be filling their windows, so for them only a backlog counts that
+// still grows beyond that delay.
 class OverloadDetector {
  public:
   static constexpr Nanoseconds kMaxExplainedDelayNs = 200 * kMillisecond;
@@ -66,6 +67,8 @@ class OverloadDetector {
     Nanoseconds duration_ns = 0;
     Nanoseconds min_delay_ns = kNoDeadline;
     Nanoseconds min_input_delay_ns = kNoDeadline;
+    std::int64_t min_in_flight_count = INT64_MAX;
+    std::int64_t applied_count = 0;
     Nanoseconds longest_stall_ns = 0;
     std::uint64_t overflow_count = 0;
   };

@@ -364,13 +364,23 @@ TEST(OverloadControllerFewGatewaysTest, BurstOrLongStallIsNotRefused) {
   OverloadModel model(8);
   model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate};
   model.run_for(kSecond);
-  model.conditions.bulk_rate = 100 * kPeakRate;  // Work for 100 ms.
+  model.conditions.bulk_rate = 500 * kPeakRate;  // Work for 500 ms.
   EXPECT_EQ(model.run_for(kMillisecond).count_refusals(), 0);
   model.conditions.bulk_rate = 0;
   EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
   model.conditions.is_disk_paused = true;
   EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
   model.conditions.is_disk_paused = false;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST(OverloadControllerFewGatewaysTest, WindowsThatFillSlowlyAreNotRefused) {
+  OverloadModel model(2);
+  model.conditions = {.offered_rate = kPeakRate / 2, .commit_capacity = kPeakRate};
+  model.run_for(kSecond);
+  model.conditions.offered_rate = 1.25 * kPeakRate;
+  EXPECT_EQ(model.run_for(500 * kMillisecond).count_refusals(), 0);
+  model.conditions.offered_rate = kPeakRate;
   EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
 }
 
