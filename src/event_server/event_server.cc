@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "config/config_file.h"
 #include "disk/volatile_storage.h"
+#include "event_server/revocation_keeper.h"
 #include "events/event_follower.h"
 #include "kafka/broker.h"
 #include "net/linux_network.h"
@@ -53,6 +54,7 @@ class EventServer {
         broker_options_(make_broker_options(options)),
         transport_(config_, options.certificate_name),
         store_(make_store_options(options, config_)),
+        revocations_(options.directory, transport_),
         follower_(options.follows_log
                       ? std::make_unique<EventFollower>(AuditSource{options.config_path, options.archive_directories},
                                                         options.first_index, publisher, store_)
@@ -73,7 +75,7 @@ class EventServer {
                 store_.get_partition_count(), broker_options_.address.get_host(), broker_options_.address.port);
     for (Nanoseconds reload_time_ns = 0; !signals.wait_for_signal(follower_ ? 0 : kPollIntervalNs);) {
       store_.check_writer();
-      if (follower_) follower_->follow_log(kPollIntervalNs);
+      if (follower_) follow_log();
       if (read_monotonic_ns() < reload_time_ns) continue;
       reload_time_ns = read_monotonic_ns() + kReloadIntervalNs;
       transport_.reload_certificates();
@@ -84,6 +86,13 @@ class EventServer {
   void flush_events() { store_.flush_blocks(); }
 
  private:
+  void follow_log() {
+    follower_->follow_log(kPollIntervalNs);
+    if (const ReplicatedState* state = follower_->find_state()) {
+      revocations_.update_revocations(state->get_operator_records(), store_.is_current());
+    }
+  }
+
   service::HttpResponse answer_probe(std::string_view target) {
     const std::string_view path = target.substr(0, target.find('?'));
     if (path == "/metrics") return {200, format_metrics(), "text/plain; version=0.0.4"};
@@ -151,6 +160,7 @@ class EventServer {
   service::Transport transport_;
   service::Transport metrics_transport_;
   EventStore store_;
+  RevocationKeeper revocations_;
   std::unique_ptr<EventFollower> follower_;
   std::unique_ptr<ServerExtension> extension_;
   kafka::Broker broker_;

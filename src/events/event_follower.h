@@ -17,6 +17,10 @@ class EventFollower {
   // Handles the entries that arrive within `timeout_ns`. An unavailable cluster is logged. Throws IndexNotRetained,
   // IndexBeyondLog, LogConflict and the store's errors.
   void follow_log(Nanoseconds timeout_ns);
+  // Returns null while a snapshot is being loaded.
+  [[nodiscard]] const ReplicatedState* find_state() const {
+    return replay_->has_pending_task() ? nullptr : &replay_->get_state();
+  }
 
  private:
   void start_replay();

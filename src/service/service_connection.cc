@@ -6,6 +6,7 @@
 
 #include <charconv>
 #include <csignal>
+#include <thread>
 
 #include "net/linux_network.h"
 #include "os/linux_clock.h"
@@ -147,6 +148,12 @@ void Transport::check_server_address(const Address& address) const {
 void Transport::authenticate_client(ServiceConnection& connection) const {
   if (tls_) {
     connection.set_timeout(kHandshakeTimeoutNs);
+    for (; !has_revocations_; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+      if (connection.is_closed() || read_monotonic_ns() >= connection.deadline_ns_) {
+        throw Error(
+            "a new directory accepts no client until it has been current, and so knows the revoked certificates");
+      }
+    }
     run_handshake(connection, tls_->create_ssl(), TlsSide::kAccepting);
   } else if (!is_insecure_) {
     check_remote_user(connection.socket_.get());
@@ -193,9 +200,19 @@ void Transport::run_handshake(ServiceConnection& connection, SslPointer ssl, Tls
     }
     connection.wait_for_socket(SSL_want_write(&handshake.get_ssl()) ? POLLOUT : POLLIN);
   }
-  const std::string cause = handshake.get_remote_subject().check_role(cluster_id_, CertificateRole::kSubscriber);
+  const CertificateSubject subject = handshake.get_remote_subject();
+  const std::string cause = subject.check_role(cluster_id_, CertificateRole::kSubscriber);
   if (!cause.empty()) throw Error(cause);
+  connection.registration_ = revocation_filter_.register_socket(connection.socket_.get(), subject.get_stamp());
+  if (revocation_filter_.is_revoked(subject.get_stamp())) {
+    throw_error("the certificate {} is revoked", subject.get_display_name());
+  }
   connection.tls_->enlarge_buffers();
+}
+
+void Transport::set_revocations(std::vector<CertificateStamp> revocations) {
+  revocation_filter_.set_revocations(std::move(revocations));
+  has_revocations_ = true;
 }
 
 void Transport::reload_certificates() const {

@@ -1,10 +1,12 @@
 // Blocking connections for protocols of other projects, with the cluster's certificates and access rules.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
 #include "config/config.h"
+#include "net/revocation_filter.h"
 #include "os/socket.h"
 #include "tls/tls_context.h"
 #include "tls/tls_stream.h"
@@ -48,6 +50,7 @@ class ServiceConnection {
 
   FileDescriptor socket_;
   std::unique_ptr<TlsStream> tls_;
+  RevocationFilter::Registration registration_;
   Nanoseconds deadline_ns_ = 0;
 };
 
@@ -67,6 +70,9 @@ class Transport {
   // Throws Error.
   [[nodiscard]] std::unique_ptr<ServiceConnection> dial_server(const Address& address, Nanoseconds timeout_ns) const;
   void reload_certificates() const;
+  // Closes the connections of these certificates, and refuses new ones. With TLS, no client is accepted before the
+  // first call.
+  void set_revocations(std::vector<CertificateStamp> revocations);
   [[nodiscard]] bool has_access_control() const { return tls_ || !is_insecure_; }
 
  private:
@@ -77,6 +83,8 @@ class Transport {
   bool is_insecure_ = true;
   std::string certificate_name_;
   std::unique_ptr<TlsContext> tls_;
+  mutable RevocationFilter revocation_filter_;
+  std::atomic<bool> has_revocations_ = false;
 };
 
 }  // namespace flatlog::service

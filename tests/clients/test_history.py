@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import socket
 import ssl
 import subprocess
 import urllib.error
@@ -104,3 +105,26 @@ def test_tls_needs_the_subscriber_role(start_cluster, create_instance):
     assert fetch_page(instance, "/accounts/1", context)[1]["events"] == events
     instance.http_address = instance.http_address.replace("127.0.0.1", "localhost")
     assert "hostname mismatch" in run_history(instance, "account", 1).stderr
+
+
+def test_revocation_closes_connections_and_holds_without_the_cluster(start_cluster, create_instance):
+    cluster = start_cluster(tls="true")
+    cluster.run("admin", "issue-certificate", "--name", "events", "--role", "subscriber", "--host", "127.0.0.1")
+    cluster.run("admin", "issue-certificate", "--name", "reports", "--role", "subscriber")
+    instance = start_history(create_instance(cluster))
+    read_history(instance, "account", 1, "--certificate", "reports")
+    directory = cluster.config_path.parent / "tls"
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "reports.pem", directory / "reports.key")
+    host, port = instance.address.split(":")
+    connection = socket.create_connection((host, int(port)), TIMEOUT_S)
+    with context.wrap_socket(connection, server_hostname=host) as connection:
+        cluster.run("admin", "revoke", "--name", "reports")
+        assert connection.recv(1) == b""
+    assert run_history(instance, "account", 1, "--certificate", "reports").returncode == 1
+
+    instance.stop()
+    cluster.stop()
+    start_history(instance)
+    read_history(instance, "account", 1)
+    assert run_history(instance, "account", 1, "--certificate", "reports").returncode == 1
