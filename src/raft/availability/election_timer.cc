@@ -28,6 +28,10 @@ void ElectionTimer::reset_deadline() {
 void ElectionTimer::handle_expiry() {
   if (!has_recent_leader_contact()) forget_disconnect();
   reset_deadline();
+  if (disconnected_leader_id_ == 0) return;
+  // The voters that defer to this pre-vote wait a full timeout, and would then start together with a random deadline.
+  const Nanoseconds stagger_ns = get_stagger_ns(disconnected_leader_id_) / kAdvancedStaggerDivisor;
+  deadline_ns_ = std::min(deadline_ns_, leader_contact_ns_ + get_idle_timeout_ns() + stagger_ns);
 }
 
 // Only after this term's leader has failed, because otherwise a candidate of this term may be about to win. The delay

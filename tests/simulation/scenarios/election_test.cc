@@ -118,6 +118,17 @@ TEST_F(ElectionScenario, LeaderThatIsUnreachableAfterAResetIsReplaced) {
   EXPECT_LT(get_now_ns() - start_ns, 2 * get_cluster().get_config().election_timeout_ns);
 }
 
+TEST_F(ElectionScenario, ResetDoesNotDelayTheDetectionOfASilentLeader) {
+  start_cluster();
+  advance_time(2 * kSecond);
+  get_network().reset_connections(1);
+  advance_time(200 * kMicrosecond);
+  set_partition({1});
+  const Nanoseconds start_ns = get_now_ns();
+  wait_for_leader(1);
+  EXPECT_LT(get_now_ns() - start_ns, 70 * kMillisecond);
+}
+
 TEST_F(ElectionScenario, PreCandidateThatReceivesNoResponseDoesNotSuppressTheOthers) {
   start_cluster();
   set_drop_rule([](const PeerFrame& frame) { return frame.destination == 2; });

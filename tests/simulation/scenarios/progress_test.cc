@@ -306,9 +306,11 @@ TEST_F(ProgressScenario, QueryAfterTheDeadlineOfAnUncommittedCommandNeedsALaterE
     client.send_command(session_id, 1, get_history().create_command(64));
     advance_time(10 * kMillisecond);
     client.send_request(RequestType::kQuery, {}, view_bytes(query));
+    // The followers have then written the command, but not yet a result record that follows the deadline.
+    advance_time(7 * kMillisecond);
+    if (has_stall) stall_disks({2, 3}, kHangDurationNs);
     ASSERT_EQ(client.receive_reply().header.sequence, 1);
     ASSERT_LT(get_history().get_log_time_ns(), query.deadline_ns);
-    if (has_stall) stall_disks({2, 3}, kHangDurationNs);
     EXPECT_EQ(client.receive_reply().header.status, has_stall ? Status::kBusy : Status::kOk);
     EXPECT_EQ(get_history().get_log_time_ns() < query.deadline_ns, has_stall);
     EXPECT_EQ(get_query_status(1), Status::kOk);
