@@ -146,19 +146,27 @@ bool ClientSession::prepare_connection() {
   const auto& leader = context_.tracker.get_leader();
   if (!leader || context_.tracker.may_leader_have_restarted()) return false;
   // A deposed leader may be paused or partitioned, so its replies are not waited for.
-  if (is_awaiting_replies()) abandon_connection();
+  if (transport_.is_awaiting_replies()) abandon_connection();
+  const bool has_attempts = datagrams_.is_awaiting_replies();
+  datagrams_.close_channel();
+  if (has_attempts) abandon_all_attempts();
+  is_draining_ = false;
   // After a rollback, the cluster may grant the session's id to another client.
   const std::uint32_t rollback_count = context_.tracker.get_rollback_count();
   if (std::exchange(rollback_count_, rollback_count) != rollback_count && session_id_ != 0) handle_session_expiry();
-  datagrams_.close_channel();
   resume_time_ns_ = 0;
-  if (!transport_.activate_connection(*leader) && !transport_.borrow_connection(*leader, session_id_, *this))
-    return false;
+  const std::optional<StandbyChannel> channel = transport_.activate_connection(*leader);
+  if (!channel && !transport_.borrow_connection(*leader, session_id_, *this)) return false;
   // An idle session shows the leader that it is connected, or a full table could evict it. The delay keeps the
   // keep-alives and channel requests of many clients out of a failover.
   const auto delay_ns = kMaxAnnouncementDelayNs / 16 * static_cast<Nanoseconds>(1 + session_id_ % 16);
   if (session_id_ != 0 && control_time_ns_ > context_.now_ns + delay_ns) postpone_control_request(delay_ns);
   reset_datagram_channel(session_id_ == 0 ? 0 : delay_ns);
+  standby_channel_time_ns_ = context_.now_ns + kMaxAnnouncementDelayNs + delay_ns;
+  schedule_timer(standby_channel_time_ns_);
+  is_channel_request_pending_ = channel && channel->is_awaiting_reply();
+  if (channel && channel->get_channel_id() != 0)
+    datagrams_.adopt_channel(*channel, transport_.get_connection().get_connection());
   return true;
 }
 
@@ -282,7 +290,7 @@ std::optional<MutableBytes> ClientSession::append_session_request(RequestType ty
 void ClientSession::handle_datagram(const Datagram& datagram, DatagramEndpoint::Socket socket) {
   const Nanoseconds arrival_time_ns = datagram.arrival_time_ns != 0 ? datagram.arrival_time_ns : context_.now_ns;
   Bytes body = datagrams_.receive_packet(datagram);
-  if (body.empty()) return;
+  if (body.empty()) return transport_.receive_standby_packet(datagram);
   for (Bytes frame;
        !(frame = take_packet_frame(body, sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes)).empty();) {
     const auto header = load_struct<ReplyHeader>(frame);
@@ -498,6 +506,11 @@ void ClientSession::handle_request_timeout(Request& request) {
 void ClientSession::handle_timer() {
   if (context_.now_ns >= transport_.get_silence_deadline()) abandon_connection();
   probe_during_registration();
+  if (context_.now_ns < standby_channel_time_ns_) {
+    schedule_timer(standby_channel_time_ns_);
+  } else if (datagrams_.is_ready() && is_open()) {
+    transport_.request_standby_channels(handle_.index);
+  }
   schedule_timer(compute_deadline(context_.now_ns, context_.options.retransmission_timeout_ns));
   schedule_timer(transport_.get_silence_deadline());
   if (control_time_ns_ > context_.now_ns) schedule_timer(control_time_ns_);

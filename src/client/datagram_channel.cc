@@ -15,6 +15,7 @@ constexpr std::size_t kMinWindowBytes = 2 * kMaxPacketBodyBytes;
 constexpr std::size_t kMaxWindowBytes = 24 * kMaxPacketBodyBytes;  // Within the leader's replay window.
 constexpr Nanoseconds kMaxBackoffNs = 32 * kMillisecond;
 // An overloaded leader's delay varies quickly, and each needless copy takes the capacity of a request.
+// A new leader is overloaded by the retries of all sessions.
 constexpr Nanoseconds kMinOverloadTimeoutNs = 10 * kMillisecond;
 constexpr Nanoseconds kMaxPingIntervalNs = 30 * kSecond;
 // A queue delay above this minimum spaces a session's partly filled packets by a multiple of the excess.
@@ -40,14 +41,22 @@ void DatagramChannel::open_channel(std::uint64_t channel_id, const Connection& c
   remote_ = connection.get_info().remote;
   keys_ = connection.derive_packet_keys(channel_id);
   congestion_window_bytes_ = kInitialWindowBytes;
+  if (is_validated_) return;
   restart_timer();
   send_ping();
+}
+
+void DatagramChannel::adopt_channel(const StandbyChannel& standby, const Connection& connection) {
+  packet_number_ = StandbyChannel::kPingPacketNumber;
+  is_validated_ = is_awaiting_new_leader_ = standby.is_validated();
+  open_channel(standby.get_channel_id(), connection);
 }
 
 void DatagramChannel::close_channel() {
   channel_id_ = 0;
   keys_ = {};
   is_validated_ = false;
+  is_awaiting_new_leader_ = false;
   packet_number_ = 0;
   first_number_ = next_number_ = first_sampled_number_ = 1;
   timed_out_number_ = 0;
@@ -96,19 +105,18 @@ void DatagramChannel::append_frame(const Request& request, std::uint32_t number)
   body_size_bytes_ += frame.size();
 }
 
+PacketHeader DatagramChannel::make_packet_header() {
+  return {.channel_id = channel_id_, .packet_number = ++packet_number_, .min_request_number = first_number_};
+}
+
 void DatagramChannel::queue_packet(Socket socket) {
   context_.datagrams.queue_packet(
       socket, remote_, keys_.sending,
-      {.channel_id = channel_id_, .packet_number = ++packet_number_, .min_request_number = first_number_},
+      make_packet_header(),
       std::exchange(body_size_bytes_, 0));
 }
 
-// It has the maximum size, so that a path that drops large datagrams is not used.
-void DatagramChannel::send_ping() {
-  std::ranges::fill(context_.datagrams.get_next_body(), std::byte{0});
-  body_size_bytes_ = kMaxPacketBodyBytes;
-  flush_attempts();
-}
+void DatagramChannel::send_ping() { context_.datagrams.send_ping(remote_, keys_.sending, make_packet_header()); }
 
 // ---- Receiving ----
 
@@ -142,6 +150,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
                  congestion_window_bytes_ + kMaxPacketBodyBytes * attempt.size_bytes / congestion_window_bytes_);
   }
   silent_timeout_count_ = 0;
+  is_awaiting_new_leader_ = false;
   finish_attempt(attempt);
   has_loss_ = (has_loss_ || socket == Socket::kRetransmission) && first_number_ < first_sampled_number_;
   return true;
@@ -168,7 +177,7 @@ void DatagramChannel::finish_attempt(Attempt& attempt) {
 
 // At the maximum, the second timeout ends the channel when a silent connection would be replaced.
 Nanoseconds DatagramChannel::get_base_timeout_ns() const {
-  const Nanoseconds min_timeout_ns = context_.throttle.is_active(context_.now_ns) ? kMinOverloadTimeoutNs : 0;
+  const Nanoseconds min_timeout_ns = is_awaiting_new_leader_ || context_.throttle.is_active(context_.now_ns) ? kMinOverloadTimeoutNs : 0;
   return std::min(std::max(context_.datagrams.get_retransmission_timeout_ns(), min_timeout_ns),
                   context_.options.retransmission_timeout_ns / 3 + 1);
 }

@@ -38,6 +38,8 @@ class DatagramChannel : public TimerNode {
 
   // Pings until the leader answers. Precondition: !is_open().
   void open_channel(std::uint64_t channel_id, const Connection& connection);
+  // The same, for a channel that `standby` has opened on `connection`.
+  void adopt_channel(const StandbyChannel& standby, const Connection& connection);
   // Forgets the unanswered attempts.
   void close_channel();
 
@@ -79,6 +81,7 @@ class DatagramChannel : public TimerNode {
   [[nodiscard]] Nanoseconds get_base_timeout_ns() const;
 
   void append_frame(const Request& request, std::uint32_t number);
+  PacketHeader make_packet_header();
   void queue_packet(DatagramEndpoint::Socket socket);
   void record_path_delay(Nanoseconds delay_ns);
   void finish_attempt(Attempt& attempt);
@@ -95,6 +98,7 @@ class DatagramChannel : public TimerNode {
   IpEndpoint remote_;
   PacketKeys keys_;
   bool is_validated_ = false;
+  bool is_awaiting_new_leader_ = false;  // From adopt_channel until the first reply.
   std::uint64_t packet_number_ = 0;
   std::size_t body_size_bytes_ = 0;  // Of the packet that is being filled.
 

@@ -32,6 +32,13 @@ void DatagramEndpoint::queue_packet(Socket socket, const IpEndpoint& remote, con
   if (++output_count_ == output_.size()) flush_packets();
 }
 
+// It has the maximum size, so that a path that drops large datagrams is not used.
+void DatagramEndpoint::send_ping(const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header) {
+  std::ranges::fill(get_next_body(), std::byte{0});
+  queue_packet(Socket::kFirstTransmission, remote, key, header, kMaxPacketBodyBytes);
+  flush_packets();
+}
+
 void DatagramEndpoint::flush_packets() {
   if (output_count_ == 0 || (is_batching_ && output_count_ < output_.size())) return;
   sockets_->send_datagrams(static_cast<std::size_t>(output_socket_),

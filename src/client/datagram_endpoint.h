@@ -36,6 +36,7 @@ class DatagramEndpoint {
     is_batching_ = false;
     flush_packets();
   }
+  void send_ping(const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header);
 
   // The result is valid until the next call.
   std::span<const Datagram> receive_packets(Socket socket);

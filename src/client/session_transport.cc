@@ -1,7 +1,6 @@
 #include "client/session_transport.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <utility>
 
@@ -35,7 +34,7 @@ Nanoseconds SessionTransport::get_silence_deadline() const {
   return compute_deadline(progress_time_ns_, context_.options.retransmission_timeout_ns);
 }
 
-bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) {
+std::optional<StandbyChannel> SessionTransport::activate_connection(const LeaderTracker::Leader& leader) {
   if (active_ && !is_borrowing() && context_.options.uses_standby_connections &&
       active_->id == context_.tracker.get_watches()[active_->slot_index].get_id()) {
     links_[active_->slot_index].connection = connection_.replace_connection(nullptr);
@@ -45,13 +44,15 @@ bool SessionTransport::activate_connection(const LeaderTracker::Leader& leader) 
 
   SessionLink& link = links_[leader.slot_index];
   if (link.connection != nullptr || refusing_leader_ != leader) refusing_leader_.reset();
-  if (link.is_deferred && !refusing_leader_) replace_link(leader.slot_index);
-  if (link.connection == nullptr) return false;
+  if ((link.is_deferred && !refusing_leader_) || link.channel.has_partial_reply()) replace_link(leader.slot_index);
+  if (link.connection == nullptr) return std::nullopt;
   connection_.replace_connection(std::move(link.connection));
   active_ = leader;
   active_term_ = context_.tracker.get_leader_term();
   has_answered_ = false;
-  return true;
+  unanswered_count_ = link.channel.is_awaiting_reply() ? 1 : 0;
+  progress_time_ns_ = context_.now_ns;
+  return std::exchange(link.channel, {});
 }
 
 bool SessionTransport::borrow_connection(const LeaderTracker::Leader& leader, SessionId session_id,
@@ -104,11 +105,22 @@ void SessionTransport::throttle_redial() {
 }
 
 void SessionTransport::check_standby_connection(std::size_t slot_index) {
-  const ConnectionPointer& connection = links_[slot_index].connection;
-  if (connection == nullptr) return;
-  std::array<std::byte, 1> buffer{};
-  const TransferResult result = connection->read_bytes(buffer);
-  if (result.is_closed || result.size_bytes > 0) defer_link(slot_index);
+  SessionLink& link = links_[slot_index];
+  if (link.connection != nullptr && !link.channel.read_reply(*link.connection, context_.datagrams)) defer_link(slot_index);
+}
+
+void SessionTransport::request_standby_channels(std::uint32_t client_token) {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    SessionLink& link = links_[index];
+    if (link.connection == nullptr || link.channel.is_requested()) continue;
+    if (!link.channel.send_request(*link.connection, client_token)) defer_link(index);
+  }
+}
+
+void SessionTransport::receive_standby_packet(const Datagram& datagram) {
+  for (SessionLink& link : links_) {
+    if (link.connection != nullptr) link.channel.receive_packet(datagram, *link.connection, context_.datagrams);
+  }
 }
 
 std::optional<MutableBytes> SessionTransport::append_request(const RequestHeader& header) {
@@ -132,11 +144,13 @@ bool SessionTransport::record_reply(const ReplyHeader& header) {
 
 void SessionTransport::defer_link(std::size_t slot_index) {
   links_[slot_index].connection.reset();
+  links_[slot_index].channel = {};
   context_.dialer.defer_connection(slot_index, links_[slot_index], context_.now_ns);
 }
 
 void SessionTransport::replace_link(std::size_t slot_index) {
   links_[slot_index].connection.reset();
+  links_[slot_index].channel = {};
   context_.dialer.request_connection(slot_index, links_[slot_index]);
 }
 

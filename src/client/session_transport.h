@@ -31,17 +31,19 @@ class SessionTransport {
   // When the active connection counts as dead, or kNoDeadline if it owes no reply.
   [[nodiscard]] Nanoseconds get_silence_deadline() const;
 
-  // Makes the connection to `leader` the active one, or returns false if there is none yet.
+  // Makes the connection to `leader` the active one, and returns its channel; or nullopt if there is none yet.
   // Precondition: !is_awaiting_replies().
-  bool activate_connection(const LeaderTracker::Leader& leader);
+  std::optional<StandbyChannel> activate_connection(const LeaderTracker::Leader& leader);
   // Call if that fails. Returns false unless the term has changed since the last active connection.
   bool borrow_connection(const LeaderTracker::Leader& leader, SessionId session_id, ClientSession& session);
   // Closes the active connection, if any, and asks for a replacement.
   void drop_connection();
   void close_all_connections();
   void drop_former_members();
-  // Replaces a standby connection if it has closed.
+  // Reads a standby connection, and replaces it if it has closed.
   void check_standby_connection(std::size_t slot_index);
+  void request_standby_channels(std::uint32_t client_token);
+  void receive_standby_packet(const Datagram& datagram);
 
   // The remaining methods need an active connection.
   [[nodiscard]] std::size_t get_active_slot_index() const {

@@ -23,6 +23,9 @@ constexpr std::size_t kMaxTransferBytes = 64 * kKibibyte;
 constexpr Nanoseconds kSendRetryIntervalNs = kMillisecond;
 // An agent without input is polled this often, for new connections, leader notices and blocked sends.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
+// An election changes each replica's notice two or three times. Only that of the winner is urgent, and the others would
+// delay it at every client.
+constexpr Nanoseconds kFollowerNoticeDelayNs = 10 * kMillisecond;
 // A client with more unsent replies than two full windows has stopped reading.
 constexpr std::size_t kMaxUnsentBytes = 2 * (sizeof(ReplyHeader) + kMaxResultBytes) * kMaxWindowSize;
 
@@ -108,7 +111,7 @@ std::size_t ClientAgent::poll(Nanoseconds now_ns) {
   request_interval_ = shared_.request_interval.code.load(std::memory_order_relaxed);
   if (request_interval_ != 0) flow_control_.report_overload();
   std::size_t work_count = collect_replies();
-  work_count += refresh_notice();
+  work_count += refresh_notice(now_ns);
   work_count += send_replies(now_ns);
   work_count += read_requests(now_ns);
   const std::size_t accept_count = accept_connection(now_ns);
@@ -194,11 +197,15 @@ void ClientAgent::close_connection(Slot& slot) {
   update_listener();
 }
 
-std::size_t ClientAgent::refresh_notice() {
-  const std::uint64_t version = replica_.published.leader_notice.get_version();
-  if (version == notice_version_) return 0;
-  notice_version_ = version;
-  notice_ = replica_.published.leader_notice.load();
+std::size_t ClientAgent::refresh_notice(Nanoseconds now_ns) {
+  if (const std::uint64_t version = replica_.published.leader_notice.get_version(); version != notice_version_) {
+    notice_version_ = version;
+    const bool was_serving = std::exchange(notice_, replica_.published.leader_notice.load()).is_serving != 0;
+    const Nanoseconds delay_ns = was_serving || notice_.is_serving != 0 ? 0 : kFollowerNoticeDelayNs;
+    notice_time_ns_ = std::min(notice_time_ns_, now_ns + delay_ns);
+  }
+  if (now_ns < notice_time_ns_) return 0;
+  notice_time_ns_ = kNoDeadline;
   for (Slot& slot : slots_) {
     if (!slot.is_watching) continue;
     slot.is_notice_due = true;

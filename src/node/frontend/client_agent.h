@@ -95,7 +95,7 @@ class ClientAgent final : public Agent {
   void make_room_for_connection(Nanoseconds now_ns);
   void update_listener();
   void close_connection(Slot& slot);
-  std::size_t refresh_notice();
+  std::size_t refresh_notice(Nanoseconds now_ns);
   void queue_notice(Slot& slot);
 
   std::size_t read_requests(Nanoseconds now_ns);
@@ -131,6 +131,7 @@ class ClientAgent final : public Agent {
   MutableBytes input_buffer_;
   MutableBytes output_buffer_;
   LeaderNotice notice_;
+  Nanoseconds notice_time_ns_ = kNoDeadline;  // When the watchers get it.
   std::uint64_t notice_version_ = 0;
   bool has_read_backlog_ = false;       // The last poll read kMaxReadsPerPoll connections.
   std::uint16_t request_interval_ = 0;  // The leader's, at the start of this poll.

@@ -75,6 +75,32 @@ class DatagramClientScenario : public Scenario {
   static bool take_drop(std::size_t& count) { return std::exchange(count, count == 0 ? 0 : count - 1) > 0; }
 };
 
+TEST_F(DatagramClientScenario, RetriesReachEachNewLeaderInDatagrams) {
+  start_client();
+  for (int count = 0; count < 4; ++count) {
+    advance_time(1200 * kMillisecond);
+    const ReplicaId leader_id = get_cluster().find_leader();
+    get_node(leader_id).pause_process(300 * kMillisecond);
+    EXPECT_EQ(commit_batch(3), 6) << "count=" << count;
+  }
+}
+
+TEST_F(DatagramClientScenario, StandbyChannelWhosePingWasLostIsNotUsedUntilOneIsAnswered) {
+  start_client();
+  for (const ReplicaId id : {2, 3}) {
+    crash_nodes({id});
+    start_nodes({id});
+  }
+  get_network().set_datagram_filter(
+      [&](HostId source, HostId destination, Bytes) { return source != client_->get_host_id() || destination == 1; });
+  advance_time(2 * kSecond);
+  crash_nodes({1});
+  wait_for_leader(1);
+  const Nanoseconds start_ns = get_now_ns();
+  EXPECT_EQ(commit_batch(3), 0);
+  EXPECT_LT(get_now_ns() - start_ns, 10 * kMillisecond);
+}
+
 TEST_F(DatagramClientScenario, DeferredCommandsShareOnePacket) {
   start_client();
   EXPECT_EQ(commit_batch(10), 10);
