@@ -304,11 +304,11 @@ TEST_F(ProgressScenario, QueryAfterTheDeadlineOfAnUncommittedCommandNeedsALaterE
                            get_history().get_log_time_ns() + (5 * kMillisecond)};
     for (const ReplicaId id : {2, 3}) get_network().set_host_delay(id, 15 * kMillisecond);
     client.send_command(session_id, 1, get_history().create_command(64));
-    advance_time(10 * kMillisecond);
-    client.send_request(RequestType::kQuery, {}, view_bytes(query));
-    // The followers have then written the command, but not yet a result record that follows the deadline.
-    advance_time(7 * kMillisecond);
+    // The followers have then written the command, but no result record that follows the deadline.
+    advance_time(2 * kMillisecond);
     if (has_stall) stall_disks({2, 3}, kHangDurationNs);
+    advance_time(8 * kMillisecond);
+    client.send_request(RequestType::kQuery, {}, view_bytes(query));
     ASSERT_EQ(client.receive_reply().header.sequence, 1);
     ASSERT_LT(get_history().get_log_time_ns(), query.deadline_ns);
     EXPECT_EQ(client.receive_reply().header.status, has_stall ? Status::kBusy : Status::kOk);

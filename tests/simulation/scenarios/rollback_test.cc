@@ -165,6 +165,7 @@ TEST_F(RollbackScenario, PowerLossAtAnyDiskOperationOfTheRepairLosesNothing) {
     get_node(1).crash_process();
     get_node(2).crash_process();
     restart_node(3, kCorrect, 0);
+    ASSERT_TRUE(get_cluster().wait_until([&] { return get_node(3).get_status().id != 0; }));  // The only source.
     get_node(1).set_exit_callback([&] {
       get_node(1).lose_power();
       get_node(1).start_process();
