@@ -17,6 +17,7 @@ struct Timing {
         max_response_age_ns(options.election_timeout_ns / 2),
         min_idle_timeout_ns(std::max(options.election_timeout_ns / 2, options.election_timeout_ns - 50 * kMillisecond) +
                             options.heartbeat_interval_ns),
+        min_loaded_idle_timeout_ns(min_idle_timeout_ns - std::min(options.heartbeat_interval_ns, 5 * kMillisecond)),
         max_current_apply_delay_ns(options.disk_stall_timeout_ns / 2),
         max_relative_apply_delay_ns(std::max(options.disk_stall_timeout_ns, options.election_timeout_ns)),
         stall_retention_ns(2 * options.disk_stall_timeout_ns),
@@ -47,6 +48,8 @@ struct Timing {
   // A shorter time without a message may be a pause, which must have no effect. A long election timeout is an
   // operator's statement about rare pauses, so it is never shortened by more than 50 ms.
   Nanoseconds min_idle_timeout_ns;
+  // While requests follow each other closely, a pause starts right after the last one.
+  Nanoseconds min_loaded_idle_timeout_ns;
   Nanoseconds max_current_apply_delay_ns;
   // A sample includes a round trip, which only the election timeout bounds.
   Nanoseconds max_relative_apply_delay_ns;

@@ -16,6 +16,7 @@ class HeartbeatGaps {
 
   void record_gap(Nanoseconds gap_ns) {
     longest_gap_ns_ = std::max(longest_gap_ns_, gap_ns);
+    recent_gap_ns_ = std::max(recent_gap_ns_ - gap_ns / 8, gap_ns);
     observation_ns_ += gap_ns;
     if (observation_ns_ < window_end_ns_) return;
     window_end_ns_ = observation_ns_ + kWindowNs;
@@ -24,10 +25,13 @@ class HeartbeatGaps {
 
   [[nodiscard]] bool has_enough_samples() const { return observation_ns_ >= kMinObservationNs; }
   [[nodiscard]] Nanoseconds get_longest_gap_ns() const { return std::max(longest_gap_ns_, previous_longest_gap_ns_); }
+  // A gap counts less by an eighth of the time since.
+  [[nodiscard]] Nanoseconds get_recent_gap_ns() const { return recent_gap_ns_; }
 
  private:
   Nanoseconds observation_ns_ = 0;  // The sum of all gaps.
   Nanoseconds window_end_ns_ = kWindowNs;
+  Nanoseconds recent_gap_ns_ = 0;
   Nanoseconds longest_gap_ns_ = 0;
   Nanoseconds previous_longest_gap_ns_ = 0;
 };

@@ -33,6 +33,12 @@ TEST_F(SilenceTimeoutTest, ShrinksAfterRegularHeartbeatsButStillCoversA40MsPause
   EXPECT_EQ(measure_timeout_ns(), 56 * kMillisecond);
 }
 
+TEST_F(SilenceTimeoutTest, AllowsForAHeartbeatIntervalOnlyWhileRequestsAreThatFarApart) {
+  receive_heartbeats(2 * kSecond);
+  receive_heartbeats(50 * kMillisecond, kMillisecond);
+  EXPECT_EQ(measure_timeout_ns(), 52 * kMillisecond);
+}
+
 TEST_F(SilenceTimeoutTest, FollowersStartInTheOrderOfTheirIds) {
   start_replica({.voter_count = 5, .id = 3});
   receive_heartbeats(2 * kSecond);
