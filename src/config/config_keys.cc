@@ -212,7 +212,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"leader_return_delay_ms", make_integer_codec(FIELD(leader_return_delay_ns), 0, kHourMs, kMillisecond),
      "A leader hands over to a voter of a higher leader_priority that has been healthy this long. 0: never.", true},
     {"handover_timeout_us", make_integer_codec(FIELD(handover_timeout_ns), 0, kSecond / kMicrosecond, kMicrosecond),
-     "A successor takes over from a leader that is silent this long: try 2000 on dedicated hosts. 0: off, because every "
+     "A successor takes over from a leader that is silent this long: try 1000 on dedicated hosts. 0: off, because every "
      "longer pause causes an election.", true},
 
     {"ring_size_mib", make_integer_codec(FIELD(ring_size_bytes), 1, 1 << 16, kMebibyte),

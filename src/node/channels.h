@@ -126,6 +126,7 @@ struct PeerChannel {
   RecordQueue requests;
   RecordQueue responses;
   Seqlock<PeerTarget> target;
+  Seqlock<SuccessorNotice> successor_notice;  // The last one in `requests`.
   // An accepted connection, stored after the target that it belongs to. The agent takes ownership.
   std::atomic<Connection*> accepted = nullptr;
 };

@@ -59,13 +59,16 @@ bool Leader::meets_serving_preconditions() const {
 bool Leader::can_serve() const { return meets_serving_preconditions() && has_committed_in_term(); }
 
 bool Leader::check_isolation() {
+  // Nobody responds while this replica's own stall keeps it from sending.
+  const Nanoseconds gap_ns = context_.now_ns - std::exchange(isolation_check_ns_, context_.now_ns);
+  if (gap_ns > context_.timing.liveness_interval_ns) quorum_response_ns_ += gap_ns;
   const Nanoseconds oldest_ns = context_.now_ns - (get_successor_id() != 0 ? context_.options.handover_timeout_ns
-                                                                           : context_.timing.min_idle_timeout_ns);
+                                                                           : context_.timing.min_loaded_idle_timeout_ns);
   if (quorum_response_ns_ > oldest_ns) return false;
   const auto get_response_ns = [&](const Peer& peer) {
     return context_.is_local(peer) ? context_.now_ns : replicator_.get_progress(peer).last_response_ns;
   };
-  quorum_response_ns_ = context_.peers.get_quorum_value(get_response_ns);
+  quorum_response_ns_ = std::max(quorum_response_ns_, context_.peers.get_quorum_value(get_response_ns));
   return quorum_response_ns_ <= oldest_ns;
 }
 
@@ -138,6 +141,7 @@ Leader::Action Leader::run_cycle() {
     advance_commit();
     if (confirmed_read_round_ != read_round_) confirm_reads();
   }
+  is_isolated_ = check_isolation();
   if (context_.now_ns >= next_timer_ns_ && run_timers() == Action::kStepDown) return Action::kStepDown;
   rounds_.start_due_round();
   if (requested_read_round_ > read_round_) {
@@ -188,7 +192,7 @@ Leader::Action Leader::run_timers() {
   }
   if (kind == LeadershipAction::Kind::kTransfer) transfer_.start_transfer(*successor);
   // A leader that can only send would withdraw the successor that its step-down needs.
-  if (!check_isolation()) planner_.run_timer(can_serve());
+  if (!is_isolated_) planner_.run_timer(can_serve());
   rounds_.run_timer();
   update_uncommitted_limit();
   return Action::kContinue;

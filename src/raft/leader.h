@@ -38,7 +38,7 @@ class Leader {
   // leadership.
   [[nodiscard]] bool can_serve() const;
   // Returns whether a majority has been silent for so long that it may be electing another leader.
-  bool check_isolation();
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
   [[nodiscard]] ReplicaId get_successor_id() const { return planner_.get_successor_id(); }
   [[nodiscard]] Index get_term_start_index() const { return term_start_index_; }
   // Returns whether an entry of this size leaves the space that consensus itself needs, even after
@@ -77,6 +77,7 @@ class Leader {
  private:
   [[nodiscard]] bool meets_serving_preconditions() const;
   [[nodiscard]] bool has_committed_in_term() const { return context_.log.get_commit_index() >= term_start_index_; }
+  bool check_isolation();
   void advance_commit();
   void confirm_reads();
   Action run_timers();
@@ -97,6 +98,8 @@ class Leader {
   Index term_start_index_;  // Entries from here on have the current term.
   Nanoseconds next_timer_ns_;
   Nanoseconds quorum_response_ns_ = context_.now_ns;  // A majority has responded since then.
+  Nanoseconds isolation_check_ns_ = context_.now_ns;
+  bool is_isolated_ = false;
   bool needs_commit_check_ = true;
   std::size_t max_uncommitted_bytes_ = 0;
   // confirmed_read_round_ <= read_round_, and requested_read_round_ <= read_round_ + 1.

@@ -129,7 +129,7 @@ class Raft {
   [[nodiscard]] bool is_transferring() const { return is_leader() && get_leader().is_transferring(); }
 
   // The rest have the precondition is_leader().
-  bool check_isolation() { return get_leader().check_isolation(); }
+  [[nodiscard]] bool is_isolated() const { return get_leader().is_isolated(); }
   [[nodiscard]] Index get_term_start_index() const { return get_leader().get_term_start_index(); }
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const {
     return get_leader().has_room_for(payload_size_bytes, preceding_bytes);

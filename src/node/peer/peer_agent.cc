@@ -70,6 +70,7 @@ PeerAgent::PeerAgent(const ReplicaView& replica, std::span<PeerChannel* const> c
                      std::uint64_t random_seed, Arena& arena)
     : replica_(replica),
       inbound_(arena, kInboundQueueBytes),
+      repeated_notices_(arena, kKibibyte),
       poller_(is_spinning ? nullptr : replica.network.create_poller()),
       cipher_(replica.network.create_packet_cipher()),
       sends_checksums_(replica.config.insecure && !replica.config.tls.is_enabled),
@@ -110,6 +111,7 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
       if (stream->is_notice_due && stream->unsent.empty()) send_process_notice(link, *stream);
       const std::size_t send_count = send_frames(link, *stream->queue, select_connected_stream(link, *stream));
       work_count += send_count;
+      if (stream == &link.dialed && replica_.config.handover_timeout_ns != 0) repeat_successor_notice(link, send_count);
       if (now_ns < stream->active_until_ns || stream->datagrams->has_unsent_copies())
         stream->datagrams->send_due_ping(now_ns);
       if (stream->has_undelivered_input) work_count += deliver_frames(link, *stream);
@@ -120,6 +122,22 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
   work_count += poller_ == nullptr ? read_due_streams() : read_ready_streams();
   inbound_.publish_records();
   return work_count;
+}
+
+// A host stalls single threads far more often than it freezes, and a handover would cost more than such a stall. So
+// while the leader's sequencer sends nothing, this thread shows for a limited time that the process is running.
+void PeerAgent::repeat_successor_notice(Link& link, std::size_t send_count) {
+  if (send_count == 0 && now_ns_ < link.next_repeat_ns) return;
+  const Config& config = replica_.config;
+  link.next_repeat_ns = now_ns_ + config.handover_timeout_ns / 3;
+  if (send_count > 0) link.last_request_ns = now_ns_;
+  if (send_count > 0 || now_ns_ - link.last_request_ns > config.election_timeout_ns / 4) return;
+  const SuccessorNotice notice = link.channel->successor_notice.load();
+  Stream& stream = select_connected_stream(link, link.dialed);
+  if (notice.successor_id == 0 || notice.header.term != replica_.published.term || !stream.unsent.empty()) return;
+  if (!repeated_notices_.push_record(OutboundRecord{link.target.id}, view_bytes(notice))) return;
+  repeated_notices_.publish_records();
+  send_frames(link, repeated_notices_, stream);
 }
 
 std::size_t PeerAgent::read_ready_streams() {

@@ -83,6 +83,8 @@ class PeerAgent final : public Agent {
     PendingConnection pending;
     Nanoseconds next_warning_ns = 0;
     Nanoseconds site_delay_ns = 0;  // Emulated, one way.
+    Nanoseconds last_request_ns = 0;  // Both only with a handover timeout.
+    Nanoseconds next_repeat_ns = 0;
   };
 
   std::size_t maintain_link(Link& link);
@@ -106,6 +108,8 @@ class PeerAgent final : public Agent {
   bool start_batch(Stream& stream, Bytes frames, std::size_t checksum_bytes) const;
   // Returns the size of the frame that it wrote to `output`, which is 0 if the record is dropped.
   std::size_t encode_record(Bytes record, MutableBytes output);
+  // `send_count` is the work that the sequencer's requests have just caused.
+  void repeat_successor_notice(Link& link, std::size_t send_count);
   std::size_t read_ready_streams();
   std::size_t read_due_streams();
   std::size_t receive_frames(Link& link, Stream& stream);
@@ -118,6 +122,7 @@ class PeerAgent final : public Agent {
 
   ReplicaView replica_;
   RecordQueue inbound_;
+  RecordQueue repeated_notices_;
   std::unique_ptr<Poller> poller_;  // Null if the agent spins.
   std::unique_ptr<PacketCipher> cipher_;
   bool sends_checksums_;  // TLS has its own, and loopback corrupts nothing.

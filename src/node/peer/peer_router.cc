@@ -48,6 +48,8 @@ bool PeerRouter::queue_frame(std::size_t slot_index, ReplicaId id, Bytes frame, 
   PeerChannel& channel = *channels_[slot_index];
   const std::uint16_t type = load_struct<FrameHeader>(frame).type;
   const OutboundRecord record{id, now_ns_, replica_.ring.get_generation(), last_index};
+  if (PeerMessageType{type} == PeerMessageType::kSuccessorNotice)
+    channel.successor_notice.store(load_struct<SuccessorNotice>(frame));
   // The connection for responses has no backlog of entries.
   if (PeerMessageType{type} == PeerMessageType::kTimeoutNow && channel.responses.push_record(record, frame))
     ++queued_count_;

@@ -267,7 +267,7 @@ void Sequencer::track_leadership() {
   const Term term = raft_.is_leader() ? raft_.get_vote_state().term : 0;
   // Replicas on one host share leader_cpus, which the next leader needs before this one learns of it.
   publish_if_changed(needs_leader_cpus_, published_.needs_leader_cpus,
-                     term != 0 && (parts_.is_alone_on_host || !raft_.check_isolation()));
+                     term != 0 && (parts_.is_alone_on_host || !raft_.is_isolated()));
   if (term == leader_term_) return;
   leader_term_ = term;
   replies_.abort_deferred();

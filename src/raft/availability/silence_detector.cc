@@ -8,6 +8,7 @@ namespace {
 // Of the handover timeout.
 constexpr int kMaxCycleGapDivisor = 4;  // A longer gap between cycles is this replica's own pause.
 constexpr int kProbeIntervalDivisor = 16;
+constexpr int kMinProbingDivisor = 8;
 
 }  // namespace
 
@@ -49,8 +50,12 @@ bool SilenceDetector::handle_probe(const Peer& sender, const SilenceProbe& probe
   has_leader_exited_ |= probe.has_leader_exited != 0;
   // While the leader is heard, the successor gets these entries from it or needs none.
   if (has_leader_exited_ || silence_ns_ >= timeout_ns_ / 2) send_missing_entries(context_, sender, probe.last_id);
+  // After a stall of the thread that receives frames, a probe may be read just before the leader's requests.
+  if (confirmation_silence_ns_ == 0)
+    confirmation_silence_ns_ = std::max(timeout_ns_, silence_ns_ + timeout_ns_ / kMinProbingDivisor);
+  const bool is_silent = has_leader_exited_ || silence_ns_ >= confirmation_silence_ns_;
   // The candidacy deposes the leader even if it fails, so only a replica that could vote at once confirms.
-  const bool confirms = is_leader_silent() && context_.is_verified() && !context_.disk.is_stalled;
+  const bool confirms = is_silent && context_.is_verified() && !context_.disk.is_stalled;
   const SilenceResponse response{context_.make_header(PeerMessageType::kSilenceResponse, sizeof(SilenceResponse)),
                                  probe.silence_number, confirms ? 1U : 0U, has_leader_exited_ ? 1U : 0U};
   context_.host.send_frame(sender, view_bytes(response));

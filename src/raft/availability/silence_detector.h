@@ -21,6 +21,7 @@ class SilenceDetector {
   void record_leader_contact() {
     silence_ns_ = 0;
     next_probe_ns_ = 0;
+    confirmation_silence_ns_ = 0;
     cycle_ns_ = context_.monotonic_ns;
     has_leader_exited_ = false;
     ++silence_number_;
@@ -51,6 +52,7 @@ class SilenceDetector {
   Nanoseconds silence_ns_ = 0;  // Since the leader's last request, without this replica's own pauses.
   Nanoseconds cycle_ns_ = 0;    // The monotonic time up to which silence_ns_ counts.
   Nanoseconds next_probe_ns_ = 0;
+  Nanoseconds confirmation_silence_ns_ = 0;  // From which a voter confirms; 0 before the first probe.
   bool has_leader_exited_ = false;
   std::uint64_t silence_number_ = 1;
   PerPeer<Confirmation> confirmations_{};

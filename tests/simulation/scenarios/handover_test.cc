@@ -122,6 +122,17 @@ TEST_F(HandoverScenario, PauseOfTheFollowersOrOfAllHostsCausesNoHandover) {
   }
 }
 
+TEST_F(HandoverScenario, StallOfOnlyTheSequencerCausesAHandoverAfterAQuarterOfTheElectionTimeout) {
+  start_with_handover();
+  const ReplicaId successor_id = get_successor_id();
+  get_node(1).pause_sequencer(20 * kMillisecond);
+  advance_time(kSecond);
+  EXPECT_EQ(get_leader_id(), 1);
+  get_node(1).pause_sequencer(kSecond);
+  EXPECT_LE(measure_command_latency_ns(), 25 * kMillisecond + kMaxDelayNs);
+  EXPECT_EQ(get_leader_id(), successor_id);
+}
+
 TEST_F(HandoverScenario, FailedSuccessorIsReplacedByAnother) {
   start_with_handover();
   const ReplicaId failed_id = get_successor_id();
