@@ -240,7 +240,9 @@ class PollingEventLoop final : public EventLoop {
       for (const auto& session : sessions_) session->handle_member_removal();
     }
     if (context_.tracker.take_leader_change() && context_.tracker.get_leader()) {
-      for (const auto& session : sessions_) session->send_requests();
+      context_.datagrams.batch_packets([this] {
+        for (const auto& session : sessions_) session->send_requests();
+      });
     }
     if (may_dial) advance_dials();
     run_timers();
