@@ -102,7 +102,7 @@ class ClientSession : public ListNode, public TimerNode {
   DatagramChannel datagrams_;
   bool is_channel_request_pending_ = false;
   Nanoseconds channel_time_ns_ = 0;           // When to ask for a datagram channel, if there is none.
-  Nanoseconds standby_channel_time_ns_ = 0;  // No standby connection asks for one earlier.
+  Nanoseconds standby_channel_time_ns_ = 0;   // No standby connection asks for one earlier.
   std::size_t connection_attempt_count_ = 0;  // Unanswered commands and queries on the connection.
   IntrusiveList<Request> requests_;           // Unfinished, in submit order.
   Request* first_unsent_ = nullptr;           // No earlier request has an unsent attempt.

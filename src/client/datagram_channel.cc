@@ -110,10 +110,8 @@ PacketHeader DatagramChannel::make_packet_header() {
 }
 
 void DatagramChannel::queue_packet(Socket socket) {
-  context_.datagrams.queue_packet(
-      socket, remote_, keys_.sending,
-      make_packet_header(),
-      std::exchange(body_size_bytes_, 0));
+  context_.datagrams.queue_packet(socket, remote_, keys_.sending, make_packet_header(),
+                                  std::exchange(body_size_bytes_, 0));
 }
 
 void DatagramChannel::send_ping() { context_.datagrams.send_ping(remote_, keys_.sending, make_packet_header()); }
@@ -177,7 +175,8 @@ void DatagramChannel::finish_attempt(Attempt& attempt) {
 
 // At the maximum, the second timeout ends the channel when a silent connection would be replaced.
 Nanoseconds DatagramChannel::get_base_timeout_ns() const {
-  const Nanoseconds min_timeout_ns = is_awaiting_new_leader_ || context_.throttle.is_active(context_.now_ns) ? kMinOverloadTimeoutNs : 0;
+  const Nanoseconds min_timeout_ns =
+      is_awaiting_new_leader_ || context_.throttle.is_active(context_.now_ns) ? kMinOverloadTimeoutNs : 0;
   return std::min(std::max(context_.datagrams.get_retransmission_timeout_ns(), min_timeout_ns),
                   context_.options.retransmission_timeout_ns / 3 + 1);
 }

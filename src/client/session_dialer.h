@@ -15,7 +15,7 @@ struct SessionLink : ListNode {
   ReplicaId replica_id = 0;      // Of the connection. The slot may since have been assigned to another replica.
   bool is_deferred = false;      // It was queued by defer_connection, and no dial has been allowed for it yet.
   ConnectionPointer connection;  // Null while it is awaited, and while the session uses it.
-  StandbyChannel channel;  // Of `connection`.
+  StandbyChannel channel;        // Of `connection`.
 };
 
 // Opens the connections of all sessions of an event loop: many at a time to the leader, and one per

@@ -106,7 +106,8 @@ void SessionTransport::throttle_redial() {
 
 void SessionTransport::check_standby_connection(std::size_t slot_index) {
   SessionLink& link = links_[slot_index];
-  if (link.connection != nullptr && !link.channel.read_reply(*link.connection, context_.datagrams)) defer_link(slot_index);
+  if (link.connection != nullptr && !link.channel.read_reply(*link.connection, context_.datagrams))
+    defer_link(slot_index);
 }
 
 void SessionTransport::request_standby_channels(std::uint32_t client_token) {

@@ -41,7 +41,8 @@ void StandbyChannel::receive_packet(const Datagram& datagram, const Connection& 
     return;
   }
   is_validated_ =
-      open_packet(endpoint.get_cipher(), connection.derive_packet_keys(channel_id_).receiving, datagram.bytes).has_value();
+      open_packet(endpoint.get_cipher(), connection.derive_packet_keys(channel_id_).receiving, datagram.bytes)
+          .has_value();
 }
 
 }  // namespace flatlog

@@ -62,8 +62,9 @@ bool Leader::check_isolation() {
   // Nobody responds while this replica's own stall keeps it from sending.
   const Nanoseconds gap_ns = context_.now_ns - std::exchange(isolation_check_ns_, context_.now_ns);
   if (gap_ns > context_.timing.liveness_interval_ns) quorum_response_ns_ += gap_ns;
-  const Nanoseconds oldest_ns = context_.now_ns - (get_successor_id() != 0 ? context_.options.handover_timeout_ns
-                                                                           : context_.timing.min_loaded_idle_timeout_ns);
+  const Nanoseconds oldest_ns =
+      context_.now_ns -
+      (get_successor_id() != 0 ? context_.options.handover_timeout_ns : context_.timing.min_loaded_idle_timeout_ns);
   if (quorum_response_ns_ > oldest_ns) return false;
   const auto get_response_ns = [&](const Peer& peer) {
     return context_.is_local(peer) ? context_.now_ns : replicator_.get_progress(peer).last_response_ns;

@@ -225,7 +225,8 @@ void SimulatedNode::pause_process(Nanoseconds duration_ns) {
 
 void SimulatedNode::pause_sequencer(Nanoseconds duration_ns) {
   if (!process_) return;
-  const auto thread = std::ranges::find(process_->agents, process_->replica.get_agents().sequencer, &AgentThread::agent);
+  const auto thread =
+      std::ranges::find(process_->agents, process_->replica.get_agents().sequencer, &AgentThread::agent);
   if (thread != process_->agents.end()) thread->pause_end_ns = scheduler_.get_now_ns() + duration_ns;
 }
 

@@ -82,7 +82,7 @@ class PeerAgent final : public Agent {
     Stream accepted;  // Sends responses.
     PendingConnection pending;
     Nanoseconds next_warning_ns = 0;
-    Nanoseconds site_delay_ns = 0;  // Emulated, one way.
+    Nanoseconds site_delay_ns = 0;    // Emulated, one way.
     Nanoseconds last_request_ns = 0;  // Both only with a handover timeout.
     Nanoseconds next_repeat_ns = 0;
   };

@@ -70,7 +70,8 @@ void ElectionTimer::record_leader_contact(ReplicaId leader_id) {
 Nanoseconds ElectionTimer::get_idle_timeout_ns() const {
   const Nanoseconds max_ns = context_.options.election_timeout_ns;
   if (!gaps_.has_enough_samples()) return max_ns;
-  const Nanoseconds min_ns = std::min(context_.timing.min_loaded_idle_timeout_ns + gaps_.get_recent_gap_ns(), context_.timing.min_idle_timeout_ns);
+  const Nanoseconds min_ns = std::min(context_.timing.min_loaded_idle_timeout_ns + gaps_.get_recent_gap_ns(),
+                                      context_.timing.min_idle_timeout_ns);
   return std::min(std::max(kGapFactor * gaps_.get_longest_gap_ns(), min_ns), max_ns);
 }
 
