@@ -210,8 +210,12 @@ class RandomRun {
   }
 
   // If no undamaged log has all commits, none defines the voters. Each running replica must then report a refusal, and
-  // each undamaged voter that is not removed must lack an intact majority without `absent_ids`.
-  bool has_unanimous_refusal(const ReplicaIds& absent_ids) {
+  // each undamaged voter that is not removed must lack an intact majority without `absent_ids`. Its outdated membership
+  // may list removed replicas, which do not count either.
+  bool has_unanimous_refusal(ReplicaIds absent_ids) {
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.get_status().wait_reason == WaitReason::kRemoved) absent_ids.push_back(node.get_id());
+    }
     return std::ranges::all_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
       const ReplicaStatus status = node.get_status();
       if (!node.is_running() || status.role == Role::kObserver) return true;
