@@ -1,0 +1,77 @@
+# Replacing a silent leader in milliseconds
+
+**Problem.** In 0.3.0, a leader that was cut off at the peak cost the slowest request 83 to 92 ms, and a pause of 40 ms cost 47 to 56. The
+target was 5 ms behind a switch, and 65 ms by default. A plain election timeout of 3 ms reached 9 to 10 ms in two runs, and 510 ms in a third.
+
+Figures are the slowest request of each fault, on `emulated`, with five replicas and the generator on one 32-core virtual machine.
+
+## Why a short election timeout fails
+
+Every timer scales with it, so check-quorum and the candidates' retries fire on ordinary stalls too. Votes split. And a leader that resumes
+between the pre-vote and the vote extends the voters' logs, so the candidate deposes it and cannot win. Pauses near the timeout are the most
+common ones, so that race is no rarity. On a development machine with 146 s of steal time, one run of 4 s had 618 elections and a request of 17 s.
+
+## The election
+
+| Option | Outcome |
+|---|---|
+| One successor, named in advance | Chosen. Nobody else campaigns early, so no vote splits, and the ordinary timers stay as they are. |
+| Followers broadcast their logs, and the longest campaigns | Not built. Each must wait for the others' reports, and sites and priorities could not count. |
+| A voter that confirms the silence refuses the leader for a while | Not built. It closes the race only until that time is over, and a stalled successor would stop commits. |
+| Voters send the successor the entries that it lacks | Chosen, both during the probes and after a refused vote. The vote fences the old leader, so the second transfer is final. The entries continue the last term of the successor's log, so they equal a request of that leader that arrived in time. |
+| Voters vote at once, and the candidate counts a vote when it has that log | Not built. It saves a write in the rare race, but moves the election restriction out of the voter. |
+| Leases | Not considered: safety would depend on clocks. |
+
+Without the missing entries, `LeaderThatResumesAtAnyMomentOfTheHandoverCostsNoMore` fails. Its first version passed anyway, because the
+simulated write between the candidacy and its requests was too short for the race; the mutation test showed that.
+
+## The clients were the larger part
+
+| Build | Timeout | Fault | Slowest request of each fault, ms | First reply, ms |
+|---|---|---|---|---|
+| Only the election | 2 ms | Pause | 8.9, 10.4, 11.7, 11.8, 12.1, 13.7 | 3.5 to 4.2 |
+| | 2 ms | Cut off | 9.2, 9.5, 9.8, 16.1 | 3.3 to 4.6 |
+| | Off | Cut off | 73, 74, 79 | 57 to 63 |
+| Also channels in advance, and delayed notices | 1 ms | Pause | 4.3, 4.3, 4.9, 4.9, 5.0, 5.6 | 1.8 to 2.5 |
+| | 1 ms | Cut off | 4.0, 4.1, 4.5 | 1.9 to 2.0 |
+| | Off | Cut off | 69, 69, 70 | 58 to 60 |
+
+In the first build, requests that were sent 30 ms after the handover still waited 8 ms in the new leader's sockets. Sessions used TCP until they
+had opened a datagram channel, and four workers cannot serve the peak that way. Standby connections now open and ping their channels in advance.
+The same build delays the notices of replicas that do not serve, of which each client read about eight before the one that mattered. The two
+changes were not timed separately. Lending every session its loop's watch connection would have helped too, but only gateways with many sessions.
+
+On one host, a leader that is cut off kept spinning on `leader_cpus` until it stepped down, 45 ms after its successor needed them. It now releases them
+when no majority answers. That is in all rows above, so its own gain is unknown; at most it is the step from 83 to 73 ms.
+
+The default's remaining 69 ms were the timeout of 55, and 14 for the election and 17,000 retries. The timeout allowed for a heartbeat interval before a
+pause, which does not exist under load. It is now 50 ms there.
+
+**6,000 connections, none on standby.** A kill had cost 776 ms once, for dials. No dial rate meets 50 ms: both ends take 125 µs, on three CPUs. A spare
+connection per loop and replica would need slots of `max_connections`. The watch connection exists whenever a leader is known, so sessions borrow it:
+10.8 and 12.0 ms.
+
+## Noisy hosts
+
+The noise is a real-time process on each CPU that takes it for 1 to 12 ms, twice per second. With a timeout of 1 ms, a run of 5 s had three handovers and a
+slowest request of 54 ms; the default had none and 12 ms. That run also had 6 s of steal time, against 1. Even without noise, one run with a timeout of 2 ms had an unneeded
+handover. The suspected cause is a stall of the sequencer's thread inside a poll, which silences the leader although its host runs.
+
+| Option | Outcome |
+|---|---|
+| Only the budget | It acts after the damage, and still allows one unneeded handover per 55 s. Kept as the last resort. |
+| Charge the budget for the followers' stalls, as a forecast | Not built. By the rate of 1 ms stalls in quiet runs, it would have suspended handovers there too. |
+| The peer threads repeat the successor notice while the sequencer is stalled | Chosen. A handover then needs all of them to stop together. The repeats end after a quarter of the election timeout, so a hung sequencer is still replaced sooner than by default. |
+
+A voter also confirms only at a second probe. After a stall of its own receiving thread, it may read a probe just before the leader's requests.
+
+## Failures of the simulator's scenarios with sites
+
+Two scenarios had failed when sites added one periodic frame. Sweeps over seeds showed that both failed in about 5% of them, with or without sites.
+
+- `LeaderThatIsUnreachableAfterAResetIsReplaced` found a fault. After a reset, the pre-candidate and the voters that deferred to it all waited for
+  a random timeout, and then split the vote. It now continues at the idle timeout: 0 failures in 300 seeds.
+- `QueryAfterTheDeadlineOfAnUncommittedCommandNeedsALaterEntry` stalled the disks too late, so a periodic result record could supply the later entry.
+
+Seed 3700959, replayed on the commit that it failed on, was a fault of the checker. The cluster rightly refused with two of its three voters wiped. The
+third still listed five, and the checker counted two removed replicas among them as intact.
