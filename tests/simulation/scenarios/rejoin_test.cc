@@ -1,6 +1,7 @@
 // Replicas that return with an empty or old disk.
 #include <gmock/gmock.h>
 
+#include "protocol/process_notice.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -182,6 +183,8 @@ TEST_F(RejoinScenario, DeposedLeaderWithAFullRingCompletesNoRoundWithSuccessiveR
   ReplicaIds connected_ids = {1, 2, 3, 4};
   const auto is_connected = [&](ReplicaId id) { return std::ranges::count(connected_ids, id) > 0; };
   set_drop_rule([&](const PeerFrame& frame) {
+    // A new connection is not read without its notice, and would lose the repeated responses.
+    if (frame.type == PeerMessageType{ProcessNotice::kType}) return false;
     if (is_connected(frame.source) != is_connected(frame.destination)) return true;
     if (frame.destination == 1 && frame.type == PeerMessageType::kAppendResponse) last_responses[frame.source] = frame;
     return false;
