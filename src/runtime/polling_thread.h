@@ -33,6 +33,7 @@ struct Duty {
   Activation activation = Activation::kAlways;
   const Heartbeat* owner = nullptr;  // If set, the thread is a standby, and polls only while this has expired.
   std::size_t max_poll_count = 1;    // In a row, while the agent has work.
+  bool yields_when_idle = false;     // Without recent work, it is polled less often while other duties have some.
 };
 
 struct ThreadPlan {
@@ -81,7 +82,13 @@ class PollingThread {
     std::uint64_t blocking_switches = 0;
   };
 
+  struct SelectedDuty : Duty {
+    Nanoseconds last_poll_ns = 0;
+    Nanoseconds last_work_ns = 0;
+  };
+
   [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool is_yielding(const SelectedDuty& duty) const;
   void run_active_period();
   void select_duties(Activation state);
   std::size_t poll_agents();
@@ -101,11 +108,12 @@ class PollingThread {
   std::size_t rotation_count_ = 0;
   EventSemaphore wake_semaphore_;
   Activation state_ = Activation::kAlways;  // For which the next three were selected; at first, none.
-  std::vector<Duty> duties_;
+  std::vector<SelectedDuty> duties_;
   std::vector<Duty> rotating_duties_;
   std::vector<pollfd> descriptors_;  // The semaphore's, then the agents'.
   Usage usage_;
   Nanoseconds now_ns_ = 0;
+  Nanoseconds last_work_ns_ = 0;
   std::atomic<pid_t> thread_id_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
   alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;

@@ -22,9 +22,6 @@ constexpr Index kMaxPostponedCount = 256;
 // The polls of an embedded state machine may be far apart because of its own commands.
 constexpr Nanoseconds kRarePollIntervalNs = 200 * kMicrosecond;
 constexpr Index kAppliesPerClockRead = 32;
-// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader's poll is followed by a
-// pause of 2.5 times its duration, up to this. See journal/median-and-serial-step.md.
-constexpr Nanoseconds kMaxPollPauseNs = 8 * kMicrosecond;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 
@@ -55,10 +52,6 @@ VoteState get_vote_state(const HardState& state) {
 
 SnapshotBase get_snapshot_base(const ReplicatedState& state) {
   return {state.get_applied_id(), state.get_timestamp_ns(), state.get_membership(), state.get_incarnations()};
-}
-
-Nanoseconds get_pause_end_ns(Nanoseconds poll_start_ns, Nanoseconds poll_end_ns) {
-  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 5 / 2, kMaxPollPauseNs);
 }
 
 // Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first few needs.
@@ -170,6 +163,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   are_polls_rare_ =
       now_ns - std::exchange(poll_time_ns_, now_ns) > kRarePollIntervalNs && leader_term_ != 0 && !parts_.is_embedded;
   const Index previous_last_index = log_.get_last_index();
+  const Index previous_durable_index = disk_.durable_index;
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
   work_count += parts_.peers.receive_frames(raft_, now_ns);
@@ -186,9 +180,10 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   parts_.fetch.entries.release_records();
 
   std::size_t query_count = 0;
-  // A follower's thread also runs the log writer, so it lets the write of new entries start first.
-  const bool yields_to_writer = leader_term_ == 0 && log_.get_last_index() > previous_last_index &&
-                                log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
+  // A follower's thread also runs the log writer, so it lets the next write start first.
+  const bool is_write_due = log_.get_last_index() > previous_last_index || disk_.durable_index > previous_durable_index;
+  const bool yields_to_writer =
+      leader_term_ == 0 && is_write_due && log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
   const bool applies_entries = !is_installing_ && !yields_to_writer;
   if (applies_entries) {
     if (leader_term_ != 0) work_count += replies_.release_held_replies();
@@ -208,15 +203,12 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
   latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
-  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(now_ns, parts_.replica.clock.get_monotonic_ns()) : 0,
-                          std::memory_order_relaxed);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
   return work_count + query_count;
 }
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
-  if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
   return has_queued_input() || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
 }
 

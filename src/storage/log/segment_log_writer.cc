@@ -106,6 +106,8 @@ std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
     file_monitor_.poll_external_writes(marker_state_.log_position, last_batch_.get_end_position());
     if (file_monitor_.take_corrupt_record_event()) hard_state_.request_rewrite();
   }
+  // A follower's sequencer shares this thread, and acknowledges a fast write before the next one is submitted.
+  const bool postpones_submission = work_count > 0 && window_.are_writes_fast();
   if (unpublished_index_ != 0) {
     publish_durable_index(now_ns);
     ++work_count;
@@ -122,7 +124,7 @@ std::size_t SegmentLogWriter::poll(Nanoseconds now_ns) {
     hard_state_.submit_write(*queue_, kMetadataToken, log_start_index_, now_ns);
     ++work_count;
   }
-  work_count += submit_next_batch(now_ns);
+  if (!postpones_submission) work_count += submit_next_batch(now_ns);
   publish_oldest_write_time();
   awaited_index_.store(window_.can_submit(now_ns) ? next_index_ : std::numeric_limits<Index>::max(),
                        std::memory_order_relaxed);
@@ -158,19 +160,20 @@ std::size_t SegmentLogWriter::reap_completions(Nanoseconds now_ns) {
       continue;
     }
     const Nanoseconds latency_ns = window_.complete_write(*token, now_ns);
-    while (const std::optional<BatchHeader> header = window_.take_durable_batch()) publish_durable_batch(*header);
+    while (const std::optional<BatchHeader> header = window_.take_durable_batch()) publish_durable_batch(*header, now_ns);
     log_state_.statistics.write_latency.record_latency(latency_ns);
   }
   return completion_count;
 }
 
-void SegmentLogWriter::publish_durable_batch(const BatchHeader& header) {
+void SegmentLogWriter::publish_durable_batch(const BatchHeader& header, Nanoseconds now_ns) {
   CHECK_EQ(header.position, marker_state_.log_position);
   // The marker comes first, so that a disk without an acknowledged entry is known to be old.
   marker_state_.log_position = header.get_end_position();
   marker_state_.set_last_index(header.last_index);
   marker_.store_state(marker_state_);
   log_state_.publish_tail(header);
+  if (now_ns >= name_check_expiry_ns_ || header.position > name_check_position_) file_monitor_.check_names(header);
   file_monitor_.check_after_batch(header, last_batch_.get_end_position());
   unpublished_index_ = header.last_index;
   if (header.position % segments_->get_segment_size_bytes() == 0) {
@@ -250,6 +253,12 @@ void SegmentLogWriter::submit_last_batch(Bytes batch, Nanoseconds now_ns) {
   queue_->submit_write(*segment_file_, offset, batch, token, yield_timeout_ns);
   log_state_.statistics.written_bytes.add(batch.size());
   allocator_->set_end_position(last_batch_.get_end_position());
+  if (!window_.are_writes_fast()) return;
+  // The lookups take a fifth of such a write, so they overlap with it. A deletion between them and the acknowledgement
+  // is concurrent with the commands of the batch, and has the same effect as one just after it.
+  file_monitor_.check_names(last_batch_);
+  name_check_position_ = last_batch_.position;
+  name_check_expiry_ns_ = now_ns + WriteWindow::kFastWriteNs;
 }
 
 void SegmentLogWriter::publish_oldest_write_time() {

@@ -46,7 +46,7 @@ class SegmentLogWriter final : public LogWriter {
   void raise_log_start_index(Index index);
   void accept_restart();
   std::size_t reap_completions(Nanoseconds now_ns);
-  void publish_durable_batch(const BatchHeader& header);
+  void publish_durable_batch(const BatchHeader& header, Nanoseconds now_ns);
   void publish_durable_index(Nanoseconds now_ns);
   std::size_t submit_next_batch(Nanoseconds now_ns);
   void submit_last_batch(Bytes batch, Nanoseconds now_ns);
@@ -77,6 +77,8 @@ class SegmentLogWriter final : public LogWriter {
   Index snapshot_index_ = 0;
   Nanoseconds segment_wait_time_ns_ = 0;  // Since when an entry has waited for a free segment, or 0.
   Nanoseconds event_poll_time_ns_ = 0;    // Of the next poll for external writes that follows no batch.
+  LogPosition name_check_position_ = 0;  // Of the last batch whose file names were checked during its write.
+  Nanoseconds name_check_expiry_ns_ = 0;  // A completion from then on needs another check.
   HardStateWriter hard_state_;
 
   // ---- From the ring's owner ----

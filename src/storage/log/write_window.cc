@@ -8,7 +8,6 @@ namespace {
 // With write_depth = 0, writes overlap while they take less than kFastWriteNs. A device that is slower
 // flushes a cache for each write, and two flushes delay each other. See journal/write-depth.md.
 constexpr std::size_t kAutomaticDepth = 3;
-constexpr Nanoseconds kFastWriteNs = 50 * kMicrosecond;
 constexpr Nanoseconds kLatencyWeightDivisor = 16;  // Of one write in the moving average.
 
 }  // namespace
@@ -21,7 +20,7 @@ WriteWindow::WriteWindow(const StorageOptions& options, std::size_t buffer_size_
 }
 
 bool WriteWindow::can_overlap(Nanoseconds now_ns) const {
-  if (is_depth_automatic_ && mean_latency_ns_ >= kFastWriteNs) return false;
+  if (is_depth_automatic_ && !are_writes_fast()) return false;
   return get_in_flight_count() < slots_.size() && now_ns - last_submit_time_ns_ >= min_interval_ns_;
 }
 

@@ -11,6 +11,8 @@ namespace flatlog {
 // Writes are numbered in order of submission, and may complete in any order.
 class WriteWindow {
  public:
+  static constexpr Nanoseconds kFastWriteNs = 50 * kMicrosecond;
+
   // Each buffer holds `buffer_size_bytes`.
   WriteWindow(const StorageOptions& options, std::size_t buffer_size_bytes, Arena& arena);
 
@@ -20,6 +22,8 @@ class WriteWindow {
   [[nodiscard]] Nanoseconds get_oldest_submit_time_ns() const {
     return get_in_flight_count() == 0 ? 0 : get_slot(durable_count_).submit_time_ns;
   }
+  // Returns whether writes are so short that a few microseconds of the thread's other work matter.
+  [[nodiscard]] bool are_writes_fast() const { return mean_latency_ns_ < kFastWriteNs; }
   [[nodiscard]] bool can_submit(Nanoseconds now_ns) const { return get_in_flight_count() == 0 || can_overlap(now_ns); }
 
   // Precondition of both: can_submit.

@@ -34,9 +34,7 @@ void OpenFileMonitor::start_monitoring(const MetadataFile& metadata, const Segme
 }
 
 // The lookup of one full path covers the directory and all above it. The other names can change only with the version.
-void OpenFileMonitor::check_after_batch(const BatchHeader& header, LogPosition submitted_position) {
-  last_probe_.store(make_probe(header));
-  poll_external_writes(header.get_end_position(), submitted_position);
+void OpenFileMonitor::check_names(const BatchHeader& header) {
   if (segment_ == nullptr || segment_->sequence != header.position / segments_->get_segment_size_bytes()) {
     segment_ = segments_->find_segment(header.position);
     CHECK(segment_ != nullptr);
@@ -47,6 +45,11 @@ void OpenFileMonitor::check_after_batch(const BatchHeader& header, LogPosition s
   } else {
     ++failure_count_;
   }
+}
+
+void OpenFileMonitor::check_after_batch(const BatchHeader& header, LogPosition submitted_position) {
+  last_probe_.store(make_probe(header));
+  poll_external_writes(header.get_end_position(), submitted_position);
   if (!has_unchecked_write() && !has_deleted_file()) store_segment_probe(header);
 }
 

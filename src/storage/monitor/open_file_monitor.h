@@ -27,8 +27,10 @@ class OpenFileMonitor {
   // Precedes the calls below but has_deleted_file. Precondition: all files are open.
   void start_monitoring(const MetadataFile& metadata, const SegmentSet& segments, const BatchHeader& last_batch);
 
-  // ---- The disk thread, after a write completes and before it is reported. These do not allocate. ----
+  // ---- The disk thread, before it reports a write. These do not allocate. ----
 
+  // Checks that the names of the files still lead to them. Call for each batch, at most shortly before it completes.
+  void check_names(const BatchHeader& header);
   // `submitted_position` is the end of the last batch that was submitted.
   void check_after_batch(const BatchHeader& header, LogPosition submitted_position);
   // Also notices external writes while there is no batch.

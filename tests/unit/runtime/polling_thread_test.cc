@@ -107,6 +107,13 @@ TEST_F(PollingThreadTest, SleepingThreadIsWokenOnlyForQueuedInput) {
   EXPECT_TRUE(wait_until([this] { return worker_agent_.poll_count > 2; }));
 }
 
+TEST_F(PollingThreadTest, YieldingAgentIsStillPolledBesideABusyOne) {
+  main_agent_.work_count = 1;
+  add_thread({.duties = {{&main_agent_.shared}, {.agent = &worker_agent_.shared, .yields_when_idle = true}}});
+  start_threads();
+  EXPECT_TRUE(wait_until([this] { return worker_agent_.poll_count > 20; }));
+}
+
 TEST_F(PollingThreadTest, BlockingIsCountedOutsideAWriteSubmission) {
   EXPECT_GT(count_blocking_switches([] {
               {

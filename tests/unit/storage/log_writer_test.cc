@@ -74,6 +74,67 @@ TEST(LogWriterTest, AutomaticDepthOverlapsWritesOnlyWhileTheyAreFast) {
   EXPECT_EQ(measure_depth(200 * kMicrosecond), 1);
 }
 
+class FastWriteTest : public testing::Test, public StorageHarness {
+ protected:
+  static constexpr Nanoseconds kLatencyNs = 20 * kMicrosecond;
+
+  FastWriteTest() {
+    start_verified();
+    for (int count = 0; count < 80; ++count) {
+      submit_batch(*this, 0);
+      finish_write(kLatencyNs);
+    }
+  }
+
+  void finish_write(Nanoseconds latency_ns) {
+    clock.sleep_for(latency_ns);
+    poll_writer();
+    ASSERT_EQ(get_writer().get_durable_index(), ring->get_last_index());
+  }
+};
+
+TEST_F(FastWriteTest, CompletionIsReportedOnePollBeforeTheNextSubmission) {
+  submit_batch(*this, 0);
+  clock.sleep_for(kLatencyNs);
+  append_entries(1);
+  EXPECT_GT(poll_writer(), 0);
+  EXPECT_EQ(get_writer().get_durable_index(), ring->get_last_index() - 1);
+  EXPECT_EQ(disk.get_queued_write_count(), 0);
+  poll_writer();
+  EXPECT_EQ(disk.get_queued_write_count(), 1);
+}
+
+TEST_F(FastWriteTest, DeletionBeforeAWriteIsReportedWithIt) {
+  disk.delete_file("metadata");
+  submit_batch(*this, 0);
+  finish_write(kLatencyNs);
+  EXPECT_TRUE(get_writer().has_deleted_file());
+}
+
+TEST_F(FastWriteTest, DeletionDuringAWriteThatTurnsOutSlowIsReportedWithIt) {
+  submit_batch(*this, 0);
+  disk.delete_file("metadata");
+  finish_write(kMillisecond);
+  EXPECT_TRUE(get_writer().has_deleted_file());
+}
+
+TEST(LogWriterTest, HasQueuedInputOnlyIfItCanWrite) {
+  StorageHarness harness(make_pipelined_options());
+  harness.start_verified();
+  harness.poll_writer();
+  harness.disk.set_extra_latency(kSecond);
+  const LogWriter& writer = harness.get_writer();
+  EXPECT_FALSE(writer.has_queued_input());
+  for (int count = 0; count < 3; ++count) {
+    harness.append_entries(1);
+    EXPECT_TRUE(writer.has_queued_input());
+    harness.poll_writer();
+    EXPECT_FALSE(writer.has_queued_input());
+  }
+  harness.append_entries(1);
+  EXPECT_FALSE(writer.has_queued_input());  // The next completion wakes its thread.
+}
+
 TEST(LogWriterTest, RequestsAYieldTimeoutOnlyForBatchesLargerThanATransfer) {
   std::vector<Index> middle_indices;
   StorageOptions options = kSmallStorageOptions;
