@@ -31,8 +31,8 @@ constexpr std::size_t kMinLeaderCpuCount = 9;
 // Above this rate, the default number of I/O threads would be busy for most of the time.
 constexpr double kMaxDefaultLayoutRate = 450'000;
 constexpr std::size_t kMaxWorkerCount = 8;
-constexpr std::size_t kRowsPerLoadFactor = 10'000'000;
-constexpr double kRatePerBackgroundCpu = 150'000;
+constexpr double kRatePerBackgroundCpu = 150'000;  // For one observer, or four subscribers.
+constexpr double kVerifierLoad = 0.35;  // With the snapshots, relative to an observer.
 
 constexpr double kRingSeconds = 2;
 constexpr double kSavedRowsPerSecond = 3e6;
@@ -132,10 +132,8 @@ std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape&
   if (!plan) return {};
   ThreadConfig& threads = plan->threads;
   const std::size_t consumer_load = workload.observer_count + (workload.subscriber_count / 4);
-  // The snapshotters of a large state fit on the default background CPUs, unless the disk's interrupt takes one.
-  const std::size_t state_load = shape.profile == Profile::kDisk ? count_state_rows(workload) / kRowsPerLoadFactor : 0;
-  const std::size_t load_factor = 1 + consumer_load + state_load;
-  const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * static_cast<double>(load_factor);
+  const double load_factor = kVerifierLoad + static_cast<double>(consumer_load);
+  const double needed_count = workload.get_peak_rate() / kRatePerBackgroundCpu * load_factor;
   const auto move_cpus = [&](CpuList& cpus, std::size_t min_count) {
     for (; cpus.size() > min_count && static_cast<double>(threads.background_cpus.size()) < needed_count;
          cpus.pop_back()) {

@@ -9,8 +9,9 @@
 
 namespace flatlog {
 
-// A leader's threads for client and peer I/O, unless `leader_cpus` lists another number. Four are workers.
-inline constexpr std::size_t kDefaultIoThreadCount = 6;
+// A leader's threads for client and peer I/O, unless `leader_cpus` lists another number. Six are workers: four are
+// nearly saturated at 300,000 requests/s. See journal/thread-layout.md.
+inline constexpr std::size_t kDefaultIoThreadCount = 8;
 
 // On a smaller host, spinning leaves the kernel too little time for a busy network, so ThreadMode::kAuto is compact.
 inline constexpr std::size_t kMinSpinningHostCpuCount = 12;

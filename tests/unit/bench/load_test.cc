@@ -225,18 +225,16 @@ TEST(ClusterSizingTest, HighPipelinedRateKeepsMoreGeneratorCpus) {
   EXPECT_EQ(count_generator_cpus(), 7);
 }
 
-TEST(ClusterSizingTest, LargeStateTakesLeaderCpusOnlyOnDisk) {
+TEST(ClusterSizingTest, HighRateOfSingleCommandsGetsMoreLeaderCpus) {
   HostCpus host{.allowed = CpuList(32)};
   std::iota(host.allowed.begin(), host.allowed.end(), 0);
-  ClusterShape shape{.replica_count = 5};
-  shape.profile = Profile::kEmulated;
-  // At a lower rate, the leader has no CPUs to spare.
-  Workload production = load_example("production");
-  Workload peak = load_example("peak");
-  production.phases.front().rate = peak.phases.front().rate = 500'000;
-  EXPECT_EQ(plan_cpus(production, shape, host), plan_cpus(peak, shape, host));
-  shape.profile = Profile::kDisk;
-  EXPECT_NE(plan_cpus(production, shape, host), plan_cpus(peak, shape, host));
+  Workload workload = load_example("peak");
+  const auto count_leader_cpus = [&] {
+    return std::ranges::count(plan_cpus(workload, {.replica_count = 5}, host).at(0), ',') + 1;
+  };
+  EXPECT_EQ(count_leader_cpus(), kDefaultIoThreadCount);
+  workload.phases.front().rate = 1'200'000;
+  EXPECT_EQ(count_leader_cpus(), 10);
 }
 
 TEST(ClusterSizingTest, RingAndEmulatedLogShrinkToFitMemory) {

@@ -33,9 +33,9 @@ Config make_config(const std::vector<std::string>& hosts) {
 TEST(CpuPlanTest, FiveReplicasOn32CpusAvoidCpuZeroAndTheDiskInterrupt) {
   const HostCpuPlan plan = plan_shared_host(make_host(32, {17}), 5).value();
   EXPECT_THAT(plan.replica_cpus, testing::AllOf(SizeIs(5), testing::Each(SizeIs(2))));
-  EXPECT_THAT(plan.threads.leader_cpus, SizeIs(6));
+  EXPECT_THAT(plan.threads.leader_cpus, SizeIs(8));
   EXPECT_THAT(plan.threads.generator_cpus, SizeIs(9));
-  EXPECT_THAT(plan.threads.background_cpus, ElementsAre(0, 1, 17, 28, 29, 30, 31));
+  EXPECT_THAT(plan.threads.background_cpus, ElementsAre(0, 1, 17, 30, 31));
 }
 
 TEST(CpuPlanTest, EveryPlanUsesEachAllowedCpuOnce) {
@@ -121,7 +121,7 @@ TEST(CpuMapTest, ReplicaAloneOnItsHostDerivesAMapFromTwelveCpus) {
   EXPECT_THAT(map.leader_cpus, ElementsAre(4, 5, 6, 7, 8));
   EXPECT_THAT(map.background_cpus, ElementsAre(0, 9, 10, 11));
   EXPECT_THAT(map.disk_cpus, ElementsAre(3));
-  EXPECT_THAT(resolve_cpu_map(config, 2, make_host(96)).leader_cpus, SizeIs(6));
+  EXPECT_THAT(resolve_cpu_map(config, 2, make_host(96)).leader_cpus, SizeIs(8));
   EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(11)).is_dedicated);
   config.nodes[1].is_observer = true;
   EXPECT_FALSE(resolve_cpu_map(config, 2, make_host(12)).is_dedicated);

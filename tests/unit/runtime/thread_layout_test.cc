@@ -30,7 +30,7 @@ TEST(ThreadLayoutTest, CompactReplicaUsesItsCpus) {
   EXPECT_THAT(count_threads(config, {.compact_cpu_count = 2}), ElementsAre(0, 0, 2));
   EXPECT_THAT(count_threads(config, {.compact_cpu_count = 4}), ElementsAre(0, 2, 3));
   EXPECT_THAT(count_threads(config, {.compact_cpu_count = 8}), ElementsAre(1, 3, 4));
-  EXPECT_THAT(count_threads(config, {.compact_cpu_count = 64}), ElementsAre(2, 4, 4));
+  EXPECT_THAT(count_threads(config, {.compact_cpu_count = 64}), ElementsAre(2, 6, 6));
 }
 
 TEST(ThreadLayoutTest, FurtherLeaderCpusGoToWorkersUnlessConnectionsAreFew) {
