@@ -9,6 +9,8 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [A data path that hides stalled threads and lost packets](data-path.md)
 - [How bytes reach peers and clients](transport.md)
 - [Which threads run the agents](threading.md)
+- [One thread layout for any number of CPUs](thread-layout.md)
+- [Where the commit's microseconds go](commit-latency.md)
 - [The median, and the serial step's share of the time](median-and-serial-step.md)
 - [The cost of applying an entry](apply-throughput.md)
 - [Capacity on the datagram path](capacity.md)

@@ -32,7 +32,7 @@ constexpr std::size_t kMinLeaderCpuCount = 9;
 constexpr double kMaxDefaultLayoutRate = 450'000;
 constexpr std::size_t kMaxWorkerCount = 8;
 constexpr double kRatePerBackgroundCpu = 150'000;  // For one observer, or four subscribers.
-constexpr double kVerifierLoad = 0.35;  // With the snapshots, relative to an observer.
+constexpr double kVerifierLoad = 0.35;             // With the snapshots, relative to an observer.
 
 constexpr double kRingSeconds = 2;
 constexpr double kSavedRowsPerSecond = 3e6;

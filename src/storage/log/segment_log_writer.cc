@@ -160,7 +160,8 @@ std::size_t SegmentLogWriter::reap_completions(Nanoseconds now_ns) {
       continue;
     }
     const Nanoseconds latency_ns = window_.complete_write(*token, now_ns);
-    while (const std::optional<BatchHeader> header = window_.take_durable_batch()) publish_durable_batch(*header, now_ns);
+    while (const std::optional<BatchHeader> header = window_.take_durable_batch())
+      publish_durable_batch(*header, now_ns);
     log_state_.statistics.write_latency.record_latency(latency_ns);
   }
   return completion_count;

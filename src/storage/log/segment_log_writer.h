@@ -77,7 +77,7 @@ class SegmentLogWriter final : public LogWriter {
   Index snapshot_index_ = 0;
   Nanoseconds segment_wait_time_ns_ = 0;  // Since when an entry has waited for a free segment, or 0.
   Nanoseconds event_poll_time_ns_ = 0;    // Of the next poll for external writes that follows no batch.
-  LogPosition name_check_position_ = 0;  // Of the last batch whose file names were checked during its write.
+  LogPosition name_check_position_ = 0;   // Of the last batch whose file names were checked during its write.
   Nanoseconds name_check_expiry_ns_ = 0;  // A completion from then on needs another check.
   HardStateWriter hard_state_;
 
