@@ -46,3 +46,8 @@ the change, and 40 of 40 after it.
 
 With three of five machines running and 5% loss, there was no election in 32 s. Without loss, on two cores that also ran
 10,000 commands/s and 4 or 8 busy loops, there was none in two runs of 30 s with three of five replicas, or in one with five.
+
+## A bare majority under load
+
+With [larger packets](peer-batching.md), two of five replicas cut off for 3 s, and 1% loss on all of loopback, compact threads had no election and no miss at 60,000/s in
+three runs on a loaded machine, with a p99 of 18 to 20 ms. At the peak that machine collapsed with and without loss, and with the earlier code too, so those runs decide nothing.

@@ -32,7 +32,18 @@ entries after the fetch. A follower that starts less than 1/16 of the ring behin
 reason, four runs of a parallel fetch that continues until the leader's entries overtake it also failed. Neither change was kept. A fix needs
 thresholds for the start and the end of a fetch that depend on the lag's duration.
 
+**The second fix: BBR, and a threshold in time.** The root cause is Reno, which every connection selects because BBR's pacing delays small
+writes. A peer or stream connection now counts its retransmissions, and uses BBR only while they exceed 0.1%. A follower that has lacked a committed entry
+for 2 s also fetches, until it is within 1/512 of the ring. The two were measured only together, in one run of the tester's case at 5% loss on a loaded machine:
+
+| | Lag every 5 s, in entries | Commit gap after two other followers failed |
+|---|---|---|
+| Before | 46,096, rising to 139,403 | All 15 s |
+| After | 21,784, and then at most 165 | 92 ms |
+
+A host that does not permit BBR has only the second change, which was not measured alone. The first paragraphs of "What remains" still apply there.
+
 **Cost.** Up to 17 MiB of buffers while it lasts.
 
-**Tests.** `FailoverTest.FollowerCatchesUpAlthoughEachConnectionIsSlowerThanTheLog`, and the expected failures
-`KnownIssueLastingLagBelowTheFetchThresholdStartsNoFetch` and `KnownIssueFollowerMeasuresEverySourceBeforeAParallelFetch`.
+**Tests.** `FailoverTest.FollowerCatchesUpAlthoughEachConnectionIsSlowerThanTheLog`, `LossAdapterTest`,
+`LastingLagBelowTheFetchThresholdStartsAFetch`, and the expected failure `KnownIssueFollowerMeasuresEverySourceBeforeAParallelFetch`.

@@ -143,6 +143,24 @@ TEST_F(RelayScenario, SlowFollowerLeavesTheQuorumAndSitesRelayWithinThemselves) 
   EXPECT_EQ(entry_sources_, (std::map<ReplicaId, ReplicaId>{{2, 5}, {3, 4}, {4, 1}, {5, 1}}));
 }
 
+// Each command takes three fragments, so 3% of the packets are lost.
+TEST_F(RelayScenario, BareMajorityKeepsItsLeaderAndCommitsDespiteLostFragments) {
+  for (const ReplicationMode mode : {ReplicationMode::kDirect, ReplicationMode::kRelayed}) {
+    ClusterOptions options = get_options(mode);
+    options.node.peer_agent_count = 2;
+    start_cluster(options);
+    get_network().get_conditions().has_peer_datagrams = true;
+    for (ReplicaId id = 1; id <= options.replica_count; ++id) get_network().reset_connections(id);
+    advance_time(200 * kMillisecond);
+    ASSERT_EQ(get_cluster().find_leader(), 1);
+    offer_load(50 * kMillisecond);
+    get_network().get_conditions().datagram_loss_probability = 0.01;
+    power_off_nodes({2, 3});
+    EXPECT_LE(offer_load(500 * kMillisecond, 500 * kMicrosecond, 3936), 20 * kMillisecond);
+    EXPECT_EQ(get_history().get_leader_count(), 1);
+  }
+}
+
 TEST_F(RelayScenario, AutomaticModeRelaysOnlyWhileTheLinkIsSaturated) {
   start_observed_cluster(get_options(ReplicationMode::kAuto));
   const auto offer_8_mb_per_s = [&] { offer_load(300 * kMillisecond, 500 * kMicrosecond, 3936); };
