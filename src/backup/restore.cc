@@ -2,6 +2,7 @@
 #include <fmt/chrono.h>
 
 #include "backup/archive_replay.h"
+#include "base/parallel.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
 #include "provision/format_record.h"
@@ -102,14 +103,24 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   check_end_is_recorded(reader, options);
 
   LocalState local(config, type);
+  local.arena.request_huge_pages();
   ReplicatedState& state = local.state;
   replay_archive(reader, options.last_index, state);
-  const RestoreResult result{state.get_applied_id().index, state.compute_state_checksum(),
-                             compute_restored_first_index(state.get_applied_id().index + 1, config.cluster_id)};
+  RestoreResult result{.last_index = state.get_applied_id().index};
+  result.first_new_index = compute_restored_first_index(result.last_index + 1, config.cluster_id);
   state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());
   const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
-  for (const ReplicaId id : ids) format_replica(config, id, snapshot);
+  const auto run_task = [&](std::size_t number) {
+    if (number < ids.size()) return format_replica(config, ids[number], snapshot);
+    result.state_checksum = state.compute_unskipped_checksum(result.last_index);
+  };
+  // Only a TableStateMachine allows overlapping saves.
+  if (state.has_tables()) {
+    run_in_parallel(ids.size() + 1, run_task);
+  } else {
+    for (std::size_t number = 0; number <= ids.size(); ++number) run_task(number);
+  }
   // Last, so that an interrupted restore can be repeated.
   for (const ReplicaId id : ids) save_format_record(config_path, config.cluster_id, id);
   // Earlier runs may have restored the other members.

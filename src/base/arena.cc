@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/parallel.h"
 #include "base/thread_allocations.h"
 
 namespace flatlog {
@@ -56,10 +57,13 @@ void Arena::shrink_address_space() {
 }
 
 bool Arena::commit_memory() {
-  if (madvise(base_, accessible_bytes_, MADV_POPULATE_WRITE) != 0) {
+  constexpr std::size_t kPartBytes = 256 * kMebibyte;
+  run_in_parallel((accessible_bytes_ + kPartBytes - 1) / kPartBytes, [&](std::size_t part) {
+    const std::size_t offset = part * kPartBytes;
+    if (madvise(base_ + offset, std::min(kPartBytes, accessible_bytes_ - offset), MADV_POPULATE_WRITE) == 0) return;
     if (errno == EINVAL) throw_error("the kernel lacks MADV_POPULATE_WRITE; a node needs Linux 5.14 or later");
     throw_memory_error("pre-touch", accessible_bytes_);
-  }
+  });
   return mlock(base_, accessible_bytes_) == 0;
 }
 

@@ -35,7 +35,7 @@ class Arena final : public std::pmr::memory_resource {
   [[nodiscard]] const std::map<std::string, std::size_t>& get_budget() const { return budget_; }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
-  // Asks for huge pages. Call before the first allocation.
+  // Asks for huge pages. Call before the memory is touched.
   void request_huge_pages();
 
   // Keeps only some GiB of the unused address space, so that one process can hold many arenas.

@@ -99,6 +99,7 @@ struct Config {
   Nanoseconds emulated_site_round_trip_ns = 0;  // Added between replicas of different sites; needs fault_injection.
   std::size_t snapshot_bytes_per_s = 32 * kMebibyte;   // Raised as needed to finish before the log fills.
   std::size_t scrub_bytes_per_s = 4 * kMebibyte;       // 0 disables the rereading of the files.
+  std::uint64_t max_replay_entries = 50'000'000;       // 0 for no limit.
   std::size_t catch_up_bytes_per_s = 256 * kMebibyte;  // Raised as needed to gain on the leader.
 
   // Throws Error, listing the configured ids, if there is no such node.

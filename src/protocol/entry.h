@@ -72,7 +72,7 @@ struct SessionRegistration {
   std::uint32_t uses_counter = 0;
 };
 
-// Asks every replica's background instance to act at this entry's index.
+// Asks every replica to act at this entry's index.
 struct CheckpointRequest {
   std::uint64_t saves_snapshot = 0;  // 0: only compute the state checksum.
 };

@@ -53,8 +53,12 @@ void format_replica(const Config& config, ReplicaId id, const std::optional<Init
   const std::unique_ptr<Disk> snapshot_disk =
       node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, options);
   std::random_device device;
-  format_storage(get_storage_options(config, id, std::uniform_int_distribution<std::uint64_t>()(device)), *log_disk,
-                 snapshot_disk ? *snapshot_disk : *log_disk, config.get_founding_membership(), snapshot);
+  StorageOptions storage_options =
+      get_storage_options(config, id, std::uniform_int_distribution<std::uint64_t>()(device));
+  // No replica of a restored cluster runs yet, so large writes delay no commit.
+  if (snapshot) storage_options.transfer_size_bytes = std::max(storage_options.transfer_size_bytes, kMebibyte);
+  format_storage(storage_options, *log_disk, snapshot_disk ? *snapshot_disk : *log_disk,
+                 config.get_founding_membership(), snapshot);
   save_format_note(config, id);
 }
 

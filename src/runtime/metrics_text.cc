@@ -204,6 +204,8 @@ void add_host_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
     writer.add_sample(format_label("directory", disk.directory), disk.space.size_bytes);
   writer.add_gauge("has_deleted_file", metrics.details.has_deleted_file,
                    "1 if a file that the node needs was deleted while it ran.");
+  writer.add_counter("snapshots_aborted_total", metrics.details.aborted_snapshot_count,
+                     "Saves that began again because of too many before-images.");
   writer.add_gauge("snapshot_size_bytes", metrics.details.snapshot_size_bytes, "The size of the newest snapshot.");
   writer.start_family("certificate_expiry_timestamp_seconds", "gauge",
                       "When the node's certificate, its CA, or the earliest of its clients' certificates expires.");

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "client/config_reloader.h"
 #include "client/endpoint.h"
 #include "config/config_file.h"
@@ -61,6 +62,15 @@ std::jthread start_startup_signal_thread(const StopSignals& signals) {
       if (signals.wait_for_signal(kStartupSignalIntervalNs)) _exit(0);
     }
   });
+}
+
+// No thread spins on the replica's own CPUs yet. Another replica of the host may use the leader's.
+CpuList list_startup_cpus(const CpuMap& cpu_map, bool is_alone) {
+  CpuList cpus = cpu_map.background_cpus;
+  if (!cpu_map.is_dedicated) return cpus;
+  cpus.insert(cpus.end(), cpu_map.own_cpus.begin(), cpu_map.own_cpus.end());
+  if (is_alone) cpus.insert(cpus.end(), cpu_map.leader_cpus.begin(), cpu_map.leader_cpus.end());
+  return cpus;
 }
 
 // The limit also applies to writes within an existing file.
@@ -156,8 +166,10 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
        .load_changed_config = std::bind_front(&ConfigReloader::load_changed_config, &config_reloader)});
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
+  set_parallel_cpus(list_startup_cpus(cpu_map, is_alone_on_host(config, node)));
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config), replica.get_max_image_bytes());
   replica.recover();
+  set_parallel_cpus({});
   membership_file.check_last_index(replica.get_status().last_index);
   startup_signal_thread = {};
 

@@ -8,6 +8,8 @@
 #include "base/bytes.h"
 #include "protocol/state_machine_id.h"
 #include "session/checksum_output.h"
+#include "session/parallel_input.h"
+#include "session/snapshot_buffer.h"
 
 namespace flatlog {
 namespace {
@@ -262,11 +264,10 @@ void ReplicatedState::save_view(SnapshotView& view, SnapshotOutput& output) cons
     output.write_bytes(view_bytes(extension).first(size_bytes));
   }
   if (version == kStateFormatVersion) operator_records_.save_view(view, output);
-  save_state(view, output);
+  save_state(view.read_value(progress_), view, output);
 }
 
-void ReplicatedState::save_state(SnapshotView& view, SnapshotOutput& output) const {
-  const Progress progress = view.read_value(progress_);
+void ReplicatedState::save_state(const Progress& progress, SnapshotView& view, SnapshotOutput& output) const {
   output.write_bytes(view_bytes(progress));
   sessions_.save_snapshot(view, output);
   if (progress.settings.state_machine_id == 0) return;
@@ -274,7 +275,20 @@ void ReplicatedState::save_state(SnapshotView& view, SnapshotOutput& output) con
   state_machine_->save_snapshot(output);
 }
 
-void ReplicatedState::load_snapshot(SnapshotInput& input, const TermStarts& term_starts) {
+std::function<void()> ReplicatedState::prepare_reset() {
+  CHECK_EQ(version_, 0);
+  SnapshotBuffer empty_state;
+  save_snapshot(empty_state);
+  state_machine_->save_snapshot(empty_state);
+  return [this, empty_state]() mutable {
+    load_snapshot(empty_state);
+    state_machine_->apply_version(type_.min_version);
+    state_machine_->load_snapshot(empty_state);
+  };
+}
+
+void ReplicatedState::load_snapshot(SnapshotInput& content, const TermStarts& term_starts, ProgressLog progress) {
+  ParallelInput input(content, progress);
   std::uint64_t version = 0;
   input.read_bytes(view_mutable_bytes(version));
   if (version < kBaseStateFormatVersion || version > kStateFormatVersion) {
@@ -307,6 +321,15 @@ void ReplicatedState::load_extension(SnapshotInput& input) {
   input.read_bytes(view_mutable_bytes(extension_).first(size_bytes));
 }
 
+std::uint64_t ReplicatedState::compute_unskipped_checksum(Index index) const {
+  Progress progress = progress_;
+  progress.applied_id.index = index;
+  SnapshotView view;
+  ChecksumOutput output;
+  save_state(progress, view, output);
+  return output.get_checksum();
+}
+
 std::uint64_t ReplicatedState::compute_state_checksum() const {
   SnapshotView view;
   return compute_state_checksum(view);
@@ -314,7 +337,7 @@ std::uint64_t ReplicatedState::compute_state_checksum() const {
 
 std::uint64_t ReplicatedState::compute_state_checksum(SnapshotView& view) const {
   ChecksumOutput output;
-  save_state(view, output);
+  save_state(view.read_value(progress_), view, output);
   return output.get_checksum();
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/arena.h"
+#include "base/progress_log.h"
 #include "flatlog/table.h"
 #include "protocol/entry.h"
 #include "protocol/incarnation_table.h"
@@ -61,10 +62,17 @@ class ReplicatedState {
   [[nodiscard]] std::vector<TableSet*> list_table_sets() { return {&tables_, &table_machine_->get_tables()}; }
 
   // `term_starts` are not part of the content, because version 0.2 could not read that.
-  void load_snapshot(SnapshotInput& input, const TermStarts& term_starts = {});
+  void load_snapshot(SnapshotInput& content, const TermStarts& term_starts = {},
+                     ProgressLog progress = ProgressLog("loading the snapshot"));
+  // Returns a function that makes this new instance empty again after a failed load. Precondition: the state machine
+  // can be saved before its first settings, and loaded after a failed load, as the built-in ones can.
+  [[nodiscard]] std::function<void()> prepare_reset();
   // Returns the checksum of the bytes that save_snapshot writes, without the membership and the records, so
   // that a restored cluster has the checksum of its origin.
   [[nodiscard]] std::uint64_t compute_state_checksum() const;
+
+  // After skip_to_index, returns the state checksum from before, when the applied index was `index`.
+  [[nodiscard]] std::uint64_t compute_unskipped_checksum(Index index) const;
 
   // From now on, apply_entry throws Error for a result checksum in the log that this instance did not reproduce.
   void throw_on_divergence() { throws_on_divergence_ = true; }
@@ -126,7 +134,7 @@ class ReplicatedState {
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
   void load_extension(SnapshotInput& input);
-  void save_state(SnapshotView& view, SnapshotOutput& output) const;
+  void save_state(const Progress& progress, SnapshotView& view, SnapshotOutput& output) const;
 
   const StateMachineType& type_;
   std::unique_ptr<StateMachine> state_machine_;

@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "base/logging.h"
+#include "base/progress_log.h"
 #include "protocol/incarnation_table.h"
 #include "storage/files.h"
 #include "storage/identity/archive_record.h"
@@ -89,6 +89,8 @@ class DirectoryStorage final : public Storage {
 
   [[nodiscard]] bool is_read_only() const override { return !writer_.is_writing(); }
 
+  [[nodiscard]] bool is_creating_log() const override { return has_cleared_snapshots_ && is_read_only(); }
+
   void begin_repair(bool is_new_member) override {
     CHECK(is_read_only() && record_.is_damaged != 0);
     check_directory_path(devices_.log_disk);
@@ -108,7 +110,10 @@ class DirectoryStorage final : public Storage {
       save_directory_record();
     }
     // A directory counts as damaged until it has a metadata file.
-    if (!metadata.has_file()) snapshots_.clear_slots();
+    if (!metadata.has_file()) {
+      snapshots_.clear_slots();
+      has_cleared_snapshots_ = true;
+    }
     start_writing();
   }
 
@@ -199,6 +204,15 @@ class DirectoryStorage final : public Storage {
     options_.review_snapshot(replacer);
   }
 
+  void load_intact_snapshot(RecoveryTarget& target) {
+    if (target.can_undo_load() && !options_.review_snapshot) {
+      return snapshots_.select_intact_snapshot([&](SnapshotReader& reader) { target.load_snapshot(reader); });
+    }
+    snapshots_.select_intact_snapshot();
+    review_snapshot();
+    if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
+  }
+
   // Syncs first, because a killed process may have left writes that are readable but not durable.
   LogScan replay_directory(RecoveryTarget& target) {
     SegmentSet& segments = directory_->segments;
@@ -214,9 +228,7 @@ class DirectoryStorage final : public Storage {
         ring.ring_size_bytes != 0 && ring.write_generation == directory_->metadata.get_record().write_generation) {
       previous_ring_size_bytes_ = ring.ring_size_bytes;
     }
-    snapshots_.select_intact_snapshot();
-    review_snapshot();
-    if (const std::unique_ptr<SnapshotReader> reader = snapshots_.open_newest()) target.load_snapshot(*reader);
+    load_intact_snapshot(target);
     // Before the tail, scan_log delivers only committed entries.
     target.set_overflow_commit_limit(kNoIndex);
     bool may_omit_entries = false;
@@ -231,7 +243,9 @@ class DirectoryStorage final : public Storage {
     };
     const EntryId snapshot_id = snapshots_.get_newest_info().last_id;
     EntryId replayed_id = snapshot_id;
+    ProgressLog progress(fmt::format("replica {} replays its log", options_.replica_id));
     const auto replay_entry = [&](const Entry& entry) {
+      progress.add_bytes(get_entry_size(entry.payload.size()));
       has_omitted_entries_ = has_omitted_entries_ || (may_omit_entries && !target.try_free_ring_space(entry));
       if (has_omitted_entries_) return;
       target.replay_entry(entry);
@@ -401,6 +415,7 @@ class DirectoryStorage final : public Storage {
   Index start_last_index_ = 0;                     // StartRecord::last_index.
   EntryId committed_id_;                           // ObserverRecord::committed_id.
   bool replaces_directory_ = false;
+  std::atomic<bool> has_cleared_snapshots_ = false;
   bool has_omitted_entries_ = false;  // The replay ended before the log, because the ring was full.
   bool has_all_records_ = true;       // False while the volume has no space for one of those of start_writing.
   bool has_logged_full_volume_ = false;

@@ -150,6 +150,13 @@ class SnapshotReader : public SnapshotInput {
   // Returns those that were written with the snapshot, or none.
   [[nodiscard]] virtual TermStarts read_term_starts() const { return {}; }
   [[nodiscard]] virtual CodeHistory read_code_history() const { return {}; }
+  // Reads at the device's full speed from now on, which can delay other users of the device.
+  virtual void enable_read_ahead() {}
+};
+
+struct VerifyOptions {
+  PaceCallback pace;         // Optional.
+  bool reads_ahead = false;  // As after SnapshotReader::enable_read_ahead.
 };
 
 // Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it, which is also how
@@ -163,7 +170,7 @@ class SnapshotWriter : public SnapshotOutput {
   virtual SnapshotInfo finish_content(const EntryId& last_id) = 0;
   // After finish_content. Reads all content, because another process's write may cause no event. Returns why it is
   // unreadable, or an empty string.
-  [[nodiscard]] virtual std::string find_external_damage() const { return {}; }
+  [[nodiscard]] virtual std::string find_external_damage(const VerifyOptions& /*options*/ = {}) const { return {}; }
   // Durably makes it the newest snapshot, and allows recycling of the segments that it covers.
   virtual void publish_snapshot() = 0;
 };
@@ -221,7 +228,10 @@ class RecoveryTarget {
   // Until the next call, a replayed entry up to `index` is proven to be committed if it does not fit in the ring
   // together with the later ones.
   virtual void set_overflow_commit_limit(Index /*index*/) {}
-  // Called at most once, with a snapshot whose content was already verified.
+  // Whether load_snapshot leaves the target unchanged if the reader throws, so that recovery can read each snapshot
+  // once.
+  [[nodiscard]] virtual bool can_undo_load() const { return false; }
+  // Unless can_undo_load, it is called at most once, with a snapshot whose content was already verified.
   virtual void load_snapshot(SnapshotReader& reader) = 0;
   // Applies committed entries until `entry` fits in the ring. Returns false if it cannot, so replay_entry would throw.
   virtual bool try_free_ring_space(const Entry& /*entry*/) { return true; }
@@ -266,6 +276,9 @@ class Storage {
   // Precondition: is_read_only, and the cluster is known to hold every committed entry without this directory.
   // `is_new_member` means that the replica has never stored an entry that counted, so no volume of it can be missing.
   virtual void begin_repair(bool is_new_member) = 0;
+  // True while begin_repair creates the segments of an empty directory. A snapshot may then be written, but not
+  // published. Any thread.
+  [[nodiscard]] virtual bool is_creating_log() const = 0;
   // Returns the path of an open file that was deleted, replaced or truncated, or an empty string. Its content ends with
   // the process. Blocks; for one Task. Precondition: !is_read_only.
   [[nodiscard]] virtual std::string find_deleted_file() = 0;

@@ -17,3 +17,7 @@ target_link_libraries(replication_probe PRIVATE flatlog_bench CLI11::CLI11)
 add_executable(history_benchmark history_benchmark.cc)
 flatlog_set_compile_options(history_benchmark)
 target_link_libraries(history_benchmark PRIVATE flatlog_history CLI11::CLI11)
+
+add_executable(state_generator state_generator.cc)
+flatlog_set_compile_options(state_generator)
+target_link_libraries(state_generator PRIVATE flatlog_provision flatlog_ledger CLI11::CLI11)

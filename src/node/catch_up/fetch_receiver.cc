@@ -1,6 +1,6 @@
 #include "node/catch_up/fetch_receiver.h"
 
-#include "base/logging.h"
+#include "node/snapshot/snapshot_loading.h"
 
 namespace flatlog {
 
@@ -57,13 +57,18 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
   std::unique_ptr<SnapshotReader> reader;
   {
     const Snapshotter::WriterLock lock(snapshotter_);
-    const std::unique_ptr<SnapshotWriter> writer = store.create_writer([](std::size_t /*size_bytes*/) {});
+    ProgressLog progress = create_progress_log(replica_, "downloads a snapshot", info.size_bytes);
+    const auto record_progress = std::bind_front(&ProgressLog::add_bytes, &progress);
+    const std::unique_ptr<SnapshotWriter> writer = store.create_writer(record_progress);
     writer->write_term_starts(term_starts);
     writer->write_code_history(snapshotter_.get_code_tracker().read_history(source));
     download(*writer);
     const SnapshotInfo stored = writer->finish_content(info.last_id);
     if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;
-    if (const std::string damage = writer->find_external_damage(); !damage.empty()) {
+    while (replica_.storage.is_read_only()) sleep_poll_interval();
+    progress = create_progress_log(replica_, "reads its downloaded snapshot back", info.size_bytes);
+    if (const std::string damage = writer->find_external_damage({record_progress, /*reads_ahead=*/true});
+        !damage.empty()) {
       log_message(LogLevel::kWarning, "replica {} discards its downloaded snapshot: {}", replica_.id, damage);
       return false;
     }
@@ -74,7 +79,7 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
     reader = store.open_newest();
   }
   snapshotter_.wait_for_readers();
-  serving_state_.load_snapshot(*reader, term_starts);
+  load_state(replica_, *reader, serving_state_);
   CHECK(serving_state_.get_applied_id() == info.last_id);
   exchange_stage(Stage::kLoaded);
   log_message(LogLevel::kInfo, "replica {} installed a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,

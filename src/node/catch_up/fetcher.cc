@@ -50,7 +50,8 @@ Fetcher::Fetcher(const ReplicaView& replica, FetchTarget& target, ConfigLoader l
 }
 
 void Fetcher::run_step() {
-  const bool is_needed = target_.is_fetch_needed();
+  // A rebuild downloads while its log is created.
+  const bool is_needed = target_.is_fetch_needed() || replica_.storage.is_creating_log();
   replica_.tasks.fetcher.is_fetching.store(is_needed, std::memory_order_relaxed);
   if (!is_needed) snapshot_attempt_count_ = 0;
   if (!is_needed && stream_) offers_.discard_connection();
@@ -69,6 +70,7 @@ void Fetcher::run_step() {
     if (is_probing_) return probe_sources();
     if (needs_first_snapshot_) fetch_snapshot();
     needs_first_snapshot_ = false;
+    if (replica_.storage.is_read_only()) return replica_.clock.sleep_for(kPollIntervalNs);
     try {
       fetch_entries();
     } catch (const IndexNotRetained&) {
@@ -109,7 +111,7 @@ void Fetcher::reload_sources() {
 
 void Fetcher::open_stream() {
   const LeaderNotice notice = replica_.published.leader_notice.load();
-  const bool is_read_only = replica_.storage.is_read_only();
+  const bool is_read_only = !replica_.storage.is_creating_log() && replica_.storage.is_read_only();
   const bool is_leader_known = notice.membership.find_member(notice.leader_id) != nullptr ||
                                std::ranges::count(replica_.config.nodes, notice.leader_id, &NodeConfig::id) > 0;
   const ReplicaId unknown_leader_id = is_leader_known ? 0 : notice.leader_id;

@@ -1,6 +1,7 @@
 #include "node/sequencer/sequencer.h"
 
 #include "base/logging.h"
+#include "node/snapshot/snapshot_loading.h"
 
 namespace flatlog {
 namespace {
@@ -127,7 +128,13 @@ void Sequencer::check_recovered_results() {
 
 void Sequencer::load_snapshot(SnapshotReader& reader) {
   ReplicatedState& state = parts_.state;
-  state.load_snapshot(reader, reader.read_term_starts());
+  const std::function<void()> reset_state = can_undo_load() ? state.prepare_reset() : [] {};
+  try {
+    load_state(parts_.replica, reader, state);
+  } catch (const SnapshotUnreadable&) {
+    reset_state();
+    throw;
+  }
   applied_index_ = state.get_applied_id().index;
   log_.reset_to_snapshot(get_snapshot_base(state));
   if (parts_.snapshot_source != nullptr) parts_.snapshot_source->record_load();

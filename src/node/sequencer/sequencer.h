@@ -69,6 +69,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void save_clock_anchors(const ClockAnchors& anchors) override { clock_keeper_.save_anchors(anchors); }
   [[nodiscard]] Nanoseconds get_applied_timestamp_ns() const override { return parts_.state.get_timestamp_ns(); }
   void set_overflow_commit_limit(Index index) override { overflow_commit_limit_ = index; }
+  [[nodiscard]] bool can_undo_load() const override { return !parts_.is_embedded && parts_.state.has_tables(); }
   void load_snapshot(SnapshotReader& reader) override;
   bool try_free_ring_space(const Entry& entry) override;
   void replay_entry(const Entry& entry) override;

@@ -1,5 +1,6 @@
 #include "node/snapshot/background_source.h"
 
+#include "node/snapshot/snapshot_loading.h"
 #include "session/checksum_output.h"
 
 namespace flatlog {
@@ -41,7 +42,7 @@ void BackgroundSource::apply_entries(Bytes entries) {
 }
 
 void BackgroundSource::load_snapshot(SnapshotReader& reader) {
-  state_.load_snapshot(reader, reader.read_term_starts());
+  load_state(replica_, reader, state_);
   progress_ = {.loaded_checksum = state_.get_result_checksum()};
   progress_.update_results(state_);
 }

@@ -1,6 +1,6 @@
 #include "node/snapshot/snapshotter.h"
 
-#include "base/logging.h"
+#include "node/snapshot/snapshot_loading.h"
 #include "session/before_image_log.h"
 
 namespace flatlog {
@@ -102,6 +102,12 @@ bool Snapshotter::is_snapshot_due() const {
   if (statistics.covered_index < replica_.storage.get_snapshot_store().get_newest_info().last_id.index) return false;
   if (retry_time_ns_ != 0) return replica_.clock.get_monotonic_ns() >= retry_time_ns_;
   if (is_caught_up && statistics.corrupt_read_count != repaired_read_count_) return true;
+  // This bounds the replay of a restart, but never makes a node write more bytes of snapshots than of entries.
+  const std::uint64_t max_replay_count = replica_.config.max_replay_entries;
+  if (max_replay_count != 0 && progress.applied_index > snapshot_index_ + max_replay_count &&
+      progress.applied_bytes > covered_bytes_ + replica_.storage.get_snapshot_store().get_newest_info().size_bytes) {
+    return true;
+  }
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
   const std::uint64_t early_bytes = schedule_.get_early_threshold_bytes(capacity_bytes);
   // A replica without peers can replace a corrupt snapshot only by the older one and the log after that.
@@ -158,7 +164,10 @@ bool Snapshotter::write_snapshot() {
   const std::uint64_t start_log_bytes = replica_.storage.get_statistics().written_bytes.get();
   const auto [writer, info, result_checksum, applied_bytes, paused_ns] = write_content();
   wait_for_confirmation({info.last_id.index, result_checksum}, start_time_ns, start_log_bytes);
-  if (const std::string damage = writer->find_external_damage(); !damage.empty()) throw SnapshotUnreadable(damage);
+  ProgressLog progress = create_progress_log(replica_, "reads its snapshot back", info.size_bytes);
+  if (const std::string damage = writer->find_external_damage({std::bind_front(&ProgressLog::add_bytes, &progress)});
+      !damage.empty())
+    throw SnapshotUnreadable(damage);
   has_unreadable_save_ = false;
   if (replica_.tasks.latches.has_diverged) return false;
   writer->publish_snapshot();
@@ -185,10 +194,12 @@ Snapshotter::WrittenSnapshot Snapshotter::write_content() {
   attempted_index_ = last_id.index;
   SnapshotPacer pacer(replica_.clock, replica_.storage.get_statistics(), replica_.config.snapshot_bytes_per_s,
                       previous_size_bytes + size_bytes, [this] { return has_aborted_view_ || source_.is_urgent(); });
+  ProgressLog progress = create_progress_log(replica_, "saves a snapshot", 0);
   std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t chunk_bytes) {
     if (is_writer_requested_) throw SaveAborted();
     pacer.wait_before_write(chunk_bytes);
     written_bytes_.add(chunk_bytes);
+    progress.add_bytes(chunk_bytes);
   });
   writer->write_term_starts(state.read_term_starts(*view));
   writer->write_code_history(code_tracker_.extend_history(loaded_history_));

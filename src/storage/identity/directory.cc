@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "base/progress_log.h"
 #include "storage/files.h"
 #include "storage/log/segment_set.h"
 #include "storage/snapshot/snapshot_slots.h"
@@ -134,7 +135,9 @@ void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapsho
   segments.prepare_free_segments(options);
   snapshots.create_files();
   if (snapshot) {
-    const std::unique_ptr<SnapshotWriter> writer = snapshots.create_writer({});
+    ProgressLog progress(fmt::format("writing the snapshot of replica {}", options.replica_id));
+    const std::unique_ptr<SnapshotWriter> writer =
+        snapshots.create_writer(std::bind_front(&ProgressLog::add_bytes, &progress));
     snapshot->write_content(*writer);
     writer->finish_content(snapshot->last_id);
     writer->publish_snapshot();

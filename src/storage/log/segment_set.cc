@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/logging.h"
+#include "base/progress_log.h"
 #include "storage/files.h"
 
 namespace flatlog {
@@ -113,10 +113,16 @@ void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end
 }
 
 void SegmentSet::prepare_free_segments(const StorageOptions& options) {
+  ProgressLog progress(
+      "creating the log in " + disk_.get_path(),
+      (segments_.size() - std::ranges::count_if(segments_, &Segment::is_header_intact)) * segment_size_bytes_);
   for (Segment& segment : segments_) {
     const bool has_free_header = segment.is_header_intact && segment.first_batch.size_bytes == 0;
     if (segment.sequence != kNoSequence || has_free_header) continue;
-    if (!segment.is_header_intact) write_whole_file(segment, options);
+    if (!segment.is_header_intact) {
+      write_whole_file(segment, options);
+      progress.add_bytes(segment_size_bytes_);
+    }
     write_record(*segment.file, 0, block_size_bytes_, BatchHeader{}, salt_);
   }
   disk_.sync_directory();

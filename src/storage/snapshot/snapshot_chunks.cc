@@ -50,6 +50,11 @@ void ChunkReader::read_bytes(MutableBytes bytes) {
   unread_bytes_ = unread_bytes_.subspan(bytes.size());
 }
 
+void ChunkReader::enable_read_ahead() {
+  if (prefetcher_ || unloaded_bytes_ <= ChunkPrefetcher::kGroupBytes) return;
+  prefetcher_.emplace(file_, get_chunk_offset(), header_.chunk_size_bytes);
+}
+
 void ChunkReader::verify_chunks(const PaceCallback& pace) {
   while (unloaded_bytes_ > 0) {
     load_chunk();
@@ -64,7 +69,7 @@ void ChunkReader::load_chunk() {
                                          header_.info.last_id.index, header_.info.size_bytes));
   }
   const std::size_t content_bytes = std::min(header_.chunk_size_bytes - kChecksumBytes, unloaded_bytes_);
-  const Bytes chunk = buffer_.read_file(file_, start_offset_ + (chunk_number_ * header_.chunk_size_bytes));
+  const Bytes chunk = prefetcher_ ? prefetcher_->read_chunk() : buffer_.read_file(file_, get_chunk_offset());
   if (chunk.size() < kChecksumBytes + content_bytes ||
       load_struct<std::uint64_t>(chunk) !=
           compute_chunk_checksum(chunk.subspan(kChecksumBytes, content_bytes), header_.sequence, chunk_number_)) {

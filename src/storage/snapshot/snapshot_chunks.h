@@ -2,9 +2,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "storage/aligned_buffer.h"
 #include "storage/disk_format.h"
+#include "storage/snapshot/chunk_prefetcher.h"
 
 namespace flatlog {
 
@@ -39,6 +41,7 @@ class ChunkReader final : public SnapshotReader {
   [[nodiscard]] TermStarts read_term_starts() const override;
   [[nodiscard]] CodeHistory read_code_history() const override;
   void read_bytes(MutableBytes bytes) override;
+  void enable_read_ahead() override;
   // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one. `pace` may be empty.
   void verify_chunks(const PaceCallback& pace);
 
@@ -46,6 +49,9 @@ class ChunkReader final : public SnapshotReader {
   // Returns zeros if the header's slot has no valid Record.
   template <typename Record>
   [[nodiscard]] Record read_slot_record() const;
+  [[nodiscard]] std::uint64_t get_chunk_offset() const {
+    return start_offset_ + chunk_number_ * header_.chunk_size_bytes;
+  }
   void load_chunk();
 
   File& file_;
@@ -53,6 +59,7 @@ class ChunkReader final : public SnapshotReader {
   SnapshotHeader header_;
   std::function<void()> on_invalid_chunk_;
   AlignedBuffer buffer_;
+  std::optional<ChunkPrefetcher> prefetcher_;
   Bytes unread_bytes_;
   std::uint64_t chunk_number_ = 0;
   std::uint64_t unloaded_bytes_;

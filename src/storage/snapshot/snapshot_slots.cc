@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/logging.h"
+#include "base/progress_log.h"
 #include "storage/files.h"
 #include "storage/identity/directory.h"
 #include "storage/snapshot/snapshot_chunks.h"
@@ -62,9 +62,9 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     return contents_.header.info;
   }
 
-  [[nodiscard]] std::string find_external_damage() const override {
+  [[nodiscard]] std::string find_external_damage(const VerifyOptions& options) const override {
     CHECK(is_finished_);
-    return slots_.verify_chunks(contents_);
+    return slots_.verify_chunks(contents_, options);
   }
 
   void publish_snapshot() override {
@@ -129,7 +129,11 @@ std::string SnapshotSlots::get_path(std::size_t slot) const {
   return fmt::format("{}/{}", disk_.get_path(), get_snapshot_name(slot));
 }
 
-std::string SnapshotSlots::verify_slot(std::size_t slot) const { return verify_chunks({slot, headers_.at(slot)}); }
+std::string SnapshotSlots::verify_slot(std::size_t slot, const ContentHandler& handle_content) const {
+  ProgressLog progress("verifying " + get_path(slot), headers_.at(slot).info.size_bytes);
+  return verify_chunks({slot, headers_.at(slot)}, {std::bind_front(&ProgressLog::add_bytes, &progress), true},
+                       handle_content);
+}
 
 bool SnapshotSlots::verify_file(std::size_t slot, const PaceCallback& pace) const {
   const SlotContents newest = newest_.load();
@@ -138,19 +142,24 @@ bool SnapshotSlots::verify_file(std::size_t slot, const PaceCallback& pace) cons
     return !header || !is_foreign(*header);
   }
   // The slot may have been reused during the read.
-  return (!is_newest_lost() && verify_chunks(newest, pace).empty()) || get_newest_sequence() != newest.header.sequence;
+  return (!is_newest_lost() && verify_chunks(newest, {pace}).empty()) ||
+         get_newest_sequence() != newest.header.sequence;
 }
 
-std::string SnapshotSlots::verify_chunks(const SlotContents& contents, const PaceCallback& pace) const {
+std::string SnapshotSlots::verify_chunks(const SlotContents& contents, const VerifyOptions& options,
+                                         const ContentHandler& handle_content) const {
   try {
-    ChunkReader(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header).verify_chunks(pace);
+    ChunkReader reader(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header);
+    if (options.reads_ahead) reader.enable_read_ahead();
+    if (handle_content) handle_content(reader);
+    reader.verify_chunks(options.pace);
     return {};
   } catch (const SnapshotUnreadable& error) {
     return error.what();
   }
 }
 
-void SnapshotSlots::select_intact_snapshot() {
+void SnapshotSlots::select_intact_snapshot(const ContentHandler& handle_content) {
   // The sequence numbers restart after a start at which neither header was readable.
   const auto get_order = [](const SnapshotHeader& header) {
     return std::pair(header.info.last_id.index, header.sequence);
@@ -158,7 +167,7 @@ void SnapshotSlots::select_intact_snapshot() {
   const std::size_t newer_slot = get_order(headers_[0]) > get_order(headers_[1]) ? 0 : 1;
   for (const std::size_t slot : {newer_slot, 1 - newer_slot}) {
     if (headers_[slot].sequence == 0) continue;
-    const std::string failure = verify_slot(slot);
+    const std::string failure = verify_slot(slot, handle_content);
     if (failure.empty()) {
       newest_.store({slot, headers_[slot], files_[slot]->get_size_bytes()});
       if (slot == newer_slot) previous_.store({1 - slot, headers_[1 - slot]});

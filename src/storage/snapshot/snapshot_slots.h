@@ -30,10 +30,12 @@ class SnapshotSlots final : public SnapshotStore {
   // The header that load_headers found. Its sequence is 0 if the slot has no intact one.
   [[nodiscard]] const SnapshotHeader& get_header(std::size_t slot) const { return headers_.at(slot); }
   [[nodiscard]] bool has_any_file() const { return files_[0] != nullptr || files_[1] != nullptr; }
+  // Gets the content of a snapshot that is being verified, and must let SnapshotUnreadable propagate.
+  using ContentHandler = std::function<void(SnapshotReader&)>;
   // Reads all chunks. Returns why the slot is unreadable, or an empty string.
-  [[nodiscard]] std::string verify_slot(std::size_t slot) const;
+  [[nodiscard]] std::string verify_slot(std::size_t slot, const ContentHandler& handle_content = {}) const;
   // Makes the newest snapshot whose content is intact the newest one.
-  void select_intact_snapshot();
+  void select_intact_snapshot(const ContentHandler& handle_content = {});
   // Returns 0 if there is no snapshot.
   [[nodiscard]] std::uint64_t get_newest_sequence() const { return newest_.load().header.sequence; }
   // Of the last writer, whose snapshot may be unfinished.
@@ -86,7 +88,8 @@ class SnapshotSlots final : public SnapshotStore {
   }
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
   // Returns why the content is unreadable, or an empty string.
-  [[nodiscard]] std::string verify_chunks(const SlotContents& contents, const PaceCallback& pace = {}) const;
+  [[nodiscard]] std::string verify_chunks(const SlotContents& contents, const VerifyOptions& options,
+                                          const ContentHandler& handle_content = {}) const;
   [[nodiscard]] bool is_newest_truncated() const;
   // Reads only the header.
   [[nodiscard]] bool is_newest_overwritten() const;

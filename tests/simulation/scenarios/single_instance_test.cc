@@ -142,6 +142,36 @@ TEST_F(SingleInstanceScenario, SnapshotIsPublishedOnlyAfterAMajorityHasConfirmed
   EXPECT_GE(get_node(1).get_details().confirmed_result_index, index - 1);
 }
 
+TEST_F(SingleInstanceScenario, SnapshotBoundsTheReplayUnlessItIsLargerThanTheEntries) {
+  for (const std::uint64_t padding_bytes : {0, 200'000}) {
+    ClusterOptions options = get_slow_save_options();
+    options.config.state_machine_options = {{"snapshot_padding_bytes", padding_bytes}};
+    options.config.max_replay_entries = 100;
+    start_cluster(options);
+    wait_for_snapshot(2, commit_checkpoint(1));
+    commit_commands(110);
+    advance_time(5 * kSecond);
+    EXPECT_EQ(get_status(2).snapshot_count, padding_bytes == 0 ? 2 : 1);
+  }
+}
+
+TEST_F(SingleInstanceScenario, RebuildDownloadsWhileItCreatesItsLog) {
+  ClusterOptions options = get_slow_save_options();
+  options.config.catch_up_bytes_per_s = 2 * kMebibyte;  // The log takes 3 s.
+  start_cluster(options);
+  commit_commands(100, 1000);  // More than the leader sends to a follower that is behind.
+  const Index index = commit_checkpoint(1);
+  for (const ReplicaId id : {1, 2, 3}) wait_for_snapshot(id, index);
+  reboot_with_disk(3, {});
+  wait_until("the download is stored", [&] {
+    advance_time(100 * kMillisecond);
+    return get_node(3).get_disk().copy_image()["snapshot-0"].size() > 200'000;
+  });
+  EXPECT_EQ(get_node(3).get_details().is_read_only, 1);
+  converge_cluster();
+  EXPECT_EQ(get_status(3).snapshot_index, index);
+}
+
 // Its log is full, and it has applied later entries from the ring.
 TEST_F(SingleInstanceScenario, SnapshotAheadOfAFullLogFreesItAndSurvivesACrash) {
   for (const bool crashes : {false, true}) {

@@ -89,7 +89,8 @@ TEST_F(BeforeImageLogTest, FullQueueOrHeapAbortsTheViewAndTheNextOneWorks) {
     for (std::size_t index = 0; index < 1000; ++index) {
       write_row(index);
       if (collects_images) log->collect_images();
-      if (index == 400) EXPECT_EQ(log->is_filling(), collects_images);
+      if (index != 400) continue;
+      EXPECT_EQ(log->is_filling(), collects_images);
     }
     EXPECT_THROW(scan_rows(*log->take_view(kSnapshot)), ViewAborted);
     const std::vector<TestRow> rows = copy_live_rows();

@@ -26,6 +26,22 @@ TEST_F(SnapshotTest, ContentOfAnySizeRoundTrips) {
   }
 }
 
+TEST_F(SnapshotTest, ReadAheadReturnsAllGroupsAndReportsAnUnreadableBlock) {
+  constexpr std::size_t kSizeBytes = 17 * kMebibyte;
+  save_snapshot({1, 1, 1}, kSizeBytes);
+  const auto read_content = [&] {
+    const auto reader = get_store().open_newest();
+    std::vector<std::byte> content(kSizeBytes);
+    reader->read_bytes(std::span(content).first(10'000));
+    reader->enable_read_ahead();
+    reader->read_bytes(std::span(content).subspan(10'000));
+    return content;
+  };
+  EXPECT_TRUE(read_content() == make_random_bytes(kSizeBytes, 1));
+  disk.fail_block_reads("snapshot-0", 13 * kMebibyte);
+  EXPECT_THROW(read_content(), SnapshotUnreadable);
+}
+
 TEST_F(SnapshotTest, AbandonedOrOlderSnapshotDoesNotReplaceTheNewest) {
   save_snapshot({10, 1, 1});
   save_snapshot({5, 1, 1});

@@ -57,6 +57,7 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
 
   RecoveredState recover(RecoveryTarget& /*target*/) override { return {}; }
   [[nodiscard]] bool is_read_only() const override { return is_damaged; }
+  [[nodiscard]] bool is_creating_log() const override { return false; }
   void begin_repair(bool /*is_new_member*/) override {}
   std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
