@@ -50,4 +50,5 @@ With three of five machines running and 5% loss, there was no election in 32 s. 
 ## A bare majority under load
 
 With [larger packets](peer-batching.md), two of five replicas cut off for 3 s, and 1% loss on all of loopback, compact threads had no election and no miss at 60,000/s in
-three runs on a loaded machine, with a p99 of 18 to 20 ms. At the peak that machine collapsed with and without loss, and with the earlier code too, so those runs decide nothing.
+three runs on a loaded machine, with a p99 of 18 to 20 ms. At the peak that machine collapsed even without a fault, with a commit gap of 212 ms, and the earlier code
+collapsed under loss too. Eight such runs with a bare majority had 0 to 4 elections each, with or without loss, and the one run of the earlier code had none. A quiet machine has not run this case.
