@@ -15,41 +15,11 @@ constexpr double kMaxTimeoutFactor = 4;
 
 }  // namespace
 
-std::span<Datagram> merge_equal_packets(std::span<Datagram> packets, MutableBytes buffer) {
-  std::size_t merged_count = 0;
-  for (std::size_t first_index = 0; first_index < packets.size(); ++first_index) {
-    Datagram merged = packets[first_index];
-    const std::size_t size_bytes = merged.bytes.size();
-    if (size_bytes == 0) continue;  // It is part of an earlier one.
-    std::size_t total_bytes = size_bytes;
-    std::uint64_t skipped_channel_id = 0;
-    for (Datagram& packet : packets.subspan(first_index + 1)) {
-      if (packet.bytes.empty()) continue;
-      const std::uint64_t channel_id = load_struct<PacketHeader>(packet.bytes).channel_id;
-      if (packet.bytes.size() != size_bytes || packet.remote != merged.remote || channel_id == skipped_channel_id) {
-        skipped_channel_id = channel_id;
-        continue;
-      }
-      copy_bytes(buffer.subspan(total_bytes), std::exchange(packet.bytes, {}));
-      total_bytes += size_bytes;
-    }
-    if (total_bytes > size_bytes) {
-      copy_bytes(buffer, merged.bytes);
-      merged.bytes = buffer.first(total_bytes);
-      merged.segment_size_bytes = size_bytes;
-      buffer = buffer.subspan(total_bytes);
-    }
-    packets[merged_count++] = merged;
-  }
-  return packets.first(merged_count);
-}
-
 DatagramEndpoint::DatagramEndpoint(Network& network, Poller& poller, std::uint64_t first_poller_token)
     : sockets_(network.create_client_sockets(2)),
       cipher_(network.create_packet_cipher()),
       input_buffers_(kBatchSize),
-      output_buffers_(kBatchSize),
-      merge_buffer_(kBatchSize * kMaxDatagramBytes) {
+      output_buffers_(kBatchSize) {
   poller.add_sockets(*sockets_, first_poller_token);
 }
 
@@ -71,9 +41,8 @@ void DatagramEndpoint::send_ping(const IpEndpoint& remote, const PacketKey& key,
 
 void DatagramEndpoint::flush_packets() {
   if (output_count_ == 0 || (is_batching_ && output_count_ < output_.size())) return;
-  std::span<Datagram> packets = std::span(output_).first(std::exchange(output_count_, 0));
-  if (packets.size() > 1) packets = merge_equal_packets(packets, merge_buffer_);
-  sockets_->send_datagrams(static_cast<std::size_t>(output_socket_), packets);
+  sockets_->send_datagrams(static_cast<std::size_t>(output_socket_),
+                           std::span(output_).first(std::exchange(output_count_, 0)));
 }
 
 std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket) {

@@ -9,11 +9,6 @@
 
 namespace flatlog {
 
-// Makes the packets of one size and destination the segments of one Datagram, which passes the sender's network stack
-// once. They are still separate datagrams on the wire. `buffer` has room for all packets.
-// Precondition: the packets of one channel are adjacent. They keep their order.
-std::span<Datagram> merge_equal_packets(std::span<Datagram> packets, MutableBytes buffer);
-
 // The datagram sockets of one event loop, and what its sessions have learned about the leader's response time.
 class DatagramEndpoint {
  public:
@@ -56,7 +51,6 @@ class DatagramEndpoint {
   std::unique_ptr<PacketCipher> cipher_;
   std::vector<PacketBuffer> input_buffers_;
   std::vector<PacketBuffer> output_buffers_;
-  std::vector<std::byte> merge_buffer_;
   std::array<Datagram, kBatchSize> input_;
   std::array<Datagram, kBatchSize> output_;
   std::size_t output_count_ = 0;
