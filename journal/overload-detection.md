@@ -67,4 +67,4 @@ kept the mean at its target. The integral term now follows the minimum over one 
 noisy was measured afterwards, so this change is reasoned and not shown.
 
 When the interval limits only a few connections, the rate follows it weakly, and a mild overload oscillated between 2 and 7 ms. The gains now rise
-as the limited fraction falls. 
+as the limited fraction falls. [Client packets](client-packets.md#results) has the real runs.

@@ -1,0 +1,91 @@
+# One datagram per command, and what to do when that is too many
+
+All runs had five replicas, 2,000 connections with the peak's mix, and `emulated` storage, which is not durable, on a 32-vCPU machine
+with loopback. All were verified. Phases lasted 0.5 to 2.5 s, with 200,000 accounts. Times are in ms.
+
+## Problem
+
+At 1,200,000/s offered, the leader committed 730,000 to 780,000/s and refused the rest. On separate machines whose network carried 75,000
+packets/s, the clients kept sending one datagram per command, and latency rose to seconds.
+
+## Roofline
+
+A gateway sends 600 commands/s on average at this rate, so within 1 ms it has almost nothing to batch. The leader must receive and send
+about 1,200,000 datagrams/s each. These are the shares of `perf` samples at that rate, in µs per request:
+
+| Threads | Send | Of that, loopback delivery | Receive | Everything else | Total | Cores at 1,200,000/s |
+|---|---|---|---|---|---|---|
+| Workers | 3.5 | 1.3 | 0.9 | 0.6 | 5.0 | 6.0 |
+| Generator | 4.2 | 1.4 | 1.0 | 2.2 | 7.4 | 8.9 |
+
+The kernel's part is flat, with no symbol above 4%. So the workers are within 15% of what `sendmmsg` and `recvmmsg` allow, and the machine is
+full: 10 CPUs for the replicas' own threads, 2 for peers, 7 workers, 9 for the generator and 4 for the rest. GSO and GRO need one
+destination or source, which separate gateways do not share.
+
+## What each change gained
+
+Single phases in one run, unless noted.
+
+| Change | Side | Effect |
+|---|---|---|
+| A busy worker keeps to its own socket, batches grow sooner, and channel lookups are prefetched | Leader | Five workers at 800,000/s: commit p50 0.73 and 0.51, then 0.23 and 0.30. Nothing at the peak |
+| Seven workers and two peer threads instead of five and three | Leader | Without batching, 1,000,000/s collapsed before, and 1,200,000/s now holds |
+| A session batches while its replies show a queue | Library | Five workers at 1,000,000/s: p99 186 to 4.5, with an earlier rule that used only the leader's input delay. Nothing below saturation |
+| Deferred sessions share one `sendmmsg` | Library, generator | 800,000/s: p99 5.1 and 4.0, then 1.5 and 1.5 |
+| Four gateway groups per generator thread instead of 28, and windows that restart at their first slot | Generator | 1,200,000/s: p50 2.3 to 1.3, p99 4.9 to 2.9, on different machines |
+
+## Batching by the queue
+
+A reply states how long the commit took, so the rest of its round trip is the network and the leader's input queue. What exceeds the
+channel's minimum is a queue of packets. The session then spaces partly filled packets by four times that, but never waits past the
+reply to its last one. So a stale measurement, such as after a pause, costs at most one round trip.
+
+With the clients' link limited to 75,000 packets/s by `tbf`, on a noisy host:
+
+| Offered per second | Committed | p50 / p99 | Retransmitted |
+|---|---|---|---|
+| 150,000 without batching | 86,000 | 235 / 877 | 26,497 |
+| 150,000 | All | 41 / 70 | 0 |
+| 250,000 | 238,000 to 243,000 | 64 / 114 and 71 / 340 | 4 and 0 |
+| 300,000, more than fits in full packets | 201,000 to 290,000 | 168 to 197 / over 1,000 | 14,000 to 65,000 |
+
+The last row is not solved. The queue is in front of the leader, which sees no overload, and the clients do not refuse by their own measurement.
+
+The retransmission timer had a sample for every request, so it forgot a varying delay within one round trip. Late replies now widen it. In
+the simulator, with every tenth round trip four times as long, 43 of 400 commands were sent twice before, and at most 16 now.
+
+## Tried without gain
+
+- **GSO for a flush's packets of equal size** ("Send a client's packets of equal size with segmentation offload", removed by the next
+  commit). At 1,200,000/s the generator's median lag fell from 0.15 to 0.27 to 0.09 to 0.16. But p99 was 1.7, 22.9 and 4.1, against 2.1, 1.8 and 1.7,
+  and 1,400,000/s collapsed in two of three runs. The runs with GSO were longer, so the comparison is not exact. The guess is that a late
+  generator batches each session's commands, which the workers then lacked.
+- **`pause` in idle polls**, for the sake of a sibling hyperthread; **prefetching the session**; **a batching threshold of 0.6 instead of 0.2**. Six
+  alternating phases each showed no change of the median.
+- **Ten generator threads and six workers:** p99 5.1. With seven workers and three background CPUs: 2.3 to 3.1, as with nine.
+- **72 groups at the peak:** the median fell by 6 µs, and p99.99 rose.
+
+Not built:
+
+- **Several sessions in one datagram.** It would multiply the benchmark's rate, because its sessions share event loops. Separate gateways would gain nothing.
+- **`IP_PMTUDISC_DO`**, which saves the 2% of IP identifiers. Paths with an MTU below 1,428 would lose datagrams altogether.
+
+## Results
+
+Three alternating runs of commit a6d6aff and of this design, on a quiet machine. The later build also has the other changes of that time, such as two peer
+threads. Its rows except 1,200,000/s still had GSO.
+
+| Offered per second | Before: committed; `ok` p99 | After |
+|---|---|---|
+| 300,000: p50 / p99 in µs | 127 / 231, 119 / 236, 111 / 222 | 133 / 242, 121 / 223, 118 / 218 |
+| 1,000,000 | 687,000 to 800,000; 4.0 to 6.0 | All; 0.8 to 1.0 |
+| 1,200,000 | 732,000 to 778,000; 4.9 to 12.9 | All; 2.06, 1.78 and 1.69 |
+| 3,000,000, after 0.5 s | 1,922,000 to 2,243,000; 47 to 129 | 1,857,000 to 2,247,000; 26 to 31 |
+
+On three other machines, 1,200,000/s had a p99 of 2.0 to 4.1 in most phases, and 3,000,000/s committed 1,680,000 to 1,870,000/s without GSO.
+At 3,000,000/s the generator is saturated, and its lag is 7 to 16 ms at p99.
+
+**The move to TCP** after a `busy` was already gone. A session still moves with more than 32 unsent requests. In the simulator, a late detection let
+that happen, and the client agent's rounds then kept p99 at 25 to 30 instead of under 20. On the real machine, a load just above the workers' capacity, from
+1,400,000 to 1,800,000/s, had a p99 of 130 to 300 in its first second. The guess is that overflowing sockets lower the throughput, which the
+[detector](overload-detection.md) takes for a dip until the queue has stood for two periods.
