@@ -55,6 +55,14 @@ SnapshotBase get_snapshot_base(const ReplicatedState& state) {
   return {state.get_applied_id(), state.get_timestamp_ns(), state.get_membership(), state.get_incarnations()};
 }
 
+// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader may pause after a poll,
+// for 2.5 times its duration and at most sequencer_pause_us.
+Nanoseconds get_pause_end_ns(const ReplicaView& replica, Nanoseconds poll_start_ns) {
+  if (replica.config.sequencer_pause_ns == 0) return 0;
+  const Nanoseconds poll_end_ns = replica.clock.get_monotonic_ns();
+  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 5 / 2, replica.config.sequencer_pause_ns);
+}
+
 // Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first few needs.
 bool preload_requests(const ClientQueues& clients, const SessionTable& sessions) {
   return RecordQueue::preload_queues<Requester>(clients.requests, [&](const std::byte* requester) {
@@ -210,12 +218,15 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
   latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
+  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(parts_.replica, now_ns) : 0,
+                          std::memory_order_relaxed);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
   return work_count + query_count;
 }
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
+  if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
   return has_queued_input() || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
 }
 

@@ -139,6 +139,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::atomic<bool> is_ready_to_exit_ = false;
   // What has_work needs. Other threads read it only while this one's thread is stalled.
   alignas(kCacheLineBytes) std::atomic<Nanoseconds> latest_poll_ns_ = 0;
+  std::atomic<Nanoseconds> earliest_poll_ns_ = 0;
   std::atomic<Index> polled_durable_index_ = 0;
   std::atomic<Index> polled_applied_index_ = 0;
 };
