@@ -218,8 +218,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
   latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
-  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(parts_.replica, now_ns) : 0,
-                          std::memory_order_relaxed);
+  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(parts_.replica, now_ns) : 0, std::memory_order_relaxed);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
   return work_count + query_count;
