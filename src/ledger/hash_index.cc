@@ -14,6 +14,20 @@ constexpr std::size_t kGroupEntryCount = 1024;
 using EntryList = std::vector<HashIndex::LoadedEntry>;
 using PartitionedChunk = std::array<EntryList, kPartitionCount>;
 
+// Replaces the content of `chunk` by the entries from `begin` on.
+template <typename Function>
+void partition_entries(const HashIndex::EntrySource& source, std::size_t begin, PartitionedChunk& chunk,
+                       const Function& get_partition) {
+  for (EntryList& list : chunk) list.clear();
+  std::array<HashIndex::LoadedEntry, kGroupEntryCount> buffer{};
+  const std::size_t end = std::min(begin + kChunkEntryCount, source.entry_count);
+  for (std::size_t number = begin; number < end; number += buffer.size()) {
+    const auto entries = std::span(buffer).first(std::min(buffer.size(), end - number));
+    source.get_entries(number, entries);
+    for (const HashIndex::LoadedEntry& entry : entries) chunk[get_partition(entry.hash)].push_back(entry);
+  }
+}
+
 }  // namespace
 
 bool HashIndex::has_space_before(std::uint64_t hash, std::size_t end_index) const {
@@ -38,14 +52,8 @@ void HashIndex::load_entries(SnapshotInput& input, const EntrySource& source) {
   for (std::size_t first = 0; first < source.entry_count; first += kChunksPerBatch * kChunkEntryCount) {
     chunks.resize(std::min(kChunksPerBatch, (source.entry_count - first + kChunkEntryCount - 1) / kChunkEntryCount));
     input.run_tasks(chunks.size(), [&](std::size_t chunk) {
-      for (EntryList& list : chunks[chunk]) list.clear();
-      std::array<LoadedEntry, kGroupEntryCount> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-      const std::size_t end = std::min(first + (chunk + 1) * kChunkEntryCount, source.entry_count);
-      for (std::size_t number = first + chunk * kChunkEntryCount; number < end; number += buffer.size()) {
-        const std::span<LoadedEntry> entries = std::span(buffer).first(std::min(buffer.size(), end - number));
-        source.get_entries(number, entries);
-        for (const LoadedEntry& entry : entries) chunks[chunk][get_home_index(entry.hash) >> shift].push_back(entry);
-      }
+      partition_entries(source, first + chunk * kChunkEntryCount, chunks[chunk],
+                        [&](std::uint64_t hash) { return get_home_index(hash) >> shift; });
     });
     std::array<std::vector<LoadedEntry*>, kPartitionCount> boundary_entries;  // Their probes leave the partition.
     input.run_tasks(kPartitionCount, [&](std::size_t partition) {

@@ -23,7 +23,8 @@ class ViewChecker {
   // Call before each entry.
   void record_entry() {
     images_.collect_images();
-    if (++entry_count_ < 2 || !std::has_single_bit(entry_count_)) return;
+    ++entry_count_;
+    if (entry_count_ < 2 || !std::has_single_bit(entry_count_)) return;
     check_view();
     ChecksumOutput expected;
     machine_.save_snapshot(expected);
