@@ -9,8 +9,6 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [A data path that hides stalled threads and lost packets](data-path.md)
 - [How bytes reach peers and clients](transport.md)
 - [Which threads run the agents](threading.md)
-- [One thread layout for any number of CPUs](thread-layout.md)
-- [Where the commit's microseconds go](commit-latency.md)
 - [The median, and the serial step's share of the time](median-and-serial-step.md)
 - [The cost of applying an entry](apply-throughput.md)
 - [Capacity on the datagram path](capacity.md)
@@ -21,6 +19,12 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Instruments for a tail of 250 µs](instruments.md)
 - [The peak on separate machines](separate-machines.md)
 - [Scale and separate machines](scale.md)
+- [Telling an overload from a stall or a slower path](overload-detection.md)
+- [One datagram per command, and what to do when that is too many](client-packets.md)
+- [Fewer packets and bytes between replicas](peer-batching.md)
+- [Relayed replication](relayed-replication.md)
+- [One thread layout for any number of CPUs](thread-layout.md)
+- [Where the commit's microseconds go](commit-latency.md)
 
 ## Consensus and availability
 
@@ -36,6 +40,8 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Membership records](membership-records.md)
 - [Moves between hosts, and the bare majority](host-moves.md)
 - [Why a sole voter's reboot after a rollback only sometimes counts as a move](sole-voter-reboots-across-rollback.md)
+- [Replacing a silent leader in milliseconds](fast-handover.md)
+- [Card messages after a long outage](log-time-after-outage.md)
 
 ## Storage
 
@@ -48,6 +54,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [When a data directory may be formatted](format-guards.md)
 - [When to start a snapshot](snapshot-schedule.md)
 - [Snapshots of 50 million accounts on one host](large-state.md)
+- [Saving the serving state](single-instance.md)
 
 ## The ledger and other state machines
 
@@ -71,6 +78,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [The output path of `flatlog tail`](tail-output.md)
 - [Results and expiries for consumers](audit.md)
 - [When an observer counts as healthy](observer-source-age.md)
+- [The event server](event-server.md)
 
 ## Operations
 
@@ -80,6 +88,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Sealing the survivors of a lost majority](sealing-survivors.md)
 - [Showing what goes wrong while the cluster serves](visibility.md)
 - [Packaging](packaging.md)
+- [Guarded operations](guarded-operations.md)
 
 ## Security
 
