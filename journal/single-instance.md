@@ -56,3 +56,15 @@ after the log was replaced stops the node.
 
 Saving at SIGTERM was not built: it would delay each stop by a save, and `admin snapshot` gives the same restart while the node still serves.
 
+## Measurements
+
+docs/snapshots.md has the figures. At 100 million version 2 holds, version 0.3.0 took 26 s to restart, 39 s to rebuild and 51 s to restore,
+in an earlier run on the same busy host with another script. The versions were not alternated, and the changes were measured only together.
+
+Filling through `flatlog bench` was too slow to repeat, so `state_generator` calls the state machine directly. Restore took 18.9 s with
+writes of 128 KiB, and 15.4 and 20.8 s with 1 MiB, so the gain of the larger writes is not established. A rebuild cannot be faster than its download at
+`catch_up_mib_per_s`, which is 7 s of the 12 to 15.
+
+SIGTERM ended a restore at once, a start in 0.1 s, and the load of a downloaded snapshot in 0.3 s.
+
+Not measured: a billion holds, the commit latency during saves on a quiet host, and the replay of 50 million entries.
