@@ -57,3 +57,6 @@ The aim was at most 8 spinning threads, since a bare probe lost only 2 µs with 
 - A fifth worker on the log writer's thread recovers half of the loss, but each burst of replies then delays the leader's next write, which a bare majority waits for.
 
 Six `leader_cpus` still select the layout of 8. Four peer threads gain nothing over two: they send smaller batches more often, which the followers pay for.
+
+One result is open. With two followers killed, one run of 4 s had 117 / 823 with 4 + 2, and one had 109 / 227 with 6 + 4. The pair was not repeated, and 6 + 2 was not run, so it may be
+the host, the workers, or a peer thread that serves a dead follower beside a live one.
