@@ -65,6 +65,23 @@ handover. The suspected cause is a stall of the sequencer's thread inside a poll
 
 A voter also confirms only at a second probe. After a stall of its own receiving thread, it may read a probe just before the leader's requests.
 
+The build with both ran on a host that happened to have 45 to 97 s of steal time per run; [the manual](../docs/handover.md#measurements) has the table. The
+plain timeout had 138 to 177 elections in 6 s, and the handover 0 or 1. That one run had 108,685 failed requests, so "never worse than the default" is not
+shown. Most injected pauses caused no handover there, probably because the budget was used up during the setup; the logs were not kept.
+
+## Sites
+
+2 + 2 + 1 voters, 1 ms apart, with the first build. One run each, with 2 to 6 s of steal time.
+
+| Case | p50 / p99 / p99.99, µs | Elections |
+|---|---|---|
+| No fault, 5 s | 1,196 / 1,352 / 2,425 | 0 |
+| A follower's site is cut off for 5 s | 1,204 / 1,630 / 3,195 | 0 |
+| The leader's site is cut off and returns | Slowest request 85 ms | 1, and 1 transfer back |
+
+The distance adds only its round trip to the median. The p99.99 misses the round trip plus 250 µs, as it missed 250 µs without sites in the same hour, at 934.
+On the noisy host, 44 s without a follower's site caused no election either.
+
 ## Failures of the simulator's scenarios with sites
 
 Two scenarios had failed when sites added one periodic frame. Sweeps over seeds showed that both failed in about 5% of them, with or without sites.
