@@ -23,3 +23,17 @@ now expires holds early, where it used to decline messages until the clocks were
 **Cost.** One flag per command. Commands are inspected only while a majority of wall clocks is over 5 s ahead, or has not yet reported.
 
 **Tests.** `OriginTimeScenario`.
+
+## Why it was removed
+
+Commit e9bb139e has this mechanism. An independent model reviewer ran two histories in which it expired every hold early:
+
+1. Only the followers' wall clocks step forward by a year, and one card message has that time. The leader subtracted only the step of its own
+   clock. Limiting the step to the leader's wall clock fixed this history.
+2. All clocks step, and the processes then restart without a reboot. Each has forgotten the step. The claim above that this cannot be told
+   from an outage was wrong: the monotonic clock continues, so storing the wall clock's offset at the start with the boot's anchors would show
+   the step. That is untried.
+
+A rule that expires holds early under the defaults is worse than an outage that one command ends, so the rule is removed. Even with both
+fixes, a reboot would leave the same loss, since gateways and replicas often share one time source. Accepting a message's origin time by the
+leader's wall clock, without moving log time, has not been examined.

@@ -132,9 +132,6 @@ struct StateMachineType {
   // If set, the leader refuses a command with kPermissionDenied unless the client's certificate has this role. It runs
   // on the hot path, and `command` is any bytes that a client sent.
   CommandRole (*get_required_role)(Bytes command) noexcept = nullptr;
-  // If set, returns the time at which the sender says that `command` was created, or 0. Log time regains what an outage
-  // has cost when this time confirms the wall clocks. It has the same constraints.
-  Nanoseconds (*get_origin_time_ns)(Bytes command) noexcept = nullptr;
 };
 
 }  // namespace flatlog

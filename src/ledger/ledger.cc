@@ -50,11 +50,6 @@ const Ledger& get_ledger(const StateMachine& machine) {
   return *ledger;
 }
 
-Nanoseconds get_origin_time_ns(Bytes command) noexcept {
-  const std::optional<card::Request> request = card::decode_request(command);
-  return request && card::is_message(request->operation) ? request->origin_time_s * kSecond : 0;
-}
-
 std::vector<std::string> get_result_names() {
   std::vector<std::string> names(kResultCodeCount);
   for (std::size_t code = 0; code < names.size(); ++code) names[code] = get_name(static_cast<ResultCode>(code));
@@ -161,8 +156,7 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
           .max_version = Ledger::kMaxVersion,
           .result_names = get_result_names(),
           .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms", "id_retention_s"},
-          .get_required_role = card::get_required_role,
-          .get_origin_time_ns = get_origin_time_ns};
+          .get_required_role = card::get_required_role};
 }
 
 void visit_accounts(const StateMachine& machine, const std::function<void(const AccountRecord&)>& visitor) {

@@ -149,8 +149,9 @@ class Raft {
   [[nodiscard]] std::optional<ClusterSettings> find_new_settings(const ClusterSettings& current) const {
     return get_leader().get_reports().find_new_settings(current);
   }
-  Reason adopt_wall_clocks(bool is_cancellation) { return get_clock_steering().adopt_wall_clocks(is_cancellation); }
-  ClockSteering& get_clock_steering() { return get_leader().get_clock_steering(); }
+  Reason adopt_wall_clocks(bool is_cancellation) {
+    return get_leader().get_clock_steering().adopt_wall_clocks(is_cancellation);
+  }
   [[nodiscard]] Nanoseconds get_log_time_ns() const { return context_.get_log_time_ns(); }
   // Completes `fields`, whose type, session fields and payload_checksum are set, and appends the entry.
   Index append_entry(const EntryHeader& fields, Bytes payload) {

@@ -107,8 +107,6 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
   }
   has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
   admits_commands_ = is_serving();
-  checks_origin_times_ =
-      admits_commands_ && state_.get_type().get_origin_time_ns != nullptr && raft_.get_clock_steering().may_be_behind();
   std::size_t admitted_bytes = 0;
   for (const Bytes bytes : std::span(group_).first(count)) {
     // The next group's cache misses overlap with this one's work.
@@ -261,8 +259,6 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
   if (is_appended) return replies_.defer_reply(requester, log_.get_last_index());
   if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
   if (!reserve_space(requester, payload.size()) || !check_overload(record)) return;
-  if (checks_origin_times_) [[unlikely]]
-    raft_.get_clock_steering().confirm_wall_clocks(state_.get_type().get_origin_time_ns(payload));
   session.admitted_mark = mark;
   slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
                                             .sequence = sequence,

@@ -104,10 +104,9 @@ class Admission {
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;
   Index durable_index_ = 0;
-  bool has_deleted_file_ = false;     // A copy, so that admitting a command loads no further shared cache line.
-  bool admits_commands_ = false;      // is_serving, which only a request other than a command can end within a group.
-  bool checks_origin_times_ = false;  // Log time may be behind, and a command can confirm that.
-  bool has_group_space_ = false;      // Every request of the current group may append an entry.
+  bool has_deleted_file_ = false;  // A copy, so that admitting a command loads no further shared cache line.
+  bool admits_commands_ = false;   // is_serving, which only a request other than a command can end within a group.
+  bool has_group_space_ = false;   // Every request of the current group may append an entry.
 
   // The session table's occupancy once the registrations and closes up to last_index are applied.
   struct Registrations {

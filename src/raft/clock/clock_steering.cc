@@ -15,8 +15,6 @@ constexpr Nanoseconds kUnknown = std::numeric_limits<Nanoseconds>::min();
 constexpr Nanoseconds kOwnClockToleranceNs = 250 * kMillisecond;
 // A slowdown costs an election, so a smaller lead, which may be the delay of a report, is left to the slew.
 constexpr Nanoseconds kMinSlowdownNs = 250 * kMillisecond;
-// An origin time that is further from the wall clocks does not confirm them.
-constexpr Nanoseconds kMaxOriginOffsetNs = 600 * kSecond;
 
 }  // namespace
 
@@ -39,7 +37,7 @@ ClockAnchor ClockSteering::get_present_anchor() const {
 void ClockSteering::update_time() { context_.leader_time_ns = get_present_anchor().origin_time_ns; }
 
 std::optional<Nanoseconds> ClockSteering::find_error_ns(bool continues_slowdown) const {
-  const Nanoseconds own_offset_ns = context_.log_clock.read_wall_offset_ns();
+  const Nanoseconds own_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.host.get_monotonic_ns();
   const Nanoseconds log_offset_ns = get_present_anchor().offset_ns;
   // Returns the largest error, multiplied by `sign`, that a majority of wall clocks support.
   const auto find_majority_error_ns = [&](Nanoseconds sign) {
@@ -63,7 +61,6 @@ void ClockSteering::run_timer() {
   const std::optional<Nanoseconds> error_ns = find_error_ns(/*continues_slowdown=*/anchor_.slowdown_ns != 0);
   if (error_ns) anchor_.slowdown_ns = std::clamp<Nanoseconds>(-*error_ns, 0, anchor_.slowdown_ns);
   slew_ns_ = anchor_.slowdown_ns == 0 ? error_ns.value_or(0) : 0;
-  may_be_behind_ = !error_ns || *error_ns > kMaxWallClockOffsetNs;
   context_.log_clock.record_anchor(anchor_);
   send_notices();
 }
@@ -114,35 +111,17 @@ Reason ClockSteering::adopt_wall_clocks(bool is_cancellation) {
   }
   log_message(LogLevel::kWarning, "replica {} corrects log time by {} ms on an operator's command", context_.options.id,
               *error_ns / kMillisecond);
-  correct_time(*error_ns);
-  return Reason::kNone;
-}
-
-// A step of the wall clock that this process has witnessed is no lost time, whoever else shares it.
-void ClockSteering::confirm_wall_clocks(Nanoseconds origin_time_ns) {
-  const Nanoseconds lead_ns = clamp_time_ns(origin_time_ns) - context_.leader_time_ns;
-  if (lead_ns <= kMaxWallClockOffsetNs) return;
-  const std::optional<Nanoseconds> error_ns = find_error_ns(/*continues_slowdown=*/false);
-  if (!error_ns || std::abs(*error_ns - lead_ns) > kMaxOriginOffsetNs) return;
-  const Nanoseconds step_ns = std::min(lead_ns, *error_ns - context_.log_clock.read_wall_step_ns());
-  if (step_ns <= kMaxWallClockOffsetNs) return;
-  log_message(LogLevel::kWarning,
-              "replica {} advances log time by {} ms, because a command's origin time confirms the wall clocks",
-              context_.options.id, step_ns / kMillisecond);
-  correct_time(step_ns);
-}
-
-void ClockSteering::correct_time(Nanoseconds error_ns) {
   anchor_ = get_present_anchor();
-  const Nanoseconds step_ns = std::max<Nanoseconds>(error_ns, 0);
+  const Nanoseconds step_ns = std::max<Nanoseconds>(*error_ns, 0);
   anchor_.origin_time_ns += step_ns;
   anchor_.offset_ns += step_ns;
-  anchor_.slowdown_ns = std::min(anchor_.slowdown_ns, step_ns - error_ns);
+  anchor_.slowdown_ns = std::min(anchor_.slowdown_ns, step_ns - *error_ns);
   slew_ns_ = 0;
   update_time();
   context_.log_clock.record_anchor(anchor_);
   next_notices_ns_ = {};
   send_notices();
+  return Reason::kNone;
 }
 
 }  // namespace flatlog

@@ -24,10 +24,6 @@ class ClockSteering {
   // Steps log time forward to a majority's wall clocks, or slows it until they reach it. A cancellation only ends such
   // a slowdown. kChangeInProgress means that the request must be repeated, at the leader of the next term if needed.
   Reason adopt_wall_clocks(bool is_cancellation);
-  // False while confirm_wall_clocks can have no effect.
-  [[nodiscard]] bool may_be_behind() const { return may_be_behind_; }
-  // Steps log time forward to the earlier of a command's origin time and a majority's wall clocks, if the two agree.
-  void confirm_wall_clocks(Nanoseconds origin_time_ns);
   // Unless it is 0, the leader must campaign again, and start the next term with this slowdown.
   [[nodiscard]] Nanoseconds get_requested_slowdown_ns() const { return requested_slowdown_ns_; }
 
@@ -37,15 +33,12 @@ class ClockSteering {
   [[nodiscard]] std::optional<Nanoseconds> find_error_ns(bool continues_slowdown) const;
   [[nodiscard]] bool is_awaiting_first_reports() const;
   [[nodiscard]] ClockAnchor get_present_anchor() const;
-  // Steps by a positive `error_ns`, and limits the slowdown to a negative one.
-  void correct_time(Nanoseconds error_ns);
 
   RaftContext& context_;
   const MemberReports& reports_;
   ClockAnchor anchor_;
   Nanoseconds slew_ns_ = 0;  // The error that log time corrects from anchor_ on.
   Nanoseconds requested_slowdown_ns_ = 0;
-  bool may_be_behind_ = true;
   Nanoseconds term_start_ns_ = context_.now_ns;
   PerPeer<Nanoseconds> next_notices_ns_{};
 };

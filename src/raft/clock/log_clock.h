@@ -13,19 +13,7 @@ class LogClock {
   LogClock(const ReplicatedLog& log, RaftHost& host, VoteState& state, const VoteState& saved_state)
       : log_(log), host_(host), state_(state), saved_state_(saved_state) {}
 
-  // Call when the process starts.
-  void restore_anchors(const ClockAnchors& anchors) {
-    anchors_ = anchors;
-    start_wall_offset_ns_ = read_wall_offset_ns();
-  }
-  // Returns the wall clock minus the monotonic one.
-  [[nodiscard]] Nanoseconds read_wall_offset_ns() const {
-    return clamp_time_ns(host_.get_wall_ns()) - host_.get_monotonic_ns();
-  }
-  // Returns how far the wall clock has stepped forward since restore_anchors.
-  [[nodiscard]] Nanoseconds read_wall_step_ns() const {
-    return std::max<Nanoseconds>(read_wall_offset_ns() - start_wall_offset_ns_, 0);
-  }
+  void restore_anchors(const ClockAnchors& anchors) { anchors_ = anchors; }
   [[nodiscard]] const ClockAnchors& get_anchors() const { return anchors_; }
   // Prefers the anchor of a term that is known to have committed.
   [[nodiscard]] const ClockAnchor& get_anchor() const;
@@ -60,7 +48,6 @@ class LogClock {
   VoteState& state_;
   const VoteState& saved_state_;
   ClockAnchors anchors_;
-  Nanoseconds start_wall_offset_ns_ = 0;
   Term recorded_term_ = 0;
   // Within a term, the lag grows only by drift or by a step of the wall clock, so no commit waits for a later one.
   Nanoseconds required_lag_ns_ = 0;
