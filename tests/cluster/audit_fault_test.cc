@@ -385,7 +385,7 @@ TEST(AuditFaultTest, LatestListingSucceedsWhileTwoReplicasArePausedAndTheLogWrap
   if (cluster.wait_for_leader() > 3) cluster.run_request({"admin", "transfer-leadership", "--replica", "1"});
   const DepositLoad load(cluster, 1024);
   // The listing asks these last for the commit index, and waits 4 s for each.
-  for (const ReplicaId id : {4, 5}) cluster.get_nodes().signal_node(id, SIGSTOP);
+  for (const ReplicaId id : {4, 5}) cluster.pause_node(id);
   EXPECT_THAT(cluster.run_command({"ledger", "list"}), Succeeds());
   for (const ReplicaId id : {4, 5}) cluster.get_nodes().signal_node(id, SIGCONT);
 }

@@ -460,7 +460,7 @@ struct UncommittedTailTest : testing::Test {
     wait_until("the session", [&] { return !loop->poll(kMillisecond).empty(); });
     survivor_id = cluster.wait_for_leader();
     for (const ReplicaId id : {1, 2, 3}) {
-      if (id != survivor_id) cluster.get_nodes().signal_node(id, SIGSTOP);
+      if (id != survivor_id) cluster.pause_node(id);
     }
     for (std::uint32_t count = 1; count < kCancelledCount; ++count) submit_text("cancelled");
     submit_text("last-cancelled");

@@ -110,7 +110,7 @@ TEST(OperatorCommandTest, RecoverFindsTheSourceOfAnObserverBehindAnotherSurvivor
   TestCluster cluster(make_catch_up_options(3));
   const TestCluster stopped_cluster;
   start_slow_catch_up(cluster, 4);
-  cluster.get_nodes().signal_node(4, SIGSTOP);
+  cluster.pause_node(4);
   cluster.run_request({"admin", "inject-fault", "--replica", "3", "--partition"});
   wait_until("the election timeout", [&] { return cluster.get_node_status(3).at("leader_id").is_null(); });
   cluster.get_nodes().signal_node(4, SIGCONT);

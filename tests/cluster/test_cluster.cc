@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -192,6 +193,16 @@ void TestCluster::restart_node(ReplicaId id) {
   if (nodes_->wait_for_exit(id, kTimeoutNs) != 0) throw_error("node {} did not exit with status 0 on SIGTERM", id);
   nodes_->start_node(id);
   wait_for_convergence();
+}
+
+void TestCluster::pause_node(ReplicaId id) {
+  if (!nodes_->is_running(id)) return;
+  nodes_->signal_node(id, SIGSTOP);
+  wait_until(fmt::format("node {} to stop", id), [&] {
+    siginfo_t state{};
+    CHECK(waitid(P_PID, nodes_->get_process_id(id), &state, WSTOPPED | WEXITED | WNOHANG | WNOWAIT) == 0);
+    return state.si_pid != 0;
+  });
 }
 
 void TestCluster::reboot_node(ReplicaId id) {

@@ -113,6 +113,8 @@ class TestCluster {
   ReplicaId start_cluster();
   // Stops the node with SIGTERM, starts it, and waits until it has caught up.
   void restart_node(ReplicaId id);
+  // Sends SIGSTOP, and waits until all threads have stopped. On a busy host they can run long after the signal.
+  void pause_node(ReplicaId id);
   // Kills the node and deletes its marker, as a reboot does.
   void reboot_node(ReplicaId id);
 
