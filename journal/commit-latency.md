@@ -87,3 +87,8 @@ A profile of the leader's sequencer in `capacity.toml`, on machine B. It was bus
 The ledger alone took 240 and 180 ns per command, which allows 4.1 and 5.6 million per second on a thread that does nothing else. `memmove` was 4% and 1%, and the log writer and the peer threads were mostly idle.
 So receiving into the ring, or sending and writing from it, would not raise the capacity, and was not built. Entries that hold several commands would remove at most the last two columns. Four million per second
 need those, an apply thread on every replica, and a faster ledger together. None of them was built.
+
+## The default layout against 0.3.0
+
+docs/performance.md has three alternating runs of 6 workers and 2 peer threads. With two followers cut off, p99 was 202 to 226 µs, so the 823 µs of
+the single run with 4 workers did not recur. With 1% packet loss as well, neither version had an election or a miss.
