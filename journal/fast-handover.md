@@ -35,6 +35,9 @@ simulated write between the candidacy and its requests was too short for the rac
 | Also channels in advance, and delayed notices | 1 ms | Pause | 4.3, 4.3, 4.9, 4.9, 5.0, 5.6 | 1.8 to 2.5 |
 | | 1 ms | Cut off | 4.0, 4.1, 4.5 | 1.9 to 2.0 |
 | | Off | Cut off | 69, 69, 70 | 58 to 60 |
+| The final build, on a quieter host and with six workers instead of four | 1 ms | Pause | 3.2 five times, 3.5 | 1.7 to 1.9 |
+| | 1 ms | Cut off | 3.2, 3.4, 3.4 | 1.9 to 2.1 |
+| | Off | Cut off | 60, 61, 62 | 53 to 55 |
 
 In the first build, requests that were sent 30 ms after the handover still waited 8 ms in the new leader's sockets. Sessions used TCP until they
 had opened a datagram channel, and four workers cannot serve the peak that way. Standby connections now open and ping their channels in advance.
@@ -65,7 +68,9 @@ handover. The suspected cause is a stall of the sequencer's thread inside a poll
 
 A voter also confirms only at a second probe. After a stall of its own receiving thread, it may read a probe just before the leader's requests.
 
-The build with both ran on a host that happened to have 45 to 97 s of steal time per run; [the manual](../docs/handover.md#measurements) has the table. The
+With both, four quiet runs of 242 s in total had no handover at 1 ms, although one had a commit gap of 4 ms. The target's 10 minutes were not run.
+
+That build also ran on a host that happened to have 45 to 97 s of steal time per run; [the manual](../docs/handover.md#measurements) has the table. The
 plain timeout had 138 to 177 elections in 6 s, and the handover 0 or 1. That one run had 108,685 failed requests, so "never worse than the default" is not
 shown. Most injected pauses caused no handover there, probably because the budget was used up during the setup; the logs were not kept.
 
